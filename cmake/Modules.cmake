@@ -1,0 +1,41 @@
+# neroli_add_module(NAME [DEPENDS targets...] [TEST_DEPENDS targets...])
+#
+# Builds the current directory, without its subdirectories, as the static library neroli_NAME:
+# every *.cc and *.proto file except main.cc and *_test.cc. The *_test.cc files become the
+# executable NAME_test.
+function(neroli_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
+  list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+
+  set(generated_directory ${CMAKE_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_directory})
+  foreach(proto_file IN LISTS proto_files)
+    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR}/src ${proto_file})
+    cmake_path(REMOVE_EXTENSION stem)
+    set(outputs ${generated_directory}/${stem}.pb.cc ${generated_directory}/${stem}.pb.h)
+    add_custom_command(
+      OUTPUT ${outputs}
+      COMMAND protobuf::protoc --cpp_out=lite:${generated_directory} -I${PROJECT_SOURCE_DIR}/src
+              ${proto_file}
+      DEPENDS ${proto_files})
+    list(APPEND sources ${outputs})
+    list(APPEND module_DEPENDS protobuf::libprotobuf-lite)
+  endforeach()
+
+  add_library(neroli_${name} STATIC ${sources})
+  target_include_directories(neroli_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(neroli_${name} SYSTEM PUBLIC ${generated_directory})
+  target_link_libraries(neroli_${name} PUBLIC ${module_DEPENDS})
+
+  if(NEROLI_BUILD_TESTS AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+    target_compile_definitions(${name}_test PRIVATE NEROLI_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+    target_link_libraries(${name}_test PRIVATE neroli_${name} ${module_TEST_DEPENDS}
+                                               GTest::gmock_main)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
+  endif()
+endfunction()

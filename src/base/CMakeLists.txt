@@ -1,0 +1,1 @@
+neroli_add_module(base DEPENDS fmt::fmt spdlog::spdlog PkgConfig::isal)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <stdexcept>
+
+namespace neroli {
+
+// A user's puzzle, option or configuration is invalid: exit status 2, HTTP 400.
+class InputError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Bytes from a disk or a peer are malformed or fail their checksum.
+class CorruptDataError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A file or database operation failed.
+class StorageError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A write failed because the disk has no free space.
+class DiskFullError : public StorageError {
+ public:
+  using StorageError::StorageError;
+};
+
+}  // namespace neroli

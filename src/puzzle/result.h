@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace neroli {
+
+struct Move {
+  std::string piece;  // A label of the start grid.
+  std::string path;   // One letter of U, D, L, R per cell.
+  bool operator==(const Move&) const = default;
+};
+
+// The six result fields: a pure function of the puzzle.
+struct PuzzleResult {
+  std::uint64_t reachable_positions = 0;
+  std::uint64_t goal_positions = 0;
+  std::vector<std::uint64_t> depth_histogram;
+  std::optional<bool> solvable;
+  std::optional<std::uint64_t> optimal_moves;
+  std::optional<std::vector<Move>> solution;
+  bool operator==(const PuzzleResult&) const = default;
+};
+
+// The position of the start's component that is farthest from every goal position.
+struct HardestStart {
+  // Element d counts the positions whose nearest goal position is d moves away.
+  std::vector<std::uint64_t> distance_histogram;
+  // The smallest Position (puzzle.h) of the greatest distance.
+  std::vector<std::uint16_t> position;
+  bool operator==(const HardestStart&) const = default;
+};
+
+}  // namespace neroli

@@ -1,0 +1,1 @@
+neroli_add_module(runtime DEPENDS neroli_base)

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/file_system.h"
+
+namespace neroli {
+
+// The interfaces through which the protocols reach the outside. A node implements them with sockets
+// and threads, and the simulator with a seeded event queue. Unless stated otherwise, every method
+// is called, and every callback runs, on the node's one event thread, and no callback runs inside
+// the call that registered it.
+
+using NodeId = std::uint32_t;
+using BootId = std::uint64_t;  // Random and nonzero; changes at every start of a node.
+using Duration = std::chrono::nanoseconds;
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+// Destroying a Timer cancels its callback. The callback may destroy its own Timer.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+};
+
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  // Monotonic, and not comparable between nodes.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // For display only: it can jump.
+  [[nodiscard]] virtual std::chrono::system_clock::time_point get_wall_time() const = 0;
+  [[nodiscard]] virtual std::unique_ptr<Timer> start_timer(Duration delay,
+                                                           std::function<void()> callback) = 0;
+};
+
+// kSearchData has the lowest priority: messages of the other channels overtake it.
+enum class Channel : std::uint8_t {
+  kGather,
+  kMembership,
+  kRecords,
+  kScheduler,
+  kSearchControl,
+  kSearchData,
+};
+inline constexpr std::size_t kChannelCount = 6;
+inline constexpr std::size_t kMaxMessageSize = std::size_t{64} << 20;
+
+// Authenticated messages between the nodes of one cluster. Messages from one node on one channel
+// arrive in order and at most once. A message is lost only when its connection fails.
+class Network {
+ public:
+  using MessageHandler = std::function<void(NodeId sender, std::string message)>;
+  using DisconnectHandler = std::function<void(NodeId peer)>;
+
+  virtual ~Network() = default;
+  // Connects on demand and never blocks. `receiver` may be this node.
+  virtual void send_message(NodeId receiver, Channel channel, std::string message) = 0;
+  // Opens the connection before its first message, if it is not open.
+  virtual void connect_peer(NodeId peer) = 0;
+  virtual void set_message_handler(Channel channel, MessageHandler handler) = 0;
+  // Runs when a connection is refused, reset or timed out. A cut link can stay silent for long.
+  virtual void add_disconnect_handler(DisconnectHandler handler) = 0;
+};
+
+// Runs `work` on a background thread and then `completion` on the event thread. Work starts in
+// submission order and must not throw. Neither runs after the node has stopped.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+  virtual void submit_work(std::function<void()> work, std::function<void()> completion) = 0;
+  [[nodiscard]] virtual std::size_t get_thread_count() const = 0;
+};
+
+struct Environment {
+  NodeId node_id = 0;
+  BootId boot_id = 0;
+  std::vector<std::string> machines;     // The failure domain of every node, indexed by NodeId.
+  std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.
+  std::function<std::uint64_t()> generate_random;
+  std::function<std::uint64_t()> get_peak_memory_bytes;  // Peak resident memory of the process.
+
+  Clock* clock = nullptr;
+  Network* network = nullptr;
+  Executor* compute_executor = nullptr;  // One thread per core.
+  Executor* file_executor = nullptr;     // One thread, for position files.
+  Executor* record_executor = nullptr;   // One thread, for the job store.
+  FileSystem* file_system = nullptr;
+
+  [[nodiscard]] std::size_t get_node_count() const { return machines.size(); }
+};
+
+}  // namespace neroli

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace neroli {
+
+// An open file. It stays readable after it is removed or renamed. Thread-safe.
+class File {
+ public:
+  virtual ~File() = default;
+  // Returns the offset of the appended bytes.
+  virtual std::uint64_t append_bytes(std::string_view bytes) = 0;
+  // Throws CorruptDataError if the file ends before offset + size.
+  [[nodiscard]] virtual std::string read_bytes(std::uint64_t offset, std::size_t size) const = 0;
+  [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+};
+
+// One flat directory of position files. They can be recomputed, so nothing is synced: after a power
+// loss a file can be absent, truncated or corrupt. Thread-safe and blocking. Every method of both
+// classes can throw StorageError or DiskFullError.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  // Replaces any file of that name.
+  virtual std::shared_ptr<File> create_file(const std::string& name) = 0;
+  // Returns a file without a name, whose space is freed with its last reference.
+  virtual std::shared_ptr<File> create_temporary_file() = 0;
+  virtual std::shared_ptr<File> open_file(const std::string& name) = 0;
+  // Does nothing if the file is absent.
+  virtual void remove_file(const std::string& name) = 0;
+  virtual std::vector<std::string> list_files() = 0;
+};
+
+}  // namespace neroli

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace neroli {
+
+enum class GatherService : std::uint8_t { kMembership, kRecords, kScheduler, kSearch };
+
+struct GatherReply {
+  BootId boot_id = 0;
+  std::string payload;
+};
+using GatherReplies = std::map<NodeId, GatherReply>;
+
+struct GatherRequest {
+  GatherService service = GatherService::kRecords;
+  std::vector<NodeId> targets;  // May include this node.
+  std::string payload;
+  Duration timeout{};
+  // Optional. Completes the call early by returning true for the replies so far.
+  std::function<bool(const GatherReplies&)> is_sufficient;
+};
+
+// Sends one request to many nodes and collects their replies, over a tree of grid links and around
+// relays that do not answer. A target can receive a request more than once.
+class Gatherer {
+ public:
+  // A handler calls `reply` at most once, at once or later.
+  using Handler = std::function<void(NodeId origin, const std::string& payload,
+                                     std::function<void(std::string)> reply)>;
+
+  virtual ~Gatherer() = default;
+  virtual void set_handler(GatherService service, Handler handler) = 0;
+  // Runs `completion` exactly once: when every target has replied or refused its connection, when
+  // is_sufficient holds, or at the timeout.
+  virtual void gather_replies(GatherRequest request,
+                              std::function<void(GatherReplies)> completion) = 0;
+};
+
+std::unique_ptr<Gatherer> create_gatherer(Environment& environment);
+
+}  // namespace neroli

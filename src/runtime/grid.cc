@@ -1,0 +1,24 @@
+#include "runtime/grid.h"
+
+#include <cmath>
+
+namespace neroli {
+
+std::size_t get_grid_column_count(std::size_t node_count) {
+  constexpr std::size_t kMaxMeshSize = 32;
+  if (node_count <= kMaxMeshSize) return node_count;
+  return static_cast<std::size_t>(std::ceil(std::sqrt(static_cast<double>(node_count))));
+}
+
+std::vector<NodeId> list_grid_neighbors(NodeId node_id, std::size_t node_count) {
+  const std::size_t column_count = get_grid_column_count(node_count);
+  std::vector<NodeId> neighbors;
+  for (NodeId other = 0; other < node_count; ++other) {
+    const bool shares_row = other / column_count == node_id / column_count;
+    const bool shares_column = other % column_count == node_id % column_count;
+    if (shares_row != shares_column) neighbors.push_back(other);
+  }
+  return neighbors;
+}
+
+}  // namespace neroli

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "search/position_space.h"
+#include "search/run.h"
+
+namespace neroli {
+
+// The prefixes from `first` to `last`, both included.
+struct PrefixInterval {
+  KeyWord first = 0;
+  KeyWord last = ~KeyWord{0};
+  bool operator==(const PrefixInterval&) const = default;
+};
+
+// Everything that is known about some prefix intervals before depth d is expanded. Slices may
+// overlap each other and may contain keys outside the intervals, which are ignored.
+struct StepInput {
+  std::vector<PrefixInterval> intervals;  // Ascending and disjoint.
+  std::vector<RunSlice> older;            // All positions of depth d - 2.
+  std::vector<RunSlice> previous;         // All positions of depth d - 1.
+  std::vector<RunSlice> accepted;         // Distinct positions that are known to have depth d.
+  std::vector<RunSlice> candidates;       // The other successors of depth d - 1, with duplicates.
+  const PartitionMap* partition_map = nullptr;  // The owners of the output.
+  bool find_smallest_goal = false;
+  bool collect_goals = false;
+};
+
+// Each run contains keys of one owner only.
+struct StepOutput {
+  // The candidates that have depth d and are not in `accepted`. Together they are depth d.
+  std::vector<OwnedRun> admitted;
+  std::vector<OwnedRun> next_accepted;    // StepInput::accepted of depth d + 1.
+  std::vector<OwnedRun> next_candidates;  // StepInput::candidates of depth d + 1.
+  std::vector<OwnedRun> goals;            // If collect_goals: the goal positions of depth d.
+
+  // The input keys that were inside the intervals.
+  KeyDigest older_digest;
+  KeyDigest previous_digest;
+  KeyDigest accepted_digest;
+  KeyDigest candidate_digest;
+
+  std::uint64_t expanded_count = 0;   // Keys passed to the move generator.
+  std::uint64_t successor_count = 0;  // Keys returned by it.
+  std::uint64_t goal_count = 0;
+  std::optional<Key> smallest_goal;  // If find_smallest_goal: the goal with the smallest Position.
+};
+
+// Completes one depth of the transposition table and expands it, in cache-sized blocks of adjacent
+// prefixes. A successor inside its parent's block is deduplicated at once; any other becomes a
+// candidate. Owns scratch memory, so only one thread may use it at a time.
+class DepthStepper {
+ public:
+  virtual ~DepthStepper() = default;
+
+  // The output is a pure function of the input. Throws CorruptDataError.
+  virtual StepOutput run_step(const StepInput& input) = 0;
+};
+
+// Scratch memory is allocated on demand, and stays under `scratch_byte_limit` unless a single
+// prefix has more positions than fit. Precondition: scratch_byte_limit >= 2 MiB.
+std::unique_ptr<DepthStepper> create_depth_stepper(std::shared_ptr<const PositionSpace> space,
+                                                   std::size_t scratch_byte_limit);
+
+}  // namespace neroli
