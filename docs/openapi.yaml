@@ -1,0 +1,591 @@
+openapi: 3.0.3
+info:
+  title: neroli HTTP API
+  version: "1"
+  description: >-
+    Every node serves the same API. A loopback address uses plain HTTP, and any other address uses
+    TLS. The page (`/` and its static files) needs no token and holds no data.
+security:
+  - token: []
+paths:
+  /v1/jobs:
+    post:
+      summary: Submit one puzzle
+      description: >-
+        The body is at most 1 MiB. `text/plain` is one puzzle in any format that the node reads.
+        429 and 503 mean "not known to be accepted": retry with the same key.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The same key, puzzle and options give the same job on any node.
+          schema: {type: string, minLength: 1, maxLength: 256}
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/name"
+        - name: max_positions
+          in: query
+          description: The job fails once it has found more positions than this. 0 is no limit.
+          schema: {type: integer, minimum: 0}
+        - name: hardest_start
+          in: query
+          description: Also find the position that is farthest from the goal.
+          schema: {type: boolean}
+        - name: force
+          in: query
+          description: Search even if a stored result exists.
+          schema: {type: boolean}
+        - $ref: "#/components/parameters/wait"
+      requestBody: {$ref: "#/components/requestBodies/Puzzle"}
+      responses:
+        "202": {$ref: "#/components/responses/Job"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "429": {$ref: "#/components/responses/Retry"}
+        "503": {$ref: "#/components/responses/Retry"}
+    get:
+      summary: List jobs, newest first
+      description: A listed job has no `statistics.timeline`.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [jobs, next_cursor]
+                properties:
+                  jobs: {type: array, items: {$ref: "#/components/schemas/Job"}}
+                  next_cursor: {type: string, nullable: true}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+  /v1/jobs/{id}:
+    get:
+      summary: Read a job
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+  /v1/jobs/{id}/cancel:
+    post:
+      summary: Cancel a job
+      description: A complete job stays complete.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200": {$ref: "#/components/responses/Job"}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+  /v1/jobs/{id}/puzzle:
+    get:
+      summary: Read a job's puzzle, with every default resolved
+      parameters:
+        - $ref: "#/components/parameters/id"
+      responses:
+        "200":
+          description: The puzzle.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ResolvedPuzzle"}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+  /v1/jobs/{id}/{picture}.svg:
+    get:
+      summary: Draw a job
+      description: "`solution` and `histogram` need a complete job, and `solution` a solvable one."
+      parameters:
+        - $ref: "#/components/parameters/id"
+        - name: picture
+          in: path
+          required: true
+          schema: {type: string, enum: [start, solution, histogram]}
+      responses:
+        "200":
+          description: The picture.
+          content:
+            image/svg+xml:
+              schema: {type: string}
+        "401": {$ref: "#/components/responses/Error"}
+        "404": {$ref: "#/components/responses/Error"}
+        "409": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+  /v1/batch/submit:
+    post:
+      summary: Submit up to 1,000 puzzles as one write
+      description: The body is at most 4 MiB. A bad entry does not affect the others.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [entries]
+              properties:
+                entries:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: "#/components/schemas/Submission"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+  /v1/batch/get:
+    post:
+      summary: Read up to 1,000 jobs
+      description: With `wait`, the reply comes when every job has ended or the time has passed.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ids]
+              properties:
+                ids: {type: array, maxItems: 1000, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+  /v1/check:
+    post:
+      summary: Show how a puzzle or a pack of up to 1,000 is read, without solving it
+      parameters:
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/name"
+      requestBody: {$ref: "#/components/requestBodies/Puzzle"}
+      responses:
+        "200":
+          description: One entry per puzzle, in input order. Each has `puzzle` or `error`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [entries]
+                properties:
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [line, warnings]
+                      properties:
+                        line: {type: integer, description: From 1. 0 is the whole text.}
+                        format: {type: string}
+                        puzzle: {$ref: "#/components/schemas/ResolvedPuzzle"}
+                        warnings: {type: array, items: {type: string}}
+                        error: {$ref: "#/components/schemas/Error"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+  /v1/records:
+    get:
+      summary: Export job records
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page. Its `records` fit into one import request.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [records, next_cursor]
+                properties:
+                  records: {$ref: "#/components/schemas/Records"}
+                  next_cursor: {type: string, nullable: true}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+    post:
+      summary: Import job records
+      description: The body is at most 4 MiB. Importing a record twice changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [records]
+              properties:
+                records: {$ref: "#/components/schemas/Records"}
+      responses:
+        "200":
+          description: A majority of the nodes has stored every record.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [imported_count]
+                properties:
+                  imported_count: {type: integer}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
+  /v1/cluster:
+    get:
+      summary: Show the nodes as this node sees them
+      responses:
+        "200":
+          description: The cluster.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        "401": {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      summary: Tell whether this node has caught up and reaches a majority
+      security: []
+      responses:
+        "200":
+          description: It has and it does.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [status]
+                properties:
+                  status: {type: string, enum: [ok]}
+        "503": {$ref: "#/components/responses/Retry"}
+  /metrics:
+    get:
+      summary: Read this node's Prometheus metrics
+      responses:
+        "200":
+          description: The text exposition format.
+          content:
+            text/plain:
+              schema: {type: string}
+        "401": {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    id:
+      name: id
+      in: path
+      required: true
+      schema: {type: string}
+    wait:
+      name: wait
+      in: query
+      description: >-
+        Delays the reply for up to this many seconds, until the job is complete, cancelled or
+        failed. Values over 60 count as 60.
+      schema: {type: number, minimum: 0}
+    format:
+      name: format
+      in: query
+      description: A name that `--format` accepts. It overrides the content type.
+      schema: {type: string}
+    metric:
+      name: metric
+      in: query
+      description: Replaces the puzzle's metric.
+      schema: {$ref: "#/components/schemas/Metric"}
+    name:
+      name: name
+      in: query
+      description: The name of a puzzle that gives none.
+      schema: {type: string}
+    limit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+    cursor:
+      name: cursor
+      in: query
+      description: The `next_cursor` of the previous page.
+      schema: {type: string}
+  requestBodies:
+    Puzzle:
+      required: true
+      content:
+        application/json:
+          schema: {type: object}
+        application/toml:
+          schema: {type: string}
+        text/plain:
+          schema: {type: string}
+  responses:
+    Job:
+      description: The job.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Job"}
+    Batch:
+      description: One entry per request entry, in order. Each has `job` or `error`.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [entries]
+            properties:
+              entries:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [status]
+                  properties:
+                    status:
+                      type: integer
+                      description: The HTTP status that a request for this entry alone would get.
+                    job: {$ref: "#/components/schemas/Job"}
+                    error: {$ref: "#/components/schemas/Error"}
+    Error:
+      description: The request was refused.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ErrorReply"}
+    Retry:
+      description: The outcome is not known. Retry, on this node or another.
+      headers:
+        Retry-After:
+          required: true
+          schema: {type: integer}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/ErrorReply"}
+  schemas:
+    Metric: {type: string, enum: [step, slide, piece]}
+    Histogram: {type: array, items: {type: integer}}
+    Records:
+      type: array
+      maxItems: 1000
+      items: {type: string, description: One opaque record in Base64.}
+    ErrorReply:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum: [invalid_request, invalid_puzzle, unauthorized, not_found, method_not_allowed,
+                 request_timeout, no_result, too_large, queue_full, unavailable, internal]
+        message: {type: string}
+        key: {type: string, description: The puzzle key that has the error.}
+        row: {type: integer, description: The grid row. The first is 1.}
+        column: {type: integer, description: The grid column. The first is 1.}
+    Submission:
+      type: object
+      description: Has `puzzle` or `text`. The other keys are those of `POST /v1/jobs`.
+      additionalProperties: false
+      properties:
+        puzzle: {type: object, description: A native puzzle.}
+        text: {type: string, description: One puzzle in any format.}
+        format: {type: string}
+        name: {type: string}
+        metric: {$ref: "#/components/schemas/Metric"}
+        idempotency_key: {type: string, minLength: 1, maxLength: 256}
+        max_positions: {type: integer, minimum: 0}
+        hardest_start: {type: boolean}
+        force: {type: boolean}
+    ResolvedPuzzle:
+      type: object
+      description: Cells are row-major indices.
+      required: [name, kind, metric, row_count, column_count, walls, gates, pieces, goals, native]
+      properties:
+        name: {type: string}
+        kind: {type: string, enum: [sliding, parking]}
+        metric: {$ref: "#/components/schemas/Metric"}
+        row_count: {type: integer}
+        column_count: {type: integer}
+        walls: {type: array, items: {type: integer}}
+        gates: {type: array, items: {type: integer}}
+        pieces:
+          type: array
+          items:
+            type: object
+            required: [label, class, cells, moves_horizontally, moves_vertically]
+            properties:
+              label: {type: string}
+              class: {type: integer, description: Pieces of one class are identical.}
+              cells: {type: array, items: {type: integer}}
+              moves_horizontally: {type: boolean}
+              moves_vertically: {type: boolean}
+        goals:
+          type: array
+          description: Any one suffices.
+          items:
+            type: object
+            required: [placements, empty_cells]
+            properties:
+              placements:
+                type: array
+                items:
+                  type: object
+                  required: [class, alternatives]
+                  properties:
+                    class: {type: integer}
+                    alternatives:
+                      type: array
+                      description: Some piece of the class covers one of these lists of cells.
+                      items: {type: array, items: {type: integer}}
+              empty_cells: {type: array, items: {type: integer}}
+        native: {type: object, description: The puzzle as a body for `POST /v1/jobs`.}
+    Job:
+      type: object
+      additionalProperties: false
+      required: [id, name, state, submitted_at]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        state:
+          type: string
+          description: Only `complete` is final.
+          enum: [queued, running, complete, cancelled, failed]
+        submitted_at: {type: string, format: date-time}
+        kind: {type: string, enum: [sliding, parking]}
+        metric: {$ref: "#/components/schemas/Metric"}
+        max_positions: {type: integer}
+        waiting_reason: {type: string, description: Why a queued job cannot proceed.}
+        progress:
+          type: object
+          description: Only while running. It is not a result.
+          additionalProperties: false
+          required: [depth, positions_so_far]
+          properties:
+            depth: {type: integer}
+            positions_so_far: {type: integer}
+            node_count: {type: integer}
+            unfinished_histogram: {$ref: "#/components/schemas/Histogram"}
+        result: {$ref: "#/components/schemas/Result"}
+        from_stored_result:
+          type: boolean
+          description: An earlier job solved this puzzle, and this job ran no search.
+        unmoved_pieces:
+          type: array
+          description: The pieces that the solution never moves.
+          items: {type: string}
+        card_notation:
+          type: array
+          description: The solution in the notation of the cards, such as `XR3`.
+          items: {type: string}
+        hardest_start:
+          type: object
+          description: Present if it was requested and the puzzle is solvable.
+          additionalProperties: false
+          required: [optimal_moves, distance_histogram, start, position]
+          properties:
+            optimal_moves: {type: integer}
+            distance_histogram: {$ref: "#/components/schemas/Histogram"}
+            start: {type: string, description: A grid with the labels of the puzzle.}
+            position:
+              type: array
+              description: The first cell of each piece, in the order of the resolved `pieces`.
+              items: {type: integer}
+        statistics: {$ref: "#/components/schemas/Statistics"}
+        error: {type: string, description: Only when failed. The cause and what to change.}
+    Result:
+      type: object
+      description: Only when complete.
+      additionalProperties: false
+      required: [reachable_positions, goal_positions, depth_histogram, solvable, optimal_moves,
+                 solution]
+      properties:
+        reachable_positions: {type: integer}
+        goal_positions: {type: integer}
+        depth_histogram: {$ref: "#/components/schemas/Histogram"}
+        solvable: {type: boolean, nullable: true}
+        optimal_moves: {type: integer, nullable: true}
+        solution:
+          type: array
+          nullable: true
+          items:
+            type: object
+            additionalProperties: false
+            required: [piece, path]
+            properties:
+              piece: {type: string}
+              path: {type: string, pattern: "^[UDLR]+$"}
+    Statistics:
+      type: object
+      description: Only when complete.
+      additionalProperties: false
+      required: [elapsed_seconds, positions_expanded, successors_generated, successors_sent,
+                 messages_sent, bytes_sent, recoveries, peak_node_memory_bytes]
+      properties:
+        elapsed_seconds: {type: number}
+        positions_expanded: {type: integer}
+        successors_generated: {type: integer}
+        successors_sent: {type: integer}
+        messages_sent: {type: integer}
+        bytes_sent: {type: integer}
+        recoveries: {type: integer}
+        peak_node_memory_bytes: {type: integer}
+        checkpoint_bytes_sent: {type: integer}
+        spilled_bytes: {type: integer}
+        load_imbalance: {type: number}
+        timeline:
+          type: array
+          description: The depths that ran on several nodes.
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              depth: {type: integer}
+              node_count: {type: integer}
+              elapsed_seconds: {type: number}
+              search_seconds: {type: number}
+              exchange_seconds: {type: number}
+              waiting_seconds: {type: number}
+              checkpoint_seconds: {type: number}
+              slowest_node_id: {type: integer}
+              bytes_sent: {type: integer}
+    Cluster:
+      type: object
+      additionalProperties: false
+      required: [cluster_id, node_id, coordinator_id, is_healthy, nodes]
+      properties:
+        cluster_id: {type: string, description: 16 hexadecimal digits.}
+        node_id: {type: integer, description: The node that answers.}
+        coordinator_id: {type: integer, nullable: true}
+        is_healthy: {type: boolean}
+        version: {type: string}
+        nodes:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, peer_address, http_address, machine, state]
+            properties:
+              id: {type: integer}
+              peer_address: {type: string}
+              http_address: {type: string}
+              machine: {type: string}
+              state: {type: string, enum: [up, down]}

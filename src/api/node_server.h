@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "node/node_options.h"
+
+namespace neroli {
+
+// One node with its HTTP interface. It logs through spdlog's default logger.
+class NodeServer {
+ public:
+  // Locks the data directory and binds both ports, so that clients can connect as soon as this
+  // returns; their requests are served once the node runs. Throws InputError for an invalid option,
+  // a port or data directory that is in use, or a data directory of another cluster or node, and
+  // StorageError.
+  explicit NodeServer(NodeOptions options);
+  // Stops the node and joins its threads.
+  ~NodeServer();
+  NodeServer(const NodeServer&) = delete;
+  NodeServer& operator=(const NodeServer&) = delete;
+
+  // Call one of these two, once.
+  // Runs the node on the calling thread until SIGTERM, SIGINT or request_stop.
+  void run_in_foreground();
+  // Runs the node on a thread of its own, and installs no signal handler.
+  void start_in_background();
+
+  // Thread-safe; returns at once.
+  void request_stop();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "net/network_address.h"
+#include "runtime/environment.h"
+
+namespace neroli {
+
+inline constexpr std::size_t kMaxNodeCount = 4096;
+inline constexpr const char* kClusterConfigFileName = "cluster.toml";
+
+struct NodeConfig {
+  NodeId id = 0;
+  NetworkAddress peer_address;
+  NetworkAddress http_address;
+  std::string machine;  // The failure domain.
+  bool operator==(const NodeConfig&) const = default;
+};
+
+// A validated cluster.toml. It holds no secret, and every path is absolute.
+struct ClusterConfig {
+  // A hash of `cluster_nonce` and the set of node IDs. Addresses and machines can change under it.
+  std::uint64_t cluster_id = 0;
+  std::vector<NodeConfig> nodes;      // Indexed by NodeId.
+  std::filesystem::path secret_file;  // The key that authenticates nodes; clients do not need it.
+  std::filesystem::path token_file;
+  // The three files below are used only for nodes where uses_https holds.
+  std::filesystem::path http_certificate_file;
+  std::filesystem::path http_key_file;  // Clients do not need it.
+  // Clients trust the certificates in this file, and verify the host of http_address.
+  std::filesystem::path http_ca_file;
+};
+
+// Reads no other file than `config_file`. Throws InputError that names the file and the key.
+ClusterConfig load_cluster_config(const std::filesystem::path& config_file);
+
+// Throws InputError unless the IDs are 0 to N-1 in order and no two addresses are equal.
+void validate_node_configs(const std::vector<NodeConfig>& nodes);
+
+// Returns true unless the node's HTTP address is a loopback address.
+bool uses_https(const NodeConfig& node);
+
+// Both throw InputError if the file is absent or malformed.
+std::string read_api_token(const ClusterConfig& config);
+std::string read_peer_secret(const ClusterConfig& config);
+
+}  // namespace neroli

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "node/cluster_config.h"
+
+namespace neroli {
+
+inline constexpr std::uint16_t kDefaultBasePort = 7400;
+
+// Returns `node_count` nodes on 127.0.0.1, each with its own `machine`. Node i has the peer port
+// base_port + 2i and the HTTP port base_port + 2i + 1. Throws InputError.
+std::vector<NodeConfig> create_local_node_configs(std::size_t node_count, std::uint16_t base_port);
+
+// Returns one node per element of `hosts`, with the host as its `machine`. The k-th node of a host
+// has the ports base_port + 2k and base_port + 2k + 1. Throws InputError.
+std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>& hosts,
+                                                 std::uint16_t base_port);
+
+// Creates `directory` if it is absent and writes `cluster.toml`, `secret` and `token`, and also
+// `http.crt` and `http.key` if some node uses HTTPS. Secrets have mode 0600. Paths inside
+// cluster.toml are relative, so the directory can be copied. Throws InputError if `nodes` is
+// invalid or the directory already has a cluster.toml, and StorageError if a write fails.
+ClusterConfig initialize_cluster_directory(const std::filesystem::path& directory,
+                                           const std::vector<NodeConfig>& nodes);
+
+}  // namespace neroli

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "node/cluster_config.h"
+
+namespace neroli {
+
+inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{32} << 20;
+inline constexpr std::size_t kMaxThreadCount = 1024;
+
+struct NodeOptions {
+  ClusterConfig config;
+  NodeId node_id = 0;
+  std::filesystem::path data_directory;  // Created if it is absent.
+  // For both, 0 selects an equal share of the machine or cgroup among the configured nodes that
+  // have this node's peer host: of all cores, and of three quarters of the memory.
+  std::size_t thread_count = 0;
+  std::uint64_t memory_limit_bytes = 0;
+  // Listening TCP sockets that the node takes over instead of binding its configured addresses.
+  std::optional<int> peer_listener_descriptor;
+  std::optional<int> http_listener_descriptor;
+};
+
+// Returns `options` with every default filled in. Throws InputError for a value out of range.
+NodeOptions resolve_node_options(NodeOptions options);
+
+}  // namespace neroli
