@@ -11,6 +11,8 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(NEROLI_BUILD_TESTS "Build the tests and microbenchmarks" ON)
+option(NEROLI_BUILD_FUZZERS "Link the libFuzzer targets; requires clang" OFF)
+option(NEROLI_STATIC_LIBRARIES "Link third-party libraries statically where possible" ON)
 add_compile_options(-Wall -Wextra -Werror)
 
 include(cmake/Dependencies.cmake)

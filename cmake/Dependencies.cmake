@@ -14,6 +14,7 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
 if(NEROLI_BUILD_TESTS)
   find_package(GTest REQUIRED)
+  find_program(NEROLI_PYTHON python3 HINTS /usr/bin REQUIRED)
   enable_testing()
   include(GoogleTest)
 endif()

@@ -1,10 +1,14 @@
-# neroli_add_module(NAME [DEPENDS targets...] [TEST_DEPENDS targets...])
+# Everything that clang-tidy needs before it can parse the sources.
+add_custom_target(generated_sources)
+
+# neroli_add_module(NAME [DEPENDS targets...] [TEST_DEPENDS targets...]
+#                   [GENERATED_SOURCES files...])
 #
 # Builds the current directory, without its subdirectories, as the static library neroli_NAME:
 # every *.cc and *.proto file except main.cc and *_test.cc. The *_test.cc files become the
 # executable NAME_test.
 function(neroli_add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS;GENERATED_SOURCES")
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
@@ -21,11 +25,17 @@ function(neroli_add_module name)
       COMMAND protobuf::protoc --cpp_out=lite:${generated_directory} -I${PROJECT_SOURCE_DIR}/src
               ${proto_file}
       DEPENDS ${proto_files})
-    list(APPEND sources ${outputs})
+    list(APPEND module_GENERATED_SOURCES ${outputs})
     list(APPEND module_DEPENDS protobuf::libprotobuf-lite)
   endforeach()
 
-  add_library(neroli_${name} STATIC ${sources})
+  add_library(neroli_${name} STATIC ${sources} ${module_GENERATED_SOURCES})
+  set_property(GLOBAL APPEND PROPERTY NEROLI_MODULES neroli_${name})
+  if(module_GENERATED_SOURCES)
+    add_custom_target(${name}_generated_sources DEPENDS ${module_GENERATED_SOURCES})
+    add_dependencies(neroli_${name} ${name}_generated_sources)
+    add_dependencies(generated_sources ${name}_generated_sources)
+  endif()
   target_include_directories(neroli_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(neroli_${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(neroli_${name} PUBLIC ${module_DEPENDS})
@@ -36,6 +46,17 @@ function(neroli_add_module name)
     target_compile_definitions(${name}_test PRIVATE NEROLI_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
     target_link_libraries(${name}_test PRIVATE neroli_${name} ${module_TEST_DEPENDS}
                                                GTest::gmock_main)
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         PROPERTIES LABELS gtest)
   endif()
+endfunction()
+
+# neroli_add_python_test(NAME SCRIPT [arguments...])
+#
+# Runs SCRIPT with Debian's interpreter, which sees the python3-* packages. The environment variable
+# NEROLI_BINARY is the path of the program. Exit status 77 reports the test as skipped.
+function(neroli_add_python_test name script)
+  add_test(NAME ${name} COMMAND ${NEROLI_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${script} ${ARGN})
+  set_tests_properties(${name} PROPERTIES LABELS python SKIP_RETURN_CODE 77
+                                          ENVIRONMENT NEROLI_BINARY=${CMAKE_BINARY_DIR}/neroli)
 endfunction()
