@@ -1,0 +1,1 @@
+neroli_add_module(search DEPENDS neroli_base hwy::hwy hwy::hwy_contrib)
