@@ -25,7 +25,10 @@ struct GatherRequest {
   std::string payload;
   Duration timeout{};
   // Optional. Completes the call early by returning true for the replies so far.
-  std::function<bool(const GatherReplies&)> is_sufficient;
+  std::function<bool(const GatherReplies&)> is_sufficient = nullptr;
+  // Optional. One of them runs for each target that replies or refuses before the completion.
+  std::function<void(NodeId, const GatherReply&)> on_reply = nullptr;
+  std::function<void(NodeId)> on_refusal = nullptr;
 };
 
 // Sends one request to many nodes and collects their replies, over a tree of grid links and around
@@ -42,6 +45,8 @@ class Gatherer {
   // is_sufficient holds, or at the timeout.
   virtual void gather_replies(GatherRequest request,
                               std::function<void(GatherReplies)> completion) = 0;
+  // Nodes with a false element, indexed by NodeId, still receive requests but do not relay them.
+  virtual void set_live_nodes(std::vector<bool> is_live) = 0;
 };
 
 std::unique_ptr<Gatherer> create_gatherer(Environment& environment);

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace neroli {
+
+using JobId = std::array<std::uint8_t, 32>;
+
+// A record only moves up in this order. The values are part of the store format.
+enum class RecordState : std::uint8_t {
+  kAbsent = 0,
+  kSubmitted = 1,
+  kFailed = 2,
+  kCancelled = 3,
+  kComplete = 4,
+  kQuarantined = 5,  // Two searches returned different results.
+};
+
+// Totally orders the records of one job; merging takes the maximum.
+struct RecordVersion {
+  RecordState state = RecordState::kAbsent;
+  std::uint32_t generation = 0;  // How often the job was assigned to another driver.
+  std::uint64_t digest = 0;      // Of the record's bytes. Also serves as their checksum.
+  auto operator<=>(const RecordVersion&) const = default;
+};
+
+// Orders jobs by submission time.
+struct ListKey {
+  std::int64_t submitted_at_us = 0;
+  JobId id{};
+  auto operator<=>(const ListKey&) const = default;
+};
+
+// An immutable encoded record. Every other field is derived from `bytes`.
+struct StoredRecord {
+  JobId id{};
+  RecordVersion version;
+  std::int64_t submitted_at_us = 0;
+  std::uint64_t puzzle_hash = 0;
+  std::string bytes;
+  bool operator==(const StoredRecord&) const = default;
+};
+
+// One node's durable table of job records, keyed by ID. Blocking and not thread-safe: it is called
+// only on Environment::record_executor. Every method can throw StorageError or CorruptDataError.
+class RecordStore {
+ public:
+  virtual ~RecordStore() = default;
+
+  // Inserts or replaces `records`, whose IDs are distinct. They are synced when the call returns.
+  virtual void write_records(const std::vector<StoredRecord>& records) = 0;
+  virtual std::optional<StoredRecord> read_record(const JobId& id) = 0;
+  // Returns any record with that hash whose state is kComplete.
+  virtual std::optional<StoredRecord> find_complete_record(std::uint64_t puzzle_hash) = 0;
+  // Returns the ID and version of every record, in any order.
+  virtual std::vector<std::pair<JobId, RecordVersion>> list_versions() = 0;
+  // Returns the `max_count` greatest keys that are less than `bound`, in descending order.
+  virtual std::vector<ListKey> list_keys_before(const ListKey& bound, std::size_t max_count) = 0;
+};
+
+}  // namespace neroli
