@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "search/position_space.h"
+#include "search/run.h"
+
+// Operations on arrays of keys. sort_unique_keys, the other one, is declared in run.h.
+
+namespace neroli {
+
+inline constexpr KeyWord kMaxPrefix = ~KeyWord{0};
+inline constexpr std::uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
+
+// The checksum of a KeyDigest is the sum of these hashes, so they are part of the run format.
+inline std::uint64_t hash_key(std::span<const KeyWord> key) {
+  std::uint64_t hash = 0;
+  for (const KeyWord word : key) {
+    hash = (hash ^ word) * kHashMultiplier;
+    hash ^= hash >> 32;
+  }
+  return hash;
+}
+
+KeyDigest compute_digest(std::span<const KeyWord> keys, std::size_t key_word_count);
+
+// Returns the number of words in the keys whose prefix is at most `last_prefix`.
+// Precondition: `keys` is ascending.
+std::size_t count_words_up_to(std::span<const KeyWord> keys, std::size_t key_word_count,
+                              KeyWord last_prefix);
+
+}  // namespace neroli

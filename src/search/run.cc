@@ -1,0 +1,135 @@
+#include "search/run.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/io/coded_stream.h>
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "base/errors.h"
+#include "search/chunk_codec.h"
+#include "search/key_array.h"
+#include "search/run_writer.h"
+
+namespace neroli {
+namespace {
+
+using google::protobuf::io::CodedInputStream;
+using google::protobuf::io::CodedOutputStream;
+
+constexpr std::size_t kMaxVarintSize = 10;
+constexpr std::size_t kMinIndexEntrySize = 4;
+
+void append_varint(std::uint64_t value, std::string& output) {
+  std::array<std::uint8_t, kMaxVarintSize> bytes{};
+  output.append(bytes.data(), CodedOutputStream::WriteVarint64ToArray(value, bytes.data()));
+}
+
+void append_fixed64(std::uint64_t value, std::string& output) {
+  std::array<std::uint8_t, sizeof(value)> bytes{};
+  output.append(bytes.data(), CodedOutputStream::WriteLittleEndian64ToArray(value, bytes.data()));
+}
+
+std::uint64_t read_varint(CodedInputStream& stream, std::string_view name, std::uint64_t minimum,
+                          std::uint64_t maximum) {
+  std::uint64_t value = 0;
+  if (!stream.ReadVarint64(&value)) {
+    throw CorruptDataError(fmt::format("run index has a truncated or malformed {}", name));
+  }
+  if (value < minimum || value > maximum) {
+    throw CorruptDataError(
+        fmt::format("run index has {}={}, outside [{}, {}]", name, value, minimum, maximum));
+  }
+  return value;
+}
+
+}  // namespace
+
+Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count) {
+  Run run;
+  append_chunks(keys, key_word_count, run);
+  run.chunks.shrink_to_fit();
+  run.payload.shrink_to_fit();
+  return run;
+}
+
+void decode_slice(const RunSlice& slice, std::size_t key_word_count, std::vector<KeyWord>& keys) {
+  for (const Chunk& chunk : slice.chunks) {
+    const std::size_t offset = keys.size();
+    keys.resize(offset + (chunk.key_count * key_word_count));
+    decode_chunk(slice, chunk, key_word_count, keys.data() + offset);
+  }
+}
+
+std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_map,
+                                std::size_t key_word_count) {
+  const std::vector<KeyWord>& first_prefixes = partition_map.first_prefixes;
+  const auto next_range = std::ranges::upper_bound(first_prefixes, run.chunks.front().first_prefix);
+  if (next_range == first_prefixes.end() || run.chunks.back().last_prefix < *next_range) {
+    return {{.owner = partition_map.owners[next_range - first_prefixes.begin() - 1], .run = run}};
+  }
+
+  std::vector<KeyWord> keys;
+  keys.reserve(run.digest.count * key_word_count);
+  decode_slice({run.chunks, run.payload}, key_word_count, keys);
+  // The parts get new digests, which must not hide a corrupt payload.
+  if (const KeyDigest digest = compute_digest(keys, key_word_count); digest != run.digest) {
+    throw CorruptDataError(fmt::format("run decodes to checksum={:#x}, expected {:#x}",
+                                       digest.checksum, run.digest.checksum));
+  }
+  std::vector<OwnedRun> parts;
+  RunWriter writer(key_word_count, std::numeric_limits<std::size_t>::max(), partition_map, parts);
+  writer.append_keys(keys);
+  writer.finish_runs();
+  return parts;
+}
+
+void serialize_run(const Run& run, std::string& output) {
+  append_fixed64(run.digest.checksum, output);
+  append_varint(run.chunks.size(), output);
+  KeyWord previous_prefix = 0;
+  for (const Chunk& chunk : run.chunks) {
+    append_varint(chunk.first_prefix - previous_prefix, output);
+    append_varint(chunk.last_prefix - chunk.first_prefix, output);
+    append_varint(chunk.key_count, output);
+    append_varint(chunk.payload_size, output);
+    previous_prefix = chunk.last_prefix;
+  }
+  output += run.payload;
+}
+
+Run parse_run(std::string_view& input) {
+  const std::size_t input_size =
+      std::min<std::size_t>(input.size(), std::numeric_limits<int>::max());
+  CodedInputStream stream(reinterpret_cast<const std::uint8_t*>(input.data()),
+                          static_cast<int>(input_size));
+  Run run;
+  if (!stream.ReadLittleEndian64(&run.digest.checksum)) {
+    throw CorruptDataError("run index has a truncated checksum");
+  }
+  run.chunks.resize(read_varint(stream, "chunk_count", 1, input_size / kMinIndexEntrySize));
+  KeyWord prefix = 0;
+  std::size_t payload_size = 0;
+  for (Chunk& chunk : run.chunks) {
+    chunk.first_prefix = prefix += read_varint(stream, "prefix_gap", 0, kMaxPrefix - prefix);
+    chunk.last_prefix = prefix += read_varint(stream, "prefix_span", 0, kMaxPrefix - prefix);
+    chunk.key_count =
+        static_cast<std::uint16_t>(read_varint(stream, "key_count", 1, kMaxChunkKeyCount));
+    chunk.payload_size =
+        static_cast<std::uint16_t>(read_varint(stream, "payload_size", 0, kChunkBufferSize));
+    chunk.payload_offset = static_cast<std::uint32_t>(payload_size);
+    payload_size += chunk.payload_size;
+    run.digest.count += chunk.key_count;
+  }
+  const auto index_size = static_cast<std::size_t>(stream.CurrentPosition());
+  if (payload_size > input_size - index_size) {
+    throw CorruptDataError(fmt::format("run has payload_size={}, but only {} bytes remain",
+                                       payload_size, input_size - index_size));
+  }
+  run.payload = std::string(input.substr(index_size, payload_size));
+  input.remove_prefix(index_size + payload_size);
+  return run;
+}
+
+}  // namespace neroli

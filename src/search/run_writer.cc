@@ -1,0 +1,81 @@
+#include "search/run_writer.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "base/check.h"
+#include "search/chunk_codec.h"
+#include "search/key_array.h"
+
+namespace neroli {
+
+void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count, Run& run) {
+  const std::size_t chunk_word_count = get_chunk_key_count(key_word_count) * key_word_count;
+  std::array<char, kChunkBufferSize> buffer;
+  while (!keys.empty()) {
+    const auto chunk_keys = keys.first(std::min(keys.size(), chunk_word_count));
+    keys = keys.subspan(chunk_keys.size());
+    CHECK(run.payload.size() + kChunkBufferSize <= std::numeric_limits<std::uint32_t>::max(),
+          "payload size {} exceeds the range of payload_offset", run.payload.size());
+    Chunk chunk = encode_chunk(chunk_keys, key_word_count, buffer);
+    chunk.payload_offset = static_cast<std::uint32_t>(run.payload.size());
+    run.chunks.push_back(chunk);
+    run.payload.append(buffer.data(), chunk.payload_size);
+    run.digest += compute_digest(chunk_keys, key_word_count);
+  }
+}
+
+void RunWriter::append_keys(std::span<const KeyWord> keys) {
+  const std::vector<KeyWord>& first_prefixes = partition_map_.first_prefixes;
+  auto next_range = first_prefixes.begin();
+  while (!keys.empty()) {
+    next_range = std::upper_bound(next_range, first_prefixes.end(), keys[key_word_count_ - 1]);
+    const KeyWord last_prefix = next_range == first_prefixes.end() ? kMaxPrefix : *next_range - 1;
+    const std::size_t word_count = count_words_up_to(keys, key_word_count_, last_prefix);
+    append_owned_keys(partition_map_.owners[next_range - first_prefixes.begin() - 1],
+                      keys.first(word_count));
+    keys = keys.subspan(word_count);
+  }
+}
+
+void RunWriter::finish_runs() {
+  for (auto& [owner, open_run] : open_runs_) {
+    append_chunks(open_run.pending_keys, key_word_count_, open_run.run);
+    if (!open_run.run.chunks.empty()) emit_run(owner, open_run.run);
+  }
+  open_runs_.clear();
+}
+
+void RunWriter::append_owned_keys(std::uint32_t owner, std::span<const KeyWord> keys) {
+  const std::size_t chunk_word_count = get_chunk_key_count(key_word_count_) * key_word_count_;
+  auto& [run, pending_keys] = open_runs_[owner];
+  while (!keys.empty()) {
+    const auto part = keys.first(std::min(keys.size(), chunk_word_count - pending_keys.size()));
+    keys = keys.subspan(part.size());
+    if (part.size() == chunk_word_count) {
+      write_chunk(owner, part, run);
+      continue;
+    }
+    pending_keys.insert(pending_keys.end(), part.begin(), part.end());
+    if (pending_keys.size() == chunk_word_count) {
+      write_chunk(owner, pending_keys, run);
+      pending_keys.clear();
+    }
+  }
+}
+
+void RunWriter::write_chunk(std::uint32_t owner, std::span<const KeyWord> keys, Run& run) {
+  append_chunks(keys, key_word_count_, run);
+  if (run.payload.size() >= payload_size_limit_) emit_run(owner, run);
+}
+
+void RunWriter::emit_run(std::uint32_t owner, Run& run) {
+  // The copy has no spare capacity, and `run` keeps its capacity for the owner's next run.
+  output_.push_back({.owner = owner, .run = run});
+  run.digest = {};
+  run.chunks.clear();
+  run.payload.clear();
+}
+
+}  // namespace neroli

@@ -1,0 +1,61 @@
+#include "search/slice_reader.h"
+
+#include <algorithm>
+
+#include "search/chunk_codec.h"
+#include "search/key_array.h"
+
+namespace neroli {
+
+void SliceReader::open_slices(std::span<const RunSlice> slices) {
+  cursors_.resize(slices.size());
+  for (std::size_t index = 0; index < slices.size(); ++index) {
+    cursors_[index].slice = slices[index];
+    cursors_[index].unread_chunks = slices[index].chunks;
+    cursors_[index].unread_keys = {};
+  }
+}
+
+KeyDigest SliceReader::read_keys(PrefixInterval interval, KeyBuffer& keys) {
+  const std::size_t initial_size = keys.get_size();
+  for (Cursor& cursor : cursors_) read_slice(cursor, interval, keys);
+  return compute_digest(keys.get_words().subspan(initial_size), key_word_count_);
+}
+
+void SliceReader::read_slice(Cursor& cursor, PrefixInterval interval, KeyBuffer& keys) const {
+  read_decoded_keys(cursor, interval, keys);
+  std::span<const Chunk>& chunks = cursor.unread_chunks;
+  if (!chunks.empty() && chunks.front().last_prefix < interval.first) {
+    chunks = {std::ranges::lower_bound(chunks, interval.first, {}, &Chunk::last_prefix),
+              chunks.end()};
+  }
+  for (; !chunks.empty() && chunks.front().first_prefix <= interval.last;
+       chunks = chunks.subspan(1)) {
+    const Chunk& chunk = chunks.front();
+    const std::size_t word_count = chunk.key_count * key_word_count_;
+    if (chunk.first_prefix >= interval.first && chunk.last_prefix <= interval.last) {
+      decode_chunk(cursor.slice, chunk, key_word_count_, keys.reserve_words(word_count));
+      keys.commit_words(word_count);
+    } else {
+      KeyWord* chunk_keys = cursor.chunk_keys.reserve_words(word_count);
+      decode_chunk(cursor.slice, chunk, key_word_count_, chunk_keys);
+      cursor.unread_keys = {chunk_keys, word_count};
+      read_decoded_keys(cursor, interval, keys);
+    }
+  }
+}
+
+void SliceReader::read_decoded_keys(Cursor& cursor, PrefixInterval interval,
+                                    KeyBuffer& keys) const {
+  std::span<const KeyWord>& unread_keys = cursor.unread_keys;
+  if (unread_keys.empty() || unread_keys[key_word_count_ - 1] > interval.last) return;
+  if (interval.first > 0) {
+    unread_keys =
+        unread_keys.subspan(count_words_up_to(unread_keys, key_word_count_, interval.first - 1));
+  }
+  const std::size_t word_count = count_words_up_to(unread_keys, key_word_count_, interval.last);
+  keys.append_words(unread_keys.first(word_count));
+  unread_keys = unread_keys.subspan(word_count);
+}
+
+}  // namespace neroli

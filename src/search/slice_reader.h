@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "search/depth_step.h"
+#include "search/key_buffer.h"
+#include "search/run.h"
+
+namespace neroli {
+
+// Reads a set of slices one prefix interval at a time, and decodes each chunk at most once.
+class SliceReader {
+ public:
+  explicit SliceReader(std::size_t key_word_count) : key_word_count_(key_word_count) {}
+
+  // The memory that `slices` refers to must stay valid while read_keys is called.
+  void open_slices(std::span<const RunSlice> slices);
+
+  // Appends the keys inside `interval` to `keys`, slice by slice, and returns their digest.
+  // Precondition: `interval` follows every interval since open_slices. Throws CorruptDataError.
+  KeyDigest read_keys(PrefixInterval interval, KeyBuffer& keys);
+
+ private:
+  struct Cursor {
+    RunSlice slice;
+    std::span<const Chunk> unread_chunks;
+    // The rest of a chunk that crosses the end of an interval. Points into `chunk_keys`.
+    std::span<const KeyWord> unread_keys;
+    KeyBuffer chunk_keys;
+  };
+
+  void read_slice(Cursor& cursor, PrefixInterval interval, KeyBuffer& keys) const;
+  void read_decoded_keys(Cursor& cursor, PrefixInterval interval, KeyBuffer& keys) const;
+
+  std::size_t key_word_count_;
+  std::vector<Cursor> cursors_;
+};
+
+}  // namespace neroli

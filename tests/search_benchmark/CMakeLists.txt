@@ -1,0 +1,1 @@
+neroli_add_module(local_search DEPENDS neroli_search)
