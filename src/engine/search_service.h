@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/search_tuning.h"
 #include "puzzle/result.h"
 #include "runtime/environment.h"
 #include "runtime/gatherer.h"
@@ -96,6 +97,7 @@ class SearchService {
 };
 
 std::unique_ptr<SearchService> create_search_service(Environment& environment, Gatherer& gatherer,
-                                                     SearchHost& host);
+                                                     SearchHost& host,
+                                                     const SearchTuning& tuning = {});
 
 }  // namespace neroli

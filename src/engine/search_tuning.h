@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "runtime/environment.h"
+
+namespace neroli {
+
+// The engine's thresholds. They change its speed, never its results. Every node of a cluster must
+// use the same values. Tests lower them so that small puzzles reach every mechanism.
+struct SearchTuning {
+  // A search widens until each thread has about this many positions of a depth.
+  std::uint64_t positions_per_thread = 40'000;
+  // A search that waits for its turn on the cluster pauses at a depth of this many positions.
+  std::uint64_t max_waiting_frontier = 2'000'000;
+  // Bounds on the input keys of one task, over all roles.
+  std::uint64_t min_task_key_count = 24'000;
+  std::uint64_t max_task_key_count = 2'000'000;
+
+  // A member gives up ranges when its load exceeds its target by this much.
+  std::uint32_t imbalance_tolerance_percent = 6;
+  // A range that changes its owner holds at most 1 / ranges_per_member of a member's load.
+  std::uint32_t ranges_per_member = 8;
+  // A member with more ranges than this merges its lightest ones into their neighbors.
+  std::uint32_t max_ranges_per_member = 40;
+
+  // The cost model that chooses the number of exchange stages, in nanoseconds.
+  std::uint64_t message_cost = 200'000;
+  std::uint64_t stage_cost = 1'000'000;
+  std::uint64_t byte_cost = 7;
+  // Larger clusters exchange data only along the rows and columns of their grid.
+  std::size_t max_mesh_size = 64;
+  // A frame is sent when it reaches this size, or at the end of the depth.
+  std::size_t max_frame_size = std::size_t{512} << 10;
+
+  // A checkpoint needs this growth of the position count since the last one, and an interval of
+  // min_checkpoint_interval + member count * checkpoint_interval_per_member.
+  std::uint32_t checkpoint_growth_percent = 7;
+  Duration min_checkpoint_interval = std::chrono::milliseconds(200);
+  Duration checkpoint_interval_per_member = std::chrono::milliseconds(3);
+  // The interval while the driver is the only member, which no loss of another node can set back.
+  Duration solo_checkpoint_interval = std::chrono::seconds(20);
+  // At most this many depths lie between two that are retained for the solution trace.
+  std::uint32_t max_trace_interval = 8;
+
+  // A member pings a silent peer after one tick, and suspects it after max_silent_tick_count.
+  Duration tick_interval = std::chrono::milliseconds(250);
+  std::uint32_t max_silent_tick_count = 10;
+  Duration gather_timeout = std::chrono::seconds(3);
+  // A suspected node stays out for this long, doubled with each further suspicion.
+  Duration min_exclusion = std::chrono::seconds(4);
+
+  // Replaces the memory for runs that is derived from the node's limit.
+  std::optional<std::uint64_t> run_memory_bytes;
+};
+
+}  // namespace neroli
