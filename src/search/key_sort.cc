@@ -1,5 +1,5 @@
 #include <hwy/contrib/sort/vqsort.h>
-#include <hwy/per_target.h>
+#include <hwy/targets.h>
 
 #include <algorithm>
 #include <vector>
@@ -16,7 +16,7 @@ void sort_by_word(std::span<hwy::uint128_t> entries, std::span<const KeyWord> ke
                   std::vector<KeyWord>& output) {
   for (hwy::uint128_t& entry : entries) entry.hi = keys[entry.lo + word_index];
   // VQSort has no scalar implementation for 128-bit keys.
-  if (entries.size() < 64 || hwy::VectorBytes() < sizeof(hwy::uint128_t)) {
+  if (entries.size() < 64 || (hwy::SupportedTargets() & ~(HWY_SCALAR | HWY_EMU128)) == 0) {
     std::ranges::sort(entries, {}, [](const hwy::uint128_t& entry) { return entry.hi; });
   } else {
     sorter(entries.data(), entries.size(), hwy::SortAscending());
