@@ -1,0 +1,202 @@
+#include "puzzle/canonical_form.h"
+
+// Version 1 is a sequence of tokens; each list is preceded by its length.
+//
+//   neroli-puzzle 1
+//   KIND METRIC ROW_COUNT COLUMN_COUNT TERRAIN
+//   list of classes, one per line: HORIZONTAL VERTICAL MASK, list of ROW COLUMN,
+//                                  list of LABEL ANCHOR
+//   list of goals, one per line: list of (CLASS_INDEX, list of ANCHOR), list of EMPTY_CELL
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+#include <utility>
+
+#include "puzzle/cell_grid.h"
+#include "puzzle/definition.h"
+#include "puzzle/position.h"
+#include "puzzle/text.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::string_view kHeader = "neroli-puzzle 1\n";
+
+void require_valid(bool is_valid, std::string_view cause) {
+  if (!is_valid) throw InputError(fmt::format("invalid canonical puzzle: {}", cause));
+}
+
+class TokenReader {
+ public:
+  explicit TokenReader(std::string_view text) : tokens_(split_fields(text, " \n")) {}
+
+  std::string_view read_token() {
+    require_valid(next_index_ < tokens_.size(), "the text is truncated");
+    return tokens_[next_index_++];
+  }
+
+  int read_integer(std::int64_t minimum, std::int64_t maximum) {
+    const std::int64_t value = parse_integer(read_token()).value_or(minimum - 1);
+    require_valid(value >= minimum && value <= maximum, "an integer is malformed or out of range");
+    return static_cast<int>(value);
+  }
+
+  // Reads a value in [0, size).
+  int read_index(std::size_t size) { return read_integer(0, static_cast<std::int64_t>(size) - 1); }
+
+  int read_length(int minimum) { return read_integer(minimum, std::ssize(tokens_)); }
+
+  std::vector<CellIndex> read_cells(const Puzzle& puzzle, int min_count) {
+    std::vector<CellIndex> cells;
+    for (int count = read_length(min_count); count > 0; --count) {
+      cells.push_back(static_cast<CellIndex>(read_index(puzzle.terrain.size())));
+    }
+    return cells;
+  }
+
+ private:
+  std::vector<std::string_view> tokens_;
+  std::size_t next_index_ = 0;
+};
+
+PieceClass read_class(TokenReader& reader, const Puzzle& puzzle) {
+  PieceClass piece_class;
+  piece_class.moves_horizontally = reader.read_integer(0, 1) == 1;
+  piece_class.moves_vertically = reader.read_integer(0, 1) == 1;
+  const std::string_view mask = reader.read_token();
+  require_valid(mask.size() == puzzle.terrain.size(), "a mask differs in size from the board");
+  for (std::size_t cell = 0; cell < mask.size(); ++cell) {
+    piece_class.is_cell_allowed.push_back(mask[cell] == '+' &&
+                                          puzzle.terrain[cell] != Terrain::kWall);
+  }
+  for (int count = reader.read_length(1); count > 0; --count) {
+    const CellOffset offset{.row = reader.read_integer(0, kMaxBoardSide),
+                            .column = reader.read_integer(-kMaxBoardSide, kMaxBoardSide)};
+    require_valid(
+        piece_class.shape.empty() ? offset == CellOffset{} : piece_class.shape.back() < offset,
+        "a shape is not ascending from its anchor");
+    piece_class.shape.push_back(offset);
+  }
+  for (int count = reader.read_length(1); count > 0; --count) {
+    piece_class.pieces.push_back(
+        {.label = std::string(reader.read_token()),
+         .start_anchor = static_cast<CellIndex>(reader.read_index(mask.size()))});
+  }
+  return piece_class;
+}
+
+Goal read_goal(TokenReader& reader, const Puzzle& puzzle) {
+  Goal goal;
+  std::vector<std::size_t> placed_counts(puzzle.classes.size());
+  for (int count = reader.read_length(0); count > 0; --count) {
+    GoalPlacement& placement = goal.placements.emplace_back();
+    placement.class_index = reader.read_index(puzzle.classes.size());
+    placement.anchors = reader.read_cells(puzzle, 1);
+    const PieceClass& piece_class = puzzle.classes[placement.class_index];
+    require_valid(++placed_counts[placement.class_index] <= piece_class.pieces.size(),
+                  "a goal has more placements than the class has pieces");
+    for (const CellIndex anchor : placement.anchors) {
+      require_valid(find_covered_cells(puzzle, piece_class, anchor).has_value(),
+                    "a goal placement is off the board");
+    }
+  }
+  goal.empty_cells = reader.read_cells(puzzle, 0);
+  return goal;
+}
+
+void validate_start(const Puzzle& puzzle) {
+  std::set<std::string_view> labels;
+  std::vector<bool> is_covered(puzzle.terrain.size());
+  for (const PieceClass& piece_class : puzzle.classes) {
+    require_valid(std::ranges::is_sorted(piece_class.pieces, {}, &Piece::start_anchor),
+                  "the pieces of a class are not ascending");
+    for (const Piece& piece : piece_class.pieces) {
+      require_valid(is_piece_label(piece.label) && labels.insert(piece.label).second,
+                    "a label is malformed or duplicated");
+      const std::vector<CellIndex> cells =
+          find_covered_cells(puzzle, piece_class, piece.start_anchor)
+              .value_or(std::vector<CellIndex>{});
+      require_valid(!cells.empty(), "a piece is off the board");
+      for (const CellIndex cell : cells) {
+        require_valid(piece_class.is_cell_allowed[cell] && !is_covered[cell],
+                      "a piece is on a forbidden or occupied cell");
+        is_covered[cell] = true;
+      }
+    }
+  }
+  require_valid(labels.size() <= kMaxPieceCount, "there are too many pieces");
+  const auto get_first_anchor = [](const PieceClass& piece_class) {
+    return piece_class.pieces[0].start_anchor;
+  };
+  require_valid(std::ranges::is_sorted(puzzle.classes, {}, get_first_anchor),
+                "the classes are not ascending");
+}
+
+}  // namespace
+
+std::string serialize_puzzle(const Puzzle& puzzle) {
+  std::string text(kHeader);
+  const auto output = std::back_inserter(text);
+  const auto append_cells = [&](const std::vector<CellIndex>& cells) {
+    fmt::format_to(output, " {}", cells.size());
+    for (const CellIndex cell : cells) fmt::format_to(output, " {}", cell);
+  };
+  fmt::format_to(output, "{} {} {} {} ", get_kind_name(puzzle.kind), get_metric_name(puzzle.metric),
+                 puzzle.row_count, puzzle.column_count);
+  std::ranges::transform(puzzle.terrain, output, get_terrain_symbol);
+  fmt::format_to(output, "\n{}", puzzle.classes.size());
+  for (const PieceClass& piece_class : puzzle.classes) {
+    fmt::format_to(output, "\n{:d} {:d} ", piece_class.moves_horizontally,
+                   piece_class.moves_vertically);
+    for (const bool is_allowed : piece_class.is_cell_allowed) text += is_allowed ? '+' : '.';
+    fmt::format_to(output, " {}", piece_class.shape.size());
+    for (const CellOffset offset : piece_class.shape) {
+      fmt::format_to(output, " {} {}", offset.row, offset.column);
+    }
+    fmt::format_to(output, " {}", piece_class.pieces.size());
+    for (const Piece& piece : piece_class.pieces) {
+      fmt::format_to(output, " {} {}", piece.label, piece.start_anchor);
+    }
+  }
+  fmt::format_to(output, "\n{}", puzzle.goals.size());
+  for (const Goal& goal : puzzle.goals) {
+    fmt::format_to(output, "\n{}", goal.placements.size());
+    for (const GoalPlacement& placement : goal.placements) {
+      fmt::format_to(output, " {}", placement.class_index);
+      append_cells(placement.anchors);
+    }
+    append_cells(goal.empty_cells);
+  }
+  text += '\n';
+  return text;
+}
+
+Puzzle deserialize_puzzle(std::string_view canonical_puzzle) {
+  require_valid(canonical_puzzle.starts_with(kHeader), "the format version is not 1");
+  TokenReader reader(canonical_puzzle.substr(kHeader.size()));
+  Puzzle puzzle;
+  puzzle.kind = parse_kind(reader.read_token());
+  puzzle.metric = parse_metric(reader.read_token());
+  puzzle.row_count = reader.read_integer(1, kMaxBoardSide);
+  puzzle.column_count = reader.read_integer(1, kMaxBoardSide);
+  for (const char symbol : reader.read_token()) {
+    puzzle.terrain.push_back(parse_terrain_symbol(symbol));
+  }
+  require_valid(std::cmp_equal(puzzle.terrain.size(), puzzle.row_count * puzzle.column_count),
+                "the terrain differs in size from the board");
+  for (int count = reader.read_length(1); count > 0; --count) {
+    puzzle.classes.push_back(read_class(reader, puzzle));
+  }
+  validate_start(puzzle);
+  for (int count = reader.read_length(0); count > 0; --count) {
+    puzzle.goals.push_back(read_goal(reader, puzzle));
+  }
+  // Each puzzle has one spelling, so equal hashes mean equal puzzles and conversely.
+  require_valid(serialize_puzzle(puzzle) == canonical_puzzle, "the text is not in canonical form");
+  return puzzle;
+}
+
+}  // namespace neroli

@@ -1,0 +1,192 @@
+#include "puzzle/position.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "puzzle/cell_grid.h"
+#include "puzzle/definition.h"
+
+namespace neroli {
+namespace {
+
+std::optional<CellIndex> offset_cell(const Puzzle& puzzle, CellIndex cell, CellOffset offset) {
+  const int row = (cell / puzzle.column_count) + offset.row;
+  const int column = (cell % puzzle.column_count) + offset.column;
+  if (row < 0 || row >= puzzle.row_count || column < 0 || column >= puzzle.column_count) {
+    return std::nullopt;
+  }
+  return static_cast<CellIndex>((row * puzzle.column_count) + column);
+}
+
+// Returns the index of the piece on each cell.
+std::vector<std::optional<std::size_t>> map_cells_to_pieces(const Puzzle& puzzle,
+                                                            const PieceAnchors& anchors) {
+  std::vector<std::optional<std::size_t>> occupants(puzzle.terrain.size());
+  const std::vector<PieceView> pieces = list_pieces(puzzle);
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    for (const CellIndex cell :
+         get_covered_cells(puzzle, *pieces[index].piece_class, anchors.at(index))) {
+      occupants[cell] = index;
+    }
+  }
+  return occupants;
+}
+
+CellGrid draw_terrain(const Puzzle& puzzle) {
+  CellGrid grid{.row_count = puzzle.row_count, .column_count = puzzle.column_count};
+  for (const Terrain terrain : puzzle.terrain) {
+    grid.cells.emplace_back(1, get_terrain_symbol(terrain));
+  }
+  return grid;
+}
+
+bool is_single_move(Metric metric, std::string_view path) {
+  if (path.empty()) return false;
+  if (metric == Metric::kStep) return path.size() == 1;
+  return metric == Metric::kPiece || path.find_first_not_of(path[0]) == std::string_view::npos;
+}
+
+}  // namespace
+
+char get_terrain_symbol(Terrain terrain) {
+  if (terrain == Terrain::kFloor) return '.';
+  return terrain == Terrain::kWall ? '#' : '-';
+}
+
+Terrain parse_terrain_symbol(char symbol) {
+  if (symbol == '#') return Terrain::kWall;
+  return symbol == '-' ? Terrain::kGate : Terrain::kFloor;
+}
+
+std::vector<PieceView> list_pieces(const Puzzle& puzzle) {
+  std::vector<PieceView> pieces;
+  for (std::size_t class_index = 0; class_index < puzzle.classes.size(); ++class_index) {
+    const PieceClass& piece_class = puzzle.classes[class_index];
+    for (const Piece& piece : piece_class.pieces) {
+      pieces.push_back({.piece = &piece, .piece_class = &piece_class, .class_index = class_index});
+    }
+  }
+  return pieces;
+}
+
+Position get_start_position(const Puzzle& puzzle) {
+  Position position;
+  for (const PieceView& view : list_pieces(puzzle)) position.push_back(view.piece->start_anchor);
+  return position;
+}
+
+std::optional<std::vector<CellIndex>> find_covered_cells(const Puzzle& puzzle,
+                                                         const PieceClass& piece_class,
+                                                         CellIndex anchor) {
+  std::vector<CellIndex> cells;
+  cells.reserve(piece_class.shape.size());
+  for (const CellOffset offset : piece_class.shape) {
+    const std::optional<CellIndex> cell = offset_cell(puzzle, anchor, offset);
+    if (!cell) return std::nullopt;
+    cells.push_back(*cell);
+  }
+  return cells;
+}
+
+std::vector<CellIndex> get_covered_cells(const Puzzle& puzzle, const PieceClass& piece_class,
+                                         CellIndex anchor) {
+  auto cells = find_covered_cells(puzzle, piece_class, anchor);
+  CHECK(cells.has_value(), "the piece at anchor={} is off the board", anchor);
+  return std::move(*cells);
+}
+
+std::optional<CellIndex> find_step_destination(const Puzzle& puzzle, const PieceAnchors& anchors,
+                                               std::size_t piece_index, char direction) {
+  const PieceClass& piece_class = *list_pieces(puzzle).at(piece_index).piece_class;
+  CellOffset step;
+  if (piece_class.moves_vertically && (direction == 'U' || direction == 'D')) {
+    step.row = direction == 'D' ? 1 : -1;
+  } else if (piece_class.moves_horizontally && (direction == 'L' || direction == 'R')) {
+    step.column = direction == 'R' ? 1 : -1;
+  } else {
+    return std::nullopt;
+  }
+  const std::optional<CellIndex> destination = offset_cell(puzzle, anchors[piece_index], step);
+  if (!destination) return std::nullopt;
+  const auto cells = find_covered_cells(puzzle, piece_class, *destination);
+  if (!cells) return std::nullopt;
+  const auto occupants = map_cells_to_pieces(puzzle, anchors);
+  const bool is_free = std::ranges::all_of(*cells, [&](CellIndex cell) {
+    return piece_class.is_cell_allowed[cell] &&
+           occupants[cell].value_or(piece_index) == piece_index;
+  });
+  return is_free ? destination : std::nullopt;
+}
+
+std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Move> moves) {
+  const std::vector<PieceView> pieces = list_pieces(puzzle);
+  std::vector<PieceAnchors> history{get_start_position(puzzle)};
+  for (const Move& move : moves) {
+    const auto make_error = [&](std::string_view cause) {
+      return InputError(fmt::format("move {} (piece {}, path {}): {}", history.size(),
+                                    quote_text(move.piece), quote_text(move.path), cause));
+    };
+    const auto match = std::ranges::find_if(
+        pieces, [&](const PieceView& view) { return view.piece->label == move.piece; });
+    if (match == pieces.end()) throw make_error("the puzzle has no such piece");
+    if (!is_single_move(puzzle.metric, move.path)) {
+      throw make_error(
+          fmt::format("the path is not one move in the {} metric", get_metric_name(puzzle.metric)));
+    }
+    const auto piece_index = static_cast<std::size_t>(match - pieces.begin());
+    PieceAnchors anchors = history.back();
+    for (std::size_t step = 0; step < move.path.size(); ++step) {
+      const auto destination = find_step_destination(puzzle, anchors, piece_index, move.path[step]);
+      if (!destination) throw make_error(fmt::format("step {} is illegal", step + 1));
+      anchors[piece_index] = *destination;
+    }
+    history.push_back(std::move(anchors));
+  }
+  return history;
+}
+
+bool is_goal_position(const Puzzle& puzzle, const PieceAnchors& anchors) {
+  const std::vector<PieceView> pieces = list_pieces(puzzle);
+  const auto occupants = map_cells_to_pieces(puzzle, anchors);
+  const auto is_placed = [&](const GoalPlacement& placement) {
+    return std::ranges::any_of(placement.anchors, [&](CellIndex anchor) {
+      const std::optional<std::size_t> occupant = occupants[anchor];
+      return occupant && anchors[*occupant] == anchor &&
+             pieces[*occupant].class_index == placement.class_index;
+    });
+  };
+  const auto is_empty = [&](CellIndex cell) { return !occupants[cell].has_value(); };
+  return std::ranges::any_of(puzzle.goals, [&](const Goal& goal) {
+    return std::ranges::all_of(goal.placements, is_placed) &&
+           std::ranges::all_of(goal.empty_cells, is_empty);
+  });
+}
+
+std::vector<std::string> format_position_rows(const Puzzle& puzzle, const PieceAnchors& anchors) {
+  const std::vector<PieceView> pieces = list_pieces(puzzle);
+  const auto occupants = map_cells_to_pieces(puzzle, anchors);
+  CellGrid grid = draw_terrain(puzzle);
+  for (std::size_t cell = 0; cell < occupants.size(); ++cell) {
+    if (const auto occupant = occupants[cell]) grid.cells[cell] = pieces[*occupant].piece->label;
+  }
+  return format_grid_rows(grid);
+}
+
+std::vector<std::string> format_goal_rows(const Puzzle& puzzle, const Goal& goal) {
+  CellGrid grid = draw_terrain(puzzle);
+  for (const CellIndex cell : goal.empty_cells) grid.cells[cell] = '_';
+  std::vector<std::size_t> placed_counts(puzzle.classes.size());
+  for (const GoalPlacement& placement : goal.placements) {
+    const PieceClass& piece_class = puzzle.classes[placement.class_index];
+    const Piece& piece = piece_class.pieces.at(placed_counts[placement.class_index]++);
+    for (const CellIndex cell : get_covered_cells(puzzle, piece_class, placement.anchors.at(0))) {
+      grid.cells[cell] = piece.label;
+    }
+  }
+  return format_grid_rows(grid);
+}
+
+}  // namespace neroli

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "puzzle/puzzle.h"
+#include "puzzle/result.h"
+
+namespace neroli {
+
+// The anchor of each piece, in the order of list_pieces. Unlike a Position it need not be ascending
+// within a class, so it tracks labels. Every Position is a valid PieceAnchors.
+using PieceAnchors = std::vector<CellIndex>;
+
+// A view of one piece, valid as long as its Puzzle.
+struct PieceView {
+  const Piece* piece = nullptr;
+  const PieceClass* piece_class = nullptr;
+  std::size_t class_index = 0;
+};
+
+// Returns all pieces, class by class.
+std::vector<PieceView> list_pieces(const Puzzle& puzzle);
+
+Position get_start_position(const Puzzle& puzzle);
+
+// Returns the ascending cells that a piece covers from `anchor`, or nullopt if one is off the
+// board.
+std::optional<std::vector<CellIndex>> find_covered_cells(const Puzzle& puzzle,
+                                                         const PieceClass& piece_class,
+                                                         CellIndex anchor);
+
+// Like find_covered_cells. Precondition: the piece is on the board.
+std::vector<CellIndex> get_covered_cells(const Puzzle& puzzle, const PieceClass& piece_class,
+                                         CellIndex anchor);
+
+// Returns the piece's anchor after one step in `direction` (U, D, L or R), or nullopt if the step
+// is illegal.
+std::optional<CellIndex> find_step_destination(const Puzzle& puzzle, const PieceAnchors& anchors,
+                                               std::size_t piece_index, char direction);
+
+// Returns the start and the anchors after each move. Throws InputError, naming the move, if one
+// is illegal or is not a single move of the puzzle's metric.
+std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Move> moves);
+
+// True if any of the puzzle's goals holds.
+bool is_goal_position(const Puzzle& puzzle, const PieceAnchors& anchors);
+
+// Returns the rows of a `start` grid that has the pieces on `anchors`. A piece hides a gate.
+std::vector<std::string> format_position_rows(const Puzzle& puzzle, const PieceAnchors& anchors);
+
+// Returns the rows of a `goal` grid. A placement with several anchors is drawn on the first.
+std::vector<std::string> format_goal_rows(const Puzzle& puzzle, const Goal& goal);
+
+// Returns the symbol of an empty cell: '.', '#' or '-'.
+char get_terrain_symbol(Terrain terrain);
+
+// The inverse of get_terrain_symbol; any other symbol is floor.
+Terrain parse_terrain_symbol(char symbol);
+
+}  // namespace neroli

@@ -1,0 +1,345 @@
+#include "puzzle/resolver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "puzzle/cell_grid.h"
+#include "puzzle/position.h"
+#include "puzzle/warnings.h"
+
+namespace neroli {
+namespace {
+
+// A piece of the start grid, before it is assigned to a class.
+struct DeclaredPiece {
+  std::string label{};
+  std::vector<CellIndex> cells{};
+  std::vector<CellOffset> shape{};
+  bool moves_horizontally = true;
+  bool moves_vertically = true;
+  std::vector<bool> mask{};                  // False on walls and outside `allowed`.
+  std::optional<std::size_t> group_index{};  // Index into `interchangeable`.
+  bool is_named_by_goal = false;
+  std::size_t class_index = 0;
+};
+
+bool have_same_rules(const DeclaredPiece& left, const DeclaredPiece& right) {
+  return std::tie(left.shape, left.moves_horizontally, left.moves_vertically, left.mask) ==
+         std::tie(right.shape, right.moves_horizontally, right.moves_vertically, right.mask);
+}
+
+// Sorts and deduplicates `goals`, so that equal puzzles have equal canonical forms.
+void normalize_goals(std::vector<Goal>& goals) {
+  const auto is_placement_less = [](const GoalPlacement& left, const GoalPlacement& right) {
+    return std::tie(left.class_index, left.anchors) < std::tie(right.class_index, right.anchors);
+  };
+  for (Goal& goal : goals) std::ranges::sort(goal.placements, is_placement_less);
+  std::ranges::sort(goals, [&](const Goal& left, const Goal& right) {
+    if (left.placements == right.placements) return left.empty_cells < right.empty_cells;
+    return std::ranges::lexicographical_compare(left.placements, right.placements,
+                                                is_placement_less);
+  });
+  goals.erase(std::unique(goals.begin(), goals.end()), goals.end());
+}
+
+class Resolver {
+ public:
+  explicit Resolver(const PuzzleDefinition& definition)
+      : definition_(definition), start_(parse_cell_grid("start", definition.start)) {}
+
+  Puzzle build_puzzle() && {
+    const bool is_parking = definition_.kind == PuzzleKind::kParking;
+    puzzle_.name = definition_.name;
+    puzzle_.kind = definition_.kind;
+    puzzle_.metric = definition_.metric.value_or(is_parking ? Metric::kSlide : Metric::kPiece);
+    read_start();
+    restrict_axes();
+    if (is_parking) restrict_vehicle_axes();
+    read_masks();
+    read_groups();
+    if (is_parking && definition_.goals.empty()) {
+      read_target();
+    } else {
+      read_goal_grids();
+    }
+    assign_classes();
+    // Until here, a placement's class_index is an index into pieces_.
+    for (Goal& goal : puzzle_.goals) {
+      for (GoalPlacement& placement : goal.placements) {
+        placement.class_index = pieces_[placement.class_index].class_index;
+      }
+    }
+    normalize_goals(puzzle_.goals);
+    return std::move(puzzle_);
+  }
+
+ private:
+  [[nodiscard]] std::optional<std::size_t> find_piece_index(std::string_view label) const {
+    const auto match = std::ranges::find(pieces_, label, &DeclaredPiece::label);
+    if (match == pieces_.end()) return std::nullopt;
+    return match - pieces_.begin();
+  }
+
+  [[nodiscard]] std::size_t get_piece_index(const char* key, std::string_view label) const {
+    if (const auto index = find_piece_index(label)) return *index;
+    throw PuzzleError(key, fmt::format("piece {} is absent from start", quote_text(label)));
+  }
+
+  [[nodiscard]] CellGrid parse_board_grid(const std::string& key, std::string_view text) const {
+    CellGrid grid = parse_cell_grid(key, text);
+    if (grid.row_count == start_.row_count && grid.column_count == start_.column_count) return grid;
+    const bool has_same_width = grid.column_count == start_.column_count;
+    throw PuzzleError(
+        {key, has_same_width ? std::min(grid.row_count, start_.row_count) + 1 : 1,
+         has_same_width ? 1 : std::min(grid.column_count, start_.column_count) + 1,
+         fmt::format("the grid has {} rows and {} columns, but start has {} and {}", grid.row_count,
+                     grid.column_count, start_.row_count, start_.column_count)});
+  }
+
+  void read_start() {
+    puzzle_.row_count = start_.row_count;
+    puzzle_.column_count = start_.column_count;
+    std::vector<bool> is_open;
+    for (const std::string& cell : start_.cells) {
+      puzzle_.terrain.push_back(parse_terrain_symbol(cell[0]));
+      is_open.push_back(puzzle_.terrain.back() != Terrain::kWall);
+    }
+    for (const auto& [label, cells] : collect_labeled_cells(start_, ".#-")) {
+      pieces_.push_back({.label = label,
+                         .cells = cells,
+                         .shape = compute_shape(cells, start_.column_count),
+                         .mask = is_open});
+    }
+    std::ranges::sort(pieces_, {}, [](const DeclaredPiece& piece) { return piece.cells[0]; });
+    if (pieces_.empty()) throw PuzzleError("start", "the grid has no piece");
+    if (pieces_.size() > kMaxPieceCount) {
+      throw PuzzleError(locate_diagnostic(
+          start_, pieces_[kMaxPieceCount].cells[0],
+          fmt::format("the grid has {} pieces, the limit is {}", pieces_.size(), kMaxPieceCount)));
+    }
+  }
+
+  void restrict_axes() {
+    for (const std::string& label : definition_.horizontal) {
+      pieces_[get_piece_index("horizontal", label)].moves_vertically = false;
+    }
+    for (const std::string& label : definition_.vertical) {
+      DeclaredPiece& piece = pieces_[get_piece_index("vertical", label)];
+      if (!piece.moves_vertically) {
+        throw PuzzleError("vertical", fmt::format("piece {} is also in horizontal", label));
+      }
+      piece.moves_horizontally = false;
+    }
+  }
+
+  void restrict_vehicle_axes() {
+    for (DeclaredPiece& piece : pieces_) {
+      const auto make_error = [&](std::string_view cause) {
+        return PuzzleError(locate_diagnostic(
+            start_, piece.cells[0], fmt::format("parking piece {} {}", piece.label, cause)));
+      };
+      bool is_row = true;
+      bool is_column = true;
+      for (int index = 0; std::cmp_less(index, piece.shape.size()); ++index) {
+        is_row = is_row && piece.shape[index] == CellOffset{.row = 0, .column = index};
+        is_column = is_column && piece.shape[index] == CellOffset{.row = index, .column = 0};
+      }
+      if (!is_row && !is_column) throw make_error("is not one straight line of adjacent cells");
+      piece.moves_horizontally = piece.moves_horizontally && is_row;
+      piece.moves_vertically = piece.moves_vertically && is_column;
+      if (piece.moves_horizontally && piece.moves_vertically) {
+        throw make_error("has one cell: list it in horizontal or vertical");
+      }
+      if (!piece.moves_horizontally && !piece.moves_vertically) {
+        throw make_error(is_row ? "is horizontal, but is listed in vertical"
+                                : "is vertical, but is listed in horizontal");
+      }
+    }
+  }
+
+  void read_masks() {
+    for (const auto& [label, text] : definition_.allowed) {
+      DeclaredPiece& piece = pieces_[get_piece_index("allowed", label)];
+      const CellGrid grid = parse_board_grid("allowed." + label, text);
+      for (std::size_t cell = 0; cell < grid.cells.size(); ++cell) {
+        if (grid.cells[cell] != "+") piece.mask[cell] = false;
+      }
+      for (const CellIndex cell : piece.cells) {
+        if (piece.mask[cell]) continue;
+        throw PuzzleError(locate_diagnostic(
+            grid, cell, fmt::format("piece {} starts on this cell, which is not \"+\"", label)));
+      }
+    }
+  }
+
+  void read_groups() {
+    constexpr const char* kKey = "interchangeable";
+    for (std::size_t index = 0; index < definition_.interchangeable.size(); ++index) {
+      const std::vector<std::string>& labels = definition_.interchangeable[index];
+      for (const std::string& label : labels) {
+        DeclaredPiece& piece = pieces_[get_piece_index(kKey, label)];
+        if (piece.group_index) {
+          throw PuzzleError(kKey, fmt::format("piece {} is listed more than once", label));
+        }
+        piece.group_index = index;
+        const DeclaredPiece& first = pieces_[get_piece_index(kKey, labels[0])];
+        if (have_same_rules(first, piece)) continue;
+        const char* difference = first.mask == piece.mask ? "axes" : "allowed masks";
+        throw PuzzleError(kKey, fmt::format("pieces {} and {} have different {}", labels[0], label,
+                                            first.shape == piece.shape ? difference : "shapes"));
+      }
+    }
+  }
+
+  // Returns the indices of the piece and of the pieces that are interchangeable with it.
+  [[nodiscard]] std::vector<std::size_t> list_group_members(std::size_t piece_index) const {
+    const std::optional<std::size_t> group_index = pieces_[piece_index].group_index;
+    if (!group_index) return {piece_index};
+    std::vector<std::size_t> members;
+    for (std::size_t index = 0; index < pieces_.size(); ++index) {
+      if (pieces_[index].group_index == group_index) members.push_back(index);
+    }
+    return members;
+  }
+
+  void mark_named_by_goal(std::size_t piece_index) {
+    if (pieces_[piece_index].is_named_by_goal) return;
+    for (const std::size_t member : list_group_members(piece_index)) {
+      pieces_[member].is_named_by_goal = true;
+    }
+  }
+
+  [[nodiscard]] std::string choose_target_label() const {
+    if (definition_.target) return *definition_.target;
+    const bool has_a = find_piece_index("A").has_value();
+    if (has_a == find_piece_index("X").has_value()) {
+      throw PuzzleError("target", fmt::format("start has {}: set target to the label of the piece "
+                                              "that must reach the exit",
+                                              has_a ? "both A and X" : "neither A nor X"));
+    }
+    return has_a ? "A" : "X";
+  }
+
+  // Returns the anchor at which `piece` touches `edge` in its own lane.
+  [[nodiscard]] CellIndex compute_exit_anchor(const DeclaredPiece& piece, Edge edge) const {
+    const int length = static_cast<int>(piece.cells.size());
+    int row = piece.cells[0] / start_.column_count;
+    int column = piece.cells[0] % start_.column_count;
+    if (piece.moves_horizontally) {
+      column = edge == Edge::kLeft ? 0 : start_.column_count - length;
+    } else {
+      row = edge == Edge::kTop ? 0 : start_.row_count - length;
+    }
+    return static_cast<CellIndex>((row * start_.column_count) + column);
+  }
+
+  void read_target() {
+    const std::size_t index = get_piece_index("target", choose_target_label());
+    const DeclaredPiece& target = pieces_[index];
+    const Edge edge = definition_.exit.value_or(Edge::kRight);
+    if (target.moves_horizontally != (edge == Edge::kLeft || edge == Edge::kRight)) {
+      throw PuzzleError(locate_diagnostic(
+          start_, target.cells[0],
+          fmt::format("target {} moves {} and cannot reach exit = \"{}\"", target.label,
+                      target.moves_horizontally ? "horizontally" : "vertically",
+                      get_edge_name(edge))));
+    }
+    mark_named_by_goal(index);
+    std::vector<CellIndex> anchors;
+    for (const std::size_t member : list_group_members(index)) {
+      anchors.push_back(compute_exit_anchor(pieces_[member], edge));
+    }
+    std::ranges::sort(anchors);
+    anchors.erase(std::unique(anchors.begin(), anchors.end()), anchors.end());
+    puzzle_.goals.emplace_back().placements.push_back({.class_index = index, .anchors = anchors});
+  }
+
+  GoalPlacement read_placement(const CellGrid& grid, const std::string& label,
+                               const std::vector<CellIndex>& cells) {
+    const auto make_error = [&](CellIndex cell, std::string_view cause) {
+      return PuzzleError(locate_diagnostic(grid, cell, fmt::format("piece {} {}", label, cause)));
+    };
+    const std::optional<std::size_t> index = find_piece_index(label);
+    if (!index) throw make_error(cells[0], "is absent from start");
+    if (compute_shape(cells, grid.column_count) != pieces_[*index].shape) {
+      throw make_error(cells[0], "has a different shape in start");
+    }
+    for (const CellIndex cell : cells) {
+      if (puzzle_.terrain[cell] == Terrain::kWall) throw make_error(cell, "lies on a wall");
+    }
+    mark_named_by_goal(*index);
+    return {.class_index = *index, .anchors = {cells[0]}};
+  }
+
+  void read_goal_grids() {
+    if (definition_.target || definition_.exit) {
+      throw PuzzleError(definition_.target ? "target" : "exit",
+                        "this key applies only with kind = \"parking\" and without goal");
+    }
+    for (const std::string& text : definition_.goals) {
+      const CellGrid grid = parse_board_grid(
+          definition_.goals.size() == 1 ? "goal"
+                                        : fmt::format("goal[{}]", puzzle_.goals.size() + 1),
+          text);
+      Goal& goal = puzzle_.goals.emplace_back();
+      for (const auto& [label, cells] : collect_labeled_cells(grid, ".#-_")) {
+        goal.placements.push_back(read_placement(grid, label, cells));
+      }
+      for (std::size_t cell = 0; cell < grid.cells.size(); ++cell) {
+        if (grid.cells[cell] == "_" && puzzle_.terrain[cell] != Terrain::kWall) {
+          goal.empty_cells.push_back(static_cast<CellIndex>(cell));
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] bool are_identical(const DeclaredPiece& left, const DeclaredPiece& right) const {
+    if (left.group_index || right.group_index) return left.group_index == right.group_index;
+    return !definition_.distinct && !left.is_named_by_goal && !right.is_named_by_goal &&
+           have_same_rules(left, right);
+  }
+
+  [[nodiscard]] PieceClass make_class(const DeclaredPiece& piece) const {
+    std::vector<bool> is_cell_allowed = piece.mask;
+    for (std::size_t cell = 0; cell < is_cell_allowed.size() && !piece.is_named_by_goal; ++cell) {
+      if (puzzle_.terrain[cell] == Terrain::kGate) is_cell_allowed[cell] = false;
+    }
+    return {.shape = piece.shape,
+            .moves_horizontally = piece.moves_horizontally,
+            .moves_vertically = piece.moves_vertically,
+            .is_cell_allowed = std::move(is_cell_allowed),
+            .pieces = {}};
+  }
+
+  void assign_classes() {
+    for (auto piece = pieces_.begin(); piece != pieces_.end(); ++piece) {
+      const auto identical = std::find_if(pieces_.begin(), piece, [&](const DeclaredPiece& other) {
+        return are_identical(other, *piece);
+      });
+      piece->class_index = identical == piece ? puzzle_.classes.size() : identical->class_index;
+      if (identical == piece) puzzle_.classes.push_back(make_class(*piece));
+      puzzle_.classes[piece->class_index].pieces.push_back(
+          {.label = piece->label, .start_anchor = piece->cells[0]});
+    }
+  }
+
+  const PuzzleDefinition& definition_;
+  CellGrid start_;
+  std::vector<DeclaredPiece> pieces_;  // Ascending by anchor.
+  Puzzle puzzle_;
+};
+
+}  // namespace
+
+ParsedPuzzle resolve_puzzle(PuzzleDefinition definition) {
+  Puzzle puzzle = Resolver(definition).build_puzzle();
+  std::vector<Diagnostic> warnings = collect_warnings(definition, puzzle);
+  return {.definition = std::move(definition),
+          .puzzle = std::move(puzzle),
+          .warnings = std::move(warnings)};
+}
+
+}  // namespace neroli

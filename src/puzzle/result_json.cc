@@ -1,0 +1,106 @@
+#include "puzzle/result_json.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "puzzle/definition.h"
+#include "puzzle/position.h"
+
+namespace neroli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+void require_field(bool is_valid, const char* field, const char* requirement) {
+  if (!is_valid) throw InputError(fmt::format("result field {} must be {}", field, requirement));
+}
+
+const Json& get_field(const Json& object, const char* field) {
+  require_field(object.contains(field), field, "present");
+  return object[field];
+}
+
+std::uint64_t decode_count(const Json& value, const char* field) {
+  require_field(value.is_number_unsigned() || (value.is_number_integer() && value >= 0), field,
+                "a non-negative integer");
+  return value.get<std::uint64_t>();
+}
+
+std::vector<std::uint64_t> decode_counts(const Json& object, const char* field) {
+  const Json& list = get_field(object, field);
+  require_field(list.is_array(), field, "a list");
+  std::vector<std::uint64_t> counts;
+  for (const Json& element : list) counts.push_back(decode_count(element, field));
+  return counts;
+}
+
+std::vector<Move> decode_moves(const Json& list) {
+  require_field(list.is_array(), "solution", "a list or null");
+  std::vector<Move> moves;
+  for (const Json& move : list) {
+    require_field(move.contains("piece") && move["piece"].is_string() && move.contains("path") &&
+                      move["path"].is_string(),
+                  "solution", "a list of objects with the strings piece and path");
+    moves.push_back({.piece = move["piece"], .path = move["path"]});
+  }
+  return moves;
+}
+
+}  // namespace
+
+Json encode_result(const PuzzleResult& result) {
+  Json solution = result.solution ? Json::array() : Json();
+  if (result.solution) {
+    for (const Move& move : *result.solution) {
+      solution.push_back({{"piece", move.piece}, {"path", move.path}});
+    }
+  }
+  return {{"reachable_positions", result.reachable_positions},
+          {"goal_positions", result.goal_positions},
+          {"depth_histogram", result.depth_histogram},
+          {"solvable", result.solvable ? Json(*result.solvable) : Json()},
+          {"optimal_moves", result.optimal_moves ? Json(*result.optimal_moves) : Json()},
+          {"solution", std::move(solution)}};
+}
+
+PuzzleResult decode_result(const Json& object) {
+  PuzzleResult result;
+  result.reachable_positions =
+      decode_count(get_field(object, "reachable_positions"), "reachable_positions");
+  result.goal_positions = decode_count(get_field(object, "goal_positions"), "goal_positions");
+  result.depth_histogram = decode_counts(object, "depth_histogram");
+  if (const Json& solvable = get_field(object, "solvable"); !solvable.is_null()) {
+    require_field(solvable.is_boolean(), "solvable", "true, false or null");
+    result.solvable = solvable.get<bool>();
+  }
+  if (const Json& optimal_moves = get_field(object, "optimal_moves"); !optimal_moves.is_null()) {
+    result.optimal_moves = decode_count(optimal_moves, "optimal_moves");
+  }
+  if (const Json& solution = get_field(object, "solution"); !solution.is_null()) {
+    result.solution = decode_moves(solution);
+  }
+  return result;
+}
+
+Json encode_hardest_start(const Puzzle& puzzle, const HardestStart& hardest) {
+  return {{"optimal_moves", hardest.distance_histogram.size() - 1},
+          {"distance_histogram", hardest.distance_histogram},
+          {"position", hardest.position},
+          {"start",
+           fmt::format("{}\n", fmt::join(format_position_rows(puzzle, hardest.position), "\n"))}};
+}
+
+HardestStart decode_hardest_start(const Json& object) {
+  HardestStart hardest;
+  hardest.distance_histogram = decode_counts(object, "distance_histogram");
+  for (const std::uint64_t anchor : decode_counts(object, "position")) {
+    require_field(anchor < std::uint64_t{kMaxBoardSide} * kMaxBoardSide, "position",
+                  "a list of cell indices");
+    hardest.position.push_back(static_cast<CellIndex>(anchor));
+  }
+  return hardest;
+}
+
+}  // namespace neroli

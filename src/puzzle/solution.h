@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "puzzle/puzzle.h"
+#include "puzzle/result.h"
+
+namespace neroli {
+
+// Returns the labels of the pieces that `moves` never moves, in the order of the start grid.
+std::vector<std::string> find_unmoved_pieces(const Puzzle& puzzle, std::span<const Move> moves);
+
+// Returns `move` in the notation of printed cards: the label, then the direction and cell count of
+// each straight segment. {"X", "RRR"} is "XR3" and {"B", "DDL"} is "BD2L1".
+std::string format_card_move(const Move& move);
+
+// Returns format_card_move of each move, separated by spaces.
+std::string format_card_solution(std::span<const Move> moves);
+
+}  // namespace neroli

@@ -1,0 +1,89 @@
+#include "puzzle/warnings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "puzzle/cell_grid.h"
+#include "puzzle/position.h"
+#include "puzzle/text.h"
+
+namespace neroli {
+namespace {
+
+bool is_connected(const std::vector<CellOffset>& shape) {
+  constexpr std::array<CellOffset, 4> kSteps{{{-1, 0}, {1, 0}, {0, -1}, {0, 1}}};
+  std::vector<bool> is_visited(shape.size());
+  std::vector<CellOffset> visited{shape[0]};
+  is_visited[0] = true;
+  for (std::size_t index = 0; index < visited.size(); ++index) {
+    for (const CellOffset step : kSteps) {
+      const CellOffset neighbor{.row = visited[index].row + step.row,
+                                .column = visited[index].column + step.column};
+      const auto match = std::ranges::lower_bound(shape, neighbor);
+      if (match == shape.end() || *match != neighbor || is_visited[match - shape.begin()]) continue;
+      is_visited[match - shape.begin()] = true;
+      visited.push_back(neighbor);
+    }
+  }
+  return visited.size() == shape.size();
+}
+
+bool has_legal_move(const Puzzle& puzzle) {
+  const Position start = get_start_position(puzzle);
+  for (std::size_t piece_index = 0; piece_index < start.size(); ++piece_index) {
+    for (const char direction : {'U', 'D', 'L', 'R'}) {
+      if (find_step_destination(puzzle, start, piece_index, direction)) return true;
+    }
+  }
+  return false;
+}
+
+// True if the class has several numeric labels that `definition` does not declare identical.
+bool has_identical_numbered_tiles(const PuzzleDefinition& definition,
+                                  const PieceClass& piece_class) {
+  const auto is_numbered = [](const Piece& piece) {
+    return parse_integer(piece.label).has_value();
+  };
+  const auto contains_class = [&](const std::vector<std::string>& labels) {
+    return std::ranges::find(labels, piece_class.pieces[0].label) != labels.end();
+  };
+  return std::ranges::count_if(piece_class.pieces, is_numbered) > 1 &&
+         std::ranges::none_of(definition.interchangeable, contains_class);
+}
+
+}  // namespace
+
+std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, const Puzzle& puzzle) {
+  const CellGrid start{.key = "start", .column_count = puzzle.column_count};
+  std::vector<Diagnostic> warnings;
+  const auto add_warning = [&](const Piece& piece, std::string_view cause) {
+    warnings.push_back(locate_diagnostic(start, piece.start_anchor,
+                                         fmt::format("piece {} {}", piece.label, cause)));
+  };
+  for (const PieceClass& piece_class : puzzle.classes) {
+    const bool is_class_connected = is_connected(piece_class.shape);
+    for (const Piece& piece : piece_class.pieces) {
+      if (!is_class_connected) {
+        add_warning(piece, "is disconnected; its cells move together as one rigid piece");
+      }
+      if (piece.label == "0" || piece.label == "o") {
+        add_warning(piece, "has a label that other formats use for an empty cell, which is \".\"");
+      } else if (piece.label == "x") {
+        add_warning(piece, "has a label that other formats use for a wall, which is \"#\"");
+      }
+    }
+    if (has_identical_numbered_tiles(definition, piece_class)) {
+      add_warning(piece_class.pieces[0],
+                  "and the other numbered tiles of its shape count as identical; set "
+                  "distinct = true to distinguish them");
+    }
+  }
+  if (!has_legal_move(puzzle)) {
+    warnings.push_back({.key = "start", .message = "the start has no legal move"});
+  }
+  return warnings;
+}
+
+}  // namespace neroli
