@@ -14,8 +14,7 @@ namespace neroli {
 [[nodiscard]] std::string render_start_svg(const Puzzle& puzzle);
 
 // Draws the start and the position after each move, captioned with the move.
-// Throws InputError if a move names an unknown piece or direction, or leaves the board. It does
-// not check that the moves are legal.
+// Throws InputError if a move is illegal, or if the sheet would show more than 500,000 pieces.
 [[nodiscard]] std::string render_solution_svg(const Puzzle& puzzle,
                                               const std::vector<Move>& solution);
 
