@@ -12,7 +12,7 @@ endif()
 
 option(NEROLI_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 option(NEROLI_BUILD_FUZZERS "Link the libFuzzer targets; requires clang" OFF)
-option(NEROLI_STATIC_LIBRARIES "Link third-party libraries statically where possible" ON)
+option(NEROLI_STATIC_LIBRARIES "Link third-party libraries statically where possible" OFF)
 add_compile_options(-Wall -Wextra -Werror)
 
 include(cmake/Dependencies.cmake)
@@ -26,3 +26,7 @@ foreach(module_file IN LISTS module_files test_files)
   cmake_path(GET module_file PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+if(TARGET neroli)
+  include(cmake/Packaging.cmake)
+endif()

@@ -56,7 +56,9 @@ configure_preset() {
 
 # build_preset PRESET [CMAKE_BUILD_OPTIONS...]
 build_preset() {
-  (cd "$repository_root" && cmake --build --parallel "$(get_job_count)" --preset "$@")
+  # If ccache is the compiler launcher, CCACHE_BASEDIR lets checkouts share its entries.
+  (cd "$repository_root" &&
+    CCACHE_BASEDIR=$repository_root cmake --build --parallel "$(get_job_count)" --preset "$@")
 }
 
 # test_preset PRESET [CTEST_OPTIONS...]

@@ -1,0 +1,23 @@
+include(GNUInstallDirs)
+
+install(TARGETS neroli)
+install(FILES packaging/neroli@.service DESTINATION lib/systemd/system)
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/neroli)
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The neroli developers <neroli@example.invalid>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed solver for sliding-block and parking puzzles")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Finds a puzzle's optimal solution, position count and depth histogram,\non one machine or a cluster.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION math)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS openssh-client)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst
+                                       ${PROJECT_SOURCE_DIR}/packaging/prerm)
+include(CPack)
