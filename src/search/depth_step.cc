@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "search/block_plan.h"
+#include "search/block_table.h"
+#include "search/key_array.h"
 #include "search/key_buffer.h"
-#include "search/key_set.h"
+#include "search/key_sorter.h"
 #include "search/run_writer.h"
 #include "search/slice_reader.h"
 
@@ -73,12 +75,12 @@ class BlockStepper final : public DepthStepper {
     task.output.accepted_digest += accepted_reader_.read_keys(block, current_keys_);
     task.output.candidate_digest += candidate_reader_.read_keys(block, next_keys_);
     table_.reset_keys((known_keys_.get_size() + (2 * current_keys_.get_size())) / key_word_count_);
-    table_.insert_keys(known_keys_.get_words());
-    table_.insert_keys(current_keys_.get_words());
+    table_.insert_keys(known_keys_.get_words(), nullptr);
+    table_.insert_keys(current_keys_.get_words(), nullptr);
     const std::size_t accepted_size = current_keys_.get_size();
-    current_keys_.append_words(table_.insert_keys(next_keys_.get_words()));
+    table_.insert_keys(next_keys_.get_words(), &current_keys_);
     task.admitted_writer.append_keys(
-        sort_unique_keys(current_keys_.get_words().subspan(accepted_size), key_word_count_));
+        sorter_.sort_unique_keys(current_keys_.get_words().subspan(accepted_size)));
   }
 
   void expand_block(PrefixInterval block, Task& task) {
@@ -92,21 +94,16 @@ class BlockStepper final : public DepthStepper {
       task.output.expanded_count += batch.size() / key_word_count_;
       task.output.successor_count += successors.size() / key_word_count_;
       goal_keys_.append_words(goal_keys);
-      known_keys_.clear();
-      for (std::size_t offset = 0; offset < successors.size(); offset += key_word_count_) {
-        const auto key = successors.subspan(offset, key_word_count_);
-        const bool is_local = key.back() >= block.first && key.back() <= block.last;
-        (is_local ? known_keys_ : remote_keys_).append_words(key);
-      }
-      next_keys_.append_words(table_.insert_keys(known_keys_.get_words()));
+      table_.insert_keys(partition_keys(successors, key_word_count_, block, remote_keys_),
+                         &next_keys_);
       if (remote_keys_.get_size() >= remote_word_limit_) flush_remote_keys(task);
     }
-    task.accepted_writer.append_keys(sort_unique_keys(next_keys_.get_words(), key_word_count_));
+    task.accepted_writer.append_keys(sorter_.sort_unique_keys(next_keys_.get_words()));
     record_goals(task);
   }
 
   void flush_remote_keys(Task& task) {
-    task.candidate_writer.append_keys(sort_unique_keys(remote_keys_.get_words(), key_word_count_));
+    task.candidate_writer.append_keys(sorter_.sort_unique_keys(remote_keys_.get_words()));
     task.candidate_writer.finish_runs();
     remote_keys_.clear();
   }
@@ -115,7 +112,7 @@ class BlockStepper final : public DepthStepper {
     if (goal_keys_.get_size() == 0) return;
     task.output.goal_count += goal_keys_.get_size() / key_word_count_;
     if (task.input.collect_goals) {
-      task.goal_writer.append_keys(sort_unique_keys(goal_keys_.get_words(), key_word_count_));
+      task.goal_writer.append_keys(sorter_.sort_unique_keys(goal_keys_.get_words()));
     }
     if (task.input.find_smallest_goal) {
       if (task.output.smallest_goal) goal_keys_.append_words(*task.output.smallest_goal);
@@ -132,7 +129,8 @@ class BlockStepper final : public DepthStepper {
   SliceReader previous_reader_{key_word_count_};
   SliceReader accepted_reader_{key_word_count_};
   SliceReader candidate_reader_{key_word_count_};
-  KeySet table_{key_word_count_};
+  BlockTable table_{key_word_count_};
+  KeySorter sorter_{key_word_count_};
   KeyBuffer known_keys_;
   KeyBuffer current_keys_;
   KeyBuffer next_keys_;

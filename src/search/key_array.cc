@@ -1,15 +1,17 @@
 #include "search/key_array.h"
 
 #include <algorithm>
+#include <cstring>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/key_array.cc"
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/simd_compress.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
-namespace hn = hwy::HWY_NAMESPACE;
 
 std::uint64_t sum_single_word_hashes(std::span<const KeyWord> keys) {
   const hn::ScalableTag<KeyWord> tag;
@@ -25,6 +27,35 @@ std::uint64_t sum_single_word_hashes(std::span<const KeyWord> keys) {
   return sum;
 }
 
+// Returns the number of words inside `interval`.
+std::size_t partition_words(std::span<KeyWord> keys, std::size_t key_word_count,
+                            PrefixInterval interval, KeyWord* outside_words) {
+  const WordTag tag;
+  const KeyWord span = interval.last - interval.first;
+  std::size_t inside_count = 0;
+  std::size_t offset = 0;
+  if (key_word_count <= std::min<std::size_t>(2, kWordLaneCount)) {
+    for (; offset + kWordLaneCount <= keys.size(); offset += kWordLaneCount) {
+      const auto words = hn::LoadU(tag, &keys[offset]);
+      auto prefixes = words;
+#if HWY_TARGET != HWY_SCALAR
+      if (key_word_count == 2) prefixes = hn::InterleaveUpper(tag, words, words);
+#endif
+      const auto is_outside =
+          hn::Gt(hn::Sub(prefixes, hn::Set(tag, interval.first)), hn::Set(tag, span));
+      store_compressed(words, is_outside, outside_words + offset - inside_count);
+      inside_count += store_compressed(words, hn::Not(is_outside), &keys[inside_count]);
+    }
+  }
+  for (; offset < keys.size(); offset += key_word_count) {
+    const bool is_inside = keys[offset + key_word_count - 1] - interval.first <= span;
+    KeyWord* output = is_inside ? &keys[inside_count] : outside_words + offset - inside_count;
+    std::memmove(output, &keys[offset], key_word_count * sizeof(KeyWord));
+    inside_count += is_inside ? key_word_count : 0;
+  }
+  return inside_count;
+}
+
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -32,6 +63,15 @@ HWY_AFTER_NAMESPACE();
 namespace neroli {
 
 HWY_EXPORT(sum_single_word_hashes);
+HWY_EXPORT(partition_words);
+
+std::span<KeyWord> partition_keys(std::span<KeyWord> keys, std::size_t key_word_count,
+                                  PrefixInterval interval, KeyBuffer& outside_keys) {
+  const std::size_t inside_count = HWY_DYNAMIC_DISPATCH(partition_words)(
+      keys, key_word_count, interval, outside_keys.reserve_words(keys.size()));
+  outside_keys.commit_words(keys.size() - inside_count);
+  return keys.first(inside_count);
+}
 
 KeyDigest compute_digest(std::span<const KeyWord> keys, std::size_t key_word_count) {
   if (key_word_count == 1) return {keys.size(), HWY_DYNAMIC_DISPATCH(sum_single_word_hashes)(keys)};

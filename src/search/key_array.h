@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <span>
 
+#include "search/depth_step.h"
+#include "search/key_buffer.h"
 #include "search/position_space.h"
 #include "search/run.h"
 
@@ -30,5 +32,10 @@ KeyDigest compute_digest(std::span<const KeyWord> keys, std::size_t key_word_cou
 // Precondition: `keys` is ascending.
 std::size_t count_words_up_to(std::span<const KeyWord> keys, std::size_t key_word_count,
                               KeyWord last_prefix);
+
+// Moves the keys inside `interval` to the front of `keys` and returns them. Appends the others to
+// `outside_keys`.
+std::span<KeyWord> partition_keys(std::span<KeyWord> keys, std::size_t key_word_count,
+                                  PrefixInterval interval, KeyBuffer& outside_keys);
 
 }  // namespace neroli

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "search/key_buffer.h"
+
+namespace neroli {
+
+// sort_unique_keys with scratch memory that is reused between calls.
+class KeySorter {
+ public:
+  explicit KeySorter(std::size_t key_word_count) : key_word_count_(key_word_count) {}
+
+  // Sorts `keys` in place and removes duplicates. Returns the shortened array.
+  std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys);
+
+ private:
+  void sort_wide_keys(std::span<KeyWord> entries, std::span<const KeyWord> keys);
+
+  std::size_t key_word_count_;
+  KeyBuffer network_scratch_;
+  KeyBuffer entries_;
+  KeyBuffer sorted_keys_;
+};
+
+}  // namespace neroli
