@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/check.h"
@@ -98,27 +99,30 @@ std::vector<CellIndex> get_covered_cells(const Puzzle& puzzle, const PieceClass&
   return std::move(*cells);
 }
 
-std::optional<CellIndex> find_step_destination(const Puzzle& puzzle, const PieceAnchors& anchors,
-                                               std::size_t piece_index, char direction) {
-  const PieceClass& piece_class = *list_pieces(puzzle).at(piece_index).piece_class;
-  CellOffset step;
-  if (piece_class.moves_vertically && (direction == 'U' || direction == 'D')) {
-    step.row = direction == 'D' ? 1 : -1;
-  } else if (piece_class.moves_horizontally && (direction == 'L' || direction == 'R')) {
-    step.column = direction == 'R' ? 1 : -1;
-  } else {
-    return std::nullopt;
-  }
-  const std::optional<CellIndex> destination = offset_cell(puzzle, anchors[piece_index], step);
-  if (!destination) return std::nullopt;
-  const auto cells = find_covered_cells(puzzle, piece_class, *destination);
-  if (!cells) return std::nullopt;
+std::vector<PieceStep> list_legal_steps(const Puzzle& puzzle, const PieceAnchors& anchors) {
+  constexpr std::array<std::pair<char, CellOffset>, 4> kDirections{
+      {{'U', {-1, 0}}, {'D', {1, 0}}, {'L', {0, -1}}, {'R', {0, 1}}}};
+  const std::vector<PieceView> pieces = list_pieces(puzzle);
   const auto occupants = map_cells_to_pieces(puzzle, anchors);
-  const bool is_free = std::ranges::all_of(*cells, [&](CellIndex cell) {
-    return piece_class.is_cell_allowed[cell] &&
-           occupants[cell].value_or(piece_index) == piece_index;
-  });
-  return is_free ? destination : std::nullopt;
+  std::vector<PieceStep> steps;
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    const PieceClass& piece_class = *pieces[index].piece_class;
+    for (const auto& [direction, step] : kDirections) {
+      if (!(step.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically))
+        continue;
+      const std::optional<CellIndex> destination = offset_cell(puzzle, anchors[index], step);
+      const auto is_free = [&](CellOffset offset) {
+        const std::optional<CellIndex> cell = offset_cell(puzzle, *destination, offset);
+        return cell && piece_class.is_cell_allowed[*cell] &&
+               occupants[*cell].value_or(index) == index;
+      };
+      if (destination && std::ranges::all_of(piece_class.shape, is_free)) {
+        steps.push_back(
+            {.piece_index = index, .direction = direction, .destination = *destination});
+      }
+    }
+  }
+  return steps;
 }
 
 std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Move> moves) {
@@ -138,10 +142,13 @@ std::vector<PieceAnchors> replay_moves(const Puzzle& puzzle, std::span<const Mov
     }
     const auto piece_index = static_cast<std::size_t>(match - pieces.begin());
     PieceAnchors anchors = history.back();
-    for (std::size_t step = 0; step < move.path.size(); ++step) {
-      const auto destination = find_step_destination(puzzle, anchors, piece_index, move.path[step]);
-      if (!destination) throw make_error(fmt::format("step {} is illegal", step + 1));
-      anchors[piece_index] = *destination;
+    for (std::size_t index = 0; index < move.path.size(); ++index) {
+      const std::vector<PieceStep> steps = list_legal_steps(puzzle, anchors);
+      const auto step = std::ranges::find_if(steps, [&](const PieceStep& candidate) {
+        return candidate.piece_index == piece_index && candidate.direction == move.path[index];
+      });
+      if (step == steps.end()) throw make_error(fmt::format("step {} is illegal", index + 1));
+      anchors[piece_index] = step->destination;
     }
     history.push_back(std::move(anchors));
   }

@@ -36,10 +36,14 @@ std::optional<std::vector<CellIndex>> find_covered_cells(const Puzzle& puzzle,
 std::vector<CellIndex> get_covered_cells(const Puzzle& puzzle, const PieceClass& piece_class,
                                          CellIndex anchor);
 
-// Returns the piece's anchor after one step in `direction` (U, D, L or R), or nullopt if the step
-// is illegal.
-std::optional<CellIndex> find_step_destination(const Puzzle& puzzle, const PieceAnchors& anchors,
-                                               std::size_t piece_index, char direction);
+// A move of one piece by one cell.
+struct PieceStep {
+  std::size_t piece_index = 0;
+  char direction = 'U';       // U, D, L or R.
+  CellIndex destination = 0;  // The piece's new anchor.
+};
+
+std::vector<PieceStep> list_legal_steps(const Puzzle& puzzle, const PieceAnchors& anchors);
 
 // Returns the start and the anchors after each move. Throws InputError, naming the move, if one
 // is illegal or is not a single move of the puzzle's metric.

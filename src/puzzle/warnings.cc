@@ -30,16 +30,6 @@ bool is_connected(const std::vector<CellOffset>& shape) {
   return visited.size() == shape.size();
 }
 
-bool has_legal_move(const Puzzle& puzzle) {
-  const Position start = get_start_position(puzzle);
-  for (std::size_t piece_index = 0; piece_index < start.size(); ++piece_index) {
-    for (const char direction : {'U', 'D', 'L', 'R'}) {
-      if (find_step_destination(puzzle, start, piece_index, direction)) return true;
-    }
-  }
-  return false;
-}
-
 // True if the class has several numeric labels that `definition` does not declare identical.
 bool has_identical_numbered_tiles(const PuzzleDefinition& definition,
                                   const PieceClass& piece_class) {
@@ -80,7 +70,7 @@ std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, con
                   "distinct = true to distinguish them");
     }
   }
-  if (!has_legal_move(puzzle)) {
+  if (list_legal_steps(puzzle, get_start_position(puzzle)).empty()) {
     warnings.push_back({.key = "start", .message = "the start has no legal move"});
   }
   return warnings;

@@ -1,0 +1,1 @@
+neroli_add_module(puzzle_generator DEPENDS neroli_puzzle neroli_reference)
