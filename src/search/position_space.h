@@ -59,8 +59,13 @@ class PositionSpace {
 };
 
 // Changes whenever the key of any position changes. Checkpoints of another version are ignored.
-inline constexpr std::uint32_t kKeyEncodingVersion = 1;
+inline constexpr std::uint32_t kKeyEncodingVersion = 2;
 
-std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle);
+// The top bit of every key word is 0.
+inline constexpr int kMaxWordBitCount = 63;
+
+// Tests pass a smaller `word_bit_limit` to give any puzzle wide keys.
+std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
+                                                           int word_bit_limit = kMaxWordBitCount);
 
 }  // namespace neroli

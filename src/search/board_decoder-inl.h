@@ -1,0 +1,202 @@
+// Highway includes this file once per target.
+
+#if defined(NEROLI_SEARCH_BOARD_DECODER_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_BOARD_DECODER_INL_H
+#undef NEROLI_SEARCH_BOARD_DECODER_INL_H
+#else
+#define NEROLI_SEARCH_BOARD_DECODER_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <algorithm>
+#include <bit>
+#include <vector>
+
+#include "search/board_layout.h"
+#include "search/key_batch.h"
+#include "search/simd_boards-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+// Converts a batch of keys to columns of bitboards, and finds the goal positions among them.
+template <std::size_t kWordCount>
+class BoardDecoder {
+ public:
+  BoardDecoder(const BoardLayout& layout, std::size_t max_key_count)
+      : layout_(layout),
+        free_board_indices_(assign_free_boards(layout)),
+        boards_((free_board_indices_.back() + 1) * kWordCount, max_key_count) {}
+
+  // Afterwards, the padding rows of the last block have no empty cells, and so no moves.
+  void decode_keys(KeyBatch& batch) {
+    const std::size_t key_count = batch.get_key_count();
+    row_count_ = hwy::RoundUpTo(key_count, Block::kRowCount);
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      KeyWord* column = get_free_cells(0).get_column(word);
+      for (std::size_t row = 0; row < row_count_; row += kLaneCount) {
+        store_words(broadcast_word(layout_.floor.words[word]), column + row);
+      }
+    }
+    for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
+      if (layout_.classes[index].bitmap_fields.empty()) {
+        decode_rank_fields(batch, index);
+      } else {
+        decode_bitmap_fields(batch, index);
+      }
+      remove_covered_cells(index);
+    }
+    if (!layout_.goals.empty()) find_goals(batch);
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      KeyWord* column = get_empty_cells().get_column(word);
+      std::fill(column + key_count, column + row_count_, 0);
+    }
+  }
+
+  [[nodiscard]] ColumnView get_anchors(std::size_t class_index) const {
+    return boards_.get_view().skip_columns(class_index * kWordCount);
+  }
+  // For a class with bitmap fields: the cells that no earlier class covers.
+  [[nodiscard]] ColumnView get_free_cells(std::size_t class_index) const {
+    return boards_.get_view().skip_columns(free_board_indices_[class_index] * kWordCount);
+  }
+  [[nodiscard]] ColumnView get_empty_cells() const {
+    return get_free_cells(layout_.classes.size());
+  }
+
+ private:
+  using Block = BoardBlock<kWordCount>;
+
+  // The free cells are updated in place, except after a class that needs them again for encoding.
+  static std::vector<std::size_t> assign_free_boards(const BoardLayout& layout) {
+    std::vector<std::size_t> indices{layout.classes.size()};
+    for (const BoardClass& board_class : layout.classes) {
+      indices.push_back(indices.back() + (board_class.bitmap_fields.empty() ? 0 : 1));
+    }
+    return indices;
+  }
+
+  void decode_rank_fields(const KeyBatch& batch, std::size_t class_index) {
+    const BoardClass& board_class = layout_.classes[class_index];
+    const ColumnView anchors = get_anchors(class_index);
+    const std::size_t row_count = row_count_;
+    // With consecutive anchors, a rank plus the bias is the anchor's bit. Otherwise it is the rank
+    // within one board word, which deposit_bits converts.
+    const bool is_consecutive = board_class.has_consecutive_anchors();
+    std::array<KeyWord, kWordCount> biases{};
+    KeyWord bias = is_consecutive ? board_class.anchor_bits.front() : 0;
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      biases[word] = bias;
+      bias -= is_consecutive ? 64 : std::popcount(board_class.anchors.words[word]);
+    }
+    const std::span<const KeyField> fields = board_class.rank_fields;
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      Block block = Block::create_empty();
+      for (const KeyField& field : fields) {
+        const KeyWord* keys = batch.get_key_column(field.word_index) + row;
+        block = block | Block::generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
+                  const WordVector key = load_words(keys + (vector * kLaneCount));
+                  const WordVector bit =
+                      (shift_right(key, field.shift) & broadcast_word(field.value_mask)) +
+                      broadcast_word(biases[word]);
+                  if constexpr (kWordCount == 1) return hn::Shl(broadcast_word(1), bit);
+                  return hn::IfThenZeroElse(is_nonzero(bit & broadcast_word(~KeyWord{63})),
+                                            hn::Shl(broadcast_word(1), bit & broadcast_word(63)));
+                });
+      }
+      block.store_rows(anchors, row);
+    }
+    if (is_consecutive) return;
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      KeyWord* column = anchors.get_column(word);
+      const KeyWord mask = board_class.anchors.words[word];
+      HWY_UNROLL(4)
+      for (std::size_t row = 0; row < row_count; ++row) {
+        column[row] = deposit_bits(column[row], mask);
+      }
+    }
+  }
+
+  void decode_bitmap_fields(const KeyBatch& batch, std::size_t class_index) {
+    const ColumnView anchors = get_anchors(class_index);
+    const ColumnView free_cells = get_free_cells(class_index);
+    const std::size_t row_count = row_count_;
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      Block::create_empty().store_rows(anchors, row);
+    }
+    for (const BitmapField& bitmap : layout_.classes[class_index].bitmap_fields) {
+      const KeyField field = bitmap.field;
+      const KeyWord* keys = batch.get_key_column(field.word_index);
+      const std::size_t first_word = kWordCount == 1 ? 0 : bitmap.first_board_word;
+      const std::size_t last_word = kWordCount == 1 ? 0 : bitmap.last_board_word;
+      const Bitboard cells = bitmap.cells;
+      HWY_UNROLL(4)
+      for (std::size_t row = 0; row < row_count; ++row) {
+        KeyWord value = (keys[row] >> field.shift) & field.value_mask;
+        for (std::size_t word = first_word; word <= last_word; ++word) {
+          const KeyWord mask = free_cells.get_column(word)[row] & cells.words[word];
+          anchors.get_column(word)[row] |= deposit_bits(value, mask);
+          value >>= hwy::PopCount(mask);
+        }
+      }
+    }
+  }
+
+  void remove_covered_cells(std::size_t class_index) {
+    const std::span<const int> offsets = layout_.classes[class_index].shape_offsets;
+    const ColumnView anchors = get_anchors(class_index);
+    const ColumnView input = get_free_cells(class_index);
+    const ColumnView output = get_free_cells(class_index + 1);
+    const std::size_t row_count = row_count_;
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      const Block covered_cells = Block::load_rows(anchors, row).cover_offsets(offsets);
+      Block::load_rows(input, row).remove_cells(covered_cells).store_rows(output, row);
+    }
+  }
+
+  // Returns a block whose first word is all ones in the rows that satisfy `goal`, and otherwise 0.
+  [[nodiscard]] HWY_INLINE Block test_goal(const BoardGoal& goal, std::size_t row) const {
+    const auto test_rows = [](const Block& block, bool expects_cells) HWY_ATTR {
+      return Block::generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
+        if (word > 0) return hn::Zero(kWordTag);
+        const RowMask has_cells = is_nonzero(block.merge_words(vector));
+        return hn::VecFromMask(kWordTag, expects_cells ? has_cells : hn::Not(has_cells));
+      });
+    };
+    const Block empty_cells = Block::load_rows(get_empty_cells(), row);
+    Block result =
+        test_rows(Block::broadcast_board(goal.empty_cells).remove_cells(empty_cells), false);
+    for (const BoardGoal::Placement& placement : goal.placements) {
+      if (!result.has_any_cell()) break;
+      const Block anchors = Block::load_rows(get_anchors(placement.class_index), row);
+      result = result & test_rows(anchors & Block::broadcast_board(placement.anchors), true);
+    }
+    return result;
+  }
+
+  void find_goals(KeyBatch& batch) const {
+    for (std::size_t row = 0; row < row_count_; row += Block::kRowCount) {
+      Block is_goal = Block::create_empty();
+      for (const BoardGoal& goal : layout_.goals) is_goal = is_goal | test_goal(goal, row);
+      if (!is_goal.has_any_cell()) continue;
+      std::array<KeyWord, Block::kRowCount> flags;
+      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+        store_words(is_goal.words[vector][0], &flags[vector * kLaneCount]);
+      }
+      for (std::size_t index = 0; index < flags.size(); ++index) {
+        if (flags[index] != 0) batch.add_goal(row + index);
+      }
+    }
+  }
+
+  const BoardLayout& layout_;
+  std::vector<std::size_t> free_board_indices_;  // By class, then one for the empty cells.
+  ColumnArray boards_;                           // The anchors of each class, then free cells.
+  std::size_t row_count_ = 0;
+};
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,207 @@
+// The move generator for BoardLayout. It works on one class at a time, in passes over the whole
+// batch, and compacts the rows between passes so that every vector lane does useful work:
+// positions -> (position, movable piece) -> (position, piece, destination) -> keys.
+
+#define HWY_WANT_AVX3_DL
+
+#include <memory>
+#include <vector>
+
+#include "search/board_layout.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/board_generator.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "search/board_decoder-inl.h"
+#include "search/board_encoder-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+namespace {
+
+template <std::size_t kWordCount>
+class BoardGenerator final : public MoveGenerator {
+ public:
+  explicit BoardGenerator(const BoardLayout& layout)
+      : layout_(layout),
+        batch_(layout.key_word_count, kMaxBatchSize),
+        decoder_(layout, kMaxBatchSize),
+        rows_(kColumnCount, 2 * kMaxBatchSize) {
+    encoders_.reserve(layout.classes.size());
+    for (std::size_t index = 0; index < layout.classes.size(); ++index) {
+      encoders_.emplace_back(layout, index);
+    }
+  }
+
+  [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
+
+  Expansion expand_keys(std::span<const KeyWord> keys) override {
+    batch_.load_keys(keys);
+    decoder_.decode_keys(batch_);
+    for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
+      const BoardClass& board_class = layout_.classes[index];
+      std::size_t row_count = find_movable_pieces(index);
+      if (row_count == 0) continue;
+      if (board_class.piece_count > 1) {
+        row_count = expand_set_rows<kWordCount, kColumnCount>(rows_, row_count);
+      }
+      find_destinations(board_class, row_count);
+      row_count = expand_set_rows<kWordCount, kEmptyCellsColumn>(rows_, row_count);
+      rank_destinations(board_class, row_count);
+      encoders_[index].append_successors({rows_.get_view().get_column(kRecordColumn), row_count},
+                                         decoder_, batch_);
+    }
+    return batch_.get_expansion();
+  }
+
+ private:
+  using Block = BoardBlock<kWordCount>;
+  using DirectionBlocks = std::array<Block, kDirectionCount>;
+
+  static constexpr std::size_t kMaxBatchSize = std::max<std::size_t>(128, 512 / kWordCount);
+
+  // The columns of `rows_`: a set of anchors, a move record, and the position's empty cells.
+  static constexpr std::size_t kRecordColumn = kWordCount;
+  static constexpr std::size_t kEmptyCellsColumn = kWordCount + 1;
+  static constexpr std::size_t kColumnCount = (2 * kWordCount) + 1;
+
+  // Writes one row per position in which the class can move, with the anchors of the movable
+  // pieces as its set. Returns the row count.
+  HWY_NOINLINE std::size_t find_movable_pieces(std::size_t class_index) {
+    const BoardClass& board_class = layout_.classes[class_index];
+    const ColumnView anchors = decoder_.get_anchors(class_index);
+    const ColumnView empty_cells = decoder_.get_empty_cells();
+    const ColumnView output = rows_.get_view();
+    const int stride = layout_.row_stride;
+    const std::size_t key_count = batch_.get_key_count();
+    WordVector indices = hn::Iota(kWordTag, 0);
+    std::size_t row_count = 0;
+    for (std::size_t row = 0; row < key_count; row += Block::kRowCount) {
+      const Block empty = Block::load_rows(empty_cells, row);
+      const auto find_steps = [&](DirectionIndex direction) HWY_ATTR __attribute__((always_inline)) {
+        return empty.fit_offsets(board_class.leading_offsets[direction],
+                                 Block::broadcast_board(board_class.step_destinations[direction]));
+      };
+      const Block movable = Block::load_rows(anchors, row) &
+                            ((find_steps(kRight) >> 1) | (find_steps(kLeft) << 1) |
+                             (find_steps(kDown) >> stride) | (find_steps(kUp) << stride));
+      HWY_UNROLL(4)
+      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+        const RowMask can_move = is_nonzero(movable.merge_words(vector));
+        for (std::size_t word = 0; word < kWordCount; ++word) {
+          store_selected(movable.words[vector][word], can_move,
+                         output.get_column(word) + row_count);
+          store_selected(empty.words[vector][word], can_move,
+                         output.get_column(kEmptyCellsColumn + word) + row_count);
+        }
+        store_selected(indices, can_move, output.get_column(kRecordColumn) + row_count);
+        row_count += hn::CountTrue(kWordTag, can_move);
+        indices += broadcast_word(kLaneCount);
+      }
+    }
+    return row_count;
+  }
+
+  // Returns the anchors that are one move from `source`. steps[d] has the anchors at which a step
+  // in direction d can end.
+  static HWY_INLINE Block follow_steps(const Block& source, const DirectionBlocks& steps,
+                                       int stride, Metric metric) {
+    DirectionBlocks ends{source, source, source, source};
+    const auto advance_ends = [&]() HWY_ATTR __attribute__((always_inline)) {
+      ends[kRight] = (ends[kRight] << 1) & steps[kRight];
+      ends[kLeft] = (ends[kLeft] >> 1) & steps[kLeft];
+      ends[kDown] = (ends[kDown] << stride) & steps[kDown];
+      ends[kUp] = (ends[kUp] >> stride) & steps[kUp];
+      return ends[kRight] | ends[kLeft] | ends[kDown] | ends[kUp];
+    };
+    Block frontier = advance_ends();
+    if (metric == Metric::kStep) return frontier;
+    Block reached = source;
+    do {
+      reached = reached | frontier;
+      if (metric == Metric::kPiece) ends = {frontier, frontier, frontier, frontier};
+      frontier = advance_ends().remove_cells(reached);
+    } while (frontier.has_any_cell());
+    return reached.remove_cells(source);
+  }
+
+  // Replaces the set of each row by the destinations of the piece at the set's lowest anchor, and
+  // adds that anchor's rank to the record.
+  HWY_NOINLINE void find_destinations(const BoardClass& board_class, std::size_t row_count) {
+    const ColumnView rows = rows_.get_view();
+    const std::span<const int> offsets = board_class.shape_offsets;
+    const int stride = layout_.row_stride;
+    const Metric metric = layout_.metric;
+    Block::create_empty().store_rows(rows, row_count);
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      const Block pieces = Block::load_rows(rows, row);
+      add_ranks<kSourceRankShift>(pieces, board_class, rows.get_column(kRecordColumn) + row);
+      const Block source = pieces.remove_cells(pieces.decrement_boards());
+      const Block free_cells = Block::load_rows(rows.skip_columns(kEmptyCellsColumn), row) |
+                               source.cover_offsets(offsets);
+      const Block fitting = free_cells.fit_offsets(offsets.subspan(1), free_cells);
+      const auto& destinations = board_class.step_destinations;
+      const DirectionBlocks steps{fitting & Block::broadcast_board(destinations[kRight]),
+                                  fitting & Block::broadcast_board(destinations[kLeft]),
+                                  fitting & Block::broadcast_board(destinations[kDown]),
+                                  fitting & Block::broadcast_board(destinations[kUp])};
+      follow_steps(source, steps, stride, metric).store_rows(rows, row);
+    }
+  }
+
+  HWY_NOINLINE void rank_destinations(const BoardClass& board_class, std::size_t row_count) {
+    const ColumnView rows = rows_.get_view();
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      add_ranks<kDestinationRankShift>(Block::load_rows(rows, row), board_class,
+                                       rows.get_column(kRecordColumn) + row);
+    }
+  }
+
+  // Adds the rank of the lowest cell of each board of `anchors` to its record.
+  template <int kShift>
+  static HWY_INLINE void add_ranks(const Block& anchors, const BoardClass& board_class,
+                                   KeyWord* records) {
+    for (const WordVector& ranks : anchors.rank_lowest_cells(board_class.anchors)) {
+      store_words(load_words(records) | hn::ShiftLeft<kShift>(ranks), records);
+      records += kLaneCount;
+    }
+  }
+
+  const BoardLayout& layout_;
+  KeyBatch batch_;
+  BoardDecoder<kWordCount> decoder_;
+  std::vector<MoveEncoder<kWordCount>> encoders_;
+  ColumnArray rows_;
+};
+
+}  // namespace
+
+std::unique_ptr<MoveGenerator> create_board_generator(const BoardLayout& layout) {
+  switch (layout.board_word_count) {
+    case 1:
+      return std::make_unique<BoardGenerator<1>>(layout);
+    case 2:
+      return std::make_unique<BoardGenerator<2>>(layout);
+    case 4:
+      return std::make_unique<BoardGenerator<4>>(layout);
+    default:
+      return std::make_unique<BoardGenerator<Bitboard::kMaxWordCount>>(layout);
+  }
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neroli {
+
+HWY_EXPORT(create_board_generator);
+
+std::unique_ptr<MoveGenerator> create_generator(const BoardLayout& layout) {
+  return HWY_DYNAMIC_DISPATCH(create_board_generator)(layout);
+}
+
+}  // namespace neroli
+#endif

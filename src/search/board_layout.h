@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "puzzle/puzzle.h"
+#include "search/key_packing.h"
+
+namespace neroli {
+
+// A set of cells, least significant word first: bit row * row_stride + column of the board,
+// cropped to the cells that a piece can cover. Words from board_word_count on are 0.
+struct Bitboard {
+  static constexpr std::size_t kMaxWordCount = 16;
+  std::array<std::uint64_t, kMaxWordCount> words{};
+
+  [[nodiscard]] bool has_bit(int bit) const { return ((words[bit / 64] >> (bit % 64)) & 1) != 0; }
+  void set_bit(int bit) { words[bit / 64] |= std::uint64_t{1} << (bit % 64); }
+};
+
+enum DirectionIndex : std::uint8_t { kRight, kLeft, kDown, kUp, kDirectionCount };
+
+// One bit per cell of `cells` that no earlier class covers: 1 if it is an anchor of the class.
+struct BitmapField {
+  KeyField field;
+  Bitboard cells;
+  std::size_t first_board_word = 0;  // The words in which `cells` is not 0.
+  std::size_t last_board_word = 0;
+};
+
+// The geometry and the key fields of one class of identical pieces.
+struct BoardClass {
+  std::size_t first_piece_index = 0;  // In a Position.
+  std::size_t piece_count = 0;
+  std::vector<int> shape_offsets;  // Bits relative to the anchor, ascending from 0.
+  // By direction: the shape_offsets of the cells that a step covers anew.
+  std::array<std::vector<int>, kDirectionCount> leading_offsets;
+  // By direction: the anchors at which a step can end on a board without other pieces.
+  std::array<Bitboard, kDirectionCount> step_destinations;
+
+  // A superset of the possible anchors. The rank of an anchor is its index in `anchor_bits`.
+  Bitboard anchors;
+  std::vector<int> anchor_bits;
+
+  // Exactly one of these two is not empty.
+  std::vector<KeyField> rank_fields;  // The ranks of the pieces' anchors, ascending.
+  std::vector<BitmapField> bitmap_fields;
+
+  [[nodiscard]] bool has_consecutive_anchors() const {
+    return anchor_bits.back() - anchor_bits.front() + 1 == static_cast<int>(anchor_bits.size());
+  }
+};
+
+struct BoardGoal {
+  struct Placement {
+    std::size_t class_index = 0;  // In BoardLayout::classes.
+    Bitboard anchors;
+  };
+  std::vector<Placement> placements;
+  Bitboard empty_cells;
+};
+
+// The key encoding for any puzzle (docs/keys.md), and the tables of its move generator.
+struct BoardLayout {
+  Metric metric = Metric::kStep;
+  int row_stride = 0;
+  std::size_t board_word_count = 1;  // 1, 2, 4 or 16.
+  std::size_t key_word_count = 1;
+  std::size_t piece_count = 0;
+  std::vector<int> bit_by_cell;  // -1 outside the cropped board.
+  std::vector<CellIndex> cell_by_bit;
+  Bitboard floor;                   // The cells that some piece can cover.
+  std::vector<BoardClass> classes;  // In key order: the most significant first.
+  std::vector<BoardGoal> goals;
+
+  // These two use keys without the prefix hash. Precondition: `key` is 0 before write_key.
+  void write_key(const Position& position, std::span<KeyWord> key) const;
+  [[nodiscard]] Position read_position(std::span<const KeyWord> key) const;
+};
+
+BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit);
+
+// The generator must not outlive `layout`.
+std::unique_ptr<MoveGenerator> create_generator(const BoardLayout& layout);
+
+}  // namespace neroli

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "search/position_space.h"
+
+namespace neroli {
+
+// A bit field of a key. It never spans two words.
+struct KeyField {
+  std::size_t word_index = 0;
+  int shift = 0;
+  KeyWord value_mask = 0;  // Not shifted.
+
+  [[nodiscard]] KeyWord get_word_mask() const { return value_mask << shift; }
+  [[nodiscard]] KeyWord read_value(std::span<const KeyWord> key) const {
+    return (key[word_index] >> shift) & value_mask;
+  }
+  // Precondition: the field is 0 in `key`.
+  void write_value(KeyWord value, std::span<KeyWord> key) const {
+    key[word_index] |= value << shift;
+  }
+};
+
+struct KeyPacking {
+  std::size_t word_count = 1;  // A power of two.
+  std::vector<KeyField> fields;
+};
+
+// Packs fields of the given `widths`, the first one most significant, into words of at most
+// `word_bit_limit` bits; a wider field gets a word of its own. Unused bits are the high bits of
+// each word, and unused words are the low words. Precondition: every width is under 64.
+KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit);
+
+// XORs a 16-bit hash of the lower words into the prefix, so that a wide key has many prefixes even
+// if the pieces of its top word never move. Is its own inverse, and leaves a one-word key unchanged.
+template <std::size_t kExtent>
+void toggle_prefix_hash(std::span<KeyWord, kExtent> key) {
+  KeyWord hash = 0;
+  for (const KeyWord word : key.first(key.size() - 1)) hash = (hash + word) * 0x9E3779B97F4A7C15;
+  key.back() ^= hash >> 48;
+}
+
+}  // namespace neroli

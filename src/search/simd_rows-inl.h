@@ -1,0 +1,110 @@
+// Vector operations on tables of words, shared by the move generators. Each lane is one row.
+// Highway includes this file once per target.
+
+#if defined(NEROLI_SEARCH_SIMD_ROWS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_SIMD_ROWS_INL_H
+#undef NEROLI_SEARCH_SIMD_ROWS_INL_H
+#else
+#define NEROLI_SEARCH_SIMD_ROWS_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <array>
+#include <cstddef>
+
+#include "search/column_array.h"
+#include "search/key_batch.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+using WordTag = hn::ScalableTag<KeyWord>;
+using WordVector = hn::Vec<WordTag>;
+using RowMask = hn::Mask<WordTag>;
+inline constexpr WordTag kWordTag;
+inline constexpr std::size_t kLaneCount = hn::MaxLanes(kWordTag);
+
+HWY_INLINE WordVector broadcast_word(KeyWord word) { return hn::Set(kWordTag, word); }
+HWY_INLINE WordVector load_words(const KeyWord* words) { return hn::LoadU(kWordTag, words); }
+HWY_INLINE void store_words(WordVector vector, KeyWord* words) {
+  hn::StoreU(vector, kWordTag, words);
+}
+HWY_INLINE RowMask is_nonzero(WordVector vector) { return hn::Ne(vector, hn::Zero(kWordTag)); }
+
+// Precondition for both: 0 <= bit_count < 64. AVX2 shifts by a vector in fewer cycles than by a
+// scalar; older targets have no such instruction.
+HWY_INLINE WordVector shift_left(WordVector vector, int bit_count) {
+  if constexpr (kLaneCount >= 4) return hn::Shl(vector, broadcast_word(bit_count));
+  return hn::ShiftLeftSame(vector, bit_count);
+}
+HWY_INLINE WordVector shift_right(WordVector vector, int bit_count) {
+  if constexpr (kLaneCount >= 4) return hn::Shr(vector, broadcast_word(bit_count));
+  return hn::ShiftRightSame(vector, bit_count);
+}
+
+// Stores the lanes of `mask` consecutively, and overwrites a whole vector. Highway's Compress uses
+// a table with AVX-512, and its CompressStore an instruction that is microcoded on Zen 4.
+HWY_INLINE void store_selected(WordVector vector, RowMask mask, KeyWord* words) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  store_words(WordVector{_mm512_mask_compress_epi64(vector.raw, mask.raw, vector.raw)}, words);
+#else
+  store_words(hn::Compress(vector, mask), words);
+#endif
+}
+
+// Treats the first kSetWordCount columns of `rows` as a nonempty bit set, and replicates each row
+// once per further element: a copy lacks the lowest element of its source. Afterwards, the lowest
+// elements of the rows are all elements of all sets. Returns the new row count.
+template <std::size_t kSetWordCount, std::size_t kColumnCount>
+std::size_t expand_set_rows(ColumnArray& rows, std::size_t row_count) {
+  std::size_t row = 0;
+  while (row < row_count) {
+    rows.reserve_rows(row_count + kLaneCount, row_count);
+    const ColumnView view = rows.get_view();
+    const auto copy_rows = [&](RowMask is_valid) HWY_ATTR {
+      std::array<WordVector, kColumnCount> words;
+      for (std::size_t column = 0; column < kColumnCount; ++column) {
+        words[column] = load_words(view.get_column(column) + row);
+      }
+      WordVector borrow = broadcast_word(1);
+      WordVector any_bits = hn::Zero(kWordTag);
+      for (std::size_t column = 0; column < kSetWordCount; ++column) {
+        const WordVector word = words[column];
+        words[column] = word & (word - borrow);
+        borrow = hn::IfThenZeroElse(is_nonzero(word), borrow);
+        any_bits |= words[column];
+      }
+      const RowMask is_kept = hn::And(is_valid, is_nonzero(any_bits));
+      for (std::size_t column = 0; column < kColumnCount; ++column) {
+        store_selected(words[column], is_kept, view.get_column(column) + row_count);
+      }
+      row_count += hn::CountTrue(kWordTag, is_kept);
+    };
+    // Each pass reads only the rows that existed before it, so its loads do not wait for stores.
+    const std::size_t end_row = std::min(row_count, row + rows.get_row_capacity() - row_count);
+    for (; row + kLaneCount <= end_row; row += kLaneCount) {
+      copy_rows(hn::FirstN(kWordTag, kLaneCount));
+    }
+    copy_rows(hn::FirstN(kWordTag, end_row - row));
+    row = end_row;
+  }
+  return row_count;
+}
+
+// Sets output[i] to the element of `column` that belongs to the parent of records[i]. Scalar loads
+// are faster than the gather instruction on AMD processors.
+HWY_INLINE void gather_parent_words(const KeyWord* records, std::size_t count,
+                                    const KeyWord* column, KeyWord* output) {
+  HWY_UNROLL(4)
+  for (std::size_t row = 0; row < count; ++row) {
+    output[row] = column[records[row] & kParentIndexMask];
+  }
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
