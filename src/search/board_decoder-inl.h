@@ -35,7 +35,7 @@ class BoardDecoder {
     row_count_ = hwy::RoundUpTo(key_count, Block::kRowCount);
     for (std::size_t word = 0; word < kWordCount; ++word) {
       KeyWord* column = get_free_cells(0).get_column(word);
-      for (std::size_t row = 0; row < row_count_; row += kLaneCount) {
+      for (std::size_t row = 0; row < row_count_; row += kWordLaneCount) {
         store_words(broadcast_word(layout_.floor.words[word]), column + row);
       }
     }
@@ -96,7 +96,7 @@ class BoardDecoder {
       for (const KeyField& field : fields) {
         const KeyWord* keys = batch.get_key_column(field.word_index) + row;
         block = block | Block::generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-                  const WordVector key = load_words(keys + (vector * kLaneCount));
+                  const WordVector key = load_words(keys + (vector * kWordLaneCount));
                   const WordVector bit =
                       (shift_right(key, field.shift) & broadcast_word(field.value_mask)) +
                       broadcast_word(biases[word]);
@@ -182,7 +182,7 @@ class BoardDecoder {
       if (!is_goal.has_any_cell()) continue;
       std::array<KeyWord, Block::kRowCount> flags;
       for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-        store_words(is_goal.words[vector][0], &flags[vector * kLaneCount]);
+        store_words(is_goal.words[vector][0], &flags[vector * kWordLaneCount]);
       }
       for (std::size_t index = 0; index < flags.size(); ++index) {
         if (flags[index] != 0) batch.add_goal(row + index);

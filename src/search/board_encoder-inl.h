@@ -128,12 +128,12 @@ class MoveEncoder {
   // as the list after the removal, new field i is the median of rest[i - 1], destination, rest[i].
   HWY_NOINLINE void update_rank_fields(std::span<const KeyWord> records, ColumnView output) const {
     // Ranks are small, so they are compared as signed 32-bit lanes, which every target supports.
-    using RankTag = std::conditional_t<kLaneCount == 1, hn::RebindToSigned<WordTag>,
-                                       hn::ScalableTag<std::int32_t>>;
+    using RankTag = std::conditional_t<kWordLaneCount == 1, hn::RebindToSigned<WordTag>,
+                                       hn::Repartition<std::int32_t, WordTag>>;
     const auto to_ranks = [](WordVector words) HWY_ATTR { return hn::BitCast(RankTag{}, words); };
     const std::span<const KeyField> fields = board_class_.rank_fields;
     const WordVector value_mask = broadcast_word(fields.front().value_mask);
-    for (std::size_t row = 0; row < records.size(); row += kLaneCount) {
+    for (std::size_t row = 0; row < records.size(); row += kWordLaneCount) {
       const WordVector record = load_words(records.data() + row);
       const auto source = to_ranks(hn::ShiftRight<kSourceRankShift>(record) & value_mask);
       auto pending = to_ranks(hn::ShiftRight<kDestinationRankShift>(record) & value_mask);

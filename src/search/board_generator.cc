@@ -80,10 +80,12 @@ class BoardGenerator final : public MoveGenerator {
     std::size_t row_count = 0;
     for (std::size_t row = 0; row < key_count; row += Block::kRowCount) {
       const Block empty = Block::load_rows(empty_cells, row);
-      const auto find_steps = [&](DirectionIndex direction) HWY_ATTR __attribute__((always_inline)) {
-        return empty.fit_offsets(board_class.leading_offsets[direction],
-                                 Block::broadcast_board(board_class.step_destinations[direction]));
-      };
+      const auto find_steps = [&](DirectionIndex direction) HWY_ATTR
+          __attribute__((always_inline)) {
+            return empty.fit_offsets(
+                board_class.leading_offsets[direction],
+                Block::broadcast_board(board_class.step_destinations[direction]));
+          };
       const Block movable = Block::load_rows(anchors, row) &
                             ((find_steps(kRight) >> 1) | (find_steps(kLeft) << 1) |
                              (find_steps(kDown) >> stride) | (find_steps(kUp) << stride));
@@ -91,14 +93,14 @@ class BoardGenerator final : public MoveGenerator {
       for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
         const RowMask can_move = is_nonzero(movable.merge_words(vector));
         for (std::size_t word = 0; word < kWordCount; ++word) {
-          store_selected(movable.words[vector][word], can_move,
-                         output.get_column(word) + row_count);
-          store_selected(empty.words[vector][word], can_move,
-                         output.get_column(kEmptyCellsColumn + word) + row_count);
+          store_compressed(movable.words[vector][word], can_move,
+                           output.get_column(word) + row_count);
+          store_compressed(empty.words[vector][word], can_move,
+                           output.get_column(kEmptyCellsColumn + word) + row_count);
         }
-        store_selected(indices, can_move, output.get_column(kRecordColumn) + row_count);
+        store_compressed(indices, can_move, output.get_column(kRecordColumn) + row_count);
         row_count += hn::CountTrue(kWordTag, can_move);
-        indices += broadcast_word(kLaneCount);
+        indices += broadcast_word(kWordLaneCount);
       }
     }
     return row_count;
@@ -165,7 +167,7 @@ class BoardGenerator final : public MoveGenerator {
                                    KeyWord* records) {
     for (const WordVector& ranks : anchors.rank_lowest_cells(board_class.anchors)) {
       store_words(load_words(records) | hn::ShiftLeft<kShift>(ranks), records);
-      records += kLaneCount;
+      records += kWordLaneCount;
     }
   }
 

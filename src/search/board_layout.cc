@@ -11,7 +11,8 @@ namespace {
 
 constexpr std::array<CellOffset, kDirectionCount> kSteps{{{0, 1}, {0, -1}, {1, 0}, {-1, 0}}};
 
-// A bitmap with more free cells than the first is split into fields with as many cells as the second.
+// A bitmap with more free cells than the first is split into fields with as many cells as the
+// second.
 constexpr int kMaxBitmapWidth = 48;
 constexpr std::size_t kSplitBitmapWidth = 21;
 
@@ -152,7 +153,8 @@ class BoardPlanner {
     for (const BoardClass& board_class : layout_.classes) {
       std::uint32_t mobility = 0;
       for (const std::vector<int>& offsets : board_class.leading_offsets) {
-        if (!offsets.empty()) mobility += 1U << (24 - 2 * std::min<std::size_t>(offsets.size(), 12));
+        if (!offsets.empty())
+          mobility += 1U << (24 - 2 * std::min<std::size_t>(offsets.size(), 12));
       }
       sort_keys.emplace_back(mobility, board_class.piece_count, sort_keys.size());
     }
@@ -207,7 +209,8 @@ class BoardPlanner {
   }
 
   static std::vector<int> plan_rank_list(const BoardClass& board_class) {
-    std::vector<int> widths(board_class.piece_count, get_rank_width(board_class.anchor_bits.size()));
+    std::vector<int> widths(board_class.piece_count,
+                            get_rank_width(board_class.anchor_bits.size()));
     return widths;
   }
 

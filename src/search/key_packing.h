@@ -35,7 +35,8 @@ struct KeyPacking {
 KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit);
 
 // XORs a 16-bit hash of the lower words into the prefix, so that a wide key has many prefixes even
-// if the pieces of its top word never move. Is its own inverse, and leaves a one-word key unchanged.
+// if the pieces of its top word never move. Is its own inverse, and leaves a one-word key
+// unchanged.
 template <std::size_t kExtent>
 void toggle_prefix_hash(std::span<KeyWord, kExtent> key) {
   KeyWord hash = 0;

@@ -23,12 +23,12 @@ constexpr std::size_t kMaxBatchSize = 256;
 
 // A byte vector describes a block of eight vectors of keys: byte b of lane l belongs to the key in
 // lane l of vector b. So converting between bytes and words moves no data between lanes.
-constexpr std::size_t kBlockKeyCount = 8 * kLaneCount;
+constexpr std::size_t kBlockKeyCount = 8 * kWordLaneCount;
 
 // A slice is the keys that one pass over the tables handles, as this many byte vectors.
 constexpr std::size_t kSliceBlockCount = 2;
 constexpr std::size_t kSliceKeyCount = kSliceBlockCount * kBlockKeyCount;
-constexpr std::size_t kSliceWordCount = kSliceBlockCount * kLaneCount;
+constexpr std::size_t kSliceWordCount = kSliceBlockCount * kWordLaneCount;
 
 HWY_INLINE WordVector look_up_states(const StateTable& table, WordVector states) {
 #if HWY_TARGET == HWY_SCALAR
@@ -88,7 +88,7 @@ class LaneGenerator final : public MoveGenerator {
   HWY_NOINLINE void decode_slice(std::size_t row) {
     KeyWord* const is_occupied = is_occupied_;
     const std::size_t word_count = layout_.shared_cell_count * kSliceWordCount;
-    for (std::size_t offset = 0; offset < word_count; offset += kLaneCount) {
+    for (std::size_t offset = 0; offset < word_count; offset += kWordLaneCount) {
       store_words(hn::Zero(kWordTag), is_occupied + offset);
     }
     for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
@@ -99,15 +99,15 @@ class LaneGenerator final : public MoveGenerator {
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
         states[block] = hn::Zero(kWordTag);
         HWY_UNROLL(8)
-        for (int shift = 0; shift < 64; shift += 8, keys += kLaneCount) {
+        for (int shift = 0; shift < 64; shift += 8, keys += kWordLaneCount) {
           states[block] |= hn::ShiftLeftSame(
               shift_right(load_words(keys), field.shift) & broadcast_word(field.value_mask), shift);
         }
-        store_words(states[block], get_states(index, row) + (block * kLaneCount));
+        store_words(states[block], get_states(index, row) + (block * kWordLaneCount));
       }
       for (const SharedCell& cell : std::span(group.shared_cells)) {
         KeyWord* words = is_occupied + (cell.index * kSliceWordCount);
-        for (std::size_t block = 0; block < kSliceBlockCount; ++block, words += kLaneCount) {
+        for (std::size_t block = 0; block < kSliceBlockCount; ++block, words += kWordLaneCount) {
           store_words(load_words(words) | look_up_states(cell.is_covered, states[block]), words);
         }
       }
@@ -122,7 +122,7 @@ class LaneGenerator final : public MoveGenerator {
       Slice states;
       std::array<Slice, 2> moves;
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
-        states[block] = load_words(get_states(index, row) + (block * kLaneCount));
+        states[block] = load_words(get_states(index, row) + (block * kWordLaneCount));
         for (std::size_t half = 0; half < 2; ++half) {
           moves[half][block] = look_up_states(group.moves[half], states[block]);
         }
@@ -130,7 +130,7 @@ class LaneGenerator final : public MoveGenerator {
       for (const SharedCell& cell : group.shared_cells) {
         const KeyWord* words = is_occupied_ + (cell.index * kSliceWordCount);
         for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
-          const WordVector is_occupied = load_words(words + (block * kLaneCount));
+          const WordVector is_occupied = load_words(words + (block * kWordLaneCount));
           for (std::size_t half = 0; half < 2; ++half) {
             moves[half][block] =
                 hn::AndNot(is_occupied & look_up_states(cell.blocked_moves[half], states[block]),
@@ -140,7 +140,7 @@ class LaneGenerator final : public MoveGenerator {
       }
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
         for (std::size_t half = 0; half < 2; ++half) {
-          store_words(moves[half][block], get_moves(index, half, row) + (block * kLaneCount));
+          store_words(moves[half][block], get_moves(index, half, row) + (block * kWordLaneCount));
         }
       }
     }
@@ -161,10 +161,10 @@ class LaneGenerator final : public MoveGenerator {
       is_goal |= all_hold;
     }
     if (hn::AllFalse(kWordTag, is_nonzero(is_goal))) return;
-    std::array<KeyWord, kLaneCount> flags;
+    std::array<KeyWord, kWordLaneCount> flags;
     store_words(is_goal, flags.data());
     for (std::size_t index = 0; index < kBlockKeyCount; ++index) {
-      if (((flags[index % kLaneCount] >> (index / kLaneCount * 8)) & 1) != 0) {
+      if (((flags[index % kWordLaneCount] >> (index / kWordLaneCount * 8)) & 1) != 0) {
         batch_.add_goal(row + index);
       }
     }
@@ -195,9 +195,9 @@ class LaneGenerator final : public MoveGenerator {
             (hn::ShiftRightSame(low, 8 * byte) & broadcast_word(0xFF)) |
             (hn::ShiftLeft<8>(hn::ShiftRightSame(high, 8 * byte)) & broadcast_word(0xFF00));
         const RowMask can_move = is_nonzero(set);
-        store_selected(set, can_move, set_column + row_count);
-        store_selected(load_words(payloads + row + (byte * kLaneCount)), can_move,
-                       payload_column + row_count);
+        store_compressed(set, can_move, set_column + row_count);
+        store_compressed(load_words(payloads + row + (byte * kWordLaneCount)), can_move,
+                         payload_column + row_count);
         row_count += hn::CountTrue(kWordTag, can_move);
       }
     }
@@ -206,8 +206,8 @@ class LaneGenerator final : public MoveGenerator {
 
   // Returns 0xFF for the first `key_count` keys of a block. Precondition: it has more keys.
   static HWY_INLINE WordVector select_first_bytes(std::size_t key_count) {
-    const KeyWord full_bytes = (KeyWord{1} << (key_count / kLaneCount * 8)) - 1;
-    return hn::IfThenElse(hn::FirstN(kWordTag, key_count % kLaneCount),
+    const KeyWord full_bytes = (KeyWord{1} << (key_count / kWordLaneCount * 8)) - 1;
+    return hn::IfThenElse(hn::FirstN(kWordTag, key_count % kWordLaneCount),
                           broadcast_word((full_bytes << 8) | 0xFF), broadcast_word(full_bytes));
   }
 
@@ -222,7 +222,7 @@ class LaneGenerator final : public MoveGenerator {
       keys = output;
     }
     const WordVector word_mask = broadcast_word(field.get_word_mask());
-    for (std::size_t row = 0; row < row_count; row += kLaneCount) {
+    for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
       const WordVector set = load_words(sets + row);
       const WordVector state = hn::PopulationCount(hn::AndNot(set, set - broadcast_word(1)));
       store_words(hn::AndNot(word_mask, load_words(keys + row)) | shift_left(state, field.shift),

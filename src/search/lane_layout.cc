@@ -86,7 +86,8 @@ std::vector<State> extend_states(const std::vector<State>& states, const Confine
   return extended_states;
 }
 
-// Removes as many pieces from the front of `pieces` as fit in one group: none if the first does not.
+// Removes as many pieces from the front of `pieces` as fit in one group: none if the first does
+// not.
 LaneGroup take_group(std::span<const ConfinedPiece>& pieces) {
   std::vector<State> states{{}};
   std::size_t count = 0;

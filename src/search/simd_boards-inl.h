@@ -48,8 +48,8 @@ HWY_INLINE KeyWord deposit_bits(KeyWord word, KeyWord mask) {
 template <std::size_t kWordCount>
 struct BoardBlock {
   static constexpr std::size_t kVectorCount =
-      std::max<std::size_t>(1, (kLaneCount >= 8 ? 4 : 2) / kWordCount);
-  static constexpr std::size_t kRowCount = kVectorCount * kLaneCount;
+      std::max<std::size_t>(1, (kWordLaneCount >= 8 ? 4 : 2) / kWordCount);
+  static constexpr std::size_t kRowCount = kVectorCount * kWordLaneCount;
 
   WordVector words[kVectorCount][kWordCount];
 
@@ -72,13 +72,13 @@ struct BoardBlock {
   }
 
   static HWY_INLINE BoardBlock broadcast_board(const Bitboard& board) {
-    return generate_block(
-        [&](std::size_t, std::size_t word) HWY_ATTR { return broadcast_word(board.words[word]); });
+    return generate_block([&](std::size_t, std::size_t word)
+                              HWY_ATTR { return broadcast_word(board.words[word]); });
   }
 
   static HWY_INLINE BoardBlock load_rows(ColumnView columns, std::size_t row) {
     return generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-      return load_words(columns.get_column(word) + row + (vector * kLaneCount));
+      return load_words(columns.get_column(word) + row + (vector * kWordLaneCount));
     });
   }
 
@@ -87,7 +87,8 @@ struct BoardBlock {
     for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
       HWY_UNROLL(4)
       for (std::size_t word = 0; word < kWordCount; ++word) {
-        store_words(words[vector][word], columns.get_column(word) + row + (vector * kLaneCount));
+        store_words(words[vector][word],
+                    columns.get_column(word) + row + (vector * kWordLaneCount));
       }
     }
   }

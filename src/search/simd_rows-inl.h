@@ -15,17 +15,14 @@
 
 #include "search/column_array.h"
 #include "search/key_batch.h"
+#include "search/simd_compress.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-using WordTag = hn::ScalableTag<KeyWord>;
 using WordVector = hn::Vec<WordTag>;
 using RowMask = hn::Mask<WordTag>;
 inline constexpr WordTag kWordTag;
-inline constexpr std::size_t kLaneCount = hn::MaxLanes(kWordTag);
 
 HWY_INLINE WordVector broadcast_word(KeyWord word) { return hn::Set(kWordTag, word); }
 HWY_INLINE WordVector load_words(const KeyWord* words) { return hn::LoadU(kWordTag, words); }
@@ -37,22 +34,12 @@ HWY_INLINE RowMask is_nonzero(WordVector vector) { return hn::Ne(vector, hn::Zer
 // Precondition for both: 0 <= bit_count < 64. AVX2 shifts by a vector in fewer cycles than by a
 // scalar; older targets have no such instruction.
 HWY_INLINE WordVector shift_left(WordVector vector, int bit_count) {
-  if constexpr (kLaneCount >= 4) return hn::Shl(vector, broadcast_word(bit_count));
+  if constexpr (kWordLaneCount >= 4) return hn::Shl(vector, broadcast_word(bit_count));
   return hn::ShiftLeftSame(vector, bit_count);
 }
 HWY_INLINE WordVector shift_right(WordVector vector, int bit_count) {
-  if constexpr (kLaneCount >= 4) return hn::Shr(vector, broadcast_word(bit_count));
+  if constexpr (kWordLaneCount >= 4) return hn::Shr(vector, broadcast_word(bit_count));
   return hn::ShiftRightSame(vector, bit_count);
-}
-
-// Stores the lanes of `mask` consecutively, and overwrites a whole vector. Highway's Compress uses
-// a table with AVX-512, and its CompressStore an instruction that is microcoded on Zen 4.
-HWY_INLINE void store_selected(WordVector vector, RowMask mask, KeyWord* words) {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  store_words(WordVector{_mm512_mask_compress_epi64(vector.raw, mask.raw, vector.raw)}, words);
-#else
-  store_words(hn::Compress(vector, mask), words);
-#endif
 }
 
 // Treats the first kSetWordCount columns of `rows` as a nonempty bit set, and replicates each row
@@ -62,7 +49,7 @@ template <std::size_t kSetWordCount, std::size_t kColumnCount>
 std::size_t expand_set_rows(ColumnArray& rows, std::size_t row_count) {
   std::size_t row = 0;
   while (row < row_count) {
-    rows.reserve_rows(row_count + kLaneCount, row_count);
+    rows.reserve_rows(row_count + kWordLaneCount, row_count);
     const ColumnView view = rows.get_view();
     const auto copy_rows = [&](RowMask is_valid) HWY_ATTR {
       std::array<WordVector, kColumnCount> words;
@@ -79,14 +66,14 @@ std::size_t expand_set_rows(ColumnArray& rows, std::size_t row_count) {
       }
       const RowMask is_kept = hn::And(is_valid, is_nonzero(any_bits));
       for (std::size_t column = 0; column < kColumnCount; ++column) {
-        store_selected(words[column], is_kept, view.get_column(column) + row_count);
+        store_compressed(words[column], is_kept, view.get_column(column) + row_count);
       }
       row_count += hn::CountTrue(kWordTag, is_kept);
     };
     // Each pass reads only the rows that existed before it, so its loads do not wait for stores.
     const std::size_t end_row = std::min(row_count, row + rows.get_row_capacity() - row_count);
-    for (; row + kLaneCount <= end_row; row += kLaneCount) {
-      copy_rows(hn::FirstN(kWordTag, kLaneCount));
+    for (; row + kWordLaneCount <= end_row; row += kWordLaneCount) {
+      copy_rows(hn::FirstN(kWordTag, kWordLaneCount));
     }
     copy_rows(hn::FirstN(kWordTag, end_row - row));
     row = end_row;
