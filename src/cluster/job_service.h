@@ -126,6 +126,8 @@ using SearchServiceFactory =
 // outlive the service. Tests of the job protocols pass their own `create_search`.
 std::unique_ptr<JobService> create_job_service(
     Environment& environment, RecordStore& store,
-    const SearchServiceFactory& create_search = create_search_service);
+    const SearchServiceFactory& create_search = [](auto&... arguments) {
+      return create_search_service(arguments...);
+    });
 
 }  // namespace neroli

@@ -57,9 +57,15 @@ class RoutePlanner {
   }
 
  private:
+  // The first candidate depends on this node's row and column, so that all nodes share the
+  // relaying.
   [[nodiscard]] std::optional<NodeId> find_relay(std::span<const NodeId> candidates) const {
-    const auto found = std::ranges::find_if(candidates, context_.can_relay);
-    return found == candidates.end() ? std::nullopt : std::optional(*found);
+    const std::size_t offset = context_.node_id / column_count_ + context_.node_id % column_count_;
+    for (std::size_t index = 0; index < candidates.size(); ++index) {
+      const NodeId candidate = candidates[(offset + index) % candidates.size()];
+      if (context_.can_relay(candidate)) return candidate;
+    }
+    return std::nullopt;
   }
 
   [[nodiscard]] std::optional<NodeId> find_full_row_relay() const {

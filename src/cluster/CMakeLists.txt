@@ -1,0 +1,2 @@
+neroli_add_module(cluster DEPENDS $<TARGET_NAME_IF_EXISTS:neroli_engine> neroli_runtime
+                                  Boost::headers OpenSSL::Crypto spdlog::spdlog)

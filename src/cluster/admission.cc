@@ -1,0 +1,147 @@
+#include "cluster/admission.h"
+
+#include <fmt/core.h>
+
+#include <map>
+#include <utility>
+
+namespace neroli {
+namespace {
+
+// On a grid, where a round involves hundreds of nodes, a new job's record waits this long for the
+// result of its search: a small job then needs one write instead of two.
+constexpr Duration kGridSubmissionDelay = std::chrono::milliseconds(25);
+
+bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& submission) {
+  const JobOptions& options = submission.options;
+  return !options.force && source.canonical_puzzle() == submission.canonical_puzzle &&
+         source.find_hardest_start() == options.find_hardest_start &&
+         (options.max_positions == 0 ||
+          source.outcome().result().reachable_positions() <= options.max_positions);
+}
+
+}  // namespace
+
+ServiceError create_unavailable_error(const RecordContext& context) {
+  if (!context.replica.is_caught_up()) {
+    return {ServiceErrorCode::kUnavailable,
+            fmt::format("node {} has not caught up with the cluster", context.environment.node_id)};
+  }
+  return {ServiceErrorCode::kUnavailable,
+          fmt::format("node {} cannot reach {} of the {} nodes with a working job store",
+                      context.environment.node_id, get_majority_size(context.environment),
+                      context.environment.get_node_count())};
+}
+
+void Admission::admit_jobs(std::vector<JobSubmission> submissions,
+                           ServiceCallback<std::vector<Record>> callback) {
+  if (!context_.replica.is_caught_up()) {
+    context_.timers.run_after({}, [error = create_unavailable_error(context_),
+                                   callback = std::move(callback)] { callback(error); });
+    return;
+  }
+  const Environment& environment = context_.environment;
+  std::vector<std::uint64_t> puzzle_hashes;
+  for (JobSubmission& submission : submissions) {
+    if (submission.idempotency_key.empty()) {
+      const std::uint64_t first_half = environment.generate_random();
+      submission.idempotency_key = fmt::format("{:x}-{:x}-{:x}", environment.boot_id, first_half,
+                                               environment.generate_random());
+    }
+    puzzle_hashes.push_back(
+        compute_puzzle_hash(submission.canonical_puzzle, submission.options.find_hardest_start));
+  }
+  const auto wall_time = std::chrono::floor<std::chrono::microseconds>(
+      environment.clock->get_wall_time().time_since_epoch());
+  const auto batch = std::make_shared<Batch>(Batch{std::move(submissions),
+                                                   std::move(callback),
+                                                   environment.clock->get_time(),
+                                                   wall_time.count(),
+                                                   {}});
+  context_.replica.find_complete_records(
+      std::move(puzzle_hashes), [this, batch](std::vector<Record> stored_results) {
+        batch->stored_results = std::move(stored_results);
+        assignments_.choose_drivers(batch->submissions.size(),
+                                    [this, batch](const std::vector<ProcessId>& drivers) {
+                                      commit_batch(*batch, drivers);
+                                    });
+      });
+}
+
+Record Admission::create_record(const Batch& batch, std::size_t index, const JobId& id,
+                                const ProcessId& driver) const {
+  const JobSubmission& submission = batch.submissions[index];
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(id));
+  fields.set_name(submission.name);
+  fields.set_canonical_puzzle(submission.canonical_puzzle);
+  fields.set_max_positions(submission.options.max_positions);
+  fields.set_find_hardest_start(submission.options.find_hardest_start);
+  fields.set_force(submission.options.force);
+  // The offset keeps a batch in its input order, in the queue and in the list.
+  fields.set_submitted_at_us(batch.submitted_at_us + static_cast<std::int64_t>(index));
+  fields.set_driver_id(driver.node_id);
+  fields.set_driver_boot_id(driver.boot_id);
+  if (!batch.stored_results[index])
+    return encode_record(std::move(fields), RecordState::kSubmitted);
+  const stored::JobRecord source = parse_fields(*batch.stored_results[index]);
+  if (!can_reuse_result(source, submission)) {
+    return encode_record(std::move(fields), RecordState::kSubmitted);
+  }
+  *fields.mutable_outcome() = source.outcome();
+  fields.mutable_outcome()->mutable_statistics()->clear_timeline();
+  fields.set_reused_job_id(source.reused_job_id().empty() ? source.id() : source.reused_job_id());
+  const Duration elapsed = context_.environment.clock->get_time() - batch.submission_time;
+  fields.set_elapsed_seconds(std::chrono::duration<double>(elapsed).count());
+  return encode_record(std::move(fields), RecordState::kComplete);
+}
+
+void Admission::commit_batch(const Batch& batch, const std::vector<ProcessId>& drivers) {
+  std::vector<Proposal> proposals;
+  std::map<JobId, Record> new_records;
+  std::size_t job_count = 0;
+  std::size_t byte_count = 0;
+  for (std::size_t index = 0; index < batch.submissions.size(); ++index) {
+    Proposal& proposal =
+        proposals.emplace_back(Proposal{compute_job_id(batch.submissions[index]), nullptr});
+    if (const auto* assignment = assignments_.find_assignment(proposal.id)) {
+      proposal.record = assignment->record;
+    } else if (!context_.replica.is_job_ended(proposal.id)) {
+      Record& record = new_records[proposal.id];
+      if (!record) {
+        record = create_record(batch, index, proposal.id, drivers[job_count % drivers.size()]);
+        if (record->version.state == RecordState::kSubmitted) {
+          ++job_count;
+          byte_count += record->bytes.size();
+        }
+      }
+      proposal.record = record;
+    }
+  }
+  if (job_count > 0 && (assignments_.get_job_count() + job_count > kMaxQueuedJobCount ||
+                        assignments_.get_byte_count() + byte_count > kMaxQueuedBytes)) {
+    return batch.callback(ServiceError{
+        ServiceErrorCode::kQueueFull,
+        fmt::format("{} unfinished jobs and {} new ones exceed the limit of {} jobs or {} MiB",
+                    assignments_.get_job_count(), job_count, kMaxQueuedJobCount,
+                    kMaxQueuedBytes >> 20)});
+  }
+  context_.metrics.jobs_submitted += new_records.size();
+  context_.metrics.results_reused += new_records.size() - job_count;
+  // The searches of this node start now, concurrently with the replication.
+  for (const auto& [id, record] : new_records)
+    scheduler_.observe_record(record, batch.submission_time);
+
+  const bool awaits_result = job_count == 1 && !is_full_mesh(context_.environment);
+  replicator_.commit_proposals(
+      std::move(proposals), awaits_result ? kGridSubmissionDelay : Duration::zero(),
+      [this, callback = batch.callback](std::optional<std::vector<Record>> records) {
+        // A record that has arrived here but is synced nowhere yet reads as absent.
+        if (!records || std::ranges::find(*records, Record{}) != records->end()) {
+          return callback(create_unavailable_error(context_));
+        }
+        callback(std::move(*records));
+      });
+}
+
+}  // namespace neroli

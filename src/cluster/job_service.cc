@@ -1,0 +1,295 @@
+#include "cluster/job_service.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <limits>
+#include <utility>
+
+#include "base/errors.h"
+#include "cluster/admission.h"
+#include "cluster/anti_entropy.h"
+#include "cluster/job_waiters.h"
+#include "cluster/record_exchange.h"
+
+namespace neroli {
+namespace {
+
+std::string format_cursor(const ListKey& key) {
+  return fmt::format("{}.{}", key.submitted_at_us, format_job_id(key.id));
+}
+
+std::optional<ListKey> parse_cursor(std::string_view cursor) {
+  ListKey key{std::numeric_limits<std::int64_t>::max(), {}};
+  if (cursor.empty()) return key;
+  std::from_chars(cursor.data(), cursor.data() + cursor.size(), key.submitted_at_us);
+  key.id = parse_job_id(cursor.substr(cursor.find('.') + 1)).value_or(JobId{});
+  return format_cursor(key) == cursor ? std::optional(key) : std::nullopt;
+}
+
+// Skips null records.
+std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
+  std::vector<Job> jobs;
+  for (const Record& record : records) {
+    if (record) jobs.push_back(convert_to_job(*record));
+  }
+  return jobs;
+}
+
+// Returns a callback that passes an error to `callback`, and a value to `on_value`.
+template <typename Value, typename Callback, typename OnValue>
+ServiceCallback<Value> forward_errors(Callback callback, OnValue on_value) {
+  return [callback = std::move(callback),
+          on_value = std::move(on_value)](ServiceResult<Value> result) {
+    if (const auto* error = std::get_if<ServiceError>(&result)) return callback(*error);
+    on_value(std::get<Value>(std::move(result)));
+  };
+}
+
+class ReplicatedJobService final : public JobService {
+ public:
+  ReplicatedJobService(Environment& environment, RecordStore& store,
+                       const SearchServiceFactory& create_search)
+      : environment_(environment),
+        gatherer_(create_gatherer(environment)),
+        timers_(*environment.clock),
+        waiters_(*environment.clock),
+        replica_(environment, store, metrics_,
+                 {[this](const Record& record) { scheduler_.observe_record(record, std::nullopt); },
+                  [this](const JobId& id) { waiters_.notify_job_ended(id); },
+                  [this] { handle_readiness_change(); }}),
+        context_{environment, *gatherer_, timers_, replica_, metrics_},
+        membership_(environment, *gatherer_, metrics_,
+                    {[this] { return replica_.is_ready(); }, [this] { handle_view_update(); }}),
+        anti_entropy_(context_, membership_),
+        replicator_(context_),
+        assignments_(context_, membership_, replicator_),
+        scheduler_(context_, membership_, replicator_, assignments_, create_search),
+        admission_(context_, replicator_, assignments_, scheduler_) {
+    serve_record_requests(*gatherer_, replica_);
+  }
+
+  void submit_jobs(std::vector<JobSubmission> submissions,
+                   ServiceCallback<std::vector<Job>> callback) override {
+    admission_.admit_jobs(std::move(submissions),
+                          forward_errors<std::vector<Record>>(
+                              callback, [this, callback](const std::vector<Record>& records) {
+                                std::vector<Job> jobs = convert_to_jobs(records);
+                                scheduler_.add_local_progress(jobs);
+                                callback(std::move(jobs));
+                              }));
+  }
+
+  void submit_job(JobSubmission submission, ServiceCallback<Job> callback) override {
+    submit_jobs({std::move(submission)},
+                forward_errors<std::vector<Job>>(callback, [callback](std::vector<Job> jobs) {
+                  callback(std::move(jobs.front()));
+                }));
+  }
+
+  void get_jobs(std::vector<std::string> job_ids, Duration wait_timeout,
+                ServiceCallback<std::vector<std::optional<Job>>> callback) override {
+    // No job has the ID of zeros, which replaces a malformed one.
+    std::vector<JobId> ids;
+    ids.reserve(job_ids.size());
+    for (const std::string& job_id : job_ids) ids.push_back(parse_job_id(job_id).value_or(JobId{}));
+    auto read = [this, ids, callback] { read_jobs(ids, callback); };
+    if (wait_timeout <= Duration::zero()) return read();
+
+    auto wait = [this, ids, wait_timeout, read = std::move(read)] {
+      std::set<JobId> unfinished_ids;
+      for (const JobId& id : ids) {
+        if (assignments_.find_assignment(id) != nullptr ||
+            replica_.get_stored_version(id).state == RecordState::kSubmitted) {
+          unfinished_ids.insert(id);
+        }
+      }
+      waiters_.wait_for_jobs(std::move(unfinished_ids), wait_timeout, read);
+    };
+    const bool knows_all_jobs = std::ranges::all_of(ids, [this](const JobId& id) {
+      return replica_.get_stored_version(id).state != RecordState::kAbsent;
+    });
+    if (knows_all_jobs && is_healthy()) return wait();
+    // The read brings unknown jobs to this replica, and reports a lost majority without the wait.
+    replicator_.read_records(ids, require_majority(callback, [wait](const auto&) { wait(); }));
+  }
+
+  void get_job(std::string job_id, Duration wait_timeout, ServiceCallback<Job> callback) override {
+    using Jobs = std::vector<std::optional<Job>>;
+    get_jobs({std::move(job_id)}, wait_timeout,
+             forward_errors<Jobs>(callback, [callback](Jobs jobs) {
+               if (jobs.front()) return callback(std::move(*jobs.front()));
+               callback(ServiceError{ServiceErrorCode::kNotFound, "no job has this ID"});
+             }));
+  }
+
+  void list_jobs(std::string cursor, std::size_t page_size,
+                 ServiceCallback<JobPage> callback) override {
+    read_page(cursor, std::clamp<std::size_t>(page_size, 1, kMaxPageSize),
+              forward_errors<Page>(callback, [this, callback](const Page& page) {
+                scheduler_.add_progress(
+                    convert_to_jobs(page.records),
+                    [callback, cursor = page.next_cursor](std::vector<Job> jobs) {
+                      callback(JobPage{std::move(jobs), cursor});
+                    });
+              }));
+  }
+
+  void cancel_job(std::string job_id, ServiceCallback<Job> callback) override {
+    const auto send_job = [callback](const std::vector<Record>& records) {
+      if (records.front()) return callback(convert_to_job(*records.front()));
+      callback(ServiceError{ServiceErrorCode::kNotFound, "no job has this ID"});
+    };
+    replicator_.read_records(
+        {parse_job_id(job_id).value_or(JobId{})},
+        require_majority(callback, [this, callback, send_job](const std::vector<Record>& records) {
+          if (get_version(records.front()).state != RecordState::kSubmitted)
+            return send_job(records);
+          replicator_.write_records(
+              {encode_record(parse_fields(*records.front()), RecordState::kCancelled)}, {},
+              require_majority(callback, send_job));
+        }));
+  }
+
+  void export_records(std::string cursor, ServiceCallback<RecordPage> callback) override {
+    read_page(cursor, kMaxPageSize, forward_errors<Page>(callback, [callback](const Page& page) {
+                RecordPage exported{{}, page.next_cursor};
+                for (const Record& record : page.records) {
+                  if (record) exported.records.push_back(format_exported_record(*record));
+                }
+                callback(std::move(exported));
+              }));
+  }
+
+  void import_records(std::vector<std::string> records,
+                      ServiceCallback<std::size_t> callback) override {
+    std::vector<Record> parsed_records;
+    try {
+      for (const std::string& line : records) parsed_records.push_back(parse_exported_record(line));
+    } catch (const InputError& error) {
+      return reject_argument(callback,
+                             fmt::format("line {}: {}", parsed_records.size() + 1, error.what()));
+    }
+    replicator_.write_records(
+        parsed_records, {},
+        require_majority(callback, [callback](const std::vector<Record>& committed) {
+          callback(committed.size());
+        }));
+  }
+
+  [[nodiscard]] bool is_healthy() const override {
+    return replica_.is_ready() && membership_.get_coordinator_id() &&
+           membership_.get_state(environment_.node_id) != NodeState::kDead &&
+           membership_.list_nodes(NodeState::kReady).size() >= get_majority_size(environment_);
+  }
+
+  [[nodiscard]] ClusterStatus get_cluster_status() const override {
+    ClusterStatus status{membership_.get_coordinator_id(), membership_.get_ballot().term, {}};
+    for (const NodeId node : list_all_nodes(environment_)) {
+      const NodeState state = membership_.get_state(node);
+      status.nodes.push_back({state != NodeState::kDead, state == NodeState::kReady});
+    }
+    return status;
+  }
+
+  [[nodiscard]] JobMetrics get_metrics() const override { return metrics_; }
+
+ private:
+  struct Page {
+    std::vector<Record> records;
+    std::string next_cursor;
+  };
+
+  void handle_readiness_change() {
+    membership_.announce_readiness();
+    anti_entropy_.attempt_catch_up();
+    assignments_.reassign_orphaned_jobs();
+  }
+
+  void handle_view_update() {
+    anti_entropy_.attempt_catch_up();
+    scheduler_.handle_view_update();
+  }
+
+  // Returns a callback that passes a failure to `callback`, and records to `on_records`.
+  template <typename Callback, typename OnRecords>
+  RecordsCallback require_majority(Callback callback, OnRecords on_records) {
+    return [this, callback = std::move(callback),
+            on_records = std::move(on_records)](const std::optional<std::vector<Record>>& records) {
+      records ? on_records(*records) : callback(create_unavailable_error(context_));
+    };
+  }
+
+  template <typename Callback>
+  void reject_argument(const Callback& callback, std::string message) {
+    timers_.run_after({},
+                      [callback, error = ServiceError{ServiceErrorCode::kInvalidArgument,
+                                                      std::move(message)}] { callback(error); });
+  }
+
+  void read_jobs(const std::vector<JobId>& ids,
+                 const ServiceCallback<std::vector<std::optional<Job>>>& callback) {
+    replicator_.read_records(
+        ids, require_majority(callback, [this, callback](const std::vector<Record>& records) {
+          scheduler_.add_progress(convert_to_jobs(records),
+                                  [records, callback](std::vector<Job> jobs) {
+                                    std::vector<std::optional<Job>> results(records.size());
+                                    auto next_job = jobs.begin();
+                                    for (std::size_t index = 0; index < records.size(); ++index) {
+                                      if (records[index]) results[index] = std::move(*next_job++);
+                                    }
+                                    callback(std::move(results));
+                                  });
+        }));
+  }
+
+  void read_page(const std::string& cursor, std::size_t page_size,
+                 const ServiceCallback<Page>& callback) {
+    const std::optional<ListKey> bound = parse_cursor(cursor);
+    if (!bound) return reject_argument(callback, "cursor is not the next_cursor of a page");
+    replicator_.list_keys_before(
+        *bound, page_size + 1,
+        [this, page_size, callback](std::optional<std::vector<ListKey>> keys) {
+          if (!keys) return callback(create_unavailable_error(context_));
+          std::string next_cursor;
+          if (keys->size() > page_size) {
+            keys->pop_back();
+            next_cursor = format_cursor(keys->back());
+          }
+          // Nodes can hold concurrent submissions of one job, with different times.
+          std::vector<JobId> ids;
+          for (const ListKey& key : *keys) {
+            if (std::ranges::find(ids, key.id) == ids.end()) ids.push_back(key.id);
+          }
+          replicator_.read_records(
+              ids, require_majority(callback,
+                                    [callback, next_cursor](const std::vector<Record>& records) {
+                                      callback(Page{records, next_cursor});
+                                    }));
+        });
+  }
+
+  Environment& environment_;
+  JobMetrics metrics_;
+  std::unique_ptr<Gatherer> gatherer_;
+  TimerSet timers_;
+  JobWaiters waiters_;
+  Replica replica_;
+  RecordContext context_;
+  Membership membership_;
+  AntiEntropy anti_entropy_;
+  Replicator replicator_;
+  Assignments assignments_;
+  Scheduler scheduler_;
+  Admission admission_;
+};
+
+}  // namespace
+
+std::unique_ptr<JobService> create_job_service(Environment& environment, RecordStore& store,
+                                               const SearchServiceFactory& create_search) {
+  return std::make_unique<ReplicatedJobService>(environment, store, create_search);
+}
+
+}  // namespace neroli
