@@ -12,7 +12,6 @@
 #include <algorithm>
 #include <span>
 #include <type_traits>
-#include <utility>
 #include <vector>
 
 #include "search/board_decoder-inl.h"
@@ -22,151 +21,257 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-// A move record. Bits 0-15: the parent's index in the batch. Bits 16-31: the rank of the piece's
-// anchor before the move. Bits 32-47: its rank after the move.
-inline constexpr int kSourceRankShift = 16;
-inline constexpr int kDestinationRankShift = 32;
-inline constexpr KeyWord kRankMask = 0xFFFF;
-
-// Computes the successor keys for the move records of one class. A move changes the class's own
-// fields and the bitmap fields of all later classes.
+// Edits keys for the moves of one class: first it removes a piece, then it inserts the piece at a
+// destination. That changes the class's own fields and the bitmap fields of all later classes.
+//
+// It works on rows whose first columns are a set of anchors, of which the lowest is the piece's.
+// The columns after the set are copies of get_source_columns(), and end with the empty cells.
 template <std::size_t kWordCount>
 class MoveEncoder {
  public:
-  MoveEncoder(const BoardLayout& layout, std::size_t class_index)
-      : class_index_(class_index), board_class_(layout.classes[class_index]) {
-    for (const KeyField& field : board_class_.rank_fields) add_changed_word(field);
-    for (std::size_t index = class_index; index < layout.classes.size(); ++index) {
-      for (const BitmapField& bitmap : layout.classes[index].bitmap_fields) {
-        add_changed_word(bitmap.field);
-        bitmaps_.push_back({index, &bitmap});
+  using Block = BoardBlock<kWordCount>;
+
+  MoveEncoder(const BoardLayout& layout, std::size_t class_index, const KeyBatch& batch,
+              const BoardDecoder<kWordCount>& decoder)
+      : board_class_(layout.classes[class_index]), is_key_wide_(layout.key_word_count > 1) {
+    for (const KeyField& field : board_class_.rank_fields) {
+      rank_fields_.push_back(add_key_column(field, batch));
+    }
+    for (const BoardClass& board_class : std::span(layout.classes).subspan(class_index)) {
+      for (const BitmapField& bitmap : board_class.bitmap_fields) {
+        add_key_column(bitmap.field, batch);
       }
     }
-    if (bitmaps_.empty()) return;
-    if (bitmaps_.front().class_index == class_index) anchor_boards_ = place_offsets({{0}});
-    if (bitmaps_.back().class_index > class_index) {
-      cover_boards_ = place_offsets(board_class_.shape_offsets);
+    if (is_key_wide_) source_columns_.push_back(batch.get_index_column());
+    for (std::size_t index = class_index; index < layout.classes.size(); ++index) {
+      if (layout.classes[index].bitmap_fields.empty()) continue;
+      const std::size_t free_column = add_board_columns(decoder.get_free_cells(index));
+      if (index > class_index) {
+        add_board_columns(decoder.get_anchors(index));
+        later_free_columns_.push_back(free_column);
+      }
+      for (BitmapField bitmap : layout.classes[index].bitmap_fields) {
+        bitmap.field = add_key_column(bitmap.field, batch);
+        (index == class_index ? own_bitmaps_ : later_bitmaps_).push_back({bitmap, free_column});
+      }
     }
+    add_board_columns(decoder.get_empty_cells());
   }
 
-  // Precondition: `records` is followed by padding rows.
-  void append_successors(std::span<const KeyWord> records, const BoardDecoder<kWordCount>& decoder,
-                         KeyBatch& batch) const {
-    const ColumnView output = batch.reserve_successors(records.size());
-    for (const std::size_t word : changed_word_indices_) {
-      gather_parent_words(records.data(), records.size(), batch.get_key_column(word),
-                          output.get_column(word));
+  [[nodiscard]] std::span<const KeyWord* const> get_source_columns() const {
+    return source_columns_;
+  }
+  [[nodiscard]] std::size_t get_column_count() const { return kWordCount + source_columns_.size(); }
+
+  // The first columns of the boards to which the caller adds the cells of a removed piece.
+  [[nodiscard]] std::span<const std::size_t> get_later_free_columns() const {
+    return later_free_columns_;
+  }
+
+  void remove_pieces(ColumnView rows, std::size_t row_count) const {
+    for (const CarriedBitmap& bitmap : own_bitmaps_) {
+      toggle_anchor_bits(bitmap, rows, row_count, rows.get_column(bitmap.bitmap.field.word_index));
     }
-    for (const AffectedBitmap& bitmap : bitmaps_) {
-      if (bitmap.class_index == class_index_) {
-        update_bitmap<true>(records, bitmap, decoder, output);
-      } else {
-        update_bitmap<false>(records, bitmap, decoder, output);
-      }
+    // A single rank is overwritten by the insertion.
+    if (rank_fields_.size() > 1) remove_ranks(rows, row_count);
+  }
+
+  // Overwrites the columns of the empty cells.
+  void append_successors(ColumnView rows, std::size_t row_count, KeyBatch& batch) const {
+    for (const CarriedBitmap& bitmap : later_bitmaps_) encode_bitmap(bitmap, rows, row_count);
+    // The last pass over a one-word key writes it to the output.
+    KeyWord* output = is_key_wide_ ? nullptr : batch.append_narrow_successors(row_count);
+    for (const CarriedBitmap& bitmap : own_bitmaps_) {
+      const bool is_last = output != nullptr && &bitmap == &own_bitmaps_.back();
+      toggle_anchor_bits(bitmap, rows, row_count,
+                         is_last ? output : rows.get_column(bitmap.bitmap.field.word_index));
     }
-    if (!board_class_.rank_fields.empty()) update_rank_fields(records, output);
-    batch.commit_successors(records, changed_word_indices_);
+    if (!rank_fields_.empty()) {
+      insert_ranks(rows, row_count,
+                   is_key_wide_ ? rows.get_column(rank_fields_.back().word_index) : output);
+    }
+    if (is_key_wide_) {
+      const KeyWord* parent_indices = rows.get_column(kWordCount + changed_word_indices_.size());
+      batch.append_wide_successors({parent_indices, row_count}, changed_word_indices_,
+                                   rows.skip_columns(kWordCount));
+    }
   }
 
  private:
-  struct AffectedBitmap {
-    std::size_t class_index;
-    const BitmapField* bitmap;
+  // In the fields of this class, word_index is the index of a column of the rows.
+  struct CarriedBitmap {
+    BitmapField bitmap;
+    std::size_t free_column;  // For a later class, the columns of its anchors follow.
   };
 
-  void add_changed_word(const KeyField& field) {
-    if (std::ranges::count(changed_word_indices_, field.word_index) == 0) {
+  // Ranks are small, so they are compared as signed 32-bit lanes, which every target supports.
+  using RankTag = std::conditional_t<kWordLaneCount == 1, hn::RebindToSigned<WordTag>,
+                                     hn::Repartition<std::int32_t, WordTag>>;
+  using RankVector = hn::Vec<RankTag>;
+
+  // Carries the key word of `field` in the rows. Returns the field with that column's index.
+  KeyField add_key_column(KeyField field, const KeyBatch& batch) {
+    const std::size_t index =
+        std::ranges::find(changed_word_indices_, field.word_index) - changed_word_indices_.begin();
+    if (index == changed_word_indices_.size()) {
       changed_word_indices_.push_back(field.word_index);
+      source_columns_.push_back(batch.get_key_column(field.word_index));
     }
+    field.word_index = kWordCount + index;
+    return field;
   }
 
-  // Returns one board per anchor rank: the cells at `offsets` from that anchor.
-  [[nodiscard]] std::vector<KeyWord> place_offsets(std::span<const int> offsets) const {
-    std::vector<KeyWord> boards(board_class_.anchor_bits.size() * kWordCount);
-    for (std::size_t rank = 0; rank < board_class_.anchor_bits.size(); ++rank) {
-      for (const int offset : offsets) {
-        const int bit = board_class_.anchor_bits[rank] + offset;
-        boards[(rank * kWordCount) + (bit / 64)] |= KeyWord{1} << (bit % 64);
+  // Returns the index of the first added column.
+  std::size_t add_board_columns(ColumnView board) {
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      source_columns_.push_back(board.get_column(word));
+    }
+    return get_column_count() - kWordCount;
+  }
+
+  HWY_NOINLINE static void toggle_anchor_bits(const CarriedBitmap& carried, ColumnView rows,
+                                              std::size_t row_count, KeyWord* output) {
+    const KeyWord* keys = rows.get_column(carried.bitmap.field.word_index);
+    const WordVector first_bit = broadcast_word(KeyWord{1} << carried.bitmap.field.shift);
+    const Block cells = Block::broadcast_board(carried.bitmap.cells);
+    const ColumnView free_cells = rows.skip_columns(carried.free_column);
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      const Block set = Block::load_rows(rows, row);
+      const Block lower = set.find_lower_cells() & Block::load_rows(free_cells, row) & cells;
+      const Block anchor = set.keep_lowest_cells() & cells;
+      HWY_UNROLL(4)
+      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+        const std::size_t offset = row + (vector * kWordLaneCount);
+        const WordVector bit = hn::IfThenElseZero(is_nonzero(anchor.merge_words(vector)),
+                                                  hn::Shl(first_bit, lower.count_cells(vector)));
+        store_words(load_words(keys + offset) ^ bit, output + offset);
       }
     }
-    return boards;
   }
 
-  // The move changes the anchors of its own class, and the free cells of a later class.
-  template <bool kIsOwnClass>
-  HWY_NOINLINE void update_bitmap(std::span<const KeyWord> records, const AffectedBitmap& affected,
-                                  const BoardDecoder<kWordCount>& decoder,
-                                  ColumnView output) const {
-    const ColumnView anchors = decoder.get_anchors(affected.class_index);
-    const ColumnView free_cells = decoder.get_free_cells(affected.class_index);
-    const KeyWord* boards = (kIsOwnClass ? anchor_boards_ : cover_boards_).data();
-    const BitmapField bitmap = *affected.bitmap;
-    const std::size_t first_word = kWordCount == 1 ? 0 : bitmap.first_board_word;
-    const std::size_t last_word = kWordCount == 1 ? 0 : bitmap.last_board_word;
-    const KeyWord kept_bits = ~bitmap.field.get_word_mask();
-    KeyWord* keys = output.get_column(bitmap.field.word_index);
-    const std::size_t row_count = records.size();
-    HWY_UNROLL(2)
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const KeyWord record = records[row];
-      const std::size_t parent = record & kParentIndexMask;
-      const KeyWord* source = boards + (((record >> kSourceRankShift) & kRankMask) * kWordCount);
-      const KeyWord* destination = boards + ((record >> kDestinationRankShift) * kWordCount);
-      KeyWord value = 0;
-      for (std::size_t word = last_word + 1; word-- > first_word;) {
-        const KeyWord change = source[word] ^ destination[word];
-        const KeyWord mask = (free_cells.get_column(word)[parent] ^ (kIsOwnClass ? 0 : change)) &
-                             bitmap.cells.words[word];
-        value = (value << hwy::PopCount(mask)) |
-                extract_bits(anchors.get_column(word)[parent] ^ (kIsOwnClass ? change : 0), mask);
+  // Three passes, because the middle one has no vector instruction.
+  HWY_NOINLINE void encode_bitmap(const CarriedBitmap& carried, ColumnView rows,
+                                  std::size_t row_count) const {
+    const std::span<const int> offsets = board_class_.shape_offsets;
+    const Block cells = Block::broadcast_board(carried.bitmap.cells);
+    const ColumnView free_cells = rows.skip_columns(carried.free_column);
+    const ColumnView masks = rows.skip_columns(get_column_count() - kWordCount);
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      const Block covered = Block::load_rows(rows, row).keep_lowest_cells().cover_offsets(offsets);
+      (Block::load_rows(free_cells, row).remove_cells(covered) & cells).store_rows(masks, row);
+    }
+    const ColumnView anchors = free_cells.skip_columns(kWordCount);
+    const std::size_t first_word = kWordCount == 1 ? 0 : carried.bitmap.first_board_word;
+    const std::size_t last_word = kWordCount == 1 ? 0 : carried.bitmap.last_board_word;
+    KeyWord* values = masks.get_column(last_word);
+    extract_column_bits(anchors.get_column(last_word), values, row_count);
+    for (std::size_t word = last_word; word-- > first_word;) {
+      const KeyWord* word_masks = masks.get_column(word);
+      const KeyWord* word_anchors = anchors.get_column(word);
+      for (std::size_t row = 0; row < row_count; ++row) {
+        values[row] = (values[row] << hwy::PopCount(word_masks[row])) |
+                      extract_bits(word_anchors[row], word_masks[row]);
       }
-      keys[row] = (keys[row] & kept_bits) | (value << bitmap.field.shift);
+    }
+    const KeyField field = carried.bitmap.field;
+    KeyWord* keys = rows.get_column(field.word_index);
+    for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
+      const WordVector key =
+          hn::AndNot(broadcast_word(field.get_word_mask()), load_words(keys + row));
+      store_words(key | shift_left(load_words(values + row), field.shift), keys + row);
     }
   }
 
-  // Removes the source rank from the ascending fields and inserts the destination rank. With `rest`
-  // as the list after the removal, new field i is the median of rest[i - 1], destination, rest[i].
-  HWY_NOINLINE void update_rank_fields(std::span<const KeyWord> records, ColumnView output) const {
-    // Ranks are small, so they are compared as signed 32-bit lanes, which every target supports.
-    using RankTag = std::conditional_t<kWordLaneCount == 1, hn::RebindToSigned<WordTag>,
-                                       hn::Repartition<std::int32_t, WordTag>>;
-    const auto to_ranks = [](WordVector words) HWY_ATTR { return hn::BitCast(RankTag{}, words); };
-    const std::span<const KeyField> fields = board_class_.rank_fields;
-    const WordVector value_mask = broadcast_word(fields.front().value_mask);
-    for (std::size_t row = 0; row < records.size(); row += kWordLaneCount) {
-      const WordVector record = load_words(records.data() + row);
-      const auto source = to_ranks(hn::ShiftRight<kSourceRankShift>(record) & value_mask);
-      auto pending = to_ranks(hn::ShiftRight<kDestinationRankShift>(record) & value_mask);
-      KeyWord* keys = output.get_column(fields.front().word_index) + row;
-      WordVector key = load_words(keys);
-      auto current = to_ranks(shift_right(key, fields.front().shift) & value_mask);
-      const auto replace_field = [&](const KeyField& field, auto ranks) HWY_ATTR {
-        key ^= shift_left(hn::BitCast(kWordTag, hn::Xor(current, ranks)), field.shift);
-      };
+  // Sets masks[i] to extract_bits(words[i], masks[i]), for whole vectors of rows.
+  static HWY_INLINE void extract_column_bits(const KeyWord* words, KeyWord* masks,
+                                             std::size_t row_count) {
+    for (const KeyWord* end = words + row_count; words < end;
+         words += kWordLaneCount, masks += kWordLaneCount) {
+      HWY_UNROLL(8)
+      for (std::size_t lane = 0; lane < kWordLaneCount; ++lane) {
+        masks[lane] = extract_bits(words[lane], masks[lane]);
+      }
+    }
+  }
+
+  [[nodiscard]] HWY_INLINE std::array<RankVector, Block::kVectorCount> rank_anchors(
+      ColumnView rows, std::size_t row) const {
+    const Block lower = Block::load_rows(rows, row).find_lower_cells() &
+                        Block::broadcast_board(board_class_.anchors);
+    std::array<RankVector, Block::kVectorCount> ranks;
+    HWY_UNROLL(4)
+    for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+      ranks[vector] = hn::BitCast(RankTag{}, lower.count_cells(vector));
+    }
+    return ranks;
+  }
+
+  static HWY_INLINE RankVector read_rank(WordVector key, const KeyField& field) {
+    return hn::BitCast(RankTag{}, shift_right(key, field.shift) & broadcast_word(field.value_mask));
+  }
+  static HWY_INLINE WordVector write_rank(WordVector key, const KeyField& field, RankVector rank) {
+    return hn::AndNot(broadcast_word(field.get_word_mask()), key) |
+           shift_left(hn::BitCast(kWordTag, rank), field.shift);
+  }
+
+  // Moves the ranks above the piece's one field towards the front. The last field is then unused.
+  HWY_NOINLINE void remove_ranks(ColumnView rows, std::size_t row_count) const {
+    const std::span<const KeyField> fields = rank_fields_;
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      const auto removed = rank_anchors(rows, row);
       for (std::size_t index = 1; index < fields.size(); ++index) {
-        KeyWord* next_keys = output.get_column(fields[index].word_index) + row;
-        const WordVector next_key = next_keys == keys ? key : load_words(next_keys);
-        const auto next = to_ranks(shift_right(next_key, fields[index].shift) & value_mask);
-        const auto rest = hn::IfThenElse(hn::Lt(current, source), current, next);
-        replace_field(fields[index - 1], hn::Min(pending, rest));
-        pending = hn::Max(pending, rest);
-        current = next;
-        if (next_keys != keys) {
-          store_words(key, std::exchange(keys, next_keys));
-          key = next_key;
+        const KeyField field = fields[index - 1];
+        const KeyField next_field = fields[index];
+        KeyWord* keys = rows.get_column(field.word_index) + row;
+        const KeyWord* next_keys = rows.get_column(next_field.word_index) + row;
+        HWY_UNROLL(4)
+        for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+          const std::size_t offset = vector * kWordLaneCount;
+          const WordVector key = load_words(keys + offset);
+          const RankVector rank = read_rank(key, field);
+          const RankVector next = read_rank(load_words(next_keys + offset), next_field);
+          const RankVector kept = hn::IfThenElse(hn::Lt(rank, removed[vector]), rank, next);
+          store_words(write_rank(key, field, kept), keys + offset);
         }
       }
-      replace_field(fields.back(), pending);
-      store_words(key, keys);
     }
   }
 
-  std::size_t class_index_;
+  // One pass of insertion sort. Writes the key word of the last field to `output`.
+  HWY_NOINLINE void insert_ranks(ColumnView rows, std::size_t row_count, KeyWord* output) const {
+    const auto fields = std::span(rank_fields_).first(rank_fields_.size() - 1);
+    const KeyField last_field = rank_fields_.back();
+    const KeyWord* last_keys = rows.get_column(last_field.word_index);
+    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
+      auto pending = rank_anchors(rows, row);
+      for (const KeyField field : fields) {
+        KeyWord* keys = rows.get_column(field.word_index) + row;
+        HWY_UNROLL(4)
+        for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+          const std::size_t offset = vector * kWordLaneCount;
+          const WordVector key = load_words(keys + offset);
+          const RankVector rank = read_rank(key, field);
+          store_words(write_rank(key, field, hn::Min(rank, pending[vector])), keys + offset);
+          pending[vector] = hn::Max(rank, pending[vector]);
+        }
+      }
+      HWY_UNROLL(4)
+      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+        const std::size_t offset = row + (vector * kWordLaneCount);
+        store_words(write_rank(load_words(last_keys + offset), last_field, pending[vector]),
+                    output + offset);
+      }
+    }
+  }
+
   const BoardClass& board_class_;
-  std::vector<std::size_t> changed_word_indices_;
-  std::vector<AffectedBitmap> bitmaps_;
-  std::vector<KeyWord> anchor_boards_;
-  std::vector<KeyWord> cover_boards_;
+  bool is_key_wide_;
+  std::vector<std::size_t> changed_word_indices_;  // The key words in the first source columns.
+  std::vector<const KeyWord*> source_columns_;
+  std::vector<KeyField> rank_fields_;
+  std::vector<CarriedBitmap> own_bitmaps_;
+  std::vector<CarriedBitmap> later_bitmaps_;
+  std::vector<std::size_t> later_free_columns_;
 };
 
 }  // namespace neroli::HWY_NAMESPACE

@@ -4,7 +4,9 @@
 
 #define HWY_WANT_AVX3_DL
 
+#include <algorithm>
 #include <memory>
+#include <ranges>
 #include <vector>
 
 #include "search/board_layout.h"
@@ -28,12 +30,9 @@ class BoardGenerator final : public MoveGenerator {
       : layout_(layout),
         batch_(layout.key_word_count, kMaxBatchSize),
         decoder_(layout, kMaxBatchSize),
-        rows_(kColumnCount, 2 * kMaxBatchSize) {
-    encoders_.reserve(layout.classes.size());
-    for (std::size_t index = 0; index < layout.classes.size(); ++index) {
-      encoders_.emplace_back(layout, index);
-    }
-  }
+        encoders_(create_encoders()),
+        rows_(std::ranges::max(encoders_ | std::views::transform(&Encoder::get_column_count)),
+              2 * kMaxBatchSize) {}
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
 
@@ -41,31 +40,36 @@ class BoardGenerator final : public MoveGenerator {
     batch_.load_keys(keys);
     decoder_.decode_keys(batch_);
     for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
-      const BoardClass& board_class = layout_.classes[index];
       std::size_t row_count = find_movable_pieces(index);
       if (row_count == 0) continue;
-      if (board_class.piece_count > 1) {
-        row_count = expand_set_rows<kWordCount, kColumnCount>(rows_, row_count);
+      const Encoder& encoder = encoders_[index];
+      const std::size_t column_count = encoder.get_column_count();
+      if (layout_.classes[index].piece_count > 1) {
+        row_count = expand_set_rows<kWordCount>(rows_, column_count, row_count);
       }
-      find_destinations(board_class, row_count);
-      row_count = expand_set_rows<kWordCount, kEmptyCellsColumn>(rows_, row_count);
-      rank_destinations(board_class, row_count);
-      encoders_[index].append_successors({rows_.get_view().get_column(kRecordColumn), row_count},
-                                         decoder_, batch_);
+      encoder.remove_pieces(rows_.get_view(), row_count);
+      find_destinations(index, row_count);
+      row_count = expand_set_rows<kWordCount>(rows_, column_count - kWordCount, row_count);
+      encoder.append_successors(rows_.get_view(), row_count, batch_);
     }
     return batch_.get_expansion();
   }
 
  private:
   using Block = BoardBlock<kWordCount>;
+  using Encoder = MoveEncoder<kWordCount>;
   using DirectionBlocks = std::array<Block, kDirectionCount>;
 
   static constexpr std::size_t kMaxBatchSize = std::max<std::size_t>(128, 512 / kWordCount);
 
-  // The columns of `rows_`: a set of anchors, a move record, and the position's empty cells.
-  static constexpr std::size_t kRecordColumn = kWordCount;
-  static constexpr std::size_t kEmptyCellsColumn = kWordCount + 1;
-  static constexpr std::size_t kColumnCount = (2 * kWordCount) + 1;
+  [[nodiscard]] std::vector<Encoder> create_encoders() const {
+    std::vector<Encoder> encoders;
+    encoders.reserve(layout_.classes.size());
+    for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
+      encoders.emplace_back(layout_, index, batch_, decoder_);
+    }
+    return encoders;
+  }
 
   // Writes one row per position in which the class can move, with the anchors of the movable
   // pieces as its set. Returns the row count.
@@ -76,7 +80,7 @@ class BoardGenerator final : public MoveGenerator {
     const ColumnView output = rows_.get_view();
     const int stride = layout_.row_stride;
     const std::size_t key_count = batch_.get_key_count();
-    WordVector indices = hn::Iota(kWordTag, 0);
+    const std::span<const KeyWord* const> sources = encoders_[class_index].get_source_columns();
     std::size_t row_count = 0;
     for (std::size_t row = 0; row < key_count; row += Block::kRowCount) {
       const Block empty = Block::load_rows(empty_cells, row);
@@ -89,18 +93,26 @@ class BoardGenerator final : public MoveGenerator {
       const Block movable = Block::load_rows(anchors, row) &
                             ((find_steps(kRight) >> 1) | (find_steps(kLeft) << 1) |
                              (find_steps(kDown) >> stride) | (find_steps(kUp) << stride));
+      std::array<RowMask, Block::kVectorCount> can_move;
+      std::array<std::size_t, Block::kVectorCount> output_rows;
       HWY_UNROLL(4)
       for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-        const RowMask can_move = is_nonzero(movable.merge_words(vector));
+        can_move[vector] = is_nonzero(movable.merge_words(vector));
+        output_rows[vector] = row_count;
         for (std::size_t word = 0; word < kWordCount; ++word) {
-          store_compressed(movable.words[vector][word], can_move,
+          store_compressed(movable.words[vector][word], can_move[vector],
                            output.get_column(word) + row_count);
-          store_compressed(empty.words[vector][word], can_move,
-                           output.get_column(kEmptyCellsColumn + word) + row_count);
         }
-        store_compressed(indices, can_move, output.get_column(kRecordColumn) + row_count);
-        row_count += hn::CountTrue(kWordTag, can_move);
-        indices += broadcast_word(kWordLaneCount);
+        row_count += hn::CountTrue(kWordTag, can_move[vector]);
+      }
+      KeyWord* column = output.get_column(kWordCount);
+      for (const KeyWord* source : sources) {
+        HWY_UNROLL(4)
+        for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+          store_compressed(load_words(source + row + (vector * kWordLaneCount)), can_move[vector],
+                           column + output_rows[vector]);
+        }
+        column += output.stride;
       }
     }
     return row_count;
@@ -129,20 +141,25 @@ class BoardGenerator final : public MoveGenerator {
     return reached.remove_cells(source);
   }
 
-  // Replaces the set of each row by the destinations of the piece at the set's lowest anchor, and
-  // adds that anchor's rank to the record.
-  HWY_NOINLINE void find_destinations(const BoardClass& board_class, std::size_t row_count) {
+  // Replaces the set of each row by the destinations of the piece at the set's lowest anchor.
+  HWY_NOINLINE void find_destinations(std::size_t class_index, std::size_t row_count) {
+    const BoardClass& board_class = layout_.classes[class_index];
+    const Encoder& encoder = encoders_[class_index];
     const ColumnView rows = rows_.get_view();
+    const ColumnView empty_cells = rows.skip_columns(encoder.get_column_count() - kWordCount);
+    const std::span<const std::size_t> free_columns = encoder.get_later_free_columns();
     const std::span<const int> offsets = board_class.shape_offsets;
     const int stride = layout_.row_stride;
     const Metric metric = layout_.metric;
     Block::create_empty().store_rows(rows, row_count);
     for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      const Block pieces = Block::load_rows(rows, row);
-      add_ranks<kSourceRankShift>(pieces, board_class, rows.get_column(kRecordColumn) + row);
-      const Block source = pieces.remove_cells(pieces.decrement_boards());
-      const Block free_cells = Block::load_rows(rows.skip_columns(kEmptyCellsColumn), row) |
-                               source.cover_offsets(offsets);
+      const Block source = Block::load_rows(rows, row).keep_lowest_cells();
+      const Block vacated_cells = source.cover_offsets(offsets);
+      for (const std::size_t column : free_columns) {
+        const ColumnView board = rows.skip_columns(column);
+        (Block::load_rows(board, row) | vacated_cells).store_rows(board, row);
+      }
+      const Block free_cells = Block::load_rows(empty_cells, row) | vacated_cells;
       const Block fitting = free_cells.fit_offsets(offsets.subspan(1), free_cells);
       const auto& destinations = board_class.step_destinations;
       const DirectionBlocks steps{fitting & Block::broadcast_board(destinations[kRight]),
@@ -153,28 +170,10 @@ class BoardGenerator final : public MoveGenerator {
     }
   }
 
-  HWY_NOINLINE void rank_destinations(const BoardClass& board_class, std::size_t row_count) {
-    const ColumnView rows = rows_.get_view();
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      add_ranks<kDestinationRankShift>(Block::load_rows(rows, row), board_class,
-                                       rows.get_column(kRecordColumn) + row);
-    }
-  }
-
-  // Adds the rank of the lowest cell of each board of `anchors` to its record.
-  template <int kShift>
-  static HWY_INLINE void add_ranks(const Block& anchors, const BoardClass& board_class,
-                                   KeyWord* records) {
-    for (const WordVector& ranks : anchors.rank_lowest_cells(board_class.anchors)) {
-      store_words(load_words(records) | hn::ShiftLeft<kShift>(ranks), records);
-      records += kWordLaneCount;
-    }
-  }
-
   const BoardLayout& layout_;
   KeyBatch batch_;
   BoardDecoder<kWordCount> decoder_;
-  std::vector<MoveEncoder<kWordCount>> encoders_;
+  std::vector<Encoder> encoders_;
   ColumnArray rows_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <type_traits>
 
 #include "search/key_packing.h"
@@ -27,9 +28,9 @@ void dispatch_word_count(std::size_t word_count, Function function) {
 }  // namespace
 
 KeyBatch::KeyBatch(std::size_t key_word_count, std::size_t max_key_count)
-    : key_word_count_(key_word_count),
-      key_columns_(key_word_count, max_key_count),
-      successor_columns_(key_word_count, 0) {
+    : key_word_count_(key_word_count), key_columns_(key_word_count + 1, max_key_count) {
+  KeyWord* indices = key_columns_.get_view().get_column(key_word_count);
+  std::iota(indices, indices + key_columns_.get_row_capacity(), 0);
   successors_.reserve_words(0);
   goal_keys_.reserve_words(0);
 }
@@ -66,24 +67,30 @@ void KeyBatch::add_goal(std::size_t index) {
   goal_keys_.append_words(keys_.subspan(index * key_word_count_, key_word_count_));
 }
 
-void KeyBatch::assemble_successors(std::span<const KeyWord> records,
-                                   std::span<const std::size_t> changed_word_indices) {
-  KeyWord* output = successors_.reserve_words(records.size() * key_word_count_);
+void KeyBatch::append_wide_successors(std::span<const KeyWord> parent_indices,
+                                      std::span<const std::size_t> changed_word_indices,
+                                      ColumnView changed_words) {
+  const std::size_t row_count = parent_indices.size();
+  KeyWord* output = successors_.reserve_words(row_count * key_word_count_);
+  successors_.commit_words(row_count * key_word_count_);
   const KeyWord* parents = unhashed_keys_.get_words().data();
-  const ColumnView columns = successor_columns_.get_view();
   dispatch_word_count(key_word_count_, [=](auto word_count) {
-    for (std::size_t row = 0; row < records.size(); ++row) {
-      std::memcpy(output + (row * word_count),
-                  parents + ((records[row] & kParentIndexMask) * word_count),
-                  word_count * sizeof(KeyWord));
-    }
-    for (const std::size_t word : changed_word_indices) {
-      const KeyWord* column = columns.get_column(word);
-      for (std::size_t row = 0; row < records.size(); ++row) {
-        output[(row * word_count) + word] = column[row];
+    const auto build_keys = [=](auto changed_word_count) {
+      for (std::size_t row = 0; row < row_count; ++row) {
+        KeyWord* key = output + (row * word_count);
+        std::memcpy(key, parents + (parent_indices[row] * word_count),
+                    word_count * sizeof(KeyWord));
+        for (std::size_t index = 0; index < changed_word_count; ++index) {
+          key[changed_word_indices[index]] = changed_words.get_column(index)[row];
+        }
       }
+    };
+    if (changed_word_indices.size() == 1) {
+      build_keys(std::integral_constant<std::size_t, 1>{});
+    } else {
+      build_keys(changed_word_indices.size());
     }
-    for (std::size_t row = 0; row < records.size(); ++row) {
+    for (std::size_t row = 0; row < row_count; ++row) {
       toggle_prefix_hash(std::span(output + (row * word_count), word_count));
     }
   });

@@ -9,9 +9,6 @@
 
 namespace neroli {
 
-// The bits of a move record that hold the index of the parent key in its batch.
-inline constexpr KeyWord kParentIndexMask = 0xFFFF;
-
 // The input and output of one expand_keys call. Converts between arrays of keys and the form that
 // the vector code uses: one column per key word, without the prefix hash.
 class KeyBatch {
@@ -30,41 +27,36 @@ class KeyBatch {
     return key_columns_.get_view().get_column(word_index);
   }
 
+  // Returns the column of row indices: 0, 1, 2 and so on.
+  [[nodiscard]] const KeyWord* get_index_column() const { return get_key_column(key_word_count_); }
+
   // Records that the key at `index` satisfies the goal. Ignores the padding rows.
   void add_goal(std::size_t index);
 
-  // Returns one column per key word for `count` successors, with padding rows as in ColumnArray
-  // but not aligned. The caller fills the columns that differ from the parents' keys.
-  ColumnView reserve_successors(std::size_t count) {
-    if (key_word_count_ == 1) {
-      return {successors_.reserve_words(count + ColumnArray::kPaddingRowCount), 0};
-    }
-    successor_columns_.reserve_rows(count);
-    return successor_columns_.get_view();
+  // For one-word keys: returns where to write `count` more successors, and as many padding rows as
+  // a ColumnArray has.
+  KeyWord* append_narrow_successors(std::size_t count) {
+    KeyWord* output = successors_.reserve_words(count + ColumnArray::kPaddingRowCount);
+    successors_.commit_words(count);
+    return output;
   }
 
-  // Appends one successor per element of `records`: the parent's key, with the reserved columns'
-  // values in the words of `changed_word_indices`.
-  void commit_successors(std::span<const KeyWord> records,
-                         std::span<const std::size_t> changed_word_indices) {
-    if (key_word_count_ > 1) assemble_successors(records, changed_word_indices);
-    successors_.commit_words(records.size() * key_word_count_);
-  }
+  // For wider keys: appends one successor per element of `parent_indices`. It is the parent's key,
+  // with word changed_word_indices[i] replaced by column i of `changed_words`.
+  void append_wide_successors(std::span<const KeyWord> parent_indices,
+                              std::span<const std::size_t> changed_word_indices,
+                              ColumnView changed_words);
 
   [[nodiscard]] MoveGenerator::Expansion get_expansion() const {
     return {successors_.get_words(), goal_keys_.get_words()};
   }
 
  private:
-  void assemble_successors(std::span<const KeyWord> records,
-                           std::span<const std::size_t> changed_word_indices);
-
   std::size_t key_word_count_;
   std::size_t key_count_ = 0;
   std::span<const KeyWord> keys_;
   KeyBuffer unhashed_keys_;
   ColumnArray key_columns_;
-  ColumnArray successor_columns_;
   KeyBuffer successors_;
   KeyBuffer goal_keys_;
 };

@@ -5,7 +5,9 @@
 
 #include <array>
 #include <memory>
+#include <type_traits>
 
+#include "search/key_batch.h"
 #include "search/lane_layout.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -49,7 +51,7 @@ class LaneGenerator final : public MoveGenerator {
   explicit LaneGenerator(const LaneLayout& layout)
       : layout_(layout),
         batch_(layout.key_word_count, kMaxBatchSize),
-        rows_(2, 4 * kMaxBatchSize),
+        rows_(3, 4 * kMaxBatchSize),
         states_(state_storage_.reserve_words(layout.groups.size() * kColumnWordCount)),
         moves_(move_storage_.reserve_words(layout.groups.size() * 2 * kColumnWordCount)),
         is_occupied_(occupancy_storage_.reserve_words(layout.shared_cell_count * kSliceWordCount)) {
@@ -65,8 +67,11 @@ class LaneGenerator final : public MoveGenerator {
     }
     for (std::size_t row = 0; row < batch_.get_key_count(); row += kBlockKeyCount) find_goals(row);
     for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
-      const std::size_t row_count = expand_set_rows<1, 2>(rows_, collect_moves(index));
-      append_successors(layout_.groups[index].field, row_count);
+      if (layout_.key_word_count == 1) {
+        append_successors<2>(index);
+      } else {
+        append_successors<3>(index);
+      }
     }
     return batch_.get_expansion();
   }
@@ -170,16 +175,17 @@ class LaneGenerator final : public MoveGenerator {
     }
   }
 
-  // Writes one row per key in which the group can move: the set of its next states, and the key if
-  // that is one word, or else the key's index. Returns the row count.
+  // Writes one row per key in which the group can move: the set of its next states, the key word
+  // with the group's field, and for a wide key its index. Returns the row count.
+  template <std::size_t kColumnCount>
   HWY_NOINLINE std::size_t collect_moves(std::size_t group_index) {
     const std::size_t key_count = batch_.get_key_count();
-    const KeyWord* payloads =
-        layout_.key_word_count == 1 ? batch_.get_key_column(0) : kIndices.data();
+    const std::array<const KeyWord*, 2> sources{
+        batch_.get_key_column(layout_.groups[group_index].field.word_index),
+        batch_.get_index_column()};
     const KeyWord* low_moves = get_moves(group_index, 0, 0);
     const KeyWord* high_moves = get_moves(group_index, 1, 0);
-    KeyWord* const set_column = rows_.get_view().get_column(0);
-    KeyWord* const payload_column = rows_.get_view().get_column(1);
+    const ColumnView rows = rows_.get_view();
     std::size_t row_count = 0;
     for (std::size_t row = 0; row < key_count; row += kBlockKeyCount) {
       WordVector low = load_words(low_moves + (row / 8));
@@ -195,10 +201,11 @@ class LaneGenerator final : public MoveGenerator {
             (hn::ShiftRightSame(low, 8 * byte) & broadcast_word(0xFF)) |
             (hn::ShiftLeft<8>(hn::ShiftRightSame(high, 8 * byte)) & broadcast_word(0xFF00));
         const RowMask can_move = is_nonzero(set);
-        store_compressed(set, can_move, set_column + row_count);
-        store_compressed(load_words(payloads + row + (byte * kWordLaneCount)), can_move,
-                         payload_column + row_count);
-        row_count += hn::CountTrue(kWordTag, can_move);
+        for (std::size_t column = 1; column < kColumnCount; ++column) {
+          store_compressed(load_words(sources[column - 1] + row + (byte * kWordLaneCount)),
+                           can_move, rows.get_column(column) + row_count);
+        }
+        row_count += store_compressed(set, can_move, rows.get_column(0) + row_count);
       }
     }
     return row_count;
@@ -211,31 +218,27 @@ class LaneGenerator final : public MoveGenerator {
                           broadcast_word((full_bytes << 8) | 0xFF), broadcast_word(full_bytes));
   }
 
-  // Appends, for each row, its key with the lowest state of its set in `field`.
-  HWY_NOINLINE void append_successors(KeyField field, std::size_t row_count) {
-    const KeyWord* sets = rows_.get_view().get_column(0);
-    const KeyWord* payloads = rows_.get_view().get_column(1);
-    KeyWord* output = batch_.reserve_successors(row_count).get_column(field.word_index);
-    const KeyWord* keys = payloads;
-    if (layout_.key_word_count > 1) {
-      gather_parent_words(payloads, row_count, batch_.get_key_column(field.word_index), output);
-      keys = output;
-    }
+  template <std::size_t kColumnCount>
+  HWY_NOINLINE void append_successors(std::size_t group_index) {
+    const std::size_t row_count =
+        expand_set_rows<1>(rows_, std::integral_constant<std::size_t, kColumnCount>{},
+                           collect_moves<kColumnCount>(group_index));
+    const ColumnView rows = rows_.get_view();
+    const KeyField field = layout_.groups[group_index].field;
+    constexpr bool kIsWide = kColumnCount == 3;
+    KeyWord* output = kIsWide ? rows.get_column(1) : batch_.append_narrow_successors(row_count);
     const WordVector word_mask = broadcast_word(field.get_word_mask());
     for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
-      const WordVector set = load_words(sets + row);
+      const WordVector set = load_words(rows.get_column(0) + row);
       const WordVector state = hn::PopulationCount(hn::AndNot(set, set - broadcast_word(1)));
-      store_words(hn::AndNot(word_mask, load_words(keys + row)) | shift_left(state, field.shift),
-                  output + row);
+      const WordVector key = hn::AndNot(word_mask, load_words(rows.get_column(1) + row));
+      store_words(key | shift_left(state, field.shift), output + row);
     }
-    batch_.commit_successors({payloads, row_count}, {&field.word_index, 1});
+    if (kIsWide) {
+      batch_.append_wide_successors({rows.get_column(2), row_count}, {&field.word_index, 1},
+                                    rows.skip_columns(1));
+    }
   }
-
-  alignas(64) static constexpr auto kIndices = [] {
-    std::array<KeyWord, kMaxBatchSize> indices{};
-    for (std::size_t index = 0; index < indices.size(); ++index) indices[index] = index;
-    return indices;
-  }();
 
   const LaneLayout& layout_;
   KeyBatch batch_;

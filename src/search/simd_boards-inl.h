@@ -163,17 +163,20 @@ struct BoardBlock {
     });
   }
 
-  // Returns the number of cells of `ranked_cells` below the lowest cell of each board.
-  [[nodiscard]] HWY_INLINE std::array<WordVector, kVectorCount> rank_lowest_cells(
-      const Bitboard& ranked_cells) const {
-    const BoardBlock lower = decrement_boards().remove_cells(*this) & broadcast_board(ranked_cells);
-    std::array<WordVector, kVectorCount> ranks;
-    HWY_UNROLL(4)
-    for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
-      ranks[vector] = hn::Zero(kWordTag);
-      for (const WordVector& word : lower.words[vector]) ranks[vector] += hn::PopulationCount(word);
-    }
-    return ranks;
+  [[nodiscard]] HWY_INLINE BoardBlock keep_lowest_cells() const {
+    return remove_cells(decrement_boards());
+  }
+
+  // Returns all cells below the lowest cell of each board.
+  [[nodiscard]] HWY_INLINE BoardBlock find_lower_cells() const {
+    return decrement_boards().remove_cells(*this);
+  }
+
+  // Returns, for one vector of rows, the number of cells of each board.
+  [[nodiscard]] HWY_INLINE WordVector count_cells(std::size_t vector) const {
+    WordVector counts = hn::Zero(kWordTag);
+    for (const WordVector& word : words[vector]) counts += hn::PopulationCount(word);
+    return counts;
   }
 
   // Returns, for one vector of rows, a word that is 0 only where the board is empty.

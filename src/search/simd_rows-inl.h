@@ -10,11 +10,11 @@
 
 #include <hwy/highway.h>
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 
 #include "search/column_array.h"
-#include "search/key_batch.h"
 #include "search/simd_compress.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -45,50 +45,41 @@ HWY_INLINE WordVector shift_right(WordVector vector, int bit_count) {
 // Treats the first kSetWordCount columns of `rows` as a nonempty bit set, and replicates each row
 // once per further element: a copy lacks the lowest element of its source. Afterwards, the lowest
 // elements of the rows are all elements of all sets. Returns the new row count.
-template <std::size_t kSetWordCount, std::size_t kColumnCount>
-std::size_t expand_set_rows(ColumnArray& rows, std::size_t row_count) {
+template <std::size_t kSetWordCount, typename ColumnCount>
+std::size_t expand_set_rows(ColumnArray& rows, ColumnCount column_count, std::size_t row_count) {
   std::size_t row = 0;
   while (row < row_count) {
     rows.reserve_rows(row_count + kWordLaneCount, row_count);
     const ColumnView view = rows.get_view();
     const auto copy_rows = [&](RowMask is_valid) HWY_ATTR {
-      std::array<WordVector, kColumnCount> words;
-      for (std::size_t column = 0; column < kColumnCount; ++column) {
-        words[column] = load_words(view.get_column(column) + row);
-      }
+      std::array<WordVector, kSetWordCount> set;
       WordVector borrow = broadcast_word(1);
       WordVector any_bits = hn::Zero(kWordTag);
       for (std::size_t column = 0; column < kSetWordCount; ++column) {
-        const WordVector word = words[column];
-        words[column] = word & (word - borrow);
+        const WordVector word = load_words(view.get_column(column) + row);
+        set[column] = word & (word - borrow);
         borrow = hn::IfThenZeroElse(is_nonzero(word), borrow);
-        any_bits |= words[column];
+        any_bits |= set[column];
       }
       const RowMask is_kept = hn::And(is_valid, is_nonzero(any_bits));
-      for (std::size_t column = 0; column < kColumnCount; ++column) {
-        store_compressed(words[column], is_kept, view.get_column(column) + row_count);
+      for (std::size_t column = kSetWordCount; column < column_count; ++column) {
+        KeyWord* words = view.get_column(column);
+        store_compressed(load_words(words + row), is_kept, words + row_count);
+      }
+      for (std::size_t column = 0; column < kSetWordCount; ++column) {
+        store_compressed(set[column], is_kept, view.get_column(column) + row_count);
       }
       row_count += hn::CountTrue(kWordTag, is_kept);
     };
     // Each pass reads only the rows that existed before it, so its loads do not wait for stores.
     const std::size_t end_row = std::min(row_count, row + rows.get_row_capacity() - row_count);
-    for (; row + kWordLaneCount <= end_row; row += kWordLaneCount) {
+    for (; row + kWordLaneCount < end_row; row += kWordLaneCount) {
       copy_rows(hn::FirstN(kWordTag, kWordLaneCount));
     }
     copy_rows(hn::FirstN(kWordTag, end_row - row));
     row = end_row;
   }
   return row_count;
-}
-
-// Sets output[i] to the element of `column` that belongs to the parent of records[i]. Scalar loads
-// are faster than the gather instruction on AMD processors.
-HWY_INLINE void gather_parent_words(const KeyWord* records, std::size_t count,
-                                    const KeyWord* column, KeyWord* output) {
-  HWY_UNROLL(4)
-  for (std::size_t row = 0; row < count; ++row) {
-    output[row] = column[records[row] & kParentIndexMask];
-  }
 }
 
 }  // namespace neroli::HWY_NAMESPACE
