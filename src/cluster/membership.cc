@@ -19,6 +19,7 @@ constexpr Duration kVoteRefusalPeriod = milliseconds(1500);
 constexpr Duration kVoteTimeout = milliseconds(1500);
 // Candidates wait this long per rank, so that few of them campaign at once.
 constexpr Duration kRankDelay = milliseconds(100);
+constexpr Duration kHintInterval = milliseconds(2000);
 constexpr Duration kMinCampaignInterval = milliseconds(10);
 constexpr Duration kMaxCampaignInterval = milliseconds(400);
 
@@ -41,6 +42,7 @@ Membership::Membership(Environment& environment, Gatherer& gatherer, JobMetrics&
       metrics_(metrics),
       listener_(std::move(listener)),
       view_(environment.get_node_count(), NodeState::kDead),
+      next_hint_times_(environment.get_node_count(), TimePoint::min()),
       campaign_interval_(is_full_mesh(environment) ? kMinCampaignInterval : kMaxCampaignInterval) {
   view_[environment.node_id] = NodeState::kLive;
   gatherer.set_handler(GatherService::kMembership,
@@ -154,6 +156,10 @@ void Membership::set_view(std::vector<NodeState> view) {
 // whether the peer is gone.
 void Membership::handle_disconnect(NodeId peer) {
   if (view_[peer] == NodeState::kDead || !get_coordinator_id()) return;
+  // A link that refuses every connection would otherwise turn each check into the next hint.
+  const TimePoint now = environment_.clock->get_time();
+  if (now < next_hint_times_[peer]) return;
+  next_hint_times_[peer] = now + kHintInterval;
   if (coordinator_) return coordinator_->request_heartbeat();
   const std::size_t node_count = view_.size();
   if (peer == coordinator_id_) {

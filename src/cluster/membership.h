@@ -70,7 +70,8 @@ class Membership {
   Listener listener_;
 
   std::vector<NodeState> view_;
-  Ballot ballot_;  // Of the last accepted heartbeat.
+  std::vector<TimePoint> next_hint_times_;  // Until then, a peer's disconnects are ignored.
+  Ballot ballot_;                           // Of the last accepted heartbeat.
   std::optional<NodeId> coordinator_id_;
   std::uint64_t heartbeat_sequence_ = 0;
   std::uint64_t heartbeat_count_ = 0;

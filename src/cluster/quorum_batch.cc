@@ -16,6 +16,7 @@ using std::chrono::milliseconds;
 constexpr Duration kOfferTimeout = milliseconds(3000);
 constexpr Duration kConfirmationTimeout = milliseconds(1500);
 constexpr Duration kRetryDelay = milliseconds(25);
+constexpr std::size_t kMinRetryCount = 2;
 // No failed round is repeated after this time.
 constexpr Duration kRetryPeriod = milliseconds(3000);
 
@@ -98,8 +99,10 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
 
   void finish_offer(std::size_t reply_count) {
     if (tally_.ready_count < majority_size_) {
-      // Nodes that reply without being ready are catching up, which is usually quick.
-      return reply_count >= majority_size_ ? retry_offer() : callback_(std::nullopt);
+      // Nodes that reply without being ready are catching up, which is usually quick, and a reset
+      // connection can succeed at the next attempt.
+      const bool may_succeed = reply_count >= majority_size_ || retry_count_ < kMinRetryCount;
+      return may_succeed ? retry_offer() : callback_(std::nullopt);
     }
     for (const JobId& id : tally_.lacking_ids) batch_.new_records.push_back(batch_.records[id]);
     // One read suffices: a record that appears later is concurrent with this batch.
@@ -167,6 +170,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
 
   void retry_offer() {
     record_probe("records_round_retried");
+    ++retry_count_;
     if (context_.environment.clock->get_time() >= retry_deadline_) return callback_(std::nullopt);
     context_.timers.run_after(kRetryDelay, [self = shared_from_this()] { self->send_offer(); });
   }
@@ -183,6 +187,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   Callback callback_;
   std::size_t majority_size_;
   TimePoint retry_deadline_;
+  std::size_t retry_count_ = 0;
   bool has_read_ = false;
   std::set<JobId> uncommitted_ids_;
   OfferTally tally_;

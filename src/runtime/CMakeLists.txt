@@ -1,1 +1,1 @@
-neroli_add_module(runtime DEPENDS neroli_base)
+neroli_add_module(runtime DEPENDS neroli_base TEST_DEPENDS neroli_simulation)

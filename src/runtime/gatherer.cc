@@ -235,9 +235,9 @@ class TreeGatherer final : public Gatherer {
   // through a third node, because only the link to it may be broken.
   void reroute_branches(Call& call, const std::vector<Branch>& branches, Failure failure) {
     for (const Branch& branch : branches) call.failed_receivers.insert(branch.route.receiver);
-    std::set<NodeId> rerouted_targets;
     std::map<NodeId, std::vector<NodeId>> detours;
     for (const Branch& branch : branches) {
+      std::set<NodeId> rerouted_targets;
       for (const NodeId target : branch.route.targets) {
         if (!call.pending_targets.contains(target)) continue;
         if (branch.detour_cause) {
@@ -253,10 +253,10 @@ class TreeGatherer final : public Gatherer {
           accept_refusal(call, target);
         }
       }
+      if (!rerouted_targets.empty()) record_probe("gather_relay_replaced");
+      dispatch_targets(call, {rerouted_targets.begin(), rerouted_targets.end()},
+                       failure == Failure::kSilence);
     }
-    if (!rerouted_targets.empty()) record_probe("gather_relay_replaced");
-    dispatch_targets(call, {rerouted_targets.begin(), rerouted_targets.end()},
-                     failure == Failure::kSilence);
     for (auto& [relay, targets] : detours) send_branch(call, {relay, std::move(targets)}, failure);
     start_silence_timer(call);
     advance_call(call);

@@ -1,0 +1,145 @@
+#include "storage/sqlite_record_store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sqlite3.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <limits>
+
+#include "base/errors.h"
+#include "cluster/job_record.h"
+#include "puzzle/canonical_form.h"
+
+namespace neroli {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+constexpr ListKey kUnbounded{std::numeric_limits<std::int64_t>::max(), {}};
+
+StoredRecord create_row(std::uint8_t id, RecordState state, std::int64_t submitted_at_us = 0) {
+  return {{id}, {state, 7, ~std::uint64_t{id}}, submitted_at_us, ~std::uint64_t{0}, {"a\0b", 3}};
+}
+
+class SqliteRecordStoreTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string pattern = testing::TempDir() + "neroli-store-XXXXXX";
+    ASSERT_NE(mkdtemp(pattern.data()), nullptr);
+    path_ = std::filesystem::path(pattern) / "jobs.sqlite";
+  }
+  void TearDown() override { std::filesystem::remove_all(path_.parent_path()); }
+
+  void execute_sql(const char* sql) {
+    sqlite3* database = nullptr;
+    sqlite3_open(path_.c_str(), &database);
+    EXPECT_EQ(sqlite3_exec(database, sql, nullptr, nullptr, nullptr), SQLITE_OK);
+    sqlite3_close(database);
+  }
+
+  std::filesystem::path path_;
+};
+
+TEST_F(SqliteRecordStoreTest, KeepsTheLastWriteOfEachJobAcrossAReopen) {
+  const StoredRecord complete = create_row(1, RecordState::kComplete);
+  {
+    const auto store = open_sqlite_record_store(path_);
+    store->write_records({create_row(1, RecordState::kSubmitted)});
+    store->write_records({complete});
+  }
+  const auto store = open_sqlite_record_store(path_);
+  EXPECT_EQ(store->read_record({1}), complete);
+  EXPECT_EQ(store->read_record({2}), std::nullopt);
+  EXPECT_THAT(store->list_versions(), ElementsAre(std::pair(complete.id, complete.version)));
+}
+
+TEST_F(SqliteRecordStoreTest, RecoversWritesFromTheLogAfterACrash) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_row(1, RecordState::kSubmitted)});
+  const std::string copy_path = path_.string() + ".copy";
+  std::filesystem::copy_file(path_, copy_path);
+  std::filesystem::copy_file(path_.string() + "-wal", copy_path + "-wal");
+  EXPECT_EQ(open_sqlite_record_store(copy_path)->read_record({1}), store->read_record({1}));
+}
+
+TEST_F(SqliteRecordStoreTest, FindsOnlyCompleteRecordsByPuzzle) {
+  const auto store = open_sqlite_record_store(path_);
+  const StoredRecord complete = create_row(3, RecordState::kComplete);
+  store->write_records(
+      {create_row(1, RecordState::kSubmitted), create_row(2, RecordState::kQuarantined)});
+  EXPECT_EQ(store->find_complete_record(complete.puzzle_hash), std::nullopt);
+  store->write_records({complete});
+  EXPECT_EQ(store->find_complete_record(complete.puzzle_hash), complete);
+  EXPECT_EQ(store->find_complete_record(5), std::nullopt);
+}
+
+TEST_F(SqliteRecordStoreTest, ListsKeysInDescendingOrderBelowTheBound) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_row(1, RecordState::kFailed, 20),
+                        create_row(200, RecordState::kFailed, 20),
+                        create_row(3, RecordState::kFailed, -10)});
+  EXPECT_THAT(store->list_keys_before(kUnbounded, 2),
+              ElementsAre(ListKey{20, {200}}, ListKey{20, {1}}));
+  EXPECT_THAT(store->list_keys_before({20, {200}}, 5),
+              ElementsAre(ListKey{20, {1}}, ListKey{-10, {3}}));
+}
+
+TEST_F(SqliteRecordStoreTest, RefusesAStoreThatIsInUse) {
+  open_sqlite_record_store(path_).reset();
+  const auto store = open_sqlite_record_store(path_);
+  EXPECT_THAT([&] { open_sqlite_record_store(path_); },
+              ThrowsMessage<StorageError>(HasSubstr("locked")));
+}
+
+TEST_F(SqliteRecordStoreTest, RefusesAnotherFormatVersion) {
+  open_sqlite_record_store(path_).reset();
+  execute_sql("PRAGMA user_version = 2");
+  EXPECT_THAT([&] { open_sqlite_record_store(path_); },
+              ThrowsMessage<StorageError>(HasSubstr("format version 2")));
+}
+
+TEST_F(SqliteRecordStoreTest, RefusesAnotherProgramsDatabase) {
+  execute_sql("CREATE TABLE notes (text)");
+  EXPECT_THAT([&] { open_sqlite_record_store(path_); },
+              ThrowsMessage<StorageError>(HasSubstr("application_id")));
+}
+
+TEST_F(SqliteRecordStoreTest, ReplacesACorruptDatabaseAndKeepsIt) {
+  for (const std::streamoff offset : {0, 4096}) {
+    open_sqlite_record_store(path_)->write_records({create_row(1, RecordState::kComplete)});
+    std::fstream(path_).seekp(offset) << std::string(64, 'x');
+    EXPECT_THAT(open_sqlite_record_store(path_)->list_versions(), IsEmpty()) << "offset=" << offset;
+    EXPECT_TRUE(std::filesystem::remove(path_.string() + ".corrupt"));
+  }
+}
+
+// Never regenerate the fixture: every later version must open it.
+TEST_F(SqliteRecordStoreTest, OpensTheFixtureOfFormatVersion1) {
+  std::filesystem::copy_file(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", path_);
+  const auto store = open_sqlite_record_store(path_);
+  std::map<std::string, Job> jobs;
+  for (const ListKey& key : store->list_keys_before(kUnbounded, 100)) {
+    const StoredRecord row = store->read_record(key.id).value();
+    EXPECT_EQ(*decode_record(row.bytes), row);
+    const Job job = convert_to_job(row);
+    EXPECT_NO_THROW(deserialize_puzzle(job.canonical_puzzle));
+    jobs[job.name] = job;
+  }
+  ASSERT_EQ(jobs.size(), 4);
+  EXPECT_EQ(jobs["queued"].state, JobState::kQueued);
+  EXPECT_EQ(jobs["cancelled"].state, JobState::kCancelled);
+  EXPECT_EQ(jobs["failed"].state, JobState::kFailed);
+  EXPECT_THAT(jobs["failed"].error, HasSubstr("max_positions"));
+  const PuzzleResult result = jobs["complete"].outcome.value().result;
+  EXPECT_EQ(result.reachable_positions, 25955);
+  EXPECT_EQ(result.optimal_moves, 81);
+  EXPECT_EQ(result.solution.value().size(), 81);
+}
+
+}  // namespace
+}  // namespace neroli
