@@ -65,19 +65,31 @@ function createGoalOutline(puzzle, cells) {
   return createSvgElement("path", { d: [...edges].join(""), class: "goal" });
 }
 
-// Returns the goal placements to mark: none if they concern most classes, as in a tile puzzle.
-function listMarkedPlacements(puzzle) {
+// True if `goal` places most classes, as in a tile puzzle, where outlines would cover the board.
+function isDenseGoal(puzzle, goal) {
   const classCount = new Set(puzzle.pieces.map((piece) => piece.class)).size;
-  return puzzle.goals
-    .filter((goal) => goal.placements.length <= Math.max(1, classCount / 2))
-    .flatMap((goal) => goal.placements);
+  return goal.placements.length > Math.max(1, classCount / 2);
+}
+
+// Returns a small label in the corner of the cell where each piece of `goal` belongs.
+function createGoalLabels(puzzle, goal) {
+  return goal.placements.flatMap((placement) => {
+    const { label } = puzzle.pieces.find((piece) => piece.class === placement.class);
+    return placement.alternatives.map((cells) => {
+      const { x, y } = getCellOrigin(puzzle, cells[0]);
+      return createSvgElement("text", { x: x + 9, y: y + 8, class: "goal-label" }, label);
+    });
+  });
 }
 
 export class Board {
   #pieceElements = new Map();
 
   constructor(puzzle, description) {
-    const placements = listMarkedPlacements(puzzle);
+    const denseGoal = puzzle.goals.find((goal) => isDenseGoal(puzzle, goal));
+    const placements = puzzle.goals
+      .filter((goal) => !isDenseGoal(puzzle, goal))
+      .flatMap((goal) => goal.placements);
     for (const piece of puzzle.pieces) {
       const isTarget = placements.some((placement) => placement.class === piece.class);
       const color = isTarget ? "target" : `color-${piece.class % COLOR_COUNT}`;
@@ -105,6 +117,7 @@ export class Board {
       ...placements
         .flatMap((placement) => placement.alternatives)
         .map((cells) => createGoalOutline(puzzle, cells)),
+      ...(denseGoal ? createGoalLabels(puzzle, denseGoal) : []),
     ]);
   }
 

@@ -56,7 +56,8 @@ function listDetails(job, puzzle) {
 }
 
 function getNote(job) {
-  if (job.from_stored_result) return "An earlier job solved this puzzle; this is its stored result.";
+  if (job.from_stored_result)
+    return "An earlier job solved this puzzle; this is its stored result.";
   const notes = {
     queued: job.waiting_reason ?? "The job is waiting in the queue.",
     running: "The search is unfinished. These figures are progress, not a result.",

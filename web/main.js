@@ -16,7 +16,11 @@ function showRoute() {
   if (getToken() === null) return;
 
   const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
-  const viewId = jobId ? "job-view" : location.hash === "#/cluster" ? "cluster-view" : "editor-view";
+  const viewId = jobId
+    ? "job-view"
+    : location.hash === "#/cluster"
+      ? "cluster-view"
+      : "editor-view";
   for (const view of document.querySelectorAll(".view")) view.hidden = view.id !== viewId;
   document.title = "neroli";
   if (jobId) watchJob(jobId, viewController.signal);
