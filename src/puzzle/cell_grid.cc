@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "puzzle/definition.h"
@@ -129,6 +130,61 @@ std::vector<CellOffset> compute_shape(std::span<const CellIndex> cells, int colu
                      .column = (cell % column_count) - (cells.front() % column_count)});
   }
   return shape;
+}
+
+bool is_shape_connected(const std::vector<CellOffset>& shape) {
+  constexpr std::array<CellOffset, 4> kSteps{{{-1, 0}, {1, 0}, {0, -1}, {0, 1}}};
+  std::vector<bool> is_visited(shape.size());
+  std::vector<CellOffset> visited{shape[0]};
+  is_visited[0] = true;
+  for (std::size_t index = 0; index < visited.size(); ++index) {
+    for (const CellOffset step : kSteps) {
+      const CellOffset neighbor{.row = visited[index].row + step.row,
+                                .column = visited[index].column + step.column};
+      const auto match = std::ranges::lower_bound(shape, neighbor);
+      if (match == shape.end() || *match != neighbor || is_visited[match - shape.begin()]) continue;
+      is_visited[match - shape.begin()] = true;
+      visited.push_back(neighbor);
+    }
+  }
+  return visited.size() == shape.size();
+}
+
+bool is_horizontal_line(const std::vector<CellOffset>& shape) {
+  return shape.back() == CellOffset{.row = 0, .column = static_cast<int>(shape.size()) - 1};
+}
+
+bool is_vertical_line(const std::vector<CellOffset>& shape) {
+  return std::cmp_equal(shape.back().row + 1, shape.size()) &&
+         std::ranges::all_of(shape, [](CellOffset offset) { return offset.column == 0; });
+}
+
+CellGrid make_empty_grid(std::string key, int row_count, int column_count) {
+  return {
+      .key = std::move(key),
+      .row_count = row_count,
+      .column_count = column_count,
+      .cells = std::vector<std::string>(static_cast<std::size_t>(row_count) * column_count, ".")};
+}
+
+void draw_cell(CellGrid& grid, int row, int column, const std::string& text) {
+  if (row < 0 || row >= grid.row_count || column < 0 || column >= grid.column_count) {
+    throw PuzzleError(grid.key, fmt::format("{} extends off the board of {} rows and {} columns",
+                                            quote_text(text), grid.row_count, grid.column_count));
+  }
+  const std::size_t cell = (row * grid.column_count) + column;
+  if (grid.cells[cell] != "." && grid.cells[cell] != text) {
+    throw PuzzleError(locate_diagnostic(
+        grid, cell, fmt::format("{} overlaps {}", quote_text(text), quote_text(grid.cells[cell]))));
+  }
+  grid.cells[cell] = text;
+}
+
+void translate_fogleman_symbols(CellGrid& grid) {
+  for (std::string& cell : grid.cells) {
+    if (cell == "o") cell = '.';
+    if (cell == "x") cell = '#';
+  }
 }
 
 }  // namespace neroli

@@ -43,4 +43,18 @@ std::map<std::string, std::vector<CellIndex>> collect_labeled_cells(const CellGr
 // Returns the offsets of the ascending, nonempty `cells` from the first one.
 std::vector<CellOffset> compute_shape(std::span<const CellIndex> cells, int column_count);
 
+// Each takes a result of compute_shape. A single cell satisfies all three.
+bool is_shape_connected(const std::vector<CellOffset>& shape);
+bool is_horizontal_line(const std::vector<CellOffset>& shape);
+bool is_vertical_line(const std::vector<CellOffset>& shape);
+
+CellGrid make_empty_grid(std::string key, int row_count, int column_count);
+
+// Writes `text` to a cell; `row` and `column` count from 0. Throws PuzzleError if the cell is off
+// the board or has other content.
+void draw_cell(CellGrid& grid, int row, int column, const std::string& text);
+
+// Replaces "o" by "." and "x" by "#".
+void translate_fogleman_symbols(CellGrid& grid);
+
 }  // namespace neroli

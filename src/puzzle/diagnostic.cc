@@ -35,6 +35,12 @@ PuzzleError::PuzzleError(Diagnostic diagnostic)
 PuzzleError::PuzzleError(std::string key, std::string message)
     : PuzzleError(Diagnostic{.key = std::move(key), .message = std::move(message)}) {}
 
+PuzzleError add_line_number(const PuzzleError& error, int line_number) {
+  Diagnostic diagnostic = error.get_diagnostic();
+  diagnostic.message = fmt::format("line {}: {}", line_number, diagnostic.message);
+  return PuzzleError(std::move(diagnostic));
+}
+
 std::string replace_invalid_utf8(std::string_view text) {
   return nlohmann::json::parse(encode_json_string(text)).get<std::string>();
 }

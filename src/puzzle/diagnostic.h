@@ -31,6 +31,9 @@ class PuzzleError : public InputError {
   Diagnostic diagnostic_;
 };
 
+// Returns `error` with the line of the file that caused it in its message.
+PuzzleError add_line_number(const PuzzleError& error, int line_number);
+
 // Returns `text` with each invalid UTF-8 sequence replaced by U+FFFD.
 std::string replace_invalid_utf8(std::string_view text);
 

@@ -1,13 +1,18 @@
 #pragma once
 
-// Helpers of parse_puzzle_entries that the file reader also uses.
+// Helpers of parse_puzzle_entries that file reading and format recognition also use.
 
+#include <array>
 #include <filesystem>
 #include <string>
 
 #include "puzzle/puzzle_file.h"
 
 namespace neroli {
+
+// Indexed by PuzzleFormat.
+inline constexpr std::array<std::string_view, 9> kFormatNames{
+    "auto", "toml", "json", "fogleman", "thinkfun", "huarong-dao", "grid", "csv", "jimslide"};
 
 // Returns the entry for an error that concerns the whole file.
 PuzzleEntry make_error_entry(const std::filesystem::path& path, const PuzzleError& error);

@@ -78,6 +78,26 @@ void read_key(const std::string& key, const Json& value, PuzzleDefinition& defin
   }
 }
 
+// The library keeps the last of two equal keys, which would hide a mistake.
+class DuplicateKeyChecker : public nlohmann::detail::json_sax_acceptor<Json> {
+ public:
+  bool start_object(std::size_t /*size*/) {
+    keys_by_depth_.emplace_back();
+    return true;
+  }
+  bool key(std::string& name) {
+    if (keys_by_depth_.back().insert(name).second) return true;
+    throw PuzzleError("", "duplicate key " + quote_text(name));
+  }
+  bool end_object() {
+    keys_by_depth_.pop_back();
+    return true;
+  }
+
+ private:
+  std::vector<std::set<std::string>> keys_by_depth_;
+};
+
 }  // namespace
 
 PuzzleDefinition read_json_definition(const Json& object) {
@@ -88,25 +108,12 @@ PuzzleDefinition read_json_definition(const Json& object) {
   return definition;
 }
 
-PuzzleDefinition parse_json_definition(std::string_view text) {
-  check_puzzle_size(text);
-  // Rejects duplicate keys, of which the library would keep the last. Only the puzzle (depth 0)
-  // and `allowed` (depth 1) are objects.
-  std::set<std::pair<int, std::string>> keys;
-  const auto check_event = [&keys](int depth, Json::parse_event_t event, const Json& value) {
-    if (event == Json::parse_event_t::object_start && depth > 0 && keys.empty()) {
-      throw PuzzleError("", "expected a puzzle object, found a value of type array");
-    }
-    if (event == Json::parse_event_t::object_start && depth > 1) {
-      throw PuzzleError("", "a puzzle has no nested objects other than allowed");
-    }
-    if (event == Json::parse_event_t::key && !keys.emplace(depth, value).second) {
-      throw PuzzleError("", "duplicate key " + quote_text(value.get<std::string>()));
-    }
-    return true;
-  };
+Json parse_json_text(std::string_view text) {
   try {
-    return read_json_definition(Json::parse(text, check_event));
+    Json value = Json::parse(text);
+    DuplicateKeyChecker checker;
+    Json::sax_parse(text, &checker);
+    return value;
   } catch (const Json::exception& error) {
     // what() is "[json.exception.ID] CAUSE", and CAUSE can quote a token of any length.
     constexpr std::size_t kMaxCauseLength = 300;
@@ -114,6 +121,11 @@ PuzzleDefinition parse_json_definition(std::string_view text) {
     throw PuzzleError("", fmt::format("invalid JSON: {}",
                                       message.substr(message.find(' ') + 1, kMaxCauseLength)));
   }
+}
+
+PuzzleDefinition parse_json_definition(std::string_view text) {
+  check_puzzle_size(text);
+  return read_json_definition(parse_json_text(text));
 }
 
 ParsedPuzzle parse_toml_puzzle(std::string_view text) {

@@ -15,6 +15,9 @@ PuzzleDefinition parse_toml_definition(std::string_view text);
 PuzzleDefinition parse_json_definition(std::string_view text);
 PuzzleDefinition read_json_definition(const nlohmann::json& object);
 
+// Parses any JSON value. Throws PuzzleError for invalid syntax or a duplicate key.
+nlohmann::json parse_json_text(std::string_view text);
+
 // Shorthands for resolve_puzzle(parse_toml_definition(text)) and its JSON counterpart.
 ParsedPuzzle parse_toml_puzzle(std::string_view text);
 ParsedPuzzle parse_json_puzzle(std::string_view text);

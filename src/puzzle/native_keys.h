@@ -1,6 +1,6 @@
 #pragma once
 
-// Checks that the TOML and JSON readers share.
+// Checks that the readers of all formats share.
 
 #include <fmt/format.h>
 

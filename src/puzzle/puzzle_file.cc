@@ -15,8 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// About 1.4 million database rows.
-constexpr std::size_t kMaxFileBytes = std::size_t{64} << 20U;
+constexpr std::size_t kMaxFileBytes = std::size_t{32} << 20U;
 
 std::string read_file(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
@@ -27,7 +26,7 @@ std::string read_file(const fs::path& path) {
     text.append(buffer.data(), file.gcount());
   }
   if (text.size() > kMaxFileBytes) {
-    throw PuzzleError("", "the file exceeds the limit of 64 MiB for a pack; split it");
+    throw PuzzleError("", "the file exceeds the limit of 32 MiB for a pack; split it");
   }
   if (!file.eof()) {
     throw PuzzleError("", "cannot read the file: " + std::generic_category().message(errno));
@@ -35,13 +34,16 @@ std::string read_file(const fs::path& path) {
   return text;
 }
 
-// A directory of puzzles also holds documentation, pictures and results.
+// A directory of puzzles also holds documentation, pictures and results. Any other file is read,
+// so that no puzzle is skipped because of its extension.
 bool is_puzzle_file(const fs::path& path) {
-  constexpr std::array<std::string_view, 8> kExtensions{".toml", ".json", ".jsonl", ".txt",
-                                                        ".csv",  ".tsv",  ".cfg",   ".in"};
+  constexpr std::array<std::string_view, 8> kSkippedExtensions{".md",  ".html", ".pdf",  ".svg",
+                                                               ".png", ".jpg",  ".jpeg", ".db"};
   const std::string stem_extension = get_lowercase_extension(path.stem());
-  return std::ranges::find(kExtensions, get_lowercase_extension(path)) != kExtensions.end() &&
-         stem_extension != ".expected" && stem_extension != ".result";
+  return std::ranges::find(kSkippedExtensions, get_lowercase_extension(path)) ==
+             kSkippedExtensions.end() &&
+         stem_extension != ".expected" && stem_extension != ".result" && path.stem() != "README" &&
+         path.stem() != "LICENSE";
 }
 
 std::vector<fs::path> list_puzzle_files(const fs::path& directory) {

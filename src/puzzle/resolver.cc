@@ -141,12 +141,8 @@ class Resolver {
         return PuzzleError(locate_diagnostic(
             start_, piece.cells[0], fmt::format("parking piece {} {}", piece.label, cause)));
       };
-      bool is_row = true;
-      bool is_column = true;
-      for (int index = 0; std::cmp_less(index, piece.shape.size()); ++index) {
-        is_row = is_row && piece.shape[index] == CellOffset{.row = 0, .column = index};
-        is_column = is_column && piece.shape[index] == CellOffset{.row = index, .column = 0};
-      }
+      const bool is_row = is_horizontal_line(piece.shape);
+      const bool is_column = is_vertical_line(piece.shape);
       if (!is_row && !is_column) throw make_error("is not one straight line of adjacent cells");
       piece.moves_horizontally = piece.moves_horizontally && is_row;
       piece.moves_vertically = piece.moves_vertically && is_column;

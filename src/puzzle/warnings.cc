@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 #include "puzzle/cell_grid.h"
 #include "puzzle/position.h"
@@ -11,24 +10,6 @@
 
 namespace neroli {
 namespace {
-
-bool is_connected(const std::vector<CellOffset>& shape) {
-  constexpr std::array<CellOffset, 4> kSteps{{{-1, 0}, {1, 0}, {0, -1}, {0, 1}}};
-  std::vector<bool> is_visited(shape.size());
-  std::vector<CellOffset> visited{shape[0]};
-  is_visited[0] = true;
-  for (std::size_t index = 0; index < visited.size(); ++index) {
-    for (const CellOffset step : kSteps) {
-      const CellOffset neighbor{.row = visited[index].row + step.row,
-                                .column = visited[index].column + step.column};
-      const auto match = std::ranges::lower_bound(shape, neighbor);
-      if (match == shape.end() || *match != neighbor || is_visited[match - shape.begin()]) continue;
-      is_visited[match - shape.begin()] = true;
-      visited.push_back(neighbor);
-    }
-  }
-  return visited.size() == shape.size();
-}
 
 // True if the class has several numeric labels that `definition` does not declare identical.
 bool has_identical_numbered_tiles(const PuzzleDefinition& definition,
@@ -53,7 +34,7 @@ std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, con
                                          fmt::format("piece {} {}", piece.label, cause)));
   };
   for (const PieceClass& piece_class : puzzle.classes) {
-    const bool is_class_connected = is_connected(piece_class.shape);
+    const bool is_class_connected = is_shape_connected(piece_class.shape);
     for (const Piece& piece : piece_class.pieces) {
       if (!is_class_connected) {
         add_warning(piece, "is disconnected; its cells move together as one rigid piece");

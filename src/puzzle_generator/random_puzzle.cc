@@ -166,14 +166,12 @@ class Generator {
   [[nodiscard]] Puzzle resolve_draft(bool is_distinct) const {
     PuzzleDefinition draft = definition_;
     draft.distinct = is_distinct;
-    draft.goals = {format_grid_text(make_empty_grid())};
+    draft.goals = {format_grid_text(make_empty_goal())};
     return resolve_puzzle(std::move(draft)).puzzle;
   }
 
-  [[nodiscard]] CellGrid make_empty_grid() const {
-    CellGrid grid = grid_;
-    grid.cells.assign(grid.cells.size(), ".");
-    return grid;
+  [[nodiscard]] CellGrid make_empty_goal() const {
+    return make_empty_grid("goal", grid_.row_count, grid_.column_count);
   }
 
   void draw_groups() {
@@ -225,7 +223,7 @@ class Generator {
     const std::vector<PieceView> pieces = list_pieces(puzzle);
     for (int count = draw_chance(75) ? 1 : draw_integer(2, 3); count > 0; --count) {
       const PieceAnchors anchors = walk_randomly(puzzle);
-      CellGrid goal = make_empty_grid();
+      CellGrid goal = make_empty_goal();
       std::vector<bool> is_covered(goal.cells.size());
       int remaining_count = draw_chance(8) ? 0 : draw_integer(1, 3);
       const bool has_empty_cells = remaining_count == 0 || draw_chance(20);

@@ -5,6 +5,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "puzzle/canonical_form.h"
 #include "puzzle/native_format.h"
 #include "reference/key_layout.h"
 #include "reference/solver.h"
@@ -15,6 +16,16 @@ namespace {
 TEST(RandomPuzzleTest, IsDeterminedBySeed) {
   EXPECT_EQ(generate_random_definition(7), generate_random_definition(7));
   EXPECT_NE(generate_random_definition(7).start, generate_random_definition(8).start);
+}
+
+TEST(RandomPuzzleTest, RoundTripsThroughJsonAndTheCanonicalForm) {
+  for (std::uint64_t seed = 0; seed < 70; ++seed) {
+    PuzzleDefinition definition = generate_random_definition(seed);
+    EXPECT_EQ(parse_json_definition(format_native_json(definition)), definition) << "seed=" << seed;
+    definition.name.clear();
+    const Puzzle puzzle = resolve_puzzle(definition).puzzle;
+    EXPECT_EQ(deserialize_puzzle(serialize_puzzle(puzzle)), puzzle) << "seed=" << seed;
+  }
 }
 
 TEST(RandomPuzzleTest, CoversTheFormatWithNontrivialPuzzles) {

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "puzzle/canonical_form.h"
 #include "puzzle/puzzle_file.h"
 #include "puzzle/result_json.h"
 #include "reference/solver.h"
@@ -58,6 +59,88 @@ TEST(WorkloadTest, HardestStartOfHuarongDaoTakes93Moves) {
   const Puzzle puzzle =
       read_single_puzzle(get_workload_directory() / "small-huarong-dao-piece.toml").puzzle;
   EXPECT_EQ(find_reference_hardest_start(puzzle).value().distance_histogram.size() - 1, 93);
+}
+
+TEST(ExampleTest, EveryExampleIsSolvableAndHasNoWarning) {
+  const std::vector<PuzzleEntry> entries =
+      read_puzzle_entries(fs::path(NEROLI_SOURCE_DIRECTORY) / "examples");
+  EXPECT_GE(entries.size(), 10);
+  for (const PuzzleEntry& entry : entries) {
+    ASSERT_TRUE(entry.parsed) << format_entry_diagnostic(entry, *entry.error);
+    EXPECT_TRUE(entry.parsed->warnings.empty()) << entry.name;
+    EXPECT_GT(solve_reference(entry.parsed->puzzle).optimal_moves, 1U) << entry.name;
+  }
+}
+
+// Other people's puzzles are not part of the repository.
+class PublishedTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!fs::exists(directory)) GTEST_SKIP() << directory << " is absent";
+  }
+
+  // Every row of the two databases states its own figures.
+  void expect_stated_figures(const char* name, std::size_t row_count) const {
+    const std::vector<PuzzleEntry> entries = read_puzzle_entries(directory / name);
+    ASSERT_EQ(entries.size(), row_count);
+    for (const PuzzleEntry& entry : entries) {
+      const PuzzleResult result = solve_reference(entry.parsed.value().puzzle);
+      EXPECT_EQ(result.optimal_moves, entry.stated_moves) << entry.name;
+      if (entry.format == PuzzleFormat::kFogleman) {
+        EXPECT_EQ(result.reachable_positions, entry.stated_positions) << entry.name;
+      }
+    }
+  }
+
+  const fs::path directory = fs::path(NEROLI_SOURCE_DIRECTORY) / "../shared/published";
+};
+
+TEST_F(PublishedTest, SolvesTheFoglemanRows) { expect_stated_figures("parking/fogleman.txt", 660); }
+
+TEST_F(PublishedTest, SolvesTheHuarongDaoRows) {
+  expect_stated_figures("sliding/huarong-dao.txt", 235);
+}
+
+TEST_F(PublishedTest, SolvesTheThinkFunLines) {
+  const fs::path path = directory / "parking/thinkfun.txt";
+  const std::vector<PuzzleEntry> entries = read_puzzle_entries(path);
+  const Json rows = read_expected_fields(path)["rows"];
+  ASSERT_EQ(entries.size(), rows.size());
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    const Puzzle& puzzle = entries[index].parsed.value().puzzle;
+    expect_fields(puzzle, solve_reference(puzzle), rows[index]);
+  }
+}
+
+TEST_F(PublishedTest, ReadsEachCarListLikeItsNativeFile) {
+  for (const std::string stem :
+       {"parking/course-6x6-1", "parking/course-9x9-4", "unconfirmed/course-9x9-6"}) {
+    EXPECT_EQ(serialize_puzzle(read_single_puzzle(directory / (stem + ".csv")).puzzle),
+              serialize_puzzle(read_single_puzzle(directory / (stem + ".toml")).puzzle))
+        << stem;
+  }
+}
+
+TEST_F(PublishedTest, SolvesEveryNativeFileOfAtMost600000Positions) {
+  int solved_count = 0;
+  for (const PuzzleEntry& entry : read_puzzle_entries(directory)) {
+    ASSERT_TRUE(entry.parsed) << format_entry_diagnostic(entry, *entry.error);
+    if (entry.format != PuzzleFormat::kToml || entry.path.find("unconfirmed") != std::string::npos)
+      continue;
+    SCOPED_TRACE(entry.path);
+    constexpr std::uint64_t kMaxPositions = 600'000;
+    const Json expected = read_expected_fields(entry.path);
+    if (expected.value("reachable_positions", std::uint64_t{0}) > kMaxPositions) continue;
+    const auto result =
+        try_solve_reference(entry.parsed->puzzle, kMaxPositions, {.thread_count = 3});
+    if (!result) {
+      EXPECT_FALSE(expected.contains("reachable_positions"));
+      continue;
+    }
+    expect_fields(entry.parsed->puzzle, *result, expected);
+    ++solved_count;
+  }
+  EXPECT_GE(solved_count, 20);
 }
 
 }  // namespace
