@@ -106,10 +106,7 @@ void insert_into_buckets(std::span<const KeyWord> keys, std::span<KeyWord> slots
     KeyWord* output = new_keys->reserve_words(batch.size());
     std::size_t new_count = 0;
     for (std::size_t index = 0; index < batch.size(); index += kWordLaneCount) {
-      const auto masks =
-          hn::PromoteTo(hn::Rebind<std::uint32_t, WordTag>(),
-                        hn::LoadU(hn::Rebind<std::uint8_t, WordTag>(), &match_masks[index]));
-      const auto is_new = hn::Eq(hn::PromoteTo(tag, masks), hn::Zero(tag));
+      const auto is_new = hn::Eq(load_bytes(&match_masks[index]), hn::Zero(tag));
       new_count += store_compressed(hn::LoadU(tag, &batch[index]), is_new, output + new_count);
     }
     new_keys->commit_words(new_count);

@@ -3,23 +3,204 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 
 #include "base/errors.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/chunk_codec.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "search/simd_compress.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+// Values are processed in groups that share one byte of a bitmap.
+constexpr std::size_t kGroupSize = 8;
+constexpr std::size_t kMaxPlaneCount = sizeof(KeyWord);
+using ValueArray = std::array<KeyWord, kMaxChunkWordCount + (2 * kGroupSize)>;
+
+constexpr std::size_t count_groups(std::size_t value_count) {
+  return (value_count + kGroupSize - 1) / kGroupSize;
+}
+
+// Writes a bitmap of the values that this plane does not exhaust, then, if kHasBytes, the low byte
+// of each value. Leaves their remainders in `values` and their number in `count`.
+template <bool kHasBytes>
+HWY_INLINE std::uint8_t* encode_plane(KeyWord* values, std::size_t& count, std::uint8_t* output) {
+  const WordTag tag;
+  const hn::Rebind<std::uint8_t, WordTag> byte_tag;
+  const std::size_t group_count = count_groups(count);
+  std::fill_n(values + count, kGroupSize, 0);
+  std::uint8_t* bytes = output + group_count;
+  std::size_t remaining_count = 0;
+  for (std::size_t group = 0; group < group_count; ++group) {
+    unsigned bits = 0;
+    for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
+      auto words = hn::LoadU(tag, values + (group * kGroupSize) + lane);
+      if constexpr (kHasBytes) {
+        hn::StoreU(hn::TruncateTo(byte_tag, words), byte_tag, bytes + (group * kGroupSize) + lane);
+        words = hn::ShiftRight<8>(words);
+      }
+      const auto has_remainder = hn::Ne(words, hn::Zero(tag));
+      bits |= get_mask_bits(has_remainder) << lane;
+      remaining_count += store_compressed(words, has_remainder, values + remaining_count);
+    }
+    output[group] = static_cast<std::uint8_t>(bits);
+  }
+  output = bytes + (kHasBytes ? count : 0);
+  count = remaining_count;
+  return output;
+}
+
+std::size_t encode_payload(std::span<const KeyWord> keys, std::size_t key_word_count,
+                           std::uint8_t* payload) {
+  HWY_ALIGN ValueArray values;
+  std::uint8_t* output = payload;
+  std::size_t count = keys.size();
+  if (key_word_count == 1) {
+    --count;
+    for (std::size_t index = 0; index < count; ++index)
+      values[index] = keys[index + 1] - keys[index];
+  } else {
+    std::copy_n(keys.begin(), key_word_count - 1, values.begin());
+    values[key_word_count - 1] = 0;
+    for (std::size_t index = key_word_count; index < count; ++index)
+      values[index] = keys[index] ^ keys[index - key_word_count];
+    for (std::size_t index = (2 * key_word_count) - 1; index < count; index += key_word_count) {
+      values[index] = keys[index] - keys[index - key_word_count];
+    }
+    output = encode_plane<false>(values.data(), count, output);
+  }
+  while (count > 0) output = encode_plane<true>(values.data(), count, output);
+  return output - payload;
+}
+
+struct Plane {
+  const std::uint8_t* bitmap;  // The bytes, if the plane has any, follow it.
+  std::size_t count;
+};
+
+// Calls `consume` with the index and the values of each vector of `plane`.
+template <bool kHasBytes>
+HWY_INLINE void decode_plane(Plane plane, const KeyWord* remainders, const auto& consume) {
+  const std::size_t group_count = count_groups(plane.count);
+  const std::uint8_t* bytes = plane.bitmap + group_count;
+  for (std::size_t group = 0; group < group_count; ++group) {
+    const unsigned group_bits = plane.bitmap[group];
+    for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
+      const unsigned bits = (group_bits >> lane) & ((1U << kWordLaneCount) - 1);
+      const std::size_t index = (group * kGroupSize) + lane;
+      auto words = load_expanded(remainders, static_cast<std::uint8_t>(bits));
+      remainders += std::popcount(bits);
+      if constexpr (kHasBytes) words = hn::Or(hn::ShiftLeft<8>(words), load_bytes(bytes + index));
+      consume(index, words);
+    }
+  }
+}
+
+// Precondition: 8 readable bytes follow the bitmap.
+HWY_INLINE std::size_t count_remainders(Plane plane) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < plane.count; index += 64) {
+    std::uint64_t bits = 0;
+    std::memcpy(&bits, plane.bitmap + (index / 8), sizeof(bits));
+    count += std::popcount(bits << (64 - std::min<std::size_t>(64, plane.count - index)));
+  }
+  return count;
+}
+
+template <std::size_t kDistance = 1>
+HWY_INLINE hn::Vec<WordTag> compute_prefix_sums(hn::Vec<WordTag> words) {
+  if constexpr (kDistance >= kWordLaneCount) {
+    return words;
+  } else {
+    const WordTag tag;
+    const auto indexes = hn::And(hn::Sub(hn::Iota(tag, 0), hn::Set(tag, kDistance)),
+                                 hn::Set(tag, kWordLaneCount - 1));
+    const auto shifted = hn::TableLookupLanes(words, hn::IndicesFromVec(tag, indexes));
+    return compute_prefix_sums<2 * kDistance>(
+        hn::Add(words, hn::IfThenElseZero(hn::Not(hn::FirstN(tag, kDistance)), shifted)));
+  }
+}
+
+// Returns false if the planes do not fill `payload` exactly. Precondition: 16 readable bytes follow
+// `payload`, 8 writable words follow `keys`, and keys.size() <= kMaxChunkWordCount.
+bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
+                    std::size_t key_word_count, std::span<KeyWord> keys) {
+  const WordTag tag;
+  const bool is_wide = key_word_count > 1;
+  std::array<Plane, kMaxPlaneCount + 1> planes;
+  std::size_t plane_count = 0;
+  std::size_t size = 0;
+  for (std::size_t count = keys.size() - (is_wide ? 0 : 1); count > 0; ++plane_count) {
+    if (plane_count == kMaxPlaneCount + (is_wide ? 1 : 0)) return false;
+    planes[plane_count] = {payload.data() + size, count};
+    size += count_groups(count) + (is_wide && plane_count == 0 ? 0 : count);
+    if (size > payload.size()) return false;
+    count = count_remainders(planes[plane_count]);
+  }
+  if (size != payload.size()) return false;
+
+  // Each plane reads the values of the next one, so two arrays alternate.
+  HWY_ALIGN std::array<ValueArray, 2> values;
+  std::fill_n(values[plane_count % 2].begin(), 2 * kGroupSize, 0);
+  for (std::size_t plane = plane_count; plane-- > 1;) {
+    KeyWord* output = values[plane % 2].data();
+    decode_plane<true>(planes[plane], values[(plane + 1) % 2].data(),
+                       [&](std::size_t index, auto words)
+                           HWY_ATTR { hn::StoreU(words, tag, output + index); });
+  }
+
+  if (is_wide) {
+    decode_plane<false>(planes[0], values[1].data(), [&](std::size_t index, auto words) HWY_ATTR {
+      hn::StoreU(words, tag, keys.data() + index);
+    });
+    keys[key_word_count - 1] += first_prefix;
+    for (std::size_t column = 0; column < key_word_count; ++column) {
+      KeyWord word = 0;
+      for (std::size_t index = column; index < keys.size(); index += key_word_count) {
+        keys[index] = word = column + 1 == key_word_count ? word + keys[index] : word ^ keys[index];
+      }
+    }
+    return true;
+  }
+  keys[0] = first_prefix;
+  if (plane_count == 0) return true;
+  const auto last_lane = hn::IndicesFromVec(tag, hn::Set(tag, kWordLaneCount - 1));
+  auto base = hn::Set(tag, first_prefix);
+  decode_plane<true>(planes[0], values[1].data(), [&](std::size_t index, auto gaps) HWY_ATTR {
+    const auto sums = compute_prefix_sums(gaps);
+    hn::StoreU(hn::Add(base, sums), tag, keys.data() + 1 + index);
+    base = hn::Add(base, hn::TableLookupLanes(sums, last_lane));
+  });
+  return true;
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace neroli {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
-constexpr std::size_t kMaxChunkWordCount = 4096;
+constexpr std::size_t kPayloadPaddingSize = 16;
 
 [[noreturn]] void throw_corrupt_chunk(const Chunk& chunk, std::string_view problem) {
-  throw CorruptDataError(fmt::format("chunk at payload_offset={} with key_count={}: {}",
-                                     chunk.payload_offset, chunk.key_count, problem));
+  throw CorruptDataError(
+      fmt::format("chunk at payload_offset={} with key_count={}, payload_size={}: {}",
+                  chunk.payload_offset, chunk.key_count, chunk.payload_size, problem));
 }
 
 }  // namespace
+
+HWY_EXPORT(encode_payload);
+HWY_EXPORT(decode_payload);
 
 std::size_t get_chunk_key_count(std::size_t key_word_count) {
   return std::min(kMaxChunkKeyCount, kMaxChunkWordCount / key_word_count);
@@ -27,22 +208,8 @@ std::size_t get_chunk_key_count(std::size_t key_word_count) {
 
 Chunk encode_chunk(std::span<const KeyWord> keys, std::size_t key_word_count,
                    std::span<char, kChunkBufferSize> buffer) {
-  std::size_t size = (keys.size() + 1) / 2;
-  std::fill_n(buffer.begin(), size, 0);
-  std::size_t value_index = 0;
-  for (std::size_t column = 0; column < key_word_count; ++column) {
-    const bool is_prefix = column + 1 == key_word_count;
-    KeyWord previous = is_prefix ? keys[column] : 0;
-    for (std::size_t offset = column; offset < keys.size(); offset += key_word_count) {
-      const KeyWord value = is_prefix ? keys[offset] - previous : keys[offset] ^ previous;
-      previous = keys[offset];
-      const std::size_t length = (std::bit_width(value) + 7) / 8;
-      buffer[value_index / 2] |= static_cast<char>(length << (value_index % 2 * 4));
-      ++value_index;
-      std::memcpy(&buffer[size], &value, sizeof(value));
-      size += length;
-    }
-  }
+  const std::size_t size = HWY_DYNAMIC_DISPATCH(encode_payload)(
+      keys, key_word_count, reinterpret_cast<std::uint8_t*>(buffer.data()));
   return {.first_prefix = keys[key_word_count - 1],
           .last_prefix = keys.back(),
           .payload_size = static_cast<std::uint16_t>(size),
@@ -50,32 +217,29 @@ Chunk encode_chunk(std::span<const KeyWord> keys, std::size_t key_word_count,
 }
 
 void decode_chunk(const RunSlice& slice, const Chunk& chunk, std::size_t key_word_count,
-                  KeyWord* keys) {
-  const std::size_t payload_offset = chunk.payload_offset - slice.chunks.front().payload_offset;
-  if (payload_offset + chunk.payload_size > slice.payload.size()) {
-    throw_corrupt_chunk(chunk, "the payload is outside the slice");
-  }
-  const std::string_view payload = slice.payload.substr(payload_offset, chunk.payload_size);
+                  KeyBuffer& keys) {
+  const std::size_t offset = chunk.payload_offset - slice.chunks.front().payload_offset;
+  const std::size_t size = chunk.payload_size;
   const std::size_t word_count = chunk.key_count * key_word_count;
-  std::size_t size = (word_count + 1) / 2;
-  if (word_count == 0 || size > payload.size()) throw_corrupt_chunk(chunk, "invalid key_count");
-  std::size_t value_index = 0;
-  for (std::size_t column = 0; column < key_word_count; ++column) {
-    const bool is_prefix = column + 1 == key_word_count;
-    KeyWord previous = is_prefix ? chunk.first_prefix : 0;
-    for (std::size_t offset = column; offset < word_count; offset += key_word_count) {
-      const std::size_t length = (payload[value_index / 2] >> (value_index % 2 * 4)) & 15;
-      ++value_index;
-      if (length > 8 || size + length > payload.size()) throw_corrupt_chunk(chunk, "invalid gap");
-      KeyWord value = 0;
-      std::memcpy(&value, payload.data() + size, length);
-      size += length;
-      keys[offset] = previous = is_prefix ? previous + value : previous ^ value;
-    }
+  if (offset + size > slice.payload.size())
+    throw_corrupt_chunk(chunk, "the payload is outside the slice");
+  if (word_count == 0 || word_count > kMaxChunkWordCount || size > kChunkBufferSize) {
+    throw_corrupt_chunk(chunk, "key_count or payload_size is out of range");
   }
-  if (size != payload.size() || keys[word_count - 1] != chunk.last_prefix) {
+  const auto* payload = reinterpret_cast<const std::uint8_t*>(slice.payload.data()) + offset;
+  std::array<std::uint8_t, kChunkBufferSize + kPayloadPaddingSize> padded_payload;
+  if (offset + size + kPayloadPaddingSize > slice.payload.size()) {
+    std::fill_n(std::copy_n(payload, size, padded_payload.begin()), kPayloadPaddingSize, 0);
+    payload = padded_payload.data();
+  }
+  const std::span<KeyWord> words(keys.reserve_words(word_count), word_count);
+  if (!HWY_DYNAMIC_DISPATCH(decode_payload)({payload, size}, chunk.first_prefix, key_word_count,
+                                            words) ||
+      words.back() != chunk.last_prefix) {
     throw_corrupt_chunk(chunk, "the payload does not match the index");
   }
+  keys.commit_words(word_count);
 }
 
 }  // namespace neroli
+#endif

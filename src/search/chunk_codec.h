@@ -4,6 +4,7 @@
 #include <span>
 #include <string_view>
 
+#include "search/key_buffer.h"
 #include "search/position_space.h"
 #include "search/run.h"
 
@@ -12,9 +13,10 @@
 namespace neroli {
 
 inline constexpr std::size_t kMaxChunkKeyCount = 256;
+inline constexpr std::size_t kMaxChunkWordCount = 1024;
 
 // An encoded payload, and the bytes that the encoder may overwrite after it, always fit in this.
-inline constexpr std::size_t kChunkBufferSize = 40 << 10;
+inline constexpr std::size_t kChunkBufferSize = 10 << 10;
 
 // Returns the number of keys in a full chunk.
 std::size_t get_chunk_key_count(std::size_t key_word_count);
@@ -24,9 +26,9 @@ std::size_t get_chunk_key_count(std::size_t key_word_count);
 Chunk encode_chunk(std::span<const KeyWord> keys, std::size_t key_word_count,
                    std::span<char, kChunkBufferSize> buffer);
 
-// Writes the chunk.key_count keys of `chunk`, which is an element of slice.chunks, to `keys`.
+// Appends the keys of `chunk`, which is an element of slice.chunks, to `keys`.
 // Throws CorruptDataError; is memory-safe for any index entry and payload.
 void decode_chunk(const RunSlice& slice, const Chunk& chunk, std::size_t key_word_count,
-                  KeyWord* keys);
+                  KeyBuffer& keys);
 
 }  // namespace neroli

@@ -55,10 +55,11 @@ Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count) {
 }
 
 void decode_slice(const RunSlice& slice, std::size_t key_word_count, std::vector<KeyWord>& keys) {
+  KeyBuffer chunk_keys;
   for (const Chunk& chunk : slice.chunks) {
-    const std::size_t offset = keys.size();
-    keys.resize(offset + (chunk.key_count * key_word_count));
-    decode_chunk(slice, chunk, key_word_count, keys.data() + offset);
+    chunk_keys.clear();
+    decode_chunk(slice, chunk, key_word_count, chunk_keys);
+    keys.insert(keys.end(), chunk_keys.get_words().begin(), chunk_keys.get_words().end());
   }
 }
 

@@ -19,31 +19,72 @@ namespace hn = hwy::HWY_NAMESPACE;
 using WordTag = hn::CappedTag<std::uint64_t, 8>;
 inline constexpr std::size_t kWordLaneCount = hn::MaxLanes(WordTag());
 
-// Writes a whole vector to `output` that starts with the selected lanes, and returns their count.
-// Replaces hn::CompressStore, whose lookup table g++ 12 copies to the stack on every call.
-HWY_INLINE std::size_t store_compressed(hn::Vec<WordTag> words, hn::Mask<WordTag> is_selected,
-                                        std::uint64_t* output) {
-  const WordTag tag;
-#if HWY_TARGET <= HWY_AVX3
-  words.raw = _mm512_mask_compress_epi64(words.raw, is_selected.raw, words.raw);
-#elif HWY_TARGET != HWY_SCALAR
+#if HWY_TARGET > HWY_AVX3 && HWY_TARGET != HWY_SCALAR
+// Moves the lanes in `mask_bits` to the front, or with kIsInverse the front lanes to them.
+template <bool kIsInverse>
+HWY_INLINE hn::Vec<WordTag> permute_by_mask(hn::Vec<WordTag> words, std::size_t mask_bits) {
   static constexpr auto kPermutations = [] {
     std::array<std::array<std::uint32_t, 2 * kWordLaneCount>, 1 << kWordLaneCount> permutations{};
     for (std::size_t mask = 0; mask < permutations.size(); ++mask) {
       for (std::uint32_t half = 0, count = 0; half < 2 * kWordLaneCount; ++half) {
-        if ((mask >> (half / 2) & 1) != 0) permutations[mask][count++] = half;
+        if ((mask >> (half / 2) & 1) == 0) continue;
+        permutations[mask][kIsInverse ? half : count] = kIsInverse ? count : half;
+        ++count;
       }
     }
     return permutations;
   }();
   const hn::Repartition<std::uint32_t, WordTag> half_tag;
-  std::array<std::uint8_t, 8> mask{};
-  hn::StoreMaskBits(tag, is_selected, mask.data());
-  const auto indexes = hn::SetTableIndices(half_tag, kPermutations[mask[0]].data());
-  words = hn::BitCast(tag, hn::TableLookupLanes(hn::BitCast(half_tag, words), indexes));
+  const auto indexes = hn::SetTableIndices(half_tag, kPermutations[mask_bits].data());
+  return hn::BitCast(WordTag(), hn::TableLookupLanes(hn::BitCast(half_tag, words), indexes));
+}
 #endif
-  hn::StoreU(words, tag, output);
-  return hn::CountTrue(tag, is_selected);
+
+// Returns `mask` with one bit per lane.
+HWY_INLINE std::uint8_t get_mask_bits(hn::Mask<WordTag> mask) {
+  std::array<std::uint8_t, 8> bits{};
+  hn::StoreMaskBits(WordTag(), mask, bits.data());
+  return bits[0];
+}
+
+// Writes a whole vector to `output` that starts with the selected lanes, and returns their count.
+// Replaces hn::CompressStore, whose lookup table g++ 12 copies to the stack on every call.
+HWY_INLINE std::size_t store_compressed(hn::Vec<WordTag> words, hn::Mask<WordTag> is_selected,
+                                        std::uint64_t* output) {
+#if HWY_TARGET <= HWY_AVX3
+  words.raw = _mm512_mask_compress_epi64(words.raw, is_selected.raw, words.raw);
+#elif HWY_TARGET != HWY_SCALAR
+  words = permute_by_mask<false>(words, get_mask_bits(is_selected));
+#endif
+  hn::StoreU(words, WordTag(), output);
+  return hn::CountTrue(WordTag(), is_selected);
+}
+
+// The inverse of store_compressed: reads a whole vector and moves its first lanes to the lanes in
+// `mask_bits`. The other lanes are 0. Precondition: mask_bits < 2^kWordLaneCount.
+HWY_INLINE hn::Vec<WordTag> load_expanded(const std::uint64_t* input, std::uint8_t mask_bits) {
+  auto words = hn::LoadU(WordTag(), input);
+#if HWY_TARGET <= HWY_AVX3
+  words.raw = _mm512_maskz_expand_epi64(mask_bits, words.raw);
+  return words;
+#else
+#if HWY_TARGET != HWY_SCALAR
+  words = permute_by_mask<true>(words, mask_bits);
+#endif
+  const std::array<std::uint8_t, 8> bits{mask_bits};
+  return hn::IfThenElseZero(hn::LoadMaskBits(WordTag(), bits.data()), words);
+#endif
+}
+
+// Reads one byte per lane.
+HWY_INLINE hn::Vec<WordTag> load_bytes(const std::uint8_t* bytes) {
+#if HWY_TARGET <= HWY_AVX3
+  return {_mm512_cvtepu8_epi64(hn::LoadU(hn::Rebind<std::uint8_t, WordTag>(), bytes).raw)};
+#else
+  return hn::PromoteTo(WordTag(),
+                       hn::PromoteTo(hn::Rebind<std::uint32_t, WordTag>(),
+                                     hn::LoadU(hn::Rebind<std::uint8_t, WordTag>(), bytes)));
+#endif
 }
 
 }  // namespace neroli::HWY_NAMESPACE

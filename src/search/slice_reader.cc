@@ -32,14 +32,12 @@ void SliceReader::read_slice(Cursor& cursor, PrefixInterval interval, KeyBuffer&
   for (; !chunks.empty() && chunks.front().first_prefix <= interval.last;
        chunks = chunks.subspan(1)) {
     const Chunk& chunk = chunks.front();
-    const std::size_t word_count = chunk.key_count * key_word_count_;
     if (chunk.first_prefix >= interval.first && chunk.last_prefix <= interval.last) {
-      decode_chunk(cursor.slice, chunk, key_word_count_, keys.reserve_words(word_count));
-      keys.commit_words(word_count);
+      decode_chunk(cursor.slice, chunk, key_word_count_, keys);
     } else {
-      KeyWord* chunk_keys = cursor.chunk_keys.reserve_words(word_count);
-      decode_chunk(cursor.slice, chunk, key_word_count_, chunk_keys);
-      cursor.unread_keys = {chunk_keys, word_count};
+      cursor.chunk_keys.clear();
+      decode_chunk(cursor.slice, chunk, key_word_count_, cursor.chunk_keys);
+      cursor.unread_keys = cursor.chunk_keys.get_words();
       read_decoded_keys(cursor, interval, keys);
     }
   }
