@@ -13,6 +13,11 @@ namespace neroli {
 
 inline constexpr std::size_t kMaxNodeCount = 4096;
 inline constexpr const char* kClusterConfigFileName = "cluster.toml";
+// The defaults of the file keys, relative to the directory of cluster.toml.
+inline constexpr const char* kSecretFileName = "secret";
+inline constexpr const char* kTokenFileName = "token";
+inline constexpr const char* kCertificateFileName = "http.crt";
+inline constexpr const char* kPrivateKeyFileName = "http.key";
 
 struct NodeConfig {
   NodeId id = 0;
@@ -38,6 +43,9 @@ struct ClusterConfig {
 
 // Reads no other file than `config_file`. Throws InputError that names the file and the key.
 ClusterConfig load_cluster_config(const std::filesystem::path& config_file);
+
+// Throws InputError unless 1 <= node_count <= kMaxNodeCount.
+void validate_node_count(std::size_t node_count);
 
 // Throws InputError unless the IDs are 0 to N-1 in order and no two addresses are equal.
 void validate_node_configs(const std::vector<NodeConfig>& nodes);

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+namespace neroli {
+
+struct CertificateFiles {
+  std::string certificate_pem;
+  std::string private_key_pem;
+};
+
+// Returns a self-signed P-256 server certificate for `hosts` that is valid for ten years. It cannot
+// sign other certificates. Precondition: `hosts` is not empty, and is_valid_host holds for each.
+CertificateFiles create_self_signed_certificate(const std::set<std::string>& hosts);
+
+}  // namespace neroli

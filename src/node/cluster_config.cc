@@ -1,0 +1,167 @@
+#include "node/cluster_config.h"
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <cctype>
+#include <optional>
+#include <set>
+
+#include "base/errors.h"
+#include "storage/file_descriptor.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kMaxConfigSize = std::size_t{8} << 20;
+
+std::string read_input_file(const std::filesystem::path& path, std::size_t max_size) {
+  try {
+    return read_small_file(path, max_size);
+  } catch (const StorageError& error) {
+    throw InputError(error.what());
+  }
+}
+
+void reject_unknown_keys(const toml::table& table, std::initializer_list<std::string_view> keys) {
+  for (const auto& [key, value] : table) {
+    if (std::ranges::find(keys, key.str()) == keys.end()) {
+      throw InputError(fmt::format("line {}: unknown key {:?}; the keys are {}",
+                                   key.source().begin.line, key.str(), fmt::join(keys, ", ")));
+    }
+  }
+}
+
+std::string get_string(const toml::table& table, std::string_view key,
+                       const std::optional<std::string>& default_value = std::nullopt) {
+  const std::optional<std::string> value =
+      table.contains(key) ? table[key].value_exact<std::string>() : default_value;
+  if (!value) {
+    const toml::node& location = table.contains(key) ? *table.get(key) : table;
+    throw InputError(
+        fmt::format("line {}: `{}` must be a string", location.source().begin.line, key));
+  }
+  return *value;
+}
+
+NodeConfig parse_node(const toml::table& table) {
+  reject_unknown_keys(table, {"id", "peer_address", "http_address", "machine"});
+  const std::int64_t id = table["id"].value_exact<std::int64_t>().value_or(-1);
+  if (id < 0 || id >= std::int64_t{kMaxNodeCount}) {
+    throw InputError(fmt::format("line {}: `id` must be an integer from 0 to {}",
+                                 table.source().begin.line, kMaxNodeCount - 1));
+  }
+  NodeConfig node;
+  node.id = static_cast<NodeId>(id);
+  node.peer_address = parse_network_address(get_string(table, "peer_address"));
+  node.http_address = parse_network_address(get_string(table, "http_address"));
+  node.machine = get_string(table, "machine");
+  return node;
+}
+
+// The IDs are 0 to node_count - 1, so node_count identifies their set.
+std::uint64_t compute_cluster_id(const std::string& nonce, std::size_t node_count) {
+  const std::string text = fmt::format("neroli cluster\n{}\n{}", node_count, nonce);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return boost::endian::load_big_u64(digest.data());
+}
+
+ClusterConfig parse_config(const toml::table& root, const std::filesystem::path& directory) {
+  reject_unknown_keys(root, {"cluster_nonce", "secret_file", "token_file", "http_certificate_file",
+                             "http_key_file", "http_ca_file", "nodes"});
+  const toml::array* node_tables = root["nodes"].as_array();
+  if (node_tables == nullptr || !node_tables->is_array_of_tables()) {
+    throw InputError("at least one [[nodes]] table is required");
+  }
+  ClusterConfig config;
+  for (const toml::node& table : *node_tables)
+    config.nodes.push_back(parse_node(*table.as_table()));
+  std::ranges::sort(config.nodes, {}, &NodeConfig::id);
+  validate_node_configs(config.nodes);
+
+  config.cluster_id =
+      compute_cluster_id(get_string(root, "cluster_nonce", ""), config.nodes.size());
+  config.secret_file = directory / get_string(root, "secret_file", kSecretFileName);
+  config.token_file = directory / get_string(root, "token_file", kTokenFileName);
+  config.http_certificate_file =
+      directory / get_string(root, "http_certificate_file", kCertificateFileName);
+  config.http_key_file = directory / get_string(root, "http_key_file", kPrivateKeyFileName);
+  config.http_ca_file =
+      directory / get_string(root, "http_ca_file", config.http_certificate_file.string());
+  return config;
+}
+
+std::string read_credential(const std::filesystem::path& path) {
+  constexpr std::size_t kMinSize = 16;
+  constexpr std::size_t kMaxSize = 1024;
+  std::string text = read_input_file(path, kMaxSize);
+  text.erase(text.find_last_not_of(" \r\n") + 1);
+  if (text.size() < kMinSize ||
+      !std::ranges::all_of(text, [](unsigned char byte) { return std::isgraph(byte) != 0; })) {
+    throw InputError(
+        fmt::format("{} must be one line of at least {} printable ASCII characters without spaces",
+                    path.string(), kMinSize));
+  }
+  return text;
+}
+
+}  // namespace
+
+ClusterConfig load_cluster_config(const std::filesystem::path& config_file) {
+  const std::string text = read_input_file(config_file, kMaxConfigSize);
+  try {
+    return parse_config(toml::parse(text), std::filesystem::absolute(config_file).parent_path());
+  } catch (const toml::parse_error& error) {
+    throw InputError(fmt::format("{}: line {}: {}", config_file.string(), error.source().begin.line,
+                                 error.description()));
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", config_file.string(), error.what()));
+  }
+}
+
+void validate_node_count(std::size_t node_count) {
+  if (node_count == 0 || node_count > kMaxNodeCount) {
+    throw InputError(fmt::format("a cluster has 1 to {} nodes, not {}", kMaxNodeCount, node_count));
+  }
+}
+
+void validate_node_configs(const std::vector<NodeConfig>& nodes) {
+  validate_node_count(nodes.size());
+  std::set<NetworkAddress> addresses;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const NodeConfig& node = nodes[index];
+    if (node.id != index) {
+      throw InputError(
+          fmt::format("`id` must take each value from 0 to {} once: expected {}, found {}",
+                      nodes.size() - 1, index, node.id));
+    }
+    if (node.machine.empty()) throw InputError(fmt::format("node {}: `machine` is empty", node.id));
+    for (const NetworkAddress& address : {node.peer_address, node.http_address}) {
+      if (!is_valid_host(address.host)) {
+        throw InputError(fmt::format("node {}: host {:?} is not a DNS name or an IP address",
+                                     node.id, address.host));
+      }
+      if (!addresses.insert(address).second) {
+        throw InputError(fmt::format("node {}: address {} is used twice", node.id,
+                                     format_network_address(address)));
+      }
+    }
+  }
+}
+
+bool uses_https(const NodeConfig& node) { return !is_loopback_host(node.http_address.host); }
+
+std::string read_api_token(const ClusterConfig& config) {
+  return read_credential(config.token_file);
+}
+
+std::string read_peer_secret(const ClusterConfig& config) {
+  return read_credential(config.secret_file);
+}
+
+}  // namespace neroli

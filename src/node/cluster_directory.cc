@@ -1,0 +1,104 @@
+#include "node/cluster_directory.h"
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include <limits>
+#include <map>
+#include <set>
+#include <sstream>
+
+#include "base/errors.h"
+#include "net/certificate.h"
+#include "net/openssl_support.h"
+#include "storage/file_descriptor.h"
+
+namespace neroli {
+namespace {
+
+constexpr mode_t kSecretMode = 0600;
+constexpr mode_t kPublicMode = 0644;
+
+std::string quote_toml_string(const std::string& text) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
+std::string format_config(const std::vector<NodeConfig>& nodes) {
+  std::string text = fmt::format(
+      "# The nonce and the set of node IDs identify the cluster: do not change them.\n"
+      "# Addresses and machines can be edited.\n"
+      "cluster_nonce = \"{}\"\n",
+      generate_random_hex(16));
+  for (const NodeConfig& node : nodes) {
+    text += fmt::format(
+        "\n[[nodes]]\nid = {}\npeer_address = \"{}\"\nhttp_address = \"{}\"\nmachine = {}\n",
+        node.id, format_network_address(node.peer_address),
+        format_network_address(node.http_address), quote_toml_string(node.machine));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::vector<NodeConfig> create_local_node_configs(std::size_t node_count, std::uint16_t base_port) {
+  validate_node_count(node_count);
+  std::vector<NodeConfig> nodes =
+      create_host_node_configs(std::vector<std::string>(node_count, "127.0.0.1"), base_port);
+  for (NodeConfig& node : nodes) node.machine = fmt::format("local-{}", node.id);
+  return nodes;
+}
+
+std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>& hosts,
+                                                 std::uint16_t base_port) {
+  std::vector<NodeConfig> nodes;
+  std::map<std::string, std::size_t> node_count_by_host;
+  for (const std::string& host : hosts) {
+    const std::size_t peer_port = base_port + (2 * node_count_by_host[host]++);
+    if (base_port == 0 || peer_port + 1 > std::numeric_limits<std::uint16_t>::max()) {
+      throw InputError(fmt::format("base port {} puts node {} outside the ports 1 to 65535",
+                                   base_port, nodes.size()));
+    }
+    NodeConfig node;
+    node.id = static_cast<NodeId>(nodes.size());
+    node.peer_address.host = node.http_address.host = node.machine = host;
+    node.peer_address.port = static_cast<std::uint16_t>(peer_port);
+    node.http_address.port = static_cast<std::uint16_t>(peer_port + 1);
+    nodes.push_back(std::move(node));
+  }
+  validate_node_configs(nodes);
+  return nodes;
+}
+
+ClusterConfig initialize_cluster_directory(const std::filesystem::path& directory,
+                                           const std::vector<NodeConfig>& nodes) {
+  validate_node_configs(nodes);
+  const std::filesystem::path config_file = directory / kClusterConfigFileName;
+  for (const char* name : {kClusterConfigFileName, kSecretFileName, kTokenFileName}) {
+    if (std::error_code error; std::filesystem::exists(directory / name, error)) {
+      throw InputError(
+          fmt::format("{} already exists; choose a new directory", (directory / name).string()));
+    }
+  }
+  create_private_directory(directory);
+  write_file_durably(directory / kSecretFileName, generate_random_hex(32) + "\n", kSecretMode);
+  write_file_durably(directory / kTokenFileName, generate_random_hex(32) + "\n", kSecretMode);
+
+  std::set<std::string> https_hosts;
+  for (const NodeConfig& node : nodes) {
+    if (uses_https(node)) https_hosts.insert(node.http_address.host);
+  }
+  // An operator's own certificate and key stay.
+  const bool has_certificate = std::filesystem::exists(directory / kCertificateFileName) ||
+                               std::filesystem::exists(directory / kPrivateKeyFileName);
+  if (!https_hosts.empty() && !has_certificate) {
+    const CertificateFiles files = create_self_signed_certificate(https_hosts);
+    write_file_durably(directory / kPrivateKeyFileName, files.private_key_pem, kSecretMode);
+    write_file_durably(directory / kCertificateFileName, files.certificate_pem, kPublicMode);
+  }
+  write_file_durably(config_file, format_config(nodes), kPublicMode);
+  return load_cluster_config(config_file);
+}
+
+}  // namespace neroli

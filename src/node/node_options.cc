@@ -1,0 +1,54 @@
+#include "node/node_options.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "node/machine_limits.h"
+
+namespace neroli {
+namespace {
+
+std::size_t count_colocated_nodes(const ClusterConfig& config, NodeId node_id) {
+  const std::string& own_host = config.nodes[node_id].peer_address.host;
+  const bool is_loopback = is_loopback_host(own_host);
+  return static_cast<std::size_t>(std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
+    return node.peer_address.host == own_host ||
+           (is_loopback && is_loopback_host(node.peer_address.host));
+  }));
+}
+
+}  // namespace
+
+NodeOptions resolve_node_options(NodeOptions options) {
+  if (options.node_id >= options.config.nodes.size()) {
+    throw InputError(
+        fmt::format("node ID {} is not in the configuration, which has the IDs 0 to {}",
+                    options.node_id, options.config.nodes.size() - 1));
+  }
+  if (options.data_directory.empty()) throw InputError("the data directory's path is empty");
+
+  const MachineLimits limits = detect_machine_limits();
+  const std::size_t colocated_count = count_colocated_nodes(options.config, options.node_id);
+  if (options.thread_count == 0) {
+    // Rounding up leaves no core idle.
+    options.thread_count =
+        std::min((limits.core_count + colocated_count - 1) / colocated_count, kMaxThreadCount);
+  }
+  if (options.memory_limit_bytes == 0) {
+    options.memory_limit_bytes =
+        std::max(limits.memory_bytes / 4 * 3 / colocated_count, kMinMemoryLimitBytes);
+  }
+  if (options.thread_count > kMaxThreadCount) {
+    throw InputError(fmt::format("thread count {} exceeds the maximum of {}", options.thread_count,
+                                 kMaxThreadCount));
+  }
+  if (options.memory_limit_bytes < kMinMemoryLimitBytes) {
+    throw InputError(fmt::format("memory limit of {} bytes is below the minimum of {} MiB",
+                                 options.memory_limit_bytes, kMinMemoryLimitBytes >> 20));
+  }
+  return options;
+}
+
+}  // namespace neroli

@@ -1,0 +1,123 @@
+#include "storage/file_descriptor.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/errors.h"
+
+namespace neroli {
+namespace {
+
+void sync_parent_directory(const std::filesystem::path& path) {
+  FileDescriptor(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync_file();
+}
+
+void create_directory_durably(const std::filesystem::path& directory, mode_t mode) {
+  std::error_code error;
+  if (std::filesystem::is_directory(directory, error)) return;
+  create_directory_durably(directory.parent_path(), 0777);
+  if (::mkdir(directory.c_str(), mode) != 0 && errno != EEXIST) {
+    throw_storage_error("create directory", directory, errno);
+  }
+  sync_parent_directory(directory);
+}
+
+}  // namespace
+
+FileDescriptor::FileDescriptor(std::filesystem::path path, int flags, mode_t mode)
+    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, mode)) {
+  if (descriptor_ < 0) throw_storage_error("open", path_, errno);
+}
+
+FileDescriptor::~FileDescriptor() { ::close(descriptor_); }
+
+void FileDescriptor::write_bytes(std::uint64_t offset, std::string_view bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t written_size = TEMP_FAILURE_RETRY(
+        ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (written_size < 0) throw_storage_error("write", path_, errno);
+    bytes.remove_prefix(static_cast<std::size_t>(written_size));
+    offset += static_cast<std::uint64_t>(written_size);
+  }
+}
+
+std::string FileDescriptor::read_bytes(std::uint64_t offset, std::size_t size) const {
+  // The range can come from a corrupt file, so it is checked before memory is allocated.
+  const std::uint64_t file_size = get_size();
+  std::string bytes(offset <= file_size && size <= file_size - offset ? size : 0, '\0');
+  std::size_t filled_size = 0;
+  while (filled_size < bytes.size()) {
+    const ssize_t read_size =
+        TEMP_FAILURE_RETRY(::pread(descriptor_, bytes.data() + filled_size, size - filled_size,
+                                   static_cast<off_t>(offset + filled_size)));
+    if (read_size < 0) throw_storage_error("read", path_, errno);
+    if (read_size == 0) break;
+    filled_size += static_cast<std::size_t>(read_size);
+  }
+  if (filled_size < size) {
+    throw CorruptDataError(
+        fmt::format("{} ends before offset={} + size={}", path_.string(), offset, size));
+  }
+  return bytes;
+}
+
+std::uint64_t FileDescriptor::get_size() const {
+  struct stat status{};
+  if (::fstat(descriptor_, &status) != 0) throw_storage_error("stat", path_, errno);
+  return static_cast<std::uint64_t>(status.st_size);
+}
+
+void FileDescriptor::sync_file() const {
+  if (::fsync(descriptor_) != 0) throw_storage_error("sync", path_, errno);
+}
+
+bool FileDescriptor::try_lock() const {
+  if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return true;
+  if (errno != EWOULDBLOCK) throw_storage_error("lock", path_, errno);
+  return false;
+}
+
+void throw_storage_error(std::string_view operation, const std::filesystem::path& path,
+                         int error_number) {
+  const std::string message = fmt::format("cannot {} {}: {}", operation, path.string(),
+                                          std::generic_category().message(error_number));
+  if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) {
+    throw DiskFullError(message);
+  }
+  throw StorageError(message);
+}
+
+void write_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
+  const std::filesystem::path temporary_path = path.string() + ".tmp";
+  // A leftover file could have a wider mode, or be a symbolic link.
+  ::unlink(temporary_path.c_str());
+  const FileDescriptor file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
+  file.write_bytes(0, contents);
+  file.sync_file();
+  if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    throw_storage_error("rename", temporary_path, errno);
+  }
+  sync_parent_directory(path);
+}
+
+void create_private_directory(const std::filesystem::path& directory) {
+  // Appending an empty name gives the path exactly one trailing separator.
+  create_directory_durably((std::filesystem::absolute(directory) / "").parent_path(), 0700);
+}
+
+std::string read_small_file(const std::filesystem::path& path, std::size_t max_size) {
+  const FileDescriptor file(path, O_RDONLY);
+  const std::uint64_t size = file.get_size();
+  if (size > max_size) {
+    throw StorageError(fmt::format("{} has {} bytes, limit={}", path.string(), size, max_size));
+  }
+  return file.read_bytes(0, size);
+}
+
+}  // namespace neroli

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace neroli {
+
+// Owns one open file. Every method throws StorageError or DiskFullError, with the file's path.
+class FileDescriptor {
+ public:
+  // `flags` and `mode` are those of open(2); O_CLOEXEC is added.
+  FileDescriptor(std::filesystem::path path, int flags, mode_t mode = 0600);
+  ~FileDescriptor();
+  FileDescriptor(const FileDescriptor&) = delete;
+  FileDescriptor& operator=(const FileDescriptor&) = delete;
+
+  void write_bytes(std::uint64_t offset, std::string_view bytes) const;
+  // Throws CorruptDataError if the file ends before offset + size.
+  [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const;
+  [[nodiscard]] std::uint64_t get_size() const;
+  void sync_file() const;
+  // Takes an exclusive lock that ends with this object or the process. Returns false if it is held.
+  [[nodiscard]] bool try_lock() const;
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+// Throws DiskFullError or StorageError for the errno value `error_number`.
+[[noreturn]] void throw_storage_error(std::string_view operation, const std::filesystem::path& path,
+                                      int error_number);
+
+// Replaces `path`. After a power loss the file has its old or its new contents.
+void write_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode);
+
+// Creates `directory` with mode 0700 if it is absent, and its parents with the default mode, and
+// syncs the new directory entries.
+void create_private_directory(const std::filesystem::path& directory);
+
+// Throws StorageError if the file cannot be read or has more than `max_size` bytes.
+std::string read_small_file(const std::filesystem::path& path, std::size_t max_size);
+
+}  // namespace neroli
