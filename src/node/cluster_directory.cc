@@ -19,9 +19,9 @@ namespace {
 constexpr mode_t kSecretMode = 0600;
 constexpr mode_t kPublicMode = 0644;
 
-std::string quote_toml_string(const std::string& text) {
+std::string format_key_value(std::string_view key, const std::string& value) {
   std::ostringstream stream;
-  stream << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  stream << toml::toml_formatter(toml::table{{key, value}}, toml::format_flags::none);
   return stream.str();
 }
 
@@ -32,10 +32,10 @@ std::string format_config(const std::vector<NodeConfig>& nodes) {
       "cluster_nonce = \"{}\"\n",
       generate_random_hex(16));
   for (const NodeConfig& node : nodes) {
-    text += fmt::format(
-        "\n[[nodes]]\nid = {}\npeer_address = \"{}\"\nhttp_address = \"{}\"\nmachine = {}\n",
-        node.id, format_network_address(node.peer_address),
-        format_network_address(node.http_address), quote_toml_string(node.machine));
+    text += fmt::format("\n[[nodes]]\nid = {}\npeer_address = \"{}\"\nhttp_address = \"{}\"\n{}\n",
+                        node.id, format_network_address(node.peer_address),
+                        format_network_address(node.http_address),
+                        format_key_value("machine", node.machine));
   }
   return text;
 }
