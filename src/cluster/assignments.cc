@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -48,19 +49,23 @@ void Assignments::choose_drivers(std::size_t job_count,
                                  std::function<void(std::vector<ProcessId>)> callback) {
   const Environment& environment = context_.environment;
   const ProcessId self{environment.node_id, environment.boot_id};
+  std::vector<ProcessId> drivers;
+  if (context_.replica.is_ready()) drivers.push_back(self);
+  const std::size_t driver_count = std::max<std::size_t>(job_count / kMinJobsPerDriver, 1);
   std::vector<NodeId> candidates;
   for (const NodeId node : list_grid_neighbors(self.node_id, environment.get_node_count())) {
-    if ((candidates.size() + 2) * kMinJobsPerDriver > job_count) break;
+    if (drivers.size() + candidates.size() == driver_count) break;
     if (membership_.get_state(node) == NodeState::kReady) candidates.push_back(node);
   }
   if (candidates.empty()) return callback({self});
-  membership_.ping_nodes(
-      std::move(candidates), kDriverChoiceTimeout,
-      [self, callback = std::move(callback)](const std::map<NodeId, BootId>& boot_ids) {
-        std::vector<ProcessId> drivers{self};
-        for (const auto& [node, boot_id] : boot_ids) drivers.push_back({node, boot_id});
-        callback(std::move(drivers));
-      });
+  membership_.ping_nodes(std::move(candidates), kDriverChoiceTimeout,
+                         [self, drivers, callback = std::move(callback)](
+                             const std::map<NodeId, BootId>& boot_ids) mutable {
+                           for (const auto& [node, boot_id] : boot_ids)
+                             drivers.push_back({node, boot_id});
+                           if (drivers.empty()) drivers.push_back(self);
+                           callback(std::move(drivers));
+                         });
 }
 
 // The view can lag behind a node that has just started, so each suspect gets a ping of its own.

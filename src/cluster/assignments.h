@@ -38,8 +38,8 @@ class Assignments {
   [[nodiscard]] std::size_t get_job_count() const { return assignments_.size(); }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
-  // Passes the drivers for `job_count` new jobs: this node first, and some of its grid neighbors
-  // if the jobs are many. The callback may run inside the call.
+  // Passes the drivers for `job_count` new jobs: this node, and some of its grid neighbors if the
+  // jobs are many or this node cannot store records. The callback may run inside the call.
   void choose_drivers(std::size_t job_count, std::function<void(std::vector<ProcessId>)> callback);
 
   // Does nothing unless this node is the coordinator.

@@ -212,7 +212,7 @@ void Replica::finish_write(const std::vector<Record>& received,
       set_stored_version(row.id, row.version);
       if (row.version.state > RecordState::kSubmitted) unsynced_ended_ids_.erase(row.id);
     }
-    if (!written->empty()) is_faulty_ = false;
+    if (!received.empty()) is_faulty_ = false;
   } else {
     record_probe("records_write_failed");
     is_faulty_ = true;

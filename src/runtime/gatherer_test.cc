@@ -23,7 +23,8 @@ using namespace std::chrono_literals;
 struct EchoNode {
   explicit EchoNode(Environment& environment) : gatherer(create_gatherer(environment)) {
     gatherer->set_handler(
-        GatherService::kMembership, [&](NodeId /*origin*/, const std::string& payload, auto reply) {
+        GatherService::kMembership,
+        [&](NodeId /*origin*/, const std::string& payload, const auto& reply) {
           ++request_count;
           timers.push_back(environment.clock->start_timer(
               reply_delay, [=, id = environment.node_id] { reply(payload + std::to_string(id)); }));
