@@ -7,6 +7,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/tokenizer.hpp>
+#include <charconv>
+#include <cmath>
 #include <regex>
 
 #include "puzzle/cell_grid.h"
@@ -55,10 +57,15 @@ int find_board_size(const std::string& file_stem, const ReadOptions& options) {
 }
 
 int read_number(const Record& record, const char* name, int board_size) {
-  const std::int64_t value = parse_integer(record.at(name)).value_or(0);
-  if (value < 1 || value > board_size) {
+  // Spreadsheets and data frames can write 3 as 3.0.
+  const std::string& text = record.at(name);
+  double value = 0;
+  const char* const end = text.data() + text.size();
+  const bool is_integer =
+      std::from_chars(text.data(), end, value).ptr == end && value == std::floor(value);
+  if (!is_integer || value < 1 || value > board_size) {
     throw PuzzleError("", fmt::format("{} is {}; expected an integer from 1 to the board size, {}",
-                                      name, quote_text(record.at(name)), board_size));
+                                      name, quote_text(text), board_size));
   }
   return static_cast<int>(value);
 }

@@ -139,7 +139,7 @@ TEST(CarListTest, ReadsFilesAsSpreadsheetsSaveThem) {
   for (const char* text :
        {"car,orientation,col,row,length\nX,H,1,3,2\nA,H,1,1,2\nO,V,3,2,3\n",
         "\xEF\xBB\xBF"
-        "Car; Orientation; Col; Row; Length\r\nX; h; 1; 3; 2\r\n;;;;\r\nA;H;1;1;2\r\nO;V;3;2;3",
+        "Car; Orientation; Col; Row; Length\r\nX; h; 1; 3.0; 2\r\n;;;;\r\nA;H;1;1;2\r\nO;V;3;2;3",
         "Title\n\"row\"\tcolumn\tnote\tcar\tlength\torientation\n3\t1\t\"a, "
         "b\"\tX\t2\tH\n1\t1\t\tA\t2\tH\n2\t3\t\t\"O\"\t3\tV"}) {
     EXPECT_EQ(parse_puzzle(text, {}, "Rushhour6x6_1.csv"), make_thinkfun_lot()) << text;
@@ -159,6 +159,7 @@ TEST(CarListTest, NamesTheLineAndCauseOfEachError) {
   EXPECT_THAT(parse_error(prefix, {}, "lot-6x7.csv"), HasSubstr("--board-size"));
   EXPECT_THAT(parse_error("car,col\nX,1", {}, "lot-6x6.csv"), HasSubstr("the column orientation"));
   for (const auto& [row, expected] : std::map<std::string, std::string>{
+           {"A,H,1.5,1,2", R"(line 3: col is "1.5")"},
            {"A,H,0,1,2", R"(line 3: col is "0")"},
            {"A,H,1", R"(line 3: row is "")"},
            {"A,D,1,1,2", R"(line 3: orientation is "D")"},
