@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace neroli {
+
+// A message travels as one or more frames, so that other streams can overtake it. The header is
+// little-endian (docs/wire-protocol.md):
+//   bytes  0-1   protocol version
+//   bytes  2-3   stream: a Channel, or kHelloStream
+//   bytes  4-7   size of this frame's payload
+//   bytes  8-15  cluster ID
+//   bytes 16-19  size of the whole message
+//   bytes 20-23  CRC32C of bytes 0-19, XOR the CRC32C of the payload
+inline constexpr std::uint16_t kProtocolVersion = 1;
+inline constexpr std::size_t kFrameHeaderSize = 24;
+inline constexpr std::size_t kMaxFramePayloadSize = std::size_t{256} << 10;
+inline constexpr std::size_t kHelloStream = kChannelCount;
+
+struct Frame {
+  std::uint64_t cluster_id = 0;
+  std::size_t stream = 0;
+  std::size_t message_size = 0;
+  std::string_view payload;
+};
+
+void append_frame(const Frame& frame, std::string& output);
+
+struct DecodedMessage {
+  std::size_t stream = 0;
+  std::string payload;
+  bool operator==(const DecodedMessage&) const = default;
+};
+
+// Reassembles the messages of one connection. It holds at most one partial message per stream.
+class FrameDecoder {
+ public:
+  explicit FrameDecoder(std::uint64_t cluster_id) : cluster_id_(cluster_id) {}
+
+  // Consumes any number of bytes and appends each message that they complete to `messages`. Throws
+  // CorruptDataError, after which the decoder must not be used.
+  void decode_bytes(std::string_view bytes, std::vector<DecodedMessage>& messages);
+
+ private:
+  struct PartialMessage {
+    std::string bytes;
+    std::size_t expected_size = 0;
+  };
+
+  void begin_frame();
+  void end_frame(std::vector<DecodedMessage>& messages);
+
+  std::uint64_t cluster_id_;
+  std::string header_;  // Of the current frame; the fields below are valid once it is whole.
+  std::size_t stream_ = 0;
+  std::size_t payload_size_ = 0;
+  std::size_t missing_payload_size_ = 0;
+  std::array<PartialMessage, kHelloStream + 1> partial_messages_;
+};
+
+// The first message of each end of a connection.
+struct Hello {
+  NodeId sender = 0;
+  NodeId receiver = 0;
+  BootId boot_id = 0;
+  std::uint64_t dial_count = 0;  // How often this boot of `sender` has dialed `receiver`.
+  bool operator==(const Hello&) const = default;
+};
+
+std::string encode_hello(const Hello& hello);
+// Throws CorruptDataError.
+Hello decode_hello(std::string_view bytes);
+
+}  // namespace neroli

@@ -1,0 +1,64 @@
+#include "net/listener.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace neroli {
+namespace {
+
+namespace ip = boost::asio::ip;
+
+constexpr std::chrono::milliseconds kAcceptRetryDelay{200};
+
+ip::tcp::endpoint find_bind_endpoint(boost::asio::io_context& io_context,
+                                     const NetworkAddress& address) {
+  if (is_ip_literal(address.host)) return {ip::make_address(address.host), address.port};
+  if (is_loopback_host(address.host)) return {ip::address_v4::loopback(), address.port};
+  const auto entries = ip::tcp::resolver(io_context).resolve(address.host, "");
+  const bool has_ipv4 = std::any_of(entries.begin(), entries.end(), [](const auto& entry) {
+    return entry.endpoint().address().is_v4();
+  });
+  return {has_ipv4 ? ip::tcp::v4() : ip::tcp::v6(), address.port};
+}
+
+}  // namespace
+
+Listener::Listener(boost::asio::io_context& io_context, const NetworkAddress& address,
+                   std::optional<int> descriptor)
+    : acceptor_(io_context), retry_timer_(io_context) {
+  try {
+    const ip::tcp::endpoint endpoint = find_bind_endpoint(io_context, address);
+    if (descriptor) {
+      acceptor_.assign(endpoint.protocol(), *descriptor);
+    } else {
+      acceptor_ = ip::tcp::acceptor(io_context, endpoint, /*reuse_addr=*/true);
+    }
+  } catch (const boost::system::system_error& error) {
+    throw InputError(fmt::format("cannot listen on {}: {}", format_network_address(address),
+                                 error.code().message()));
+  }
+}
+
+void Listener::start_accepting(std::function<void(TcpSocket)> on_connection) {
+  on_connection_ = std::move(on_connection);
+  accept_connection();
+}
+
+void Listener::accept_connection() {
+  acceptor_.async_accept([this](boost::system::error_code error, TcpSocket socket) {
+    if (error) {
+      // Typically the descriptor limit. The connection stays pending, so retrying at once spins.
+      spdlog::warn("cannot accept a connection: {}", error.message());
+      retry_timer_.expires_after(kAcceptRetryDelay);
+      retry_timer_.async_wait([this](boost::system::error_code) { accept_connection(); });
+      return;
+    }
+    if (!socket.set_option(ip::tcp::no_delay(true), error)) on_connection_(std::move(socket));
+    accept_connection();
+  });
+}
+
+}  // namespace neroli

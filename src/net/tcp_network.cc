@@ -1,0 +1,303 @@
+#include "net/tcp_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/probe.h"
+#include "net/connection.h"
+#include "runtime/grid.h"
+
+namespace neroli {
+namespace {
+
+using SteadyClock = std::chrono::steady_clock;
+
+// Bounds the rate of a protocol that answers each refusal with another message.
+constexpr Duration kMinDialInterval = std::chrono::milliseconds(5);
+constexpr Duration kMinRedialDelay = std::chrono::milliseconds(250);
+constexpr Duration kMaxRedialDelay = std::chrono::seconds(2);
+constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
+// Unidentified inbound connections beyond one per node.
+constexpr std::size_t kSpareInboundCount = 64;
+
+enum class LinkState : std::uint8_t { kClosed, kDialing, kHelloSent, kOpen };
+
+struct Peer {
+  explicit Peer(boost::asio::io_context& io_context) : dial_timer(io_context) {}
+
+  LinkState state = LinkState::kClosed;
+  std::shared_ptr<Connection> connection;  // Null if and only if kClosed.
+  SendQueue waiting_messages;              // Empty if kOpen.
+  Hello hello;                             // The peer's hello of the open connection.
+  bool is_neighbor = false;
+  bool was_lost = false;
+  std::uint64_t dial_count = 0;
+  SteadyClock::time_point last_dial_time;
+  Duration redial_delay = kMinRedialDelay;
+  bool is_dial_scheduled = false;
+  boost::asio::steady_timer dial_timer;
+};
+
+class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
+ public:
+  PeerNetwork(boost::asio::io_context& io_context, TcpNetworkOptions options)
+      : options_(std::move(options)),
+        listener_(io_context, options_.addresses.at(options_.node_id),
+                  options_.listener_descriptor),
+        tls_context_(options_.secret),
+        context_{.io_context = io_context,
+                 .observer = *this,
+                 .tls_context = tls_context_,
+                 .counters = counters_,
+                 .cluster_id = options_.cluster_id,
+                 .handshake_timeout = options_.handshake_timeout},
+        peers_(options_.addresses.size()) {
+    listener_.start_accepting([this](TcpSocket socket) { accept_socket(std::move(socket)); });
+    for (const NodeId peer_id : list_grid_neighbors(options_.node_id, peers_.size())) {
+      get_peer(peer_id).is_neighbor = true;
+      dial_peer(peer_id);
+    }
+  }
+
+  void send_message(NodeId receiver, Channel channel, std::string message) override {
+    const auto stream = static_cast<std::size_t>(channel);
+    if (receiver == options_.node_id) {
+      post(context_.io_context, [this, stream, message = std::move(message)]() mutable {
+        deliver_own_message(stream, std::move(message));
+      });
+      return;
+    }
+    ++counters_.messages_sent;
+    Peer& peer = get_peer(receiver);
+    const bool is_open = peer.state == LinkState::kOpen;
+    SendQueue& queue = is_open ? peer.connection->get_send_queue() : peer.waiting_messages;
+    if (queue.get_byte_count() > options_.max_queued_bytes) {
+      record_probe("net.send_queue_overflow");
+      drop_link(receiver, "the send queue is full");
+      post(context_.io_context, [this, receiver] { notify_disconnect(receiver); });
+      return;
+    }
+    queue.push_message(stream, std::move(message));
+    if (is_open) {
+      peer.connection->schedule_flush();
+    } else {
+      connect_peer(receiver);
+    }
+  }
+
+  void connect_peer(NodeId peer_id) override {
+    if (peer_id == options_.node_id) return;
+    schedule_dial(peer_id, get_peer(peer_id).last_dial_time + kMinDialInterval);
+  }
+
+  void set_message_handler(Channel channel, MessageHandler handler) override {
+    message_handlers_.at(static_cast<std::size_t>(channel)) = std::move(handler);
+  }
+
+  void add_disconnect_handler(DisconnectHandler handler) override {
+    disconnect_handlers_.push_back(std::move(handler));
+  }
+
+  [[nodiscard]] const NetworkCounters& get_counters() const override { return counters_; }
+
+ private:
+  Peer& get_peer(NodeId peer_id) {
+    CHECK(peer_id < peers_.size(), "peer_id={}, node_count={}", peer_id, peers_.size());
+    if (!peers_[peer_id]) peers_[peer_id] = std::make_unique<Peer>(context_.io_context);
+    return *peers_[peer_id];
+  }
+
+  void schedule_dial(NodeId peer_id, SteadyClock::time_point dial_time) {
+    Peer& peer = get_peer(peer_id);
+    if (peer.state != LinkState::kClosed) return;
+    if (peer.is_dial_scheduled && peer.dial_timer.expiry() <= dial_time) return;
+    peer.is_dial_scheduled = true;
+    peer.dial_timer.expires_at(dial_time);
+    peer.dial_timer.async_wait([this, &peer, peer_id](boost::system::error_code error) {
+      if (error) return;
+      peer.is_dial_scheduled = false;
+      if (peer.state == LinkState::kClosed) dial_peer(peer_id);
+    });
+  }
+
+  void dial_peer(NodeId peer_id) {
+    Peer& peer = get_peer(peer_id);
+    peer.state = LinkState::kDialing;
+    ++peer.dial_count;
+    peer.last_dial_time = SteadyClock::now();
+    peer.connection = std::make_shared<Connection>(context_);
+    peer.connection->peer_id = peer_id;
+    peer.connection->dial_address(options_.addresses[peer_id]);
+  }
+
+  void accept_socket(TcpSocket socket) {
+    if (inbound_connections_.size() >= peers_.size() + kSpareInboundCount) {
+      // Evicting the oldest lets a peer complete its handshake among idle strangers.
+      ++counters_.rejected_connection_count;
+      take_inbound_connection(*inbound_connections_.front())->close_socket();
+    }
+    inbound_connections_.push_back(std::make_shared<Connection>(context_));
+    inbound_connections_.back()->adopt_socket(std::move(socket));
+  }
+
+  std::shared_ptr<Connection> take_inbound_connection(Connection& connection) {
+    std::shared_ptr<Connection> owner = connection.shared_from_this();
+    std::erase(inbound_connections_, owner);
+    return owner;
+  }
+
+  void send_hello(NodeId peer_id) {
+    const Peer& peer = get_peer(peer_id);
+    const Hello hello{.sender = options_.node_id,
+                      .receiver = peer_id,
+                      .boot_id = options_.boot_id,
+                      .dial_count = peer.dial_count};
+    peer.connection->get_send_queue().push_message(kHelloStream, encode_hello(hello));
+    peer.connection->schedule_flush();
+  }
+
+  void handle_authentication(Connection& connection) override {
+    if (!connection.peer_id) return;
+    get_peer(*connection.peer_id).state = LinkState::kHelloSent;
+    send_hello(*connection.peer_id);
+  }
+
+  void handle_message(Connection& connection, DecodedMessage message) override {
+    const std::optional<NodeId> peer_id = connection.peer_id;
+    const bool is_open = peer_id && get_peer(*peer_id).state == LinkState::kOpen;
+    if (is_open == (message.stream == kHelloStream)) {
+      throw CorruptDataError("a connection must carry exactly one hello, as its first message");
+    }
+    if (is_open) {
+      ++counters_.messages_received;
+      const MessageHandler& handler = message_handlers_[message.stream];
+      if (handler) handler(*peer_id, std::move(message.payload));
+      return;
+    }
+    const Hello hello = decode_hello(message.payload);
+    if (hello.receiver != options_.node_id || hello.sender == options_.node_id ||
+        hello.sender >= peers_.size() || hello.sender != peer_id.value_or(hello.sender)) {
+      throw CorruptDataError(
+          fmt::format("unexpected hello from node {} to node {}: check the peer addresses",
+                      hello.sender, hello.receiver));
+    }
+    if (peer_id) {
+      open_link(hello);
+    } else {
+      handle_inbound_hello(connection, hello);
+    }
+  }
+
+  // When two nodes dial each other, both must choose the same connection without seeing a failure.
+  // A connection that loses gets no reply, and its dialer closes it.
+  void handle_inbound_hello(Connection& connection, const Hello& hello) {
+    Peer& peer = get_peer(hello.sender);
+    const bool is_own_dial_preferred =
+        peer.state == LinkState::kHelloSent && options_.node_id < hello.sender;
+    const bool is_abandoned =
+        hello.boot_id == peer.hello.boot_id && hello.dial_count <= peer.hello.dial_count;
+    if (is_own_dial_preferred || is_abandoned) {
+      record_probe("net.simultaneous_dial");
+      return;
+    }
+    const bool was_open = peer.state == LinkState::kOpen;
+    if (was_open) {
+      drop_link(hello.sender, "replaced by a new connection");
+    } else if (peer.connection) {
+      peer.connection->close_socket();
+    }
+    peer.connection = take_inbound_connection(connection);
+    connection.peer_id = hello.sender;
+    open_link(hello);
+    send_hello(hello.sender);
+    if (was_open) notify_disconnect(hello.sender);
+  }
+
+  void open_link(const Hello& hello) {
+    Peer& peer = get_peer(hello.sender);
+    peer.state = LinkState::kOpen;
+    peer.hello = hello;
+    peer.redial_delay = kMinRedialDelay;
+    peer.connection->confirm_handshake(/*keeps_alive=*/peer.is_neighbor);
+    peer.connection->get_send_queue() = std::exchange(peer.waiting_messages, {});
+    if (peer.connection->get_send_queue().get_byte_count() > 0) peer.connection->schedule_flush();
+    ++counters_.connected_peer_count;
+    spdlog::log(peer.was_lost ? spdlog::level::info : spdlog::level::debug, "connected to node {}",
+                hello.sender);
+  }
+
+  void handle_failure(Connection& connection, const std::string& reason,
+                      bool is_rejected) override {
+    if (is_rejected) {
+      ++counters_.rejected_connection_count;
+      if (SteadyClock::now() >= next_rejection_log_time_) {
+        next_rejection_log_time_ = SteadyClock::now() + kRejectionLogInterval;
+        spdlog::warn("rejected a connection with {}: {}", connection.get_remote_address(), reason);
+      }
+    }
+    if (const std::optional<NodeId> peer_id = connection.peer_id) {
+      drop_link(*peer_id, reason);
+      notify_disconnect(*peer_id);
+    } else {
+      take_inbound_connection(connection);
+    }
+  }
+
+  // Closes the peer's connection and discards its unsent messages.
+  void drop_link(NodeId peer_id, const std::string& reason) {
+    Peer& peer = get_peer(peer_id);
+    if (peer.state == LinkState::kOpen) {
+      --counters_.connected_peer_count;
+      ++counters_.lost_connection_count;
+      peer.was_lost = true;
+      spdlog::info("lost the connection to node {}: {}", peer_id, reason);
+    } else {
+      spdlog::debug("cannot connect to node {}: {}", peer_id, reason);
+    }
+    if (peer.connection) std::exchange(peer.connection, nullptr)->close_socket();
+    peer.state = LinkState::kClosed;
+    peer.waiting_messages = {};
+    if (peer.is_neighbor) {
+      schedule_dial(peer_id, SteadyClock::now() + peer.redial_delay);
+      peer.redial_delay = std::min(2 * peer.redial_delay, kMaxRedialDelay);
+    }
+  }
+
+  void notify_disconnect(NodeId peer_id) {
+    // A copy, because a handler may add another.
+    for (const DisconnectHandler& handler : std::vector(disconnect_handlers_)) handler(peer_id);
+  }
+
+  void deliver_own_message(std::size_t stream, std::string message) {
+    try {
+      const MessageHandler& handler = message_handlers_[stream];
+      if (handler) handler(options_.node_id, std::move(message));
+    } catch (const CorruptDataError& error) {
+      spdlog::warn("discarded a message from this node to itself: {}", error.what());
+    }
+  }
+
+  TcpNetworkOptions options_;
+  Listener listener_;
+  TlsContext tls_context_;
+  NetworkCounters counters_;
+  ConnectionContext context_;
+  std::vector<std::unique_ptr<Peer>> peers_;  // Indexed by NodeId; null before the first use.
+  std::vector<std::shared_ptr<Connection>> inbound_connections_;  // Unidentified; oldest first.
+  std::array<MessageHandler, kChannelCount> message_handlers_;
+  std::vector<DisconnectHandler> disconnect_handlers_;
+  SteadyClock::time_point next_rejection_log_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<TcpNetwork> create_tcp_network(boost::asio::io_context& io_context,
+                                               TcpNetworkOptions options) {
+  return std::make_unique<PeerNetwork>(io_context, std::move(options));
+}
+
+}  // namespace neroli

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/network_address.h"
+#include "runtime/environment.h"
+
+namespace boost::asio {
+class io_context;
+}  // namespace boost::asio
+
+namespace neroli {
+
+struct TcpNetworkOptions {
+  NodeId node_id = 0;
+  BootId boot_id = 0;
+  std::uint64_t cluster_id = 0;
+  std::string secret;
+  std::vector<NetworkAddress> addresses;  // Indexed by NodeId.
+  std::optional<int> listener_descriptor;
+  // A connection fails when a message is added to a queue that already holds more than this.
+  std::size_t max_queued_bytes = kMaxMessageSize;
+  Duration handshake_timeout = std::chrono::seconds(10);
+};
+
+// Totals since the start, except for connected_peer_count. Bytes include TLS.
+struct NetworkCounters {
+  std::uint64_t connected_peer_count = 0;
+  std::uint64_t messages_sent = 0;
+  std::uint64_t messages_received = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+  std::uint64_t write_call_count = 0;
+  std::uint64_t lost_connection_count = 0;
+  std::uint64_t rejected_connection_count = 0;
+};
+
+// The Network over TLS connections, one per pair of nodes (docs/wire-protocol.md). Connections to
+// the grid neighbors are opened at the start and reopened when they fail. A message handler that
+// throws CorruptDataError closes the sender's connection.
+class TcpNetwork : public Network {
+ public:
+  [[nodiscard]] virtual const NetworkCounters& get_counters() const = 0;
+};
+
+// Binds the node's address; throws InputError if that fails. One thread runs `io_context`. Destroy
+// the network after `io_context` has stopped for good, and before it is destroyed.
+std::unique_ptr<TcpNetwork> create_tcp_network(boost::asio::io_context& io_context,
+                                               TcpNetworkOptions options);
+
+}  // namespace neroli

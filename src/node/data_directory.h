@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "runtime/environment.h"
+#include "storage/file_descriptor.h"
+
+namespace neroli {
+
+// Holds the lock on a node's data directory, which is bound to one cluster and node ID at its first
+// use. Otherwise one disk could count as two members of a majority.
+class DataDirectory {
+ public:
+  // Throws InputError if the directory is locked or bound to another node, and StorageError.
+  DataDirectory(std::filesystem::path path, std::uint64_t cluster_id, NodeId node_id);
+
+  [[nodiscard]] std::filesystem::path get_record_store_path() const { return path_ / "jobs.db"; }
+  [[nodiscard]] std::filesystem::path get_position_directory() const { return path_ / "positions"; }
+
+ private:
+  std::filesystem::path path_;
+  std::optional<FileDescriptor> lock_;
+};
+
+}  // namespace neroli

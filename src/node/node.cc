@@ -1,0 +1,80 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/openssl_support.h"
+#include "node/asio_clock.h"
+#include "node/process.h"
+#include "storage/posix_file_system.h"
+#include "storage/sqlite_record_store.h"
+
+namespace neroli {
+namespace {
+
+std::mt19937_64 create_random_generator() {
+  const std::string entropy = generate_random_hex(32);
+  std::seed_seq seed(entropy.begin(), entropy.end());
+  return std::mt19937_64(seed);
+}
+
+TcpNetworkOptions create_network_options(const NodeOptions& node_options, BootId boot_id) {
+  TcpNetworkOptions options;
+  options.node_id = node_options.node_id;
+  options.boot_id = boot_id;
+  options.cluster_id = node_options.config.cluster_id;
+  options.secret = read_peer_secret(node_options.config);
+  for (const NodeConfig& node : node_options.config.nodes) {
+    options.addresses.push_back(node.peer_address);
+  }
+  options.listener_descriptor = node_options.peer_listener_descriptor;
+  options.max_queued_bytes = node_options.memory_limit_bytes / 2;
+  return options;
+}
+
+}  // namespace
+
+Node::Node(boost::asio::io_context& io_context, NodeOptions options)
+    : options_(resolve_node_options(std::move(options))),
+      data_directory_(options_.data_directory, options_.config.cluster_id, options_.node_id),
+      random_generator_(create_random_generator()),
+      clock_(create_asio_clock(io_context)),
+      compute_executor_(io_context, options_.thread_count, ThreadPriority::kLow, "neroli-compute"),
+      file_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-file"),
+      record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {
+  configure_process();
+  environment_.boot_id = random_generator_() | 1U;
+  network_ = create_tcp_network(io_context, create_network_options(options_, environment_.boot_id));
+  file_system_ = create_posix_file_system(data_directory_.get_position_directory());
+  record_store_ = open_sqlite_record_store(data_directory_.get_record_store_path());
+
+  environment_.node_id = options_.node_id;
+  for (const NodeConfig& node : options_.config.nodes)
+    environment_.machines.push_back(node.machine);
+  environment_.memory_limit_bytes = options_.memory_limit_bytes;
+  environment_.generate_random = [this] { return random_generator_(); };
+  environment_.get_peak_memory_bytes = [] { return get_process_usage().peak_resident_bytes; };
+  environment_.clock = clock_.get();
+  environment_.network = network_.get();
+  environment_.compute_executor = &compute_executor_;
+  environment_.file_executor = &file_executor_;
+  environment_.record_executor = &record_executor_;
+  environment_.file_system = file_system_.get();
+}
+
+Node::~Node() {
+  for (ThreadPool* executor : {&compute_executor_, &file_executor_, &record_executor_}) {
+    executor->stop_threads();
+  }
+}
+
+void Node::start_protocols() {
+  const NodeConfig& config = options_.config.nodes[options_.node_id];
+  spdlog::info("node {} of {} starts: cluster={:016x} peer={} http={} threads={} memory={}MiB",
+               options_.node_id, environment_.get_node_count(), options_.config.cluster_id,
+               format_network_address(config.peer_address),
+               format_network_address(config.http_address), options_.thread_count,
+               options_.memory_limit_bytes >> 20);
+  job_service_ = create_job_service(environment_, *record_store_);
+}
+
+}  // namespace neroli

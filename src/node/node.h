@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <random>
+
+#include "cluster/job_service.h"
+#include "net/tcp_network.h"
+#include "node/data_directory.h"
+#include "node/node_options.h"
+#include "node/thread_pool.h"
+
+namespace neroli {
+
+// Connects the protocols of one node to real sockets, files and threads. One thread runs
+// `io_context`, and it alone uses the node until `io_context` has stopped for good. Destroy the
+// node after that, and before `io_context`.
+class Node {
+ public:
+  // Throws InputError or StorageError.
+  Node(boost::asio::io_context& io_context, NodeOptions options);
+  ~Node();
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+
+  // Call this once, on the event thread, before get_job_service.
+  void start_protocols();
+
+  [[nodiscard]] const NodeOptions& get_options() const { return options_; }
+  [[nodiscard]] Clock& get_clock() const { return *clock_; }
+  [[nodiscard]] JobService& get_job_service() const { return *job_service_; }
+  [[nodiscard]] const NetworkCounters& get_network_counters() const {
+    return network_->get_counters();
+  }
+
+ private:
+  NodeOptions options_;
+  DataDirectory data_directory_;
+  std::mt19937_64 random_generator_;
+  Environment environment_;
+  std::unique_ptr<Clock> clock_;
+  std::unique_ptr<TcpNetwork> network_;
+  std::unique_ptr<FileSystem> file_system_;
+  std::unique_ptr<RecordStore> record_store_;
+  ThreadPool compute_executor_;
+  ThreadPool file_executor_;
+  ThreadPool record_executor_;
+  std::unique_ptr<JobService> job_service_;
+};
+
+}  // namespace neroli

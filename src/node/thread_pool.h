@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace boost::asio {
+class io_context;
+}  // namespace boost::asio
+
+namespace neroli {
+
+enum class ThreadPriority : std::uint8_t { kNormal, kLow };
+
+// An Executor whose completions run on `io_context`. Both functions of a task are destroyed on the
+// event thread, so they may own objects that are not thread-safe.
+class ThreadPool final : public Executor {
+ public:
+  // Threads start when they are first needed. `thread_name` has at most 15 characters.
+  ThreadPool(boost::asio::io_context& io_context, std::size_t thread_count, ThreadPriority priority,
+             std::string thread_name);
+  ~ThreadPool() override { stop_threads(); }
+  ThreadPool(const ThreadPool&) = delete;
+  ThreadPool& operator=(const ThreadPool&) = delete;
+
+  void submit_work(std::function<void()> work, std::function<void()> completion) override;
+  [[nodiscard]] std::size_t get_thread_count() const override { return thread_count_; }
+
+  // Waits for the work that has started. No other work runs afterwards.
+  void stop_threads();
+
+ private:
+  struct Task {
+    std::function<void()> work;
+    std::function<void()> completion;
+  };
+
+  void run_tasks();
+
+  boost::asio::io_context& io_context_;
+  std::size_t thread_count_;
+  ThreadPriority priority_;
+  std::string thread_name_;
+  std::vector<std::thread> threads_;
+  std::atomic<std::size_t> running_task_count_ = 0;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable condition_;
+  std::deque<Task> tasks_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace neroli
