@@ -1,0 +1,2 @@
+neroli_add_module(job_protocols DEPENDS neroli_cluster neroli_simulation)
+target_include_directories(neroli_job_protocols PRIVATE ${PROJECT_SOURCE_DIR})

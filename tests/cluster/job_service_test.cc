@@ -1,0 +1,159 @@
+// What a client sees. replication_test.cc, membership_test.cc and scheduler_test.cc test the rules
+// behind it.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/cluster/test_cluster.h"
+
+namespace neroli {
+namespace {
+
+using testing::HasSubstr;
+
+class JobServiceSizeTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(JobServiceSizeTest, SearchesAJobOnceAndReportsItOnEveryNode) {
+  TestCluster cluster(GetParam());
+  const auto last_node = static_cast<NodeId>(GetParam() - 1);
+  const Job job = cluster.submit_job(last_node, "small");
+  for (const NodeId node : {last_node, NodeId{0}}) {
+    const Job result = get_value(cluster.get_job(node, job.id, 10s));
+    EXPECT_EQ(result.state, JobState::kComplete);
+    EXPECT_EQ(result.outcome.value().result, compute_scripted_result("small"));
+    EXPECT_GT(result.elapsed_seconds, 0);
+  }
+  cluster.simulator.run_for(3s);
+  EXPECT_EQ(cluster.searches.size(), 1);
+  for (NodeId node = 0; node <= last_node; ++node) {
+    EXPECT_TRUE(cluster.get_host(node).is_job_ended(job.id)) << "node=" << node;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, JobServiceSizeTest, testing::Values(1, 2, 3, 32, 41, 200));
+
+TEST(JobServiceTest, GivesTheSameJobForTheSameKeyOnAnyNode) {
+  TestCluster cluster(5);
+  const JobSubmission submission{"name", "held", "key", {}};
+  const std::string id = get_value(cluster.submit_jobs(0, {submission, submission})).at(1).id;
+  for (NodeId node = 0; node < 5; ++node) {
+    EXPECT_EQ(get_value(cluster.submit_jobs(node, {submission})).at(0).id, id);
+  }
+  EXPECT_EQ(cluster.searches.size(), 1);
+  EXPECT_NE(cluster.submit_job(0, "held").id, cluster.submit_job(0, "held").id) << "without a key";
+}
+
+TEST(JobServiceTest, ReportsUnknownAndMalformedIdsWithoutWaiting) {
+  TestCluster cluster(3);
+  const Duration start_time = cluster.simulator.get_time();
+  for (const std::string& id : {std::string(64, 'a'), std::string("../x")}) {
+    EXPECT_EQ(get_error(cluster.get_job(1, id, 30s)), ServiceErrorCode::kNotFound);
+    EXPECT_EQ(get_error(cluster.cancel_job(1, id)), ServiceErrorCode::kNotFound);
+  }
+  EXPECT_LT(cluster.simulator.get_time() - start_time, 1s);
+}
+
+TEST(JobServiceTest, LongPollReturnsProgressAtItsTimeoutAndTheResultAtOnce) {
+  TestCluster cluster(3);
+  const std::string id = cluster.submit_job(0, "held").id;
+  const Job running = get_value(cluster.get_job(2, id, 2s));
+  EXPECT_EQ(running.state, JobState::kRunning);
+  EXPECT_EQ(running.progress.value().positions_so_far, kScriptedProgress);
+  EXPECT_FALSE(running.outcome);
+
+  const Duration start_time = cluster.simulator.get_time();
+  cluster.simulator.schedule_action(1s, [&] { cluster.get_search(0).complete_search(id); });
+  EXPECT_EQ(get_value(cluster.get_job(2, id, 30s)).state, JobState::kComplete);
+  EXPECT_LT(cluster.simulator.get_time() - start_time, 1100ms);
+}
+
+TEST(JobServiceTest, ReusesAStoredResultUnlessTheOptionsForbidIt) {
+  TestCluster cluster(3);
+  const std::string id = cluster.solve_job(0, "small").id;
+  cluster.simulator.run_for(1s);
+  const Job reused = cluster.submit_job(1, "small");
+  EXPECT_EQ(reused.reused_job_id, id);
+  EXPECT_EQ(reused.outcome.value().result, compute_scripted_result("small"));
+  EXPECT_EQ(cluster.searches.size(), 1);
+
+  for (const JobOptions options : {JobOptions{.force = true}, JobOptions{.max_positions = 1},
+                                   JobOptions{.find_hardest_start = true}}) {
+    const Job job = get_value(cluster.submit_jobs(1, {{"", "small", "", options}})).at(0);
+    EXPECT_EQ(get_value(cluster.get_job(1, job.id, 5s)).reused_job_id, "");
+    EXPECT_EQ(cluster.searches.back().request.job_id, job.id);
+    EXPECT_EQ(cluster.searches.back().request.max_positions, options.max_positions);
+  }
+}
+
+TEST(JobServiceTest, CancellationStopsTheSearchButNotAResult) {
+  TestCluster cluster(3);
+  const std::string id = cluster.submit_job(0, "held").id;
+  EXPECT_EQ(get_value(cluster.cancel_job(1, id)).state, JobState::kCancelled);
+  cluster.simulator.run_for(100ms);
+  EXPECT_FALSE(cluster.get_search(0).get_progress(id));
+  EXPECT_EQ(get_value(cluster.get_job(2, id)).state, JobState::kCancelled);
+  EXPECT_EQ(get_value(cluster.cancel_job(1, cluster.solve_job(0, "small").id)).state,
+            JobState::kComplete);
+}
+
+TEST(JobServiceTest, ReportsAFailedSearch) {
+  TestCluster cluster(3);
+  const std::string id = cluster.submit_job(0, "held").id;
+  cluster.get_host(0).fail_search(id, "too many positions");
+  const Job job = get_value(cluster.get_job(1, id, 5s));
+  EXPECT_EQ(job.state, JobState::kFailed);
+  EXPECT_EQ(job.error, "too many positions");
+}
+
+TEST(JobServiceTest, RefusesABatchBeyondTheQueueLimits) {
+  TestCluster cluster(1);
+  EXPECT_EQ(get_error(cluster.submit_jobs(0, create_pack("held", kMaxQueuedJobCount + 1))),
+            ServiceErrorCode::kQueueFull);
+  EXPECT_EQ(get_error(cluster.submit_jobs(0, create_pack(std::string(1 << 20, 'x'), 65))),
+            ServiceErrorCode::kQueueFull);
+  EXPECT_EQ(cluster.get_service(0).get_metrics().unfinished_job_count, 0);
+}
+
+TEST(JobServiceTest, ListsEveryAcceptedJobNewestFirstOnANodeThatMissedThem) {
+  TestCluster cluster(3);
+  cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
+  const std::vector<Job> jobs = get_value(cluster.submit_jobs(0, create_pack("held", 6)));
+  cluster.simulator.get_network().heal_links();
+
+  std::string cursor;
+  for (std::size_t end = jobs.size(); end > 0; end -= 2) {
+    const JobPage page =
+        get_value(cluster.call_service<JobPage>(2, &JobService::list_jobs, cursor, 2));
+    ASSERT_EQ(page.jobs.size(), 2);
+    EXPECT_EQ(page.jobs[0].id, jobs[end - 1].id);
+    EXPECT_EQ(page.jobs[1].id, jobs[end - 2].id);
+    cursor = page.next_cursor;
+  }
+  EXPECT_EQ(cursor, "");
+  EXPECT_EQ(get_error(cluster.call_service<JobPage>(2, &JobService::list_jobs, "1.zz", 2)),
+            ServiceErrorCode::kInvalidArgument);
+}
+
+TEST(JobServiceTest, ImportsAnExportIntoASmallerCluster) {
+  TestCluster source(5);
+  const Job complete = source.solve_job(4, "small");
+  const Job unfinished = source.submit_job(4, "held");
+  const std::vector<std::string> records =
+      get_value(source.call_service<RecordPage>(0, &JobService::export_records, "")).records;
+
+  TestCluster target(2, 2);
+  EXPECT_EQ(get_value(target.call_service<std::size_t>(1, &JobService::import_records, records)),
+            2);
+  EXPECT_EQ(get_value(target.get_job(0, complete.id)).outcome.value().result,
+            complete.outcome->result);
+  target.simulator.run_for(2s);
+  ASSERT_EQ(target.searches.size(), 1);
+  EXPECT_EQ(target.searches[0].request.job_id, unfinished.id);
+
+  const auto result = target.call_service<std::size_t>(1, &JobService::import_records,
+                                                       std::vector<std::string>{records[0], "x"});
+  EXPECT_THAT(std::get<ServiceError>(result).message, HasSubstr("line 2"));
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+
+#include "base/errors.h"
+#include "cluster/record_store.h"
+
+namespace neroli {
+
+// A job store in memory. It outlives the processes of its node, and a copy of it is an old disk.
+class MemoryRecordStore final : public RecordStore {
+ public:
+  // Every write to a faulty store throws StorageError.
+  void set_faulty(bool is_faulty) { is_faulty_ = is_faulty; }
+
+  void write_records(const std::vector<StoredRecord>& records) override {
+    if (is_faulty_) throw StorageError("the simulated job store is faulty");
+    for (const StoredRecord& record : records) {
+      records_[record.id] = record;
+      if (record.version.state == RecordState::kComplete)
+        solved_ids_[record.puzzle_hash] = record.id;
+    }
+  }
+
+  std::optional<StoredRecord> read_record(const JobId& id) override {
+    const auto found = records_.find(id);
+    return found == records_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  std::optional<StoredRecord> find_complete_record(std::uint64_t puzzle_hash) override {
+    const auto found = solved_ids_.find(puzzle_hash);
+    if (found == solved_ids_.end()) return std::nullopt;
+    const StoredRecord& record = records_.at(found->second);
+    return record.version.state == RecordState::kComplete ? std::optional(record) : std::nullopt;
+  }
+
+  std::vector<std::pair<JobId, RecordVersion>> list_versions() override {
+    std::vector<std::pair<JobId, RecordVersion>> versions;
+    versions.reserve(records_.size());
+    for (const auto& [id, record] : records_) versions.emplace_back(id, record.version);
+    return versions;
+  }
+
+  std::vector<ListKey> list_keys_before(const ListKey& bound, std::size_t max_count) override {
+    std::vector<ListKey> keys;
+    for (const auto& [id, record] : records_) {
+      if (const ListKey key{record.submitted_at_us, id}; key < bound) keys.push_back(key);
+    }
+    std::ranges::sort(keys, std::greater{});
+    keys.resize(std::min(keys.size(), max_count));
+    return keys;
+  }
+
+ private:
+  std::map<JobId, StoredRecord> records_;
+  std::map<std::uint64_t, JobId> solved_ids_;
+  bool is_faulty_ = false;
+};
+
+}  // namespace neroli

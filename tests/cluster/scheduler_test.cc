@@ -1,0 +1,142 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/cluster/test_cluster.h"
+
+namespace neroli {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(SchedulerTest, SpreadsAPackAndSearchesEachJobOnceInFewRounds) {
+  TestCluster cluster(40);
+  cluster.solve_pack(7, create_pack("small", 1000));
+  std::set<std::string> ids;
+  std::set<NodeId> drivers;
+  for (const StartedSearch& search : cluster.searches) {
+    ids.insert(search.request.job_id);
+    drivers.insert(search.node_id);
+    EXPECT_FALSE(search.request.is_resumed);
+  }
+  EXPECT_EQ(cluster.searches.size(), 1000);
+  EXPECT_EQ(ids.size(), 1000);
+  EXPECT_GT(drivers.size(), 8);
+  for (const NodeId driver : drivers) {
+    EXPECT_LT(cluster.get_service(driver).get_metrics().replication_rounds, 20);
+  }
+}
+
+TEST(SchedulerTest, BoundsTheSearchesOfANodeExceptThoseThatWaitForTheCluster) {
+  TestCluster cluster(1);
+  const std::vector<Job> jobs = get_value(cluster.submit_jobs(0, create_pack("held", 20)));
+  const std::size_t slot_count = cluster.searches.size();
+  ASSERT_LT(slot_count, 10);
+  EXPECT_EQ(get_value(cluster.get_job(0, jobs.back().id)).state, JobState::kQueued);
+  cluster.get_host(0).request_cluster(jobs[0].id, [] {});
+  cluster.get_search(0).complete_search(jobs[1].id);
+  cluster.simulator.run_for(1s);
+  ASSERT_EQ(cluster.searches.size(), slot_count + 2);
+  for (std::size_t index = 0; index < cluster.searches.size(); ++index) {
+    EXPECT_EQ(cluster.searches[index].request.job_id, jobs[index].id);
+  }
+}
+
+TEST(SchedulerTest, ResumesAJobOnceAfterEachKindOfDriverLoss) {
+  const std::vector<std::function<void(TestCluster&, NodeId)>> faults{
+      [](TestCluster& cluster, NodeId node) { cluster.simulator.crash_node(node); },
+      [](TestCluster& cluster, NodeId node) { cluster.simulator.restart_node(node); },
+      [](TestCluster& cluster, NodeId node) { cluster.simulator.power_off_node(node); },
+      [](TestCluster& cluster, NodeId node) { cluster.wipe_node(node); },
+      [](TestCluster& cluster, NodeId) {
+        for (NodeId node = 0; node < 5; ++node) cluster.simulator.power_off_node(node);
+        for (NodeId node = 0; node < 5; ++node) cluster.simulator.start_node(node);
+      }};
+  for (std::size_t index = 0; index < faults.size(); ++index) {
+    for (NodeId driver = 0; driver < 5; ++driver) {
+      SCOPED_TRACE(testing::Message() << "fault=" << index << " driver=" << driver);
+      TestCluster cluster(5);
+      const std::string id = cluster.submit_job(driver, "held").id;
+      faults[index](cluster, driver);
+      cluster.simulator.run_for(3500ms);
+      ASSERT_EQ(cluster.searches.size(), 2);
+      EXPECT_TRUE(cluster.searches[1].request.is_resumed);
+      cluster.simulator.run_for(10s);
+      ASSERT_EQ(cluster.searches.size(), 2);
+      cluster.get_search(cluster.searches[1].node_id).complete_search(id);
+      EXPECT_EQ(get_value(cluster.get_job((driver + 1) % 5, id, 5s)).state, JobState::kComplete);
+    }
+  }
+}
+
+TEST(SchedulerTest, ReplacedDriverStopsWhenItReturns) {
+  TestCluster cluster(3);
+  const std::string id = cluster.submit_job(0, "held").id;
+  cluster.simulator.pause_node(0);
+  cluster.wait_for_search_count(2);
+  cluster.simulator.resume_node(0);
+  cluster.simulator.run_for(5s);
+  EXPECT_FALSE(cluster.get_search(0).get_progress(id));
+  EXPECT_EQ(cluster.searches.size(), 2);
+}
+
+TEST(SchedulerTest, CoordinatorWithAFailingStoreGivesItsJobAwayOnce) {
+  TestCluster cluster(3);
+  const NodeId coordinator_id = cluster.get_coordinator_id();
+  cluster.get_store(coordinator_id).set_faulty(true);
+  cluster.submit_job(coordinator_id, "held");
+  cluster.simulator.run_for(10s);
+  EXPECT_NE(cluster.searches.back().node_id, coordinator_id);
+  EXPECT_EQ(cluster.get_service(coordinator_id).get_metrics().jobs_reassigned, 1);
+}
+
+class ClusterLockTest : public testing::Test {
+ protected:
+  // Makes every follower of the coordinator request the cluster, in ascending order.
+  void SetUp() override {
+    coordinator_id_ = cluster_.get_coordinator_id();
+    for (NodeId node = 0; node < 5; ++node) {
+      if (node == coordinator_id_) continue;
+      const std::size_t index = drivers_.size();
+      drivers_.push_back(node);
+      ids_.push_back(cluster_.submit_job(node, "held").id);
+      cluster_.get_host(node).request_cluster(ids_.back(),
+                                              [this, index] { grants_.push_back(index); });
+      cluster_.simulator.run_for(50ms);
+    }
+  }
+
+  TestCluster cluster_{5};
+  NodeId coordinator_id_ = 0;
+  std::vector<NodeId> drivers_;
+  std::vector<std::string> ids_;
+  std::vector<std::size_t> grants_;
+};
+
+TEST_F(ClusterLockTest, PassesOnInOrderAtAReleaseAResultAndACancellation) {
+  cluster_.simulator.run_for(10s);
+  EXPECT_THAT(grants_, ElementsAre(0));
+  cluster_.get_host(drivers_[0]).release_cluster(ids_[0]);
+  cluster_.simulator.run_for(50ms);
+  EXPECT_THAT(grants_, ElementsAre(0, 1));
+  cluster_.get_search(drivers_[1]).complete_search(ids_[1]);
+  cluster_.simulator.run_for(50ms);
+  EXPECT_THAT(grants_, ElementsAre(0, 1, 2));
+  cluster_.cancel_job(0, ids_[2]);
+  cluster_.simulator.run_for(50ms);
+  EXPECT_THAT(grants_, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(ClusterLockTest, KeepsHolderAndOrderUnderANewCoordinator) {
+  cluster_.simulator.crash_node(coordinator_id_);
+  cluster_.simulator.run_for(10s);
+  EXPECT_THAT(grants_, ElementsAre(0));
+  EXPECT_EQ(cluster_.searches.size(), 4);
+  cluster_.simulator.crash_node(drivers_[0]);
+  cluster_.simulator.run_for(2s);
+  EXPECT_THAT(grants_, ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace neroli
