@@ -1,0 +1,155 @@
+// Compares the successors and goals of every SIMD target with those of the reference solver.
+
+#include "reference/move_generator.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <hwy/targets.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <random>
+#include <set>
+
+#include "puzzle/puzzle_file.h"
+#include "puzzle_generator/random_puzzle.h"
+#include "search/position_space.h"
+#include "unbounded_puzzle.h"
+
+namespace neroli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Positions and what the reference solver says about them.
+struct Sample {
+  std::vector<Position> positions;
+  std::vector<Position> successors;
+  std::vector<Position> goals;
+};
+
+// Walks randomly from the start, until the successors have about `anchor_budget` anchors in all.
+Sample sample_positions(const Puzzle& puzzle, std::size_t anchor_budget, std::mt19937_64& random) {
+  reference::MoveGenerator generator(puzzle);
+  Sample sample;
+  Position position = get_start_position(puzzle);
+  while (sample.successors.size() * position.size() < anchor_budget) {
+    sample.positions.push_back(position);
+    if (generator.is_goal(position)) sample.goals.push_back(position);
+    const std::size_t first_index = sample.successors.size();
+    generator.visit_neighbors(
+        position, [&](const Position& neighbor) { sample.successors.push_back(neighbor); });
+    const std::size_t neighbor_count = sample.successors.size() - first_index;
+    if (neighbor_count == 0) break;
+    position = sample.successors[first_index + (random() % neighbor_count)];
+  }
+  return sample;
+}
+
+Key encode_positions(const PositionSpace& space, const std::vector<Position>& positions) {
+  Key keys;
+  for (const Position& position : positions) {
+    const Key key = space.encode_position(position);
+    keys.insert(keys.end(), key.begin(), key.end());
+  }
+  return keys;
+}
+
+// Keeps duplicates, so that a successor that is generated twice fails a comparison.
+Key sort_keys(std::span<const KeyWord> keys, std::size_t word_count) {
+  std::vector<std::span<const KeyWord>> views;
+  for (; !keys.empty(); keys = keys.subspan(word_count)) views.push_back(keys.first(word_count));
+  std::ranges::sort(views, std::ranges::lexicographical_compare);
+  Key sorted_keys;
+  for (const auto view : views) sorted_keys.insert(sorted_keys.end(), view.begin(), view.end());
+  return sorted_keys;
+}
+
+// Returns the successors and the goals of `keys`, from batches of random sizes.
+std::pair<Key, Key> expand_in_batches(const PositionSpace& space, std::span<const KeyWord> keys,
+                                      std::mt19937_64& random) {
+  const std::size_t word_count = space.get_key_word_count();
+  const auto generator = space.create_move_generator();
+  Key successors;
+  Key goals;
+  while (!keys.empty()) {
+    const std::size_t max_size = generator->get_max_batch_size();
+    const std::size_t batch_size = random() % 3 == 0 ? max_size : 1 + (random() % max_size);
+    const auto batch = keys.first(std::min(keys.size(), batch_size * word_count));
+    keys = keys.subspan(batch.size());
+    const MoveGenerator::Expansion expansion = generator->expand_keys(batch);
+    successors.insert(successors.end(), expansion.successors.begin(), expansion.successors.end());
+    goals.insert(goals.end(), expansion.goal_keys.begin(), expansion.goal_keys.end());
+  }
+  return {sort_keys(successors, word_count), sort_keys(goals, word_count)};
+}
+
+class MoveGeneratorTest : public testing::Test {
+ protected:
+  ~MoveGeneratorTest() override { hwy::SetSupportedTargetsForTest(0); }
+
+  // Tests the puzzle with its own keys, and with keys that are spread over more words.
+  void check_puzzle(const Puzzle& puzzle, std::size_t anchor_budget) {
+    const Sample sample = sample_positions(puzzle, anchor_budget, random_);
+    check_space(*create_position_space(puzzle), sample);
+    check_space(*create_position_space(puzzle, 1 + static_cast<int>(random_() % 32)), sample);
+  }
+
+  void check_space(const PositionSpace& space, const Sample& sample) {
+    const std::size_t word_count = space.get_key_word_count();
+    key_word_counts_.insert(word_count);
+    const Key keys = encode_positions(space, sample.positions);
+    for (std::size_t index = 0; index < sample.positions.size(); ++index) {
+      const auto key = std::span(keys).subspan(index * word_count, word_count);
+      ASSERT_EQ(space.decode_key(key), sample.positions[index]);
+      ASSERT_LT(std::ranges::max(key), KeyWord{1} << kMaxWordBitCount);
+    }
+    ASSERT_EQ(space.decode_key(space.get_start_key()), sample.positions.front());
+    ASSERT_EQ(space.decode_key(space.find_smallest_position(keys)),
+              std::ranges::min(sample.positions));
+    const Key expected_successors =
+        sort_keys(encode_positions(space, sample.successors), word_count);
+    const Key expected_goals = sort_keys(encode_positions(space, sample.goals), word_count);
+    for (std::int64_t targets = supported_targets_; targets != 0; targets &= targets - 1) {
+      const std::int64_t target = targets & -targets;
+      hwy::SetSupportedTargetsForTest(target);
+      const auto [successors, goals] = expand_in_batches(space, keys, random_);
+      ASSERT_EQ(successors, expected_successors) << "target=" << target << " words=" << word_count;
+      ASSERT_EQ(goals, expected_goals) << "target=" << target << " words=" << word_count;
+    }
+  }
+
+  // Read before the first SetSupportedTargetsForTest call.
+  const std::int64_t supported_targets_ = hwy::SupportedTargets();
+  std::mt19937_64 random_{1};
+  std::set<std::size_t> key_word_counts_;
+};
+
+TEST_F(MoveGeneratorTest, MatchesReferenceOnRandomPuzzlesOfEveryFormatKey) {
+  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    check_puzzle(generate_random_puzzle(seed), 20'000);
+  }
+}
+
+TEST_F(MoveGeneratorTest, MatchesReferenceOnUnboundedPuzzlesOfEveryKeyWidth) {
+  for (std::uint64_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    check_puzzle(generate_unbounded_puzzle(seed), seed % 100 == 0 ? 200'000 : 5'000);
+  }
+  EXPECT_THAT(key_word_counts_, testing::IsSupersetOf({1, 2, 4, 8, 16, 32, 64}));
+}
+
+TEST_F(MoveGeneratorTest, MatchesReferenceOnEveryWorkload) {
+  int workload_count = 0;
+  for (const auto& file : fs::directory_iterator(fs::path(NEROLI_SOURCE_DIRECTORY) / "workloads")) {
+    if (file.path().extension() != ".toml") continue;
+    SCOPED_TRACE(file.path());
+    check_puzzle(read_single_puzzle(file.path()).puzzle, 150'000);
+    ++workload_count;
+  }
+  EXPECT_GE(workload_count, 31);
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,47 @@
+#include "search/position_space.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <set>
+#include <string>
+
+#include "puzzle/native_format.h"
+#include "puzzle/puzzle_file.h"
+
+namespace neroli {
+namespace {
+
+Puzzle read_workload(const std::string& name) {
+  const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
+  return read_single_puzzle(directory / (name + ".toml")).puzzle;
+}
+
+TEST(PositionSpaceTest, FitsEachLargeWorkloadInOneWord) {
+  for (const char* name :
+       {"parking-slide-2g", "parking-slide-70m", "sliding-piece-150m", "sliding-piece-2g",
+        "sliding-skewed", "sliding-slide-30m", "sliding-step-100m", "sliding-step-2g",
+        "sliding-step-40g", "tiles-2x7-44g"}) {
+    EXPECT_EQ(create_position_space(read_workload(name))->get_key_word_count(), 1) << name;
+  }
+}
+
+TEST(PositionSpaceTest, GivesWideKeysDistinctPrefixesWhileTheTopPieceStays) {
+  const Puzzle puzzle = parse_toml_puzzle("start = '''\nAA...\nAAB..\n.....\n.....'''").puzzle;
+  const auto space = create_position_space(puzzle, /*word_bit_limit=*/1);
+  ASSERT_EQ(space->get_key_word_count(), 2);
+  std::set<KeyWord> prefixes;
+  for (CellIndex cell = 7; cell < 20; ++cell) {
+    prefixes.insert(space->encode_position({0, cell}).back());
+  }
+  EXPECT_EQ(prefixes.size(), 13);
+}
+
+TEST(PositionSpaceTest, PutsTheLeastMobilePieceInTheMostSignificantBits) {
+  const Puzzle puzzle = parse_toml_puzzle("start = '''\nB....\n.....\n.AA..\n.AA..'''").puzzle;
+  const auto space = create_position_space(puzzle);
+  EXPECT_LT(space->encode_position({19, 11}), space->encode_position({0, 12}));
+}
+
+}  // namespace
+}  // namespace neroli
