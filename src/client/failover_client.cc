@@ -1,0 +1,84 @@
+#include "client/failover_client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <thread>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace neroli::client {
+namespace {
+
+using std::chrono::milliseconds;
+using Clock = std::chrono::steady_clock;
+
+// The response timeout doubles with each pass over the nodes, so that a slow cluster still answers.
+constexpr milliseconds kInitialResponseTimeout{3'000};
+constexpr milliseconds kMaxResponseTimeout{30'000};
+constexpr milliseconds kMaxBackoff{1'000};
+// Fewer than half of the nodes are faulty, so a pass over this many random nodes misses every
+// working one with a probability below 1e-6.
+constexpr std::size_t kMaxAttemptsPerPass = 20;
+
+std::string get_error_message(const Response& response) {
+  const Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  const Json::json_pointer message_pointer("/error/message");
+  return body.contains(message_pointer) ? body.at(message_pointer).get<std::string>()
+                                        : fmt::format("HTTP status {}", response.status);
+}
+
+}  // namespace
+
+bool is_retryable_status(int status) { return status == 408 || status == 429 || status >= 500; }
+
+FailoverClient::FailoverClient(ClusterAccess access) : access_(std::move(access)) {
+  std::ranges::shuffle(access_.endpoints, std::random_device());
+}
+
+Json FailoverClient::send_request(const Request& request, milliseconds server_wait) {
+  const Clock::time_point deadline = Clock::now() + server_wait + access_.retry_timeout;
+  const std::size_t attempts_per_pass = std::min(access_.endpoints.size(), kMaxAttemptsPerPass);
+  milliseconds response_timeout = kInitialResponseTimeout;
+  milliseconds backoff{2};
+  std::string last_failure;
+  while (true) {
+    for (std::size_t attempt = 0; attempt < attempts_per_pass; ++attempt) {
+      const Endpoint& endpoint = access_.endpoints[endpoint_index_];
+      if (!connection_) {
+        connection_ = std::make_unique<HttpConnection>(endpoint, access_.bearer_token);
+      }
+      try {
+        const Response response =
+            connection_->send_request(request, server_wait + response_timeout);
+        if (response.status / 100 == 2) return Json::parse(response.body);
+        if (!is_retryable_status(response.status)) throw InputError(get_error_message(response));
+        last_failure = get_error_message(response);
+      } catch (const ConnectionError& error) {
+        last_failure = error.what();
+      }
+      last_failure = fmt::format("{}: {}", format_network_address(endpoint.address), last_failure);
+      switch_node();
+    }
+    if (Clock::now() >= deadline) {
+      throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_failure));
+    }
+    std::this_thread::sleep_for(backoff);
+    backoff = std::min(2 * backoff, kMaxBackoff);
+    response_timeout = std::min(2 * response_timeout, kMaxResponseTimeout);
+  }
+}
+
+void FailoverClient::switch_node() {
+  connection_.reset();
+  endpoint_index_ = (endpoint_index_ + 1) % access_.endpoints.size();
+}
+
+void FailoverClient::extend_retry_timeout(milliseconds retry_timeout) {
+  access_.retry_timeout = std::max(access_.retry_timeout, retry_timeout);
+}
+
+}  // namespace neroli::client

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "client/http_connection.h"
+
+namespace neroli::client {
+
+using Json = nlohmann::ordered_json;
+
+// No node gave a definite answer in time: exit status 3.
+class UnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct ClusterAccess {
+  std::vector<Endpoint> endpoints;  // Not empty.
+  std::string bearer_token;
+  // How long a request is retried while no node answers it.
+  std::chrono::milliseconds retry_timeout{10'000};
+};
+
+// Returns true for an HTTP status that leaves the outcome of a request unknown.
+bool is_retryable_status(int status);
+
+// Sends each request to one node of a cluster, and to further nodes, in random order, while the
+// outcome is unknown. It stays with the node that answered last. Not thread-safe.
+class FailoverClient {
+ public:
+  explicit FailoverClient(ClusterAccess access);
+
+  // Returns the JSON body of a 2xx response. `server_wait` is how long `request` asks the node to
+  // hold its response. Throws InputError with the server's message for a 4xx response other than
+  // 408 and 429, and UnavailableError once retry_timeout has passed without another answer.
+  // Precondition: `request` is idempotent.
+  Json send_request(const Request& request, std::chrono::milliseconds server_wait = {});
+
+  // Makes the next request go to another node.
+  void switch_node();
+
+  [[nodiscard]] std::chrono::milliseconds get_retry_timeout() const {
+    return access_.retry_timeout;
+  }
+
+  // Raises retry_timeout to at least `retry_timeout`.
+  void extend_retry_timeout(std::chrono::milliseconds retry_timeout);
+
+ private:
+  ClusterAccess access_;
+  std::size_t endpoint_index_ = 0;
+  std::unique_ptr<HttpConnection> connection_;  // To endpoints[endpoint_index_], or null.
+};
+
+}  // namespace neroli::client

@@ -1,0 +1,134 @@
+#include "client/http_connection.h"
+
+#include <fmt/core.h>
+#include <openssl/x509_vfy.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+#include <optional>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace neroli::client {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = boost::beast::http;
+using boost::system::system_error;
+
+constexpr std::chrono::seconds kConnectTimeout{2};
+constexpr std::uint64_t kMaxResponseBytes = std::uint64_t{1} << 30;
+
+}  // namespace
+
+class HttpConnection::Implementation {
+ public:
+  Implementation(Endpoint endpoint, std::string bearer_token)
+      : endpoint_(std::move(endpoint)), bearer_token_(std::move(bearer_token)) {
+    if (!endpoint_.trusted_certificate_path.empty()) create_tls_context();
+  }
+
+  Response send_request(const Request& request, std::chrono::milliseconds timeout) {
+    const bool was_open = tcp_stream_.socket().is_open();
+    try {
+      if (!was_open) open_connection(timeout);
+      tcp_stream_.expires_after(timeout);
+      return tls_stream_ ? exchange_messages(*tls_stream_, request)
+                         : exchange_messages(tcp_stream_, request);
+    } catch (const system_error& error) {
+      tcp_stream_.close();
+      if (was_open && error.code() != beast::error::timeout) return send_request(request, timeout);
+      throw ConnectionError(error.code().message());
+    }
+  }
+
+ private:
+  void create_tls_context() {
+    tls_context_.emplace(asio::ssl::context::tlsv13_client);
+    tls_context_->set_verify_mode(asio::ssl::verify_peer);
+    try {
+      tls_context_->load_verify_file(endpoint_.trusted_certificate_path);
+    } catch (const system_error& error) {
+      throw InputError(fmt::format("cannot load the certificate {}: {}",
+                                   endpoint_.trusted_certificate_path.string(), error.what()));
+    }
+    X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(tls_context_->native_handle());
+    // An operator's certificate file need not contain its issuer.
+    X509_VERIFY_PARAM_set_flags(parameters, X509_V_FLAG_PARTIAL_CHAIN);
+    tls_context_->set_verify_callback(asio::ssl::host_name_verification(endpoint_.address.host));
+  }
+
+  // Runs one asynchronous operation to completion, because Beast's timeouts do not apply to
+  // synchronous ones. Throws system_error.
+  template <typename Initiator>
+  void run_operation(Initiator start_operation) {
+    beast::error_code result;
+    start_operation([&result](beast::error_code error, auto&&...) { result = error; });
+    io_context_.restart();
+    io_context_.run();
+    if (result) throw system_error(result);
+  }
+
+  void open_connection(std::chrono::milliseconds handshake_timeout) {
+    const auto addresses =
+        asio::ip::tcp::resolver(io_context_)
+            .resolve(endpoint_.address.host, std::to_string(endpoint_.address.port));
+    tcp_stream_.expires_after(kConnectTimeout);
+    run_operation([&](auto handler) { tcp_stream_.async_connect(addresses, handler); });
+    tcp_stream_.socket().set_option(asio::ip::tcp::no_delay(true));
+    buffer_.clear();
+    if (!tls_context_) return;
+
+    tls_stream_.emplace(tcp_stream_, *tls_context_);
+    tcp_stream_.expires_after(handshake_timeout);
+    run_operation([&](auto handler) {
+      tls_stream_->async_handshake(asio::ssl::stream_base::client, handler);
+    });
+  }
+
+  template <typename Stream>
+  Response exchange_messages(Stream& stream, const Request& request) {
+    constexpr unsigned kHttpVersion = 11;
+    http::request<http::string_body> message(
+        request.method == Method::kPost ? http::verb::post : http::verb::get, request.target,
+        kHttpVersion, request.json_body);
+    message.set(http::field::host, format_network_address(endpoint_.address));
+    message.set(http::field::authorization, "Bearer " + bearer_token_);
+    if (!request.json_body.empty()) message.set(http::field::content_type, "application/json");
+    message.prepare_payload();
+    run_operation([&](auto handler) { http::async_write(stream, message, handler); });
+
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(kMaxResponseBytes);
+    run_operation([&](auto handler) { http::async_read(stream, buffer_, parser, handler); });
+    if (!parser.keep_alive()) tcp_stream_.close();
+    return {.status = static_cast<int>(parser.get().result_int()),
+            .body = std::move(parser.get().body())};
+  }
+
+  Endpoint endpoint_;
+  std::string bearer_token_;
+  asio::io_context io_context_{1};
+  beast::tcp_stream tcp_stream_{io_context_};
+  std::optional<asio::ssl::context> tls_context_;
+  std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream_;
+  beast::flat_buffer buffer_;
+};
+
+HttpConnection::HttpConnection(Endpoint endpoint, std::string bearer_token)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(endpoint), std::move(bearer_token))) {}
+
+HttpConnection::~HttpConnection() = default;
+
+Response HttpConnection::send_request(const Request& request, std::chrono::milliseconds timeout) {
+  return implementation_->send_request(request, timeout);
+}
+
+}  // namespace neroli::client

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <stdexcept>
+#include <string>
+
+#include "net/network_address.h"
+
+namespace neroli::client {
+
+struct Endpoint {
+  NetworkAddress address;
+  // The PEM file of the certificates that the server's chain must lead to. Empty: plain HTTP.
+  std::filesystem::path trusted_certificate_path;
+};
+
+enum class Method : std::uint8_t { kGet, kPost };
+
+struct Request {
+  Method method = Method::kGet;
+  std::string target;
+  std::string json_body;
+};
+
+struct Response {
+  int status = 0;
+  std::string body;
+};
+
+// No response arrived. The server may or may not have processed the request.
+class ConnectionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A blocking HTTP/1.1 connection that opens on demand and stays open between requests.
+// Not thread-safe.
+class HttpConnection {
+ public:
+  // Throws InputError if endpoint.trusted_certificate_path cannot be loaded.
+  HttpConnection(Endpoint endpoint, std::string bearer_token);
+  ~HttpConnection();
+
+  // Throws ConnectionError if no complete response arrives within `timeout` of sending.
+  // Precondition: `request` is idempotent. It is sent again if the server had closed the idle
+  // connection.
+  Response send_request(const Request& request, std::chrono::milliseconds timeout);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace neroli::client

@@ -1,0 +1,215 @@
+#include "client/job_client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <optional>
+#include <thread>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace neroli::client {
+namespace {
+
+using std::chrono::milliseconds;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t kMaxBatchItemCount = 1000;
+constexpr std::size_t kMaxBatchBytes = std::size_t{3} << 20;  // The server accepts 4 MiB.
+constexpr std::chrono::minutes kWaitRetryTimeout{2};
+constexpr int kStatusNotFound = 404;
+constexpr int kStatusUnavailable = 503;
+
+// Paces the retries of batch entries whose outcome is unknown.
+class RetryPolicy {
+ public:
+  explicit RetryPolicy(FailoverClient& cluster) : cluster_(cluster) {}
+
+  void record_progress() {
+    last_progress_time_ = Clock::now();
+    backoff_ = kInitialBackoff;
+  }
+
+  // Throws UnavailableError if there was no progress for the client's retry_timeout.
+  void prepare_retry(const std::string& last_error) {
+    if (Clock::now() - last_progress_time_ > cluster_.get_retry_timeout()) {
+      throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_error));
+    }
+    cluster_.switch_node();
+    std::this_thread::sleep_for(backoff_);
+    backoff_ = std::min(2 * backoff_, kMaxBackoff);
+  }
+
+ private:
+  static constexpr milliseconds kInitialBackoff{2};
+  static constexpr milliseconds kMaxBackoff{250};
+
+  FailoverClient& cluster_;
+  Clock::time_point last_progress_time_ = Clock::now();
+  milliseconds backoff_ = kInitialBackoff;
+};
+
+// Returns the longest prefix of `items` that fits into one request, and at least one item.
+std::span<const Json> select_batch(std::span<const Json> items) {
+  std::size_t item_count = 0;
+  std::size_t byte_count = 0;
+  while (item_count < std::min(items.size(), kMaxBatchItemCount)) {
+    byte_count += items[item_count].dump().size() + 1;
+    if (item_count > 0 && byte_count > kMaxBatchBytes) break;
+    ++item_count;
+  }
+  return items.first(item_count);
+}
+
+std::string serialize_batch(const std::string& list_key, std::span<const Json> items) {
+  return Json{{list_key, Json::array_t(items.begin(), items.end())}}.dump();
+}
+
+std::string get_job_path(const std::string& job_id) {
+  if (job_id.empty() || job_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    throw InputError(fmt::format("job ID \"{}\" is not lowercase hexadecimal", job_id));
+  }
+  return "/v1/jobs/" + job_id;
+}
+
+}  // namespace
+
+bool JobReply::is_pending() const {
+  return !job.is_null() && (job.at("state") == "queued" || job.at("state") == "running");
+}
+
+JobClient::JobClient(ClusterAccess access) : cluster_(std::move(access)) {}
+
+std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions) {
+  std::vector<JobReply> replies(submissions.size(), JobReply{kStatusUnavailable, nullptr, ""});
+  RetryPolicy retry_policy(cluster_);
+  std::size_t resolved_count = 0;
+  try {
+    while (resolved_count < submissions.size()) {
+      std::vector<std::size_t> indices;
+      std::vector<Json> items;
+      for (std::size_t index = 0; index < replies.size() && items.size() < kMaxBatchItemCount;
+           ++index) {
+        if (!is_retryable_status(replies[index].status)) continue;
+        indices.push_back(index);
+        items.push_back(submissions[index]);
+      }
+      std::vector<JobReply> batch =
+          send_batch("/v1/batch/submit", "entries", select_batch(items), {});
+      std::optional<std::string> retry_reason;
+      for (std::size_t index = 0; index < batch.size(); ++index) {
+        if (is_retryable_status(batch[index].status)) {
+          retry_reason = batch[index].error;
+        } else {
+          replies[indices[index]] = std::move(batch[index]);
+          ++resolved_count;
+          retry_policy.record_progress();
+        }
+      }
+      if (retry_reason) retry_policy.prepare_retry(*retry_reason);
+    }
+  } catch (const UnavailableError& error) {
+    if (resolved_count == 0) throw;
+    for (JobReply& reply : replies) {
+      if (is_retryable_status(reply.status)) reply.error = error.what();
+    }
+  }
+  return replies;
+}
+
+void JobClient::wait_for_jobs(std::span<JobReply> replies, milliseconds poll_interval,
+                              const std::function<void()>& on_update) {
+  cluster_.extend_retry_timeout(kWaitRetryTimeout);
+  RetryPolicy retry_policy(cluster_);
+  while (true) {
+    on_update();
+    std::vector<JobReply*> pending_replies;
+    std::vector<Json> job_ids;
+    for (JobReply& reply : replies) {
+      if (!reply.is_pending() || job_ids.size() == kMaxBatchItemCount) continue;
+      pending_replies.push_back(&reply);
+      job_ids.push_back(reply.job.at("id"));
+    }
+    if (job_ids.empty()) return;
+
+    std::vector<JobReply> batch = send_batch("/v1/batch/get", "ids", job_ids, poll_interval);
+    std::optional<std::string> retry_reason;
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (is_retryable_status(batch[index].status)) {
+        retry_reason = batch[index].error;
+        continue;
+      }
+      if (batch[index].status == kStatusNotFound) {
+        throw std::runtime_error(
+            fmt::format("the cluster has no record of accepted job {}", job_ids[index].dump()));
+      }
+      *pending_replies[index] = std::move(batch[index]);
+      if (!pending_replies[index]->is_pending()) retry_policy.record_progress();
+    }
+    if (retry_reason) {
+      retry_policy.prepare_retry(*retry_reason);
+    } else {
+      retry_policy.record_progress();
+    }
+  }
+}
+
+Json JobClient::get_job(const std::string& job_id) {
+  return cluster_.send_request({Method::kGet, get_job_path(job_id), ""});
+}
+
+Json JobClient::get_puzzle(const std::string& job_id) {
+  return cluster_.send_request({Method::kGet, get_job_path(job_id) + "/puzzle", ""});
+}
+
+Json JobClient::cancel_job(const std::string& job_id) {
+  return cluster_.send_request({Method::kPost, get_job_path(job_id) + "/cancel", ""});
+}
+
+void JobClient::list_jobs(std::size_t page_size, const std::function<bool(const Json&)>& on_item) {
+  read_pages("/v1/jobs", "jobs", std::min(page_size, kMaxBatchItemCount), on_item);
+}
+
+void JobClient::export_records(const std::function<bool(const Json&)>& on_item) {
+  read_pages("/v1/records", "records", kMaxBatchItemCount, on_item);
+}
+
+void JobClient::import_records(std::span<const Json> records) {
+  while (!records.empty()) {
+    const std::span<const Json> batch = select_batch(records);
+    cluster_.send_request({Method::kPost, "/v1/records", serialize_batch("records", batch)});
+    records = records.subspan(batch.size());
+  }
+}
+
+std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::string& list_key,
+                                            std::span<const Json> items, milliseconds server_wait) {
+  const std::string target =
+      fmt::format("{}?wait={}", path, std::chrono::duration<double>(server_wait).count());
+  Json response =
+      cluster_.send_request({Method::kPost, target, serialize_batch(list_key, items)}, server_wait);
+  std::vector<JobReply> replies;
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    Json& entry = response.at("entries").at(index);
+    replies.push_back({.status = entry.at("status"),
+                       .job = std::move(entry["job"]),
+                       .error = entry.value(Json::json_pointer("/error/message"), "")});
+  }
+  return replies;
+}
+
+void JobClient::read_pages(const std::string& path, const std::string& list_key,
+                           std::size_t page_size, const std::function<bool(const Json&)>& on_item) {
+  std::string cursor_parameter;
+  while (true) {
+    const Json page = cluster_.send_request(
+        {Method::kGet, fmt::format("{}?limit={}{}", path, page_size, cursor_parameter), ""});
+    if (!std::ranges::all_of(page.at(list_key), on_item) || page.at("next_cursor").is_null()) {
+      return;
+    }
+    cursor_parameter = "&cursor=" + page.at("next_cursor").get<std::string>();
+  }
+}
+
+}  // namespace neroli::client

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/failover_client.h"
+
+namespace neroli::client {
+
+// The cluster's answer about one job of a batch.
+struct JobReply {
+  int status = 0;     // The HTTP status of this entry; is_retryable_status means "unknown".
+  Json job;           // Null unless the status is 2xx.
+  std::string error;  // Empty if the status is 2xx.
+
+  // Returns true for a job that is queued or running.
+  [[nodiscard]] bool is_pending() const;
+};
+
+// The job API of docs/openapi.yaml. Unless stated otherwise, a method throws like
+// FailoverClient::send_request. Not thread-safe.
+class JobClient {
+ public:
+  explicit JobClient(ClusterAccess access);
+
+  // Submits in batches and returns one reply per submission, in order. Retries each entry until it
+  // is accepted or refused, or no entry was resolved for retry_timeout. If the cluster becomes
+  // unavailable after the first batch, the remaining replies have status 503.
+  // Precondition: each submission has an "idempotency_key".
+  std::vector<JobReply> submit_jobs(std::span<const Json> submissions);
+
+  // Updates `replies` until none is pending. Calls `on_update` first, and then at least once per
+  // `poll_interval` while the cluster answers. Tolerates outages of at least two minutes.
+  void wait_for_jobs(std::span<JobReply> replies, std::chrono::milliseconds poll_interval,
+                     const std::function<void()>& on_update);
+
+  // These three throw InputError unless `job_id` is hexadecimal.
+  Json get_job(const std::string& job_id);
+  Json get_puzzle(const std::string& job_id);
+  Json cancel_job(const std::string& job_id);
+
+  // Both pass each item to `on_item`, until it returns false or no item remains.
+  void list_jobs(std::size_t page_size, const std::function<bool(const Json&)>& on_item);
+  void export_records(const std::function<bool(const Json&)>& on_item);
+
+  // `records` are strings from export_records.
+  void import_records(std::span<const Json> records);
+
+ private:
+  // Posts {list_key: items} and returns one reply per item.
+  std::vector<JobReply> send_batch(const std::string& path, const std::string& list_key,
+                                   std::span<const Json> items,
+                                   std::chrono::milliseconds server_wait);
+  void read_pages(const std::string& path, const std::string& list_key, std::size_t page_size,
+                  const std::function<bool(const Json&)>& on_item);
+
+  FailoverClient cluster_;
+};
+
+}  // namespace neroli::client
