@@ -1,0 +1,58 @@
+#include "cli/cluster_access.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/process.h"
+
+namespace neroli::cli {
+namespace {
+
+constexpr std::chrono::seconds kProbeTimeout{3};
+
+NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token, NodeId node_id) {
+  NodeStatus status;
+  try {
+    const client::Response response =
+        client::HttpConnection(endpoint, token)
+            .send_request({client::Method::kGet, "/v1/cluster", ""}, kProbeTimeout);
+    const auto body = client::Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+    if (response.status != 200 || !body.contains("node_id") || body.at("node_id") != node_id) {
+      status.detail = fmt::format("another server has this port (HTTP status {})", response.status);
+      return status;
+    }
+    status.state = body.at("is_healthy") == true ? NodeState::kHealthy : NodeState::kUnhealthy;
+    if (status.state == NodeState::kUnhealthy) status.detail = "catching up, or without a majority";
+    status.version = body.value("version", "");
+    if (!body.at("coordinator_id").is_null()) {
+      status.coordinator_id = body.at("coordinator_id").get<NodeId>();
+    }
+  } catch (const client::ConnectionError& error) {
+    status.detail = error.what();
+  }
+  return status;
+}
+
+}  // namespace
+
+client::ClusterAccess create_cluster_access(const ClusterConfig& config) {
+  client::ClusterAccess access;
+  access.bearer_token = read_api_token(config);
+  for (const NodeConfig& node : config.nodes) {
+    access.endpoints.push_back({node.http_address, uses_https(node) ? config.http_ca_file : ""});
+  }
+  return access;
+}
+
+std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const NodeId> node_ids) {
+  const client::ClusterAccess access = create_cluster_access(config);
+  std::vector<NodeStatus> statuses(node_ids.size());
+  run_in_parallel(node_ids.size(), [&](std::size_t index) {
+    const NodeId node_id = node_ids[index];
+    statuses[index] = probe_node(access.endpoints[node_id], access.bearer_token, node_id);
+  });
+  return statuses;
+}
+
+}  // namespace neroli::cli

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/failover_client.h"
+#include "node/cluster_config.h"
+
+namespace neroli::cli {
+
+// Throws InputError if the token cannot be read.
+client::ClusterAccess create_cluster_access(const ClusterConfig& config);
+
+enum class NodeState : std::uint8_t {
+  kUnreachable,  // It does not answer as a node of this cluster.
+  kUnhealthy,    // It has not caught up, or does not reach a majority.
+  kHealthy,
+};
+
+struct NodeStatus {
+  NodeState state = NodeState::kUnreachable;
+  std::string detail;  // Why the node is not healthy.
+  std::string version;
+  std::optional<NodeId> coordinator_id;
+};
+
+// Asks each of `node_ids` about itself, in parallel. The result has the order of `node_ids`.
+std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const NodeId> node_ids);
+
+}  // namespace neroli::cli

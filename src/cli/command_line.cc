@@ -1,0 +1,269 @@
+// The only file that includes CLI11.
+
+#include "cli/command_line.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+#include <limits>
+
+#include "base/errors.h"
+#include "cli/quantities.h"
+#include "puzzle/definition.h"
+
+namespace neroli::cli {
+namespace {
+
+// Adds an option whose text `store` converts. The option's name prefixes an InputError.
+CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, const char* type_name,
+                               const char* help, std::function<void(const std::string&)> store) {
+  const auto callback = [name, store = std::move(store)](const std::string& text) {
+    try {
+      store(text);
+    } catch (const PuzzleError& error) {
+      throw CLI::ValidationError(name, error.get_diagnostic().message);
+    } catch (const InputError& error) {
+      throw CLI::ValidationError(name, error.what());
+    }
+  };
+  return app.add_option_function<std::string>(name, callback, help)->type_name(type_name);
+}
+
+// CLI11's own conversion accepts "-1" for an unsigned type and reads "010" as octal.
+template <typename Integer>
+CLI::Option* add_count_option(CLI::App& app, const std::string& name, Integer& value,
+                              std::uint64_t min_value, std::uint64_t max_value, const char* help) {
+  return add_parsed_option(app, name, "N", help, [=, &value](const std::string& text) {
+    value = static_cast<Integer>(parse_count(text, min_value, max_value));
+  });
+}
+
+class CommandLineParser {
+ public:
+  CommandLineParser() {
+    app_.set_version_flag("--version", "neroli " NEROLI_VERSION);
+    app_.require_subcommand(0, 1);
+    app_.footer(
+        "Exit status: 0 final result, 1 failed job or check, 2 bad input or usage, 3 cluster "
+        "unavailable.");
+    add_solve_commands();
+    add_offline_commands();
+    add_client_commands();
+    add_node_command();
+    add_cluster_commands();
+  }
+
+  std::optional<Invocation> parse_arguments(int argument_count, const char* const* arguments) {
+    try {
+      app_.parse(argument_count, arguments);
+    } catch (const CLI::Success& request) {
+      app_.exit(request);
+      return std::nullopt;
+    } catch (const CLI::ParseError& error) {
+      throw InputError(fmt::format("{} (see --help)", error.what()));
+    }
+    if (command_ == nullptr) {
+      fmt::print(stderr, "{}", app_.help());
+      throw InputError("no command is given");
+    }
+    return Invocation{command_, options_};
+  }
+
+ private:
+  CLI::App& add_command(CLI::App& parent, const char* name, Command command, const char* help) {
+    return *parent.add_subcommand(name, help)->callback([this, command] { command_ = command; });
+  }
+
+  CLI::Option* add_json_flag(CLI::App& app) {
+    return app.add_flag_callback(
+        "--json", [this] { options_.output_format = OutputFormat::kJson; },
+        "Print one JSON object per line");
+  }
+
+  void add_table_flags(CLI::App& app) {
+    CLI::Option* json_flag = add_json_flag(app);
+    app.add_flag_callback(
+           "--csv", [this] { options_.output_format = OutputFormat::kCsv; }, "Print a CSV table")
+        ->excludes(json_flag);
+  }
+
+  void add_read_options(CLI::App& app) {
+    ReadOptions& read = options_.read_options;
+    add_parsed_option(app, "--format", "NAME",
+                      "toml, json, fogleman, thinkfun, huarong-dao, grid, csv or jimslide",
+                      [&read](const std::string& text) { read.format = parse_format(text); });
+    add_parsed_option(app, "--metric", "NAME", "What counts as one move: step, slide or piece",
+                      [&read](const std::string& text) { read.metric = parse_metric(text); });
+    add_parsed_option(app, "--kind", "NAME", "The rules of a bare grid: sliding or parking",
+                      [&read](const std::string& text) { read.kind = parse_kind(text); });
+    add_parsed_option(app, "--target", "LABEL", "The car that must reach the exit",
+                      [&read](const std::string& text) { read.target = text; });
+    add_parsed_option(app, "--board-size", "N", "The side of the board of a CSV car list",
+                      [&read](const std::string& text) {
+                        read.board_size = static_cast<int>(parse_count(text, 1, kMaxBoardSide));
+                      });
+  }
+
+  std::array<CLI::Option*, 2> add_resource_options(CLI::App& app) {
+    NodeResources& resources = options_.resources;
+    const auto store_memory_limit = [&resources](const std::string& text) {
+      resources.memory_limit_bytes = parse_byte_size(text);
+      if (resources.memory_limit_bytes < kMinMemoryLimitBytes) {
+        throw InputError(fmt::format("a node needs at least {}MiB", kMinMemoryLimitBytes >> 20U));
+      }
+    };
+    return {add_count_option(app, "--threads", resources.thread_count, 1, kMaxThreadCount,
+                             "Search threads per node (default: a share of the cores)"),
+            add_parsed_option(app, "--memory", "SIZE",
+                              "Memory per node, such as 512MiB (default: a share of the memory)",
+                              store_memory_limit)};
+  }
+
+  CLI::Option* add_connection_options(CLI::App& app) {
+    add_count_option(app, "--timeout", options_.retry_timeout_seconds, 0, 1'000'000,
+                     "Seconds to retry while no node answers (default: 10)");
+    return app
+        .add_option("--config", options_.config_file, "The cluster.toml of a running cluster")
+        ->type_name("FILE");
+  }
+
+  CLI::App& add_client_command(const char* name, Command command, const char* help) {
+    CLI::App& app = add_command(app_, name, command, help);
+    add_connection_options(app)->envname("NEROLI_CONFIG");
+    return app;
+  }
+
+  void add_solve_commands() {
+    CLI::App& solve = add_command(app_, "solve", run_solve,
+                                  "Solve puzzles on a temporary local cluster or a running one");
+    CLI::Option* config_option = add_connection_options(solve);
+    config_option->excludes(add_count_option(solve, "--nodes", options_.node_count, 1,
+                                             kMaxNodeCount, "Temporary nodes (default: 1)"));
+    for (CLI::Option* option : add_resource_options(solve)) config_option->excludes(option);
+
+    CLI::App& submit = add_client_command("submit", run_submit, "Submit puzzles without waiting");
+    for (CLI::App* app : {&solve, &submit}) {
+      app->add_option("FILE", options_.paths, "Puzzle files, packs or directories")->required();
+      add_read_options(*app);
+      add_table_flags(*app);
+      app->add_flag("--hardest-start", options_.finds_hardest_start,
+                    "Also find the position that is farthest from the goal");
+      app->add_flag("--force", options_.forces_search, "Search even if a stored result exists");
+      add_count_option(*app, "--max-positions", options_.max_positions, 1,
+                       std::numeric_limits<std::int64_t>::max(),
+                       "Fail a job that has more positions");
+      app->add_option("--idempotency-key", options_.idempotency_key,
+                      "The same key and puzzle give the same job (default: random)");
+    }
+  }
+
+  void add_offline_commands() {
+    CLI::App& check = add_command(app_, "check", run_check, "Show how puzzle files are read");
+    check.add_option("FILE", options_.paths, "Puzzle files, packs or directories")->required();
+    add_read_options(check);
+    add_json_flag(check);
+
+    CLI::App& reference =
+        add_command(app_, "reference", run_reference, "Solve a puzzle with the independent solver");
+    CLI::App& verify =
+        add_command(app_, "verify", run_verify, "Replay a solution and check its result");
+    CLI::App& render =
+        add_command(app_, "render", run_render, "Draw the start, solution and histogram as SVG");
+    for (CLI::App* app : {&reference, &verify, &render}) {
+      app->add_option("FILE", options_.path, "A file with one puzzle")->required();
+      add_read_options(*app);
+    }
+    add_json_flag(reference);
+    add_count_option(reference, "--threads", options_.resources.thread_count, 1, kMaxThreadCount,
+                     "Search threads (default: all cores)");
+    verify.add_option("RESULT", options_.result_path, "A job or result in JSON")->required();
+    render.add_option("RESULT", options_.result_path,
+                      "A job or result in JSON; without it only the start is drawn");
+    render.add_option("-o,--output", options_.output_path, "The directory of the SVG files");
+  }
+
+  void add_client_commands() {
+    CLI::App& jobs = add_client_command("jobs", run_jobs, "List jobs, newest first");
+    add_table_flags(jobs);
+    add_count_option(jobs, "--limit", options_.job_limit, 0, 1'000'000'000,
+                     "The number of jobs, or 0 for all (default: 100)");
+    CLI::App& status = add_client_command("status", run_status, "Show a job's state");
+    CLI::App& result = add_client_command("result", run_result, "Show a job's result");
+    CLI::App& cancel = add_client_command("cancel", run_cancel, "Cancel a job");
+    for (CLI::App* app : {&status, &result, &cancel}) {
+      app->add_option("ID", options_.job_id, "The job ID")->required();
+      add_json_flag(*app);
+    }
+    result.add_flag("--wait", options_.waits, "Wait until the job has ended");
+    add_client_command("export", run_export, "Back up all job records")
+        .add_option("FILE", options_.path, "The backup to write (default: standard output)");
+    add_client_command("import", run_import, "Add the job records of a backup")
+        .add_option("FILE", options_.path, "A backup from `neroli export`")
+        ->required();
+  }
+
+  void add_node_command() {
+    CLI::App& node = add_command(app_, "node", run_node, "Run one node in the foreground");
+    node.add_option("--config", options_.config_file, "The cluster.toml")
+        ->envname("NEROLI_CONFIG")
+        ->required();
+    add_count_option(node, "--id", options_.node_id, 0, kMaxNodeCount - 1, "The node's ID")
+        ->required();
+    node.add_option("--data-dir", options_.data_directory, "The node's data directory")->required();
+    add_resource_options(node);
+    node.add_option("--log-level", options_.log_level, "The least severity logged (default: info)")
+        ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  }
+
+  void add_cluster_commands() {
+    ClusterOptions& cluster = options_.cluster;
+    CLI::App& parent = *app_.add_subcommand("cluster", "Create, start and stop a cluster");
+    parent.require_subcommand(0, 1);
+    CLI::App& init =
+        add_command(parent, "init", run_cluster_init, "Write the configuration and secrets");
+    CLI::App& up =
+        add_command(parent, "up", run_cluster_up, "Start the nodes; initialize a new directory");
+    CLI::App& down = add_command(parent, "down", run_cluster_down, "Stop the nodes");
+    CLI::App& restart =
+        add_command(parent, "restart", run_cluster_restart, "Restart the nodes one after another");
+    CLI::App& status = add_command(parent, "status", run_cluster_status, "Show every node");
+    for (CLI::App* app : {&init, &up, &down, &restart, &status}) {
+      app->add_option("--dir", cluster.directory, "The cluster directory")->required();
+    }
+    for (CLI::App* app : {&init, &up}) {
+      CLI::Option* local_option = add_count_option(*app, "--local", cluster.local_node_count, 1,
+                                                   kMaxNodeCount, "Run N nodes on loopback");
+      app->add_option("--hosts", cluster.hosts_file, "A file with one [USER@]HOST per node")
+          ->excludes(local_option);
+      add_count_option(*app, "--base-port", cluster.base_port, 1, 65534,
+                       "The first port (default: 7400; with --local, the first free range)");
+      app->add_option("--ssh-config", cluster.ssh_config_file, "A configuration file for ssh -F")
+          ->check(CLI::ExistingFile);
+      app->add_option("--remote-dir", cluster.remote_directory,
+                      "The directory on each host (default: neroli-CLUSTER_ID in the home)");
+    }
+    for (CLI::App* app : {&init, &up, &restart}) add_resource_options(*app);
+    for (CLI::App* app : {&up, &down, &restart}) {
+      CLI::Option* id_option = app->add_option("--id", cluster.node_ids, "Only these nodes");
+      id_option->delimiter(',')->check(CLI::Range(std::size_t{0}, kMaxNodeCount - 1));
+      app->add_flag("--this-host", cluster.is_this_host, "The nodes of --id run here: use no ssh")
+          ->needs(id_option);
+    }
+    add_count_option(restart, "--batch", cluster.restart_batch_size, 1, kMaxNodeCount,
+                     "Nodes to restart at once (default: 1)");
+    add_json_flag(status);
+  }
+
+  CLI::App app_{"Solves and enumerates sliding-block and parking-lot puzzles.", "neroli"};
+  Command command_ = nullptr;
+  Options options_;
+};
+
+}  // namespace
+
+std::optional<Invocation> parse_command_line(int argument_count, const char* const* arguments) {
+  return CommandLineParser().parse_arguments(argument_count, arguments);
+}
+
+}  // namespace neroli::cli

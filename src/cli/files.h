@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace neroli::cli {
+
+// Throws InputError that names `path` and the cause.
+std::string read_file(const std::filesystem::path& path);
+
+// Replaces `path` atomically and durably: after a crash it has the old or the new `contents`.
+// Throws InputError that names `path` and the cause.
+void replace_file(const std::filesystem::path& path, std::string_view contents);
+
+}  // namespace neroli::cli

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cli/job_table.h"
+#include "cli/node_resources.h"
+#include "puzzle/puzzle_file.h"
+
+namespace neroli::cli {
+
+// The options of `neroli cluster`.
+struct ClusterOptions {
+  std::string directory;
+  std::size_t local_node_count = 0;
+  std::string hosts_file;
+  std::uint16_t base_port = 0;  // 0: the default.
+  std::string ssh_config_file;
+  std::string remote_directory;
+  std::vector<NodeId> node_ids;  // Empty: all nodes.
+  std::size_t restart_batch_size = 1;
+  // The nodes run on this machine, and the command does not wait for the rest of the cluster.
+  bool is_this_host = false;
+};
+
+// The parsed command line; docs/cli.md describes each option. A command reads only its own.
+struct Options {
+  std::vector<std::string> paths;
+  std::string path;
+  std::string result_path;
+  std::string output_path;
+  ReadOptions read_options;
+  OutputFormat output_format = OutputFormat::kText;
+
+  std::string config_file;
+  double retry_timeout_seconds = 10;
+  std::string job_id;
+  std::string idempotency_key;
+  std::uint64_t max_positions = 0;
+  bool finds_hardest_start = false;
+  bool forces_search = false;
+  bool waits = false;
+  std::size_t job_limit = 100;
+
+  std::size_t node_count = 1;
+  NodeResources resources;
+  NodeId node_id = 0;
+  std::string data_directory;
+  std::string log_level = "info";
+  ClusterOptions cluster;
+};
+
+}  // namespace neroli::cli

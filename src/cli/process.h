@@ -1,0 +1,69 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace neroli::cli {
+
+// Returns `result`, or throws std::system_error with errno and `operation` if it is negative.
+int check_system_call(int result, std::string_view operation);
+
+// Owns a file descriptor.
+class FileDescriptor {
+ public:
+  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  // Opens `path` with `flags`, O_CLOEXEC and mode 0600. Throws std::system_error.
+  FileDescriptor(const std::filesystem::path& path, int flags);
+  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
+  FileDescriptor& operator=(FileDescriptor&&) = delete;
+  ~FileDescriptor();
+
+  [[nodiscard]] int get() const { return descriptor_; }
+  int release() { return std::exchange(descriptor_, -1); }
+
+ private:
+  int descriptor_;
+};
+
+struct ProcessOptions {
+  std::vector<std::string> arguments;  // The first is the program; a bare name is found on PATH.
+  int input_descriptor = -1;
+  int output_descriptor = -1;  // Standard output and standard error.
+  // If not negative, the process starts a new session and inherits this descriptor as number 3.
+  int daemon_descriptor = -1;
+};
+
+// Starts a process that inherits no other descriptor. Throws std::system_error.
+pid_t spawn_process(const ProcessOptions& options);
+
+struct ProcessResult {
+  bool has_succeeded = false;
+  std::string output;  // Standard output and standard error.
+};
+
+// Runs a program to its end. Thread-safe. Throws std::system_error if it cannot be started.
+ProcessResult run_process(std::vector<std::string> arguments,
+                          const std::filesystem::path& input_file = "/dev/null");
+
+// Describes a status from waitpid, such as "exit status 2".
+std::string describe_wait_status(int wait_status);
+
+std::filesystem::path get_executable_path();
+
+// Returns `text` as one word of a POSIX shell command.
+std::string quote_for_shell(std::string_view text);
+
+// Calls `task` with each index below `task_count`, on several threads, and rethrows one of its
+// exceptions. For tasks that wait for other machines.
+void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task);
+
+// Creates a private directory under the system's temporary directory. The caller removes it.
+std::filesystem::path create_temporary_directory();
+
+}  // namespace neroli::cli

@@ -1,0 +1,190 @@
+#include "cli/puzzle_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <numeric>
+#include <span>
+#include <vector>
+
+#include "cli/terminal.h"
+#include "puzzle/definition.h"
+#include "puzzle/position.h"
+#include "puzzle/result_json.h"
+#include "puzzle/solution.h"
+
+namespace neroli::cli {
+namespace {
+
+using client::Json;
+
+constexpr std::size_t kLineWidth = 80;
+
+std::string format_field(std::string_view name, std::string_view value) {
+  return fmt::format("{:<21}{}\n", name, value);
+}
+
+std::string format_wrapped_words(const std::vector<std::string>& words) {
+  std::string text;
+  std::string line = " ";
+  for (const std::string& word : words) {
+    if (line.size() + 1 + word.size() > kLineWidth) text += std::exchange(line, " ") + "\n";
+    line += " " + word;
+  }
+  return text + line + "\n";
+}
+
+std::string format_grids(const Puzzle& puzzle) {
+  const std::vector<std::string> start_rows =
+      format_position_rows(puzzle, get_start_position(puzzle));
+  const std::size_t width = std::max<std::size_t>(start_rows.front().size(), 6) + 4;
+  const bool has_goal = !puzzle.goals.empty();
+  std::string text = has_goal ? fmt::format("  {:<{}}goal\n", "start", width) : "  start\n";
+  if (!has_goal) return text + fmt::format("  {}\n", fmt::join(start_rows, "\n  "));
+  for (const Goal& goal : puzzle.goals) {
+    const bool is_first = &goal == &puzzle.goals.front();
+    if (!is_first) text += fmt::format("  {:<{}}or\n", "", width);
+    const std::vector<std::string> goal_rows = format_goal_rows(puzzle, goal);
+    for (std::size_t row = 0; row < goal_rows.size(); ++row) {
+      text += fmt::format("  {:<{}}{}\n", is_first ? start_rows[row] : "", width, goal_rows[row]);
+    }
+    for (const GoalPlacement& placement : goal.placements) {
+      if (placement.anchors.size() == 1) continue;
+      text += fmt::format("  {:<{}}(one of {} goal placements of {})\n", "", width,
+                          placement.anchors.size(),
+                          puzzle.classes[placement.class_index].pieces.front().label);
+    }
+  }
+  return text;
+}
+
+// Adjacent depths share a row if there are too many for one screen.
+std::string format_histogram(std::string_view title, std::span<const std::uint64_t> counts,
+                             std::optional<std::uint64_t> marked_depth) {
+  constexpr std::size_t kMaxRowCount = 24;
+  constexpr std::size_t kBarWidth = 36;
+  const std::size_t depths_per_row = (counts.size() + kMaxRowCount - 1) / kMaxRowCount;
+  std::vector<std::uint64_t> row_totals;
+  for (std::size_t depth = 0; depth < counts.size(); ++depth) {
+    if (depth % depths_per_row == 0) row_totals.push_back(0);
+    row_totals.back() += counts[depth];
+  }
+  const std::uint64_t max_total = std::ranges::max(row_totals);
+  std::string text = fmt::format("\n{}\n", title);
+  for (std::size_t row = 0; row < row_totals.size(); ++row) {
+    const std::size_t first = row * depths_per_row;
+    const std::size_t last = std::min(first + depths_per_row, counts.size()) - 1;
+    const bool is_marked = marked_depth && *marked_depth / depths_per_row == row;
+    text += fmt::format("  {:>{}}  {:>{}}  {}{}\n",
+                        first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last),
+                        2 * fmt::to_string(counts.size()).size() + 1, format_count(row_totals[row]),
+                        format_count(max_total).size(),
+                        std::string((row_totals[row] * kBarWidth + max_total - 1) / max_total, '#'),
+                        is_marked ? " <- first goal" : "");
+  }
+  return text;
+}
+
+std::string format_solution(const Puzzle& puzzle, const std::vector<Move>& moves) {
+  std::vector<std::string> card_moves(moves.size());
+  std::ranges::transform(moves, card_moves.begin(), format_card_move);
+  std::string text = "\nSolution (piece, direction, cells)\n" + format_wrapped_words(card_moves);
+  const std::vector<std::string> unmoved_pieces = find_unmoved_pieces(puzzle, moves);
+  if (!unmoved_pieces.empty()) {
+    text += "\nPieces that never move\n" + format_wrapped_words(unmoved_pieces);
+  }
+  return text;
+}
+
+std::string format_hardest_start(const Puzzle& puzzle, const HardestStart& hardest) {
+  return fmt::format("\nHardest start: {} moves\n  {}\n", hardest.distance_histogram.size() - 1,
+                     fmt::join(format_position_rows(puzzle, hardest.position), "\n  ")) +
+         format_histogram("Positions by distance to the nearest goal", hardest.distance_histogram,
+                          std::nullopt);
+}
+
+std::string format_statistics(const Json& job) {
+  if (job.value("from_stored_result", false)) {
+    return "\nAnswered from a stored result; --force searches again.\n";
+  }
+  const Json& statistics = job.at("statistics");
+  std::string text = fmt::format("\nSearched in {:.3f} s; peak memory {} per node",
+                                 statistics.at("elapsed_seconds").get<double>(),
+                                 format_byte_count(statistics.at("peak_node_memory_bytes")));
+  if (const std::uint64_t bytes_sent = statistics.at("bytes_sent"); bytes_sent > 0) {
+    text += fmt::format("; {} sent between nodes", format_byte_count(bytes_sent));
+  }
+  if (const std::uint64_t recovery_count = statistics.at("recoveries"); recovery_count > 0) {
+    text += fmt::format("; recoveries: {}", recovery_count);
+  }
+  return text + ".\n";
+}
+
+}  // namespace
+
+std::string format_puzzle(const Puzzle& puzzle) {
+  std::string text = fmt::format("{}\n{} puzzle, {} rows, {} columns, {} pieces, {} metric\n\n{}\n",
+                                 escape_for_terminal(puzzle.name), get_kind_name(puzzle.kind),
+                                 puzzle.row_count, puzzle.column_count, list_pieces(puzzle).size(),
+                                 get_metric_name(puzzle.metric), format_grids(puzzle));
+  std::vector<std::string> identical_groups;
+  std::vector<std::string> horizontal_labels;
+  std::vector<std::string> vertical_labels;
+  for (const PieceClass& piece_class : puzzle.classes) {
+    std::vector<std::string> labels;
+    for (const Piece& piece : piece_class.pieces) {
+      labels.push_back(piece.label);
+      if (!piece_class.moves_vertically) horizontal_labels.push_back(piece.label);
+      if (!piece_class.moves_horizontally) vertical_labels.push_back(piece.label);
+    }
+    if (labels.size() > 1) identical_groups.push_back(fmt::to_string(fmt::join(labels, "=")));
+  }
+  const auto append_list = [&](std::string_view name, const std::vector<std::string>& items) {
+    if (!items.empty()) text += format_field(name, fmt::to_string(fmt::join(items, " ")));
+  };
+  append_list("Identical pieces", identical_groups);
+  append_list("Horizontal only", horizontal_labels);
+  append_list("Vertical only", vertical_labels);
+  return text;
+}
+
+std::string format_result(const Puzzle& puzzle, const PuzzleResult& result) {
+  std::string text =
+      format_field("Optimal moves", result.optimal_moves ? fmt::to_string(*result.optimal_moves)
+                                    : result.solvable    ? "none: unsolvable"
+                                                         : "none: there is no goal");
+  text += format_field("Reachable positions", format_count(result.reachable_positions));
+  text += format_field("Goal positions", format_count(result.goal_positions));
+  text += format_field("Greatest depth", fmt::to_string(result.depth_histogram.size() - 1));
+  text += format_histogram("Positions by depth", result.depth_histogram, result.optimal_moves);
+  if (result.solution && !result.solution->empty()) {
+    text += format_solution(puzzle, *result.solution);
+  }
+  return text;
+}
+
+std::string format_job(const Puzzle& puzzle, const Json& job) {
+  if (!job.contains("result")) {
+    return format_field("State", escape_for_terminal(describe_job_state(job)));
+  }
+  std::string text = format_result(puzzle, decode_result(job.at("result")));
+  if (job.contains("hardest_start")) {
+    text += format_hardest_start(puzzle, decode_hardest_start(job.at("hardest_start")));
+  }
+  return text + format_statistics(job);
+}
+
+std::string describe_job_state(const Json& job) {
+  std::string state = job.at("state");
+  for (const char* key : {"error", "waiting_reason"}) {
+    if (job.contains(key)) return fmt::format("{}: {}", state, job.at(key).get<std::string>());
+  }
+  if (!job.contains("progress")) return state;
+  const Json& progress = job.at("progress");
+  return fmt::format("{}: depth {}, {} positions so far", state,
+                     progress.at("depth").get<std::uint64_t>(),
+                     format_count(progress.at("positions_so_far")));
+}
+
+}  // namespace neroli::cli

@@ -1,0 +1,41 @@
+#include "cli/quantities.h"
+
+#include <fmt/core.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <charconv>
+#include <map>
+#include <string>
+
+#include "base/errors.h"
+#include "puzzle/diagnostic.h"
+#include "puzzle/text.h"
+
+namespace neroli::cli {
+
+std::uint64_t parse_byte_size(std::string_view text) {
+  static const std::map<std::string, double> kBytesByUnit = {
+      {"", 1},     {"b", 1},      {"k", 0x1p10},   {"kib", 0x1p10}, {"kb", 1e3},
+      {"mb", 1e6}, {"m", 0x1p20}, {"mib", 0x1p20}, {"g", 0x1p30},   {"gib", 0x1p30},
+      {"gb", 1e9}, {"t", 0x1p40}, {"tib", 0x1p40}, {"tb", 1e12}};
+  double number = 0;
+  const char* unit_begin =
+      std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed).ptr;
+  const auto unit = kBytesByUnit.find(
+      boost::to_lower_copy(std::string(trim_whitespace({unit_begin, text.end()}))));
+  const double byte_count = unit == kBytesByUnit.end() ? 0 : number * unit->second;
+  if (byte_count >= 1 && byte_count < 0x1p62) return static_cast<std::uint64_t>(byte_count);
+  throw InputError(fmt::format("{} is not a size such as 512MiB or 4GiB", quote_text(text)));
+}
+
+std::uint64_t parse_count(std::string_view text, std::uint64_t min_value, std::uint64_t max_value) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end() && value >= min_value && value <= max_value) {
+    return value;
+  }
+  throw InputError(
+      fmt::format("{} is not an integer from {} to {}", quote_text(text), min_value, max_value));
+}
+
+}  // namespace neroli::cli

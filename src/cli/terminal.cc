@@ -1,0 +1,90 @@
+#include "cli/terminal.h"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <array>
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/locale/utf.hpp>
+#include <utility>
+
+#include "puzzle/diagnostic.h"
+
+namespace neroli::cli {
+namespace {
+
+bool has_progress_line = false;
+
+bool is_control_character(std::uint32_t code_point) {
+  return code_point < 0x20 || (code_point >= 0x7F && code_point < 0xA0) ||
+         (code_point >= 0x2028 && code_point <= 0x202E) ||
+         (code_point >= 0x2066 && code_point <= 0x2069);
+}
+
+void print_diagnostic(std::string_view severity, std::string_view message) {
+  clear_progress();
+  std::fflush(stdout);
+  fmt::print(stderr, "{}: {}\n", severity, escape_for_terminal(message));
+}
+
+}  // namespace
+
+std::string escape_for_terminal(std::string_view text) {
+  const std::string valid_text = replace_invalid_utf8(text);
+  std::string escaped;
+  for (auto next = valid_text.begin(); next != valid_text.end();) {
+    const auto first = next;
+    const auto code_point = boost::locale::utf::utf_traits<char>::decode_valid(next);
+    if (is_control_character(code_point)) {
+      escaped += fmt::format("\\u{:04x}", code_point);
+    } else {
+      escaped.append(first, next);
+    }
+  }
+  return escaped;
+}
+
+std::string escape_for_csv(std::string_view text) {
+  std::string field = escape_for_terminal(text);
+  const std::size_t first_index = field.find_first_not_of(' ');
+  if (first_index != std::string::npos && field.find_first_of("=+-@") == first_index) {
+    field.insert(0, 1, '\'');
+  }
+  if (field.find_first_of(",;\"") == std::string::npos) return field;
+  return fmt::format("\"{}\"", boost::replace_all_copy(field, "\"", "\"\""));
+}
+
+std::string format_count(std::uint64_t count) {
+  return fmt::format("{}", fmt::group_digits(count));
+}
+
+std::string format_byte_count(std::uint64_t byte_count) {
+  constexpr std::array<std::string_view, 5> kUnits = {"B", "KiB", "MiB", "GiB", "TiB"};
+  auto value = static_cast<double>(byte_count);
+  std::size_t unit_index = 0;
+  for (; value >= 1024 && unit_index + 1 < kUnits.size(); ++unit_index) value /= 1024;
+  return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
+}
+
+void print_error(std::string_view message) { print_diagnostic("error", message); }
+
+void print_warning(std::string_view message) { print_diagnostic("warning", message); }
+
+bool is_progress_visible() { return isatty(STDERR_FILENO) != 0; }
+
+void show_progress(std::string_view text) {
+  winsize window{};
+  if (ioctl(STDERR_FILENO, TIOCGWINSZ, &window) != 0) return;
+  // A line that wraps cannot be overwritten.
+  const int column_count = window.ws_col > 0 ? window.ws_col : 80;
+  std::fflush(stdout);
+  fmt::print(stderr, "\r{:.{}}\x1b[K", escape_for_terminal(text), column_count - 1);
+  has_progress_line = true;
+}
+
+void clear_progress() {
+  if (std::exchange(has_progress_line, false)) fmt::print(stderr, "\r\x1b[K");
+}
+
+}  // namespace neroli::cli
