@@ -102,8 +102,8 @@ Process::Process(SimulationContext& context, SimulatedNetwork& network, Disk& di
 Process::~Process() = default;
 
 void Process::stop_process() {
-  CHECK(!is_in_callback_, "node_id={} is stopped inside its own callback; use schedule_action",
-        environment_.node_id);
+  CHECK(context_.current_node != environment_.node_id,
+        "node_id={} is stopped inside its own callback; use schedule_action", environment_.node_id);
   is_stopped_ = true;
   const auto discard_callbacks = [this] {
     std::exchange(tasks_, {});
@@ -218,9 +218,9 @@ void Process::run_task(TaskId task_id) {
 }
 
 void Process::run_callback(const std::function<void()>& callback) {
-  is_in_callback_ = true;
+  const auto previous_node = std::exchange(context_.current_node, environment_.node_id);
   callback();
-  is_in_callback_ = false;
+  context_.current_node = previous_node;
 }
 
 void Process::check_event_thread(const char* method_name) const {

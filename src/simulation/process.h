@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "runtime/environment.h"
@@ -25,6 +26,7 @@ struct SimulationContext {
   SimulatorOptions options;
   Random random;
   EventQueue events;
+  std::optional<NodeId> current_node;  // The node whose callback is running.
 };
 
 // One boot of a node: the Environment that its software runs on.
@@ -97,7 +99,6 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   std::uint32_t slowdown_factor_ = 1;
   bool is_paused_ = false;
   bool is_stopped_ = false;
-  bool is_in_callback_ = false;
   bool is_in_background_work_ = false;
   std::shared_ptr<void> software_;
 };

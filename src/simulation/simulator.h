@@ -42,6 +42,8 @@ class Simulator {
   [[nodiscard]] Duration get_time() const { return context_.events.get_time(); }
   [[nodiscard]] std::uint64_t get_event_count() const;
   [[nodiscard]] std::size_t get_node_count() const { return processes_.size(); }
+  // Returns the node whose callback is running, if any.
+  [[nodiscard]] std::optional<NodeId> get_current_node() const { return context_.current_node; }
   Random& get_random() { return context_.random; }
   // Partitions, the message hook and the traffic counters.
   SimulatedNetwork& get_network() { return network_; }

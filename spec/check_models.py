@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""Checks the Spin models exhaustively, and that each omitted safety rule has a counterexample."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+SPEC_DIRECTORY = Path(__file__).resolve().parent
+
+# Each configuration is a list of preprocessor definitions. One with an OMIT_ definition must
+# violate an assertion; every other one must have no error.
+CONFIGURATIONS = {
+    "job_records": [
+        "NODE_COUNT=3 MAX_VERSION=2 MAX_RESTART_COUNT=3 POWER_LOSS",
+        "NODE_COUNT=4 MAX_VERSION=1 MAX_RESTART_COUNT=2",
+        "NODE_COUNT=5 MAX_VERSION=1 MAX_RESTART_COUNT=2",
+        "NODE_COUNT=5 MAX_VERSION=1 MAX_RESTART_COUNT=1 OMIT_CONFIRMATION",
+        "NODE_COUNT=3 MAX_VERSION=1 MAX_RESTART_COUNT=0 OMIT_WRITE_BACK",
+        "NODE_COUNT=3 MAX_VERSION=1 MAX_RESTART_COUNT=1 OMIT_CATCH_UP",
+    ],
+    "depth_termination": [
+        "RADIX=3 STAGE_COUNT=1 MAX_FRAME_COUNT=2 FRAME_FAULTS",
+        "RADIX=2 STAGE_COUNT=2 MAX_FRAME_COUNT=2",
+        "RADIX=2 STAGE_COUNT=2 MAX_FRAME_COUNT=1 FRAME_FAULTS",
+        "RADIX=2 STAGE_COUNT=2 MAX_FRAME_COUNT=1 FRAME_FAULTS OMIT_FRAME_COUNT",
+        "RADIX=2 STAGE_COUNT=2 MAX_FRAME_COUNT=1 OMIT_STAGE_ORDER",
+        "RADIX=3 STAGE_COUNT=1 MAX_FRAME_COUNT=2 OMIT_DEPTH_TAG",
+    ],
+}
+
+
+def run_verifier(model: str, configuration: str) -> str:
+    """Generates, compiles and runs the verifier, and returns its standard output."""
+    definitions = [f"-D{definition}" for definition in configuration.split()]
+    with tempfile.TemporaryDirectory() as directory:
+        shutil.copy(SPEC_DIRECTORY / f"{model}.pml", directory)
+        for command in (
+            ["spin", *definitions, "-a", f"{model}.pml"],
+            ["gcc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=2048", "-o", "pan", "pan.c"],
+        ):
+            subprocess.run(command, cwd=directory, check=True)
+        return subprocess.run(
+            ["./pan", "-m1000000", "-n"], cwd=directory, check=True, capture_output=True, text=True
+        ).stdout
+
+
+def check_configuration(model: str, configuration: str) -> bool:
+    """Prints one line, and the verifier's output if it is not the expected one."""
+    output = run_verifier(model, configuration)
+    if "OMIT_" in configuration:
+        violation = re.search(r"pan:\d+: (assertion violated.*)", output)
+        is_expected = violation is not None
+        summary = violation[1] if violation else "no counterexample"
+    else:
+        is_exhaustive = not re.search("Search not completed|search depth too small", output)
+        is_expected = is_exhaustive and "errors: 0" in output
+        summary = " ".join(re.findall(r"\S+ states, stored", output))
+    details = "" if is_expected else f"\n{output}"
+    print(f"{'ok' if is_expected else 'FAILED'} {model} [{configuration}]: {summary}{details}")
+    return is_expected
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("model", nargs="?", choices=CONFIGURATIONS, help="default: every model")
+    selected_model = parser.parse_args().model
+    with ThreadPoolExecutor(max_workers=2) as pool:
+        results = [
+            pool.submit(check_configuration, model, configuration)
+            for model, configurations in CONFIGURATIONS.items()
+            if selected_model in (None, model)
+            for configuration in configurations
+        ]
+    return 0 if all(result.result() for result in results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
