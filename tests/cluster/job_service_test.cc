@@ -36,11 +36,27 @@ TEST(JobServiceTest, GivesTheSameJobForTheSameKeyOnAnyNode) {
   TestCluster cluster(5);
   const JobSubmission submission{"name", "held", "key", {}};
   const std::string id = get_value(cluster.submit_jobs(0, {submission, submission})).at(1).id;
+  cluster.simulator.run_for(100ms);
   for (NodeId node = 0; node < 5; ++node) {
     EXPECT_EQ(get_value(cluster.submit_jobs(node, {submission})).at(0).id, id);
   }
   EXPECT_EQ(cluster.searches.size(), 1);
   EXPECT_NE(cluster.submit_job(0, "held").id, cluster.submit_job(0, "held").id) << "without a key";
+}
+
+TEST(JobServiceTest, ConcurrentSubmissionsOfOneJobLeaveOneSearch) {
+  TestCluster cluster(5);
+  const JobSubmission submission{"name", "held", "key", {}};
+  for (NodeId node = 1; node < 5; ++node) {
+    cluster.get_service(node).submit_job(submission, [](const ServiceResult<Job>&) {});
+  }
+  get_value(cluster.submit_jobs(0, {submission}));
+  cluster.simulator.run_for(100ms);
+  std::uint64_t search_count = 0;
+  for (NodeId node = 0; node < 5; ++node) {
+    search_count += cluster.get_service(node).get_metrics().running_search_count;
+  }
+  EXPECT_EQ(search_count, 1);
 }
 
 TEST(JobServiceTest, ReportsUnknownAndMalformedIdsWithoutWaiting) {
@@ -118,7 +134,10 @@ TEST(JobServiceTest, ListsEveryAcceptedJobNewestFirstOnANodeThatMissedThem) {
   TestCluster cluster(3);
   cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
   const std::vector<Job> jobs = get_value(cluster.submit_jobs(0, create_pack("held", 6)));
+  cluster.simulator.run_for(50ms);
   cluster.simulator.get_network().heal_links();
+  cluster.simulator.run_for(50ms);
+  ASSERT_EQ(cluster.get_stored_state(2, jobs[0].id), RecordState::kAbsent);
 
   std::string cursor;
   for (std::size_t end = jobs.size(); end > 0; end -= 2) {

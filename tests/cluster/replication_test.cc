@@ -85,8 +85,8 @@ TEST(ReplicationTest, ReadWritesTheHighestRecordBackToAMajority) {
   auto& network = cluster.simulator.get_network();
   network.partition_nodes({0, 1}, LinkState::kReset);
   cluster.get_search(0).complete_search(id);
-  ASSERT_TRUE(cluster.simulator.run_until(
-      [&] { return cluster.count_holders(id, RecordState::kComplete) == 2; }, 1s));
+  cluster.simulator.run_for(100ms);
+  ASSERT_EQ(cluster.count_holders(id, RecordState::kComplete), 2);
   cluster.simulator.crash_node(0);
   cluster.simulator.crash_node(4);
   network.heal_links();
