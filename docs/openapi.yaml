@@ -203,11 +203,10 @@ paths:
     get:
       summary: Export job records
       parameters:
-        - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
         "200":
-          description: One page. Its `records` fit into one import request.
+          description: One page of up to 500 records.
           content:
             application/json:
               schema:
@@ -318,7 +317,8 @@ components:
     limit:
       name: limit
       in: query
-      schema: {type: integer, minimum: 1, maximum: 1000, default: 100}
+      description: The page size. Values over 500 count as 500.
+      schema: {type: integer, minimum: 1, default: 100}
     cursor:
       name: cursor
       in: query
@@ -381,7 +381,7 @@ components:
     Records:
       type: array
       maxItems: 1000
-      items: {type: string, description: One opaque record in Base64.}
+      items: {type: string, description: One opaque record as a line of ASCII text.}
     ErrorReply:
       type: object
       additionalProperties: false
@@ -396,7 +396,7 @@ components:
         code:
           type: string
           enum: [invalid_request, invalid_puzzle, unauthorized, not_found, method_not_allowed,
-                 request_timeout, no_result, too_large, queue_full, unavailable, internal]
+                 no_result, too_large, queue_full, unavailable, internal]
         message: {type: string}
         key: {type: string, description: The puzzle key that has the error.}
         row: {type: integer, description: The grid row. The first is 1.}
@@ -418,7 +418,8 @@ components:
     ResolvedPuzzle:
       type: object
       description: Cells are row-major indices.
-      required: [name, kind, metric, row_count, column_count, walls, gates, pieces, goals, native]
+      required: [name, kind, metric, row_count, column_count, walls, gates, pieces, goals,
+                 canonical_form]
       properties:
         name: {type: string}
         kind: {type: string, enum: [sliding, parking]}
@@ -457,7 +458,10 @@ components:
                       description: Some piece of the class covers one of these lists of cells.
                       items: {type: array, items: {type: integer}}
               empty_cells: {type: array, items: {type: integer}}
-        native: {type: object, description: The puzzle as a body for `POST /v1/jobs`.}
+        canonical_form: {type: string, description: The text that the job stores and hashes.}
+        native:
+          type: object
+          description: Only from `POST /v1/check`. The puzzle as a body for `POST /v1/jobs`.
     Job:
       type: object
       additionalProperties: false
@@ -473,6 +477,7 @@ components:
         kind: {type: string, enum: [sliding, parking]}
         metric: {$ref: "#/components/schemas/Metric"}
         max_positions: {type: integer}
+        driver_id: {type: integer, description: The node that drives a queued or running job.}
         waiting_reason: {type: string, description: Why a queued job cannot proceed.}
         progress:
           type: object
@@ -488,6 +493,7 @@ components:
         from_stored_result:
           type: boolean
           description: An earlier job solved this puzzle, and this job ran no search.
+        source_job_id: {type: string, description: That earlier job. `statistics` repeats its counters.}
         unmoved_pieces:
           type: array
           description: The pieces that the solution never moves.
@@ -582,10 +588,11 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [id, peer_address, http_address, machine, state]
+            required: [id, peer_address, http_address, machine, state, is_ready]
             properties:
               id: {type: integer}
               peer_address: {type: string}
               http_address: {type: string}
               machine: {type: string}
               state: {type: string, enum: [up, down]}
+              is_ready: {type: boolean, description: It has caught up and can store records.}

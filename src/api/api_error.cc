@@ -1,0 +1,76 @@
+#include "api/api_error.h"
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+namespace neroli {
+namespace {
+
+struct ErrorKind {
+  unsigned status;
+  std::string_view name;
+};
+
+// Indexed by ErrorCode.
+constexpr std::array<ErrorKind, 10> kErrorKinds{{{400, "invalid_request"},
+                                                 {400, "invalid_puzzle"},
+                                                 {401, "unauthorized"},
+                                                 {404, "not_found"},
+                                                 {405, "method_not_allowed"},
+                                                 {409, "no_result"},
+                                                 {413, "too_large"},
+                                                 {429, "queue_full"},
+                                                 {500, "internal"},
+                                                 {503, "unavailable"}}};
+
+const ErrorKind& get_kind(ErrorCode code) { return kErrorKinds.at(static_cast<std::size_t>(code)); }
+
+}  // namespace
+
+ApiError::ApiError(Diagnostic diagnostic)
+    : runtime_error(format_diagnostic(diagnostic)),
+      code_(ErrorCode::kInvalidPuzzle),
+      diagnostic_(std::move(diagnostic)) {}
+
+unsigned ApiError::get_status() const { return get_kind(code_).status; }
+
+nlohmann::ordered_json ApiError::encode_json() const {
+  nlohmann::ordered_json object{{"code", get_kind(code_).name}, {"message", what()}};
+  if (!diagnostic_.key.empty()) object["key"] = diagnostic_.key;
+  if (diagnostic_.row) object["row"] = *diagnostic_.row;
+  if (diagnostic_.column) object["column"] = *diagnostic_.column;
+  return object;
+}
+
+HttpResponse ApiError::create_response() const {
+  HttpResponse response = create_json_response(get_status(), {{"error", encode_json()}});
+  if (code_ == ErrorCode::kUnauthorized) response.headers["WWW-Authenticate"] = "Bearer";
+  if (code_ == ErrorCode::kQueueFull || code_ == ErrorCode::kUnavailable) {
+    response.headers.emplace("Retry-After", "1");
+  }
+  return response;
+}
+
+ApiError convert_exception(const std::exception& exception) {
+  if (const auto* error = dynamic_cast<const ApiError*>(&exception)) return *error;
+  if (const auto* error = dynamic_cast<const PuzzleError*>(&exception)) {
+    return ApiError(error->get_diagnostic());
+  }
+  if (dynamic_cast<const InputError*>(&exception) != nullptr) {
+    return {ErrorCode::kInvalidRequest, exception.what()};
+  }
+  spdlog::error("a request failed: {:?}", std::string_view(exception.what()));
+  return {ErrorCode::kInternal, exception.what()};
+}
+
+std::string format_json(const nlohmann::ordered_json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+HttpResponse create_json_response(unsigned status, const nlohmann::ordered_json& body) {
+  return {.status = status, .content_type = kJsonContentType, .body = format_json(body) + "\n"};
+}
+
+}  // namespace neroli

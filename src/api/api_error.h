@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <stdexcept>
+#include <string>
+
+#include "api/http_message.h"
+#include "puzzle/diagnostic.h"
+
+namespace neroli {
+
+// Each has one HTTP status and one `code` text.
+enum class ErrorCode : std::uint8_t {
+  kInvalidRequest,
+  kInvalidPuzzle,
+  kUnauthorized,
+  kNotFound,
+  kMethodNotAllowed,
+  kNoResult,
+  kTooLarge,
+  kQueueFull,
+  kInternal,
+  kUnavailable,
+};
+
+class ApiError : public std::runtime_error {
+ public:
+  ApiError(ErrorCode code, const std::string& message) : runtime_error(message), code_(code) {}
+  explicit ApiError(Diagnostic diagnostic);
+
+  [[nodiscard]] unsigned get_status() const;
+  // Returns {"code", "message"}, and "key", "row" and "column" where they apply.
+  [[nodiscard]] nlohmann::ordered_json encode_json() const;
+  [[nodiscard]] HttpResponse create_response() const;
+
+ private:
+  ErrorCode code_;
+  Diagnostic diagnostic_;
+};
+
+// Bad input becomes a 400 error, and any unexpected exception a logged 500 error.
+ApiError convert_exception(const std::exception& exception);
+
+inline constexpr std::string_view kJsonContentType = "application/json";
+
+// Both replace invalid UTF-8.
+std::string format_json(const nlohmann::ordered_json& value);
+HttpResponse create_json_response(unsigned status, const nlohmann::ordered_json& body);
+
+}  // namespace neroli

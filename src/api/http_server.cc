@@ -1,0 +1,297 @@
+#include "api/http_server.h"
+
+#include <fmt/core.h>
+
+#include <boost/algorithm/string.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <list>
+
+#include "api/api_error.h"
+#include "api/http_stream.h"
+
+namespace neroli {
+namespace {
+
+namespace http = boost::beast::http;
+namespace ssl = boost::asio::ssl;
+using boost::system::error_code;
+
+constexpr std::uint32_t kMaxHeaderSize = 16U << 10;
+// Also bounds chunk extensions and trailers, which Beast's own limits do not cover.
+constexpr std::size_t kMaxBufferSize = std::size_t{64} << 10;
+constexpr std::chrono::seconds kDrainTimeout{2};
+constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
+
+class Session;
+
+struct ServerState {
+  HttpServerOptions options;
+  HttpHandler* handler = nullptr;
+  std::optional<ssl::context> tls_context{};
+  HttpCounters counters{};
+  std::size_t reserved_body_size = 0;
+  // The open sessions that serve no authorized request, oldest first.
+  std::list<Session*> evictable_sessions{};
+};
+
+// One connection. Its pending operations, or the handler's Responder, keep it alive.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(ServerState& server, TcpSocket socket)
+      : server_(server),
+        stream_(std::move(socket), server.tls_context ? &*server.tls_context : nullptr),
+        timer_(stream_.get_executor()) {
+    ++server_.counters.open_connection_count;
+  }
+
+  void start_session() {
+    set_evictable(true);
+    set_timeout(server_.options.transfer_timeout);
+    stream_.perform_handshake(bind_step(&Session::read_header));
+  }
+
+  void close_session() {
+    if (!stream_.get_socket().is_open()) return;
+    stream_.get_socket() = TcpSocket(stream_.get_executor());
+    timer_.cancel();
+    set_evictable(false);
+    release_body();
+    --server_.counters.open_connection_count;
+  }
+
+ private:
+  // A completion handler that runs `step` after a success.
+  struct Step {
+    std::shared_ptr<Session> session;
+    void (Session::*step)();
+    void operator()(error_code error, std::size_t /*size*/ = 0) const {
+      if (!session->stream_.get_socket().is_open()) return;
+      error ? session->handle_error(error) : (*session.*step)();
+    }
+  };
+  Step bind_step(void (Session::*step)()) { return {shared_from_this(), step}; }
+
+  void set_evictable(bool is_evictable) {
+    std::list<Session*>& sessions = server_.evictable_sessions;
+    if (eviction_position_) sessions.erase(*eviction_position_);
+    eviction_position_.reset();
+    if (is_evictable) eviction_position_ = sessions.insert(sessions.end(), this);
+  }
+
+  void set_timeout(std::chrono::steady_clock::duration timeout) {
+    timer_.expires_after(timeout);
+    timer_.async_wait([self = shared_from_this()](error_code error) {
+      // An expired timer can await its turn while the next timeout is set.
+      if (!error && self->timer_.expiry() <= std::chrono::steady_clock::now())
+        self->close_session();
+    });
+  }
+
+  void release_body() { server_.reserved_body_size -= std::exchange(reserved_body_size_, 0); }
+
+  void read_header() {
+    set_evictable(true);
+    set_timeout(server_.options.transfer_timeout);
+    buffer_.shrink_to_fit();
+    parser_ = std::make_unique<http::request_parser<http::string_body>>();
+    parser_->header_limit(kMaxHeaderSize);
+    parser_->body_limit(std::numeric_limits<std::uint64_t>::max());  // Until admit_request.
+    http::async_read_header(stream_, buffer_, *parser_, bind_step(&Session::admit_request));
+  }
+
+  void copy_header() {
+    const auto& header = parser_->get();
+    request_ = {};
+    request_.method = header.method() == http::verb::head ? "GET" : header.method_string();
+    request_.authorization = header[http::field::authorization];
+    const std::string_view content_type = header[http::field::content_type];
+    request_.media_type = content_type.substr(0, content_type.find_first_of("; \t"));
+    boost::to_lower(request_.media_type);
+    if (const auto field = header.find("Idempotency-Key"); field != header.end()) {
+      request_.idempotency_key = field->value();
+    }
+    parse_request_target(header.target(), request_);
+  }
+
+  void reserve_body() {
+    const std::uint64_t size =
+        parser_->is_done() ? 0 : parser_->content_length().value_or(max_body_size_);
+    if (size > max_body_size_) throw create_body_size_error();
+    if (server_.reserved_body_size + size > server_.options.max_total_body_size) {
+      throw ApiError(ErrorCode::kUnavailable, "this node is receiving too many large requests");
+    }
+    reserved_body_size_ = size;
+    server_.reserved_body_size += size;
+    parser_->body_limit(max_body_size_);
+  }
+
+  [[nodiscard]] ApiError create_body_size_error() const {
+    return {ErrorCode::kTooLarge,
+            fmt::format("the request body exceeds the limit of {} bytes", max_body_size_)};
+  }
+
+  void admit_request() {
+    try {
+      copy_header();
+      max_body_size_ = server_.handler->admit_request(request_);
+      reserve_body();
+    } catch (const ApiError& error) {
+      send_response(error.create_response());
+      return;
+    }
+    set_evictable(false);
+    if (parser_->is_done()) {
+      dispatch_request();
+      return;
+    }
+    set_timeout(server_.options.transfer_timeout);
+    if (boost::iequals(parser_->get()[http::field::expect], "100-continue")) {
+      async_write(stream_, boost::asio::buffer(kContinueResponse), bind_step(&Session::read_body));
+    } else {
+      read_body();
+    }
+  }
+
+  void read_body() {
+    // Beast reads no more at a time than the buffer's capacity.
+    buffer_.reserve(std::min(reserved_body_size_, kMaxBufferSize));
+    http::async_read(stream_, buffer_, *parser_, bind_step(&Session::dispatch_request));
+  }
+
+  void dispatch_request() {
+    timer_.expires_at(std::chrono::steady_clock::time_point::max());
+    request_.body = std::move(parser_->get().body());
+    server_.handler->handle_request(std::move(request_),
+                                    [self = shared_from_this()](HttpResponse response) {
+                                      self->send_response(std::move(response));
+                                    });
+  }
+
+  void handle_error(error_code error) {
+    const bool is_malformed = error.category() == error_code(http::error::bad_method).category() &&
+                              error != http::error::end_of_stream &&
+                              error != http::error::partial_message;
+    if (!is_malformed) {
+      close_session();
+    } else if (error == http::error::body_limit) {
+      send_response(create_body_size_error().create_response());
+    } else if (error == http::error::header_limit) {
+      const std::string message = fmt::format("the header exceeds {} bytes", kMaxHeaderSize);
+      send_response(ApiError(ErrorCode::kTooLarge, message).create_response());
+    } else {
+      const std::string message = "malformed HTTP request: " + error.message();
+      send_response(ApiError(ErrorCode::kInvalidRequest, message).create_response());
+    }
+  }
+
+  void send_response(HttpResponse response) {
+    if (!stream_.get_socket().is_open()) return;
+    release_body();
+    // Anyone can request an error or a public response, and then not read it.
+    set_evictable(response.status >= 400 || response.is_public);
+    ++server_.counters.response_counts[response.status];
+    response_ = std::move(response);
+    const auto body = std::visit([](std::string_view text) { return text; }, response_.body);
+
+    message_ = {};
+    message_.result(response_.status);
+    message_.set(http::field::content_type, response_.content_type);
+    message_.set(http::field::cache_control, "no-store");
+    message_.set("X-Content-Type-Options", "nosniff");
+    for (const auto& [name, value] : response_.headers) message_.set(name, value);
+    message_.content_length(body.size());
+    if (parser_->get().method() != http::verb::head) message_.body() = {body.data(), body.size()};
+    message_.keep_alive(parser_->is_done() && parser_->keep_alive());
+    set_timeout(server_.options.transfer_timeout);
+    http::async_write(stream_, message_, bind_step(&Session::finish_response));
+  }
+
+  void finish_response() {
+    std::exchange(response_, {});
+    if (message_.keep_alive()) {
+      read_header();
+      return;
+    }
+    // Closing with unread input resets the connection, and the client could lose the response.
+    error_code error;
+    std::ignore = stream_.get_socket().shutdown(TcpSocket::shutdown_send, error);
+    set_evictable(true);
+    set_timeout(kDrainTimeout);
+    buffer_.clear();
+    drain_input();
+  }
+
+  void drain_input() {
+    stream_.get_socket().async_read_some(buffer_.prepare(kMaxHeaderSize),
+                                         bind_step(&Session::drain_input));
+  }
+
+  ServerState& server_;
+  HttpStream stream_;
+  boost::asio::steady_timer timer_;
+  std::optional<std::list<Session*>::iterator> eviction_position_;
+  boost::beast::flat_buffer buffer_{kMaxBufferSize};
+  std::unique_ptr<http::request_parser<http::string_body>> parser_;
+  HttpRequest request_;
+  std::size_t max_body_size_ = 0;
+  std::size_t reserved_body_size_ = 0;
+  HttpResponse response_;
+  http::response<http::span_body<const char>> message_;  // Views the body of response_.
+};
+
+ssl::context load_tls_context(const HttpServerOptions& options) {
+  ssl::context context(ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
+  try {
+    // In this order, OpenSSL checks that the key matches the certificate.
+    context.use_certificate_chain_file(options.certificate_file);
+    context.use_private_key_file(options.private_key_file, ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    throw InputError(
+        fmt::format("{} is not a loopback address and needs the certificate {} and "
+                    "its key {}: {}",
+                    format_network_address(options.address), options.certificate_file.string(),
+                    options.private_key_file.string(), error.code().message()));
+  }
+  return context;
+}
+
+class BeastServer final : public HttpServer {
+ public:
+  BeastServer(boost::asio::io_context& io_context, HttpServerOptions options)
+      : state_{.options = std::move(options)},
+        listener_(io_context, state_.options.address, state_.options.listener_descriptor) {
+    if (!state_.options.certificate_file.empty()) {
+      state_.tls_context = load_tls_context(state_.options);
+    }
+  }
+
+  void start_serving(HttpHandler& handler) override {
+    state_.handler = &handler;
+    listener_.start_accepting([this](TcpSocket socket) {
+      if (state_.counters.open_connection_count >= state_.options.max_connection_count) {
+        if (state_.evictable_sessions.empty()) return;
+        state_.evictable_sessions.front()->close_session();
+      }
+      std::make_shared<Session>(state_, std::move(socket))->start_session();
+    });
+  }
+
+  [[nodiscard]] const HttpCounters& get_counters() const override { return state_.counters; }
+
+ private:
+  ServerState state_;
+  Listener listener_;
+};
+
+}  // namespace
+
+std::unique_ptr<HttpServer> create_http_server(boost::asio::io_context& io_context,
+                                               HttpServerOptions options) {
+  return std::make_unique<BeastServer>(io_context, std::move(options));
+}
+
+}  // namespace neroli

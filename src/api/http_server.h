@@ -1,0 +1,51 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "api/http_message.h"
+#include "net/network_address.h"
+
+namespace boost::asio {
+class io_context;
+}  // namespace boost::asio
+
+namespace neroli {
+
+struct HttpServerOptions {
+  NetworkAddress address;
+  std::optional<int> listener_descriptor;
+  std::filesystem::path certificate_file;  // Empty: plain HTTP.
+  std::filesystem::path private_key_file;
+  // At this count, a new connection replaces the one that has waited longest for a request.
+  std::size_t max_connection_count = 1024;
+  // Over all requests in progress; beyond it, a request gets 503.
+  std::size_t max_total_body_size = std::size_t{16} << 20;
+  // Limits the time for a whole header, with the idle time before it; for a body; for a response.
+  std::chrono::milliseconds transfer_timeout = std::chrono::seconds(30);
+};
+
+struct HttpCounters {
+  std::size_t open_connection_count = 0;
+  std::map<unsigned, std::uint64_t> response_counts;  // By status.
+};
+
+// An HTTP/1.1 server on the event thread. Destroy it after `io_context` has stopped for good.
+class HttpServer {
+ public:
+  virtual ~HttpServer() = default;
+  // `handler` must stay valid while `io_context` runs.
+  virtual void start_serving(HttpHandler& handler) = 0;
+  [[nodiscard]] virtual const HttpCounters& get_counters() const = 0;
+};
+
+// Binds the address and loads the certificate. Throws InputError.
+std::unique_ptr<HttpServer> create_http_server(boost::asio::io_context& io_context,
+                                               HttpServerOptions options);
+
+}  // namespace neroli

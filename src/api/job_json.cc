@@ -1,0 +1,168 @@
+#include "api/job_json.h"
+
+#include <fmt/chrono.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "api/api_error.h"
+#include "puzzle/canonical_form.h"
+#include "puzzle/native_format.h"
+#include "puzzle/position.h"
+#include "puzzle/result_json.h"
+#include "puzzle/solution.h"
+
+namespace neroli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Indexed by JobState.
+constexpr std::array kStateNames{"queued", "running", "complete", "cancelled", "failed"};
+
+std::string format_timestamp(std::chrono::system_clock::time_point time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(seconds)),
+                     std::chrono::floor<std::chrono::milliseconds>(time - seconds).count());
+}
+
+Json encode_progress(const SearchProgress& progress) {
+  return {{"depth", std::max<std::size_t>(progress.depth_histogram.size(), 1) - 1},
+          {"positions_so_far", progress.positions_so_far},
+          {"node_count", progress.node_count},
+          {"unfinished_histogram", progress.depth_histogram}};
+}
+
+Json encode_timing(const DepthTiming& timing) {
+  return {{"depth", timing.depth},
+          {"node_count", timing.node_count},
+          {"elapsed_seconds", timing.elapsed_seconds},
+          {"search_seconds", timing.search_seconds},
+          {"exchange_seconds", timing.exchange_seconds},
+          {"waiting_seconds", timing.waiting_seconds},
+          {"checkpoint_seconds", timing.checkpoint_seconds},
+          {"slowest_node_id", timing.slowest_node_id},
+          {"bytes_sent", timing.bytes_sent}};
+}
+
+Json encode_statistics(const SearchStatistics& statistics, double elapsed_seconds,
+                       JobDetail detail) {
+  Json object{{"elapsed_seconds", elapsed_seconds},
+              {"positions_expanded", statistics.positions_expanded},
+              {"successors_generated", statistics.successors_generated},
+              {"successors_sent", statistics.successors_sent},
+              {"messages_sent", statistics.messages_sent},
+              {"bytes_sent", statistics.bytes_sent},
+              {"recoveries", statistics.recoveries},
+              {"peak_node_memory_bytes", statistics.peak_node_memory_bytes},
+              {"checkpoint_bytes_sent", statistics.checkpoint_bytes_sent},
+              {"spilled_bytes", statistics.spilled_bytes},
+              {"load_imbalance", statistics.load_imbalance}};
+  if (detail == JobDetail::kFull) {
+    Json& timeline = object["timeline"] = Json::array();
+    for (const DepthTiming& timing : statistics.timeline) timeline.push_back(encode_timing(timing));
+  }
+  return object;
+}
+
+void add_solution_fields(const Puzzle& puzzle, const std::vector<Move>& solution, Json& object) {
+  object["unmoved_pieces"] = find_unmoved_pieces(puzzle, solution);
+  Json& notation = object["card_notation"] = Json::array();
+  for (const Move& move : solution) notation.push_back(format_card_move(move));
+}
+
+std::vector<std::size_t> list_terrain_cells(const Puzzle& puzzle, Terrain terrain) {
+  std::vector<std::size_t> cells;
+  for (std::size_t cell = 0; cell < puzzle.terrain.size(); ++cell) {
+    if (puzzle.terrain[cell] == terrain) cells.push_back(cell);
+  }
+  return cells;
+}
+
+Json encode_goal(const Puzzle& puzzle, const Goal& goal) {
+  Json placements = Json::array();
+  for (const GoalPlacement& placement : goal.placements) {
+    Json alternatives = Json::array();
+    for (const CellIndex anchor : placement.anchors) {
+      alternatives.push_back(
+          get_covered_cells(puzzle, puzzle.classes[placement.class_index], anchor));
+    }
+    placements.push_back({{"class", placement.class_index}, {"alternatives", alternatives}});
+  }
+  return {{"placements", placements}, {"empty_cells", goal.empty_cells}};
+}
+
+}  // namespace
+
+Json encode_job(const Job& job, JobDetail detail) {
+  const Puzzle puzzle = get_job_puzzle(job);
+  Json object{{"id", job.id},
+              {"name", job.name},
+              {"state", kStateNames.at(static_cast<std::size_t>(job.state))},
+              {"submitted_at", format_timestamp(job.submitted_at)},
+              {"kind", get_kind_name(puzzle.kind)},
+              {"metric", get_metric_name(puzzle.metric)}};
+  if (job.options.max_positions != 0) object["max_positions"] = job.options.max_positions;
+  if (job.driver_id) object["driver_id"] = *job.driver_id;
+  if (!job.waiting_reason.empty()) object["waiting_reason"] = job.waiting_reason;
+  if (job.progress) object["progress"] = encode_progress(*job.progress);
+  if (job.state == JobState::kFailed) object["error"] = job.error;
+  if (const std::optional<SearchOutcome>& outcome = job.outcome) {
+    object["result"] = encode_result(outcome->result);
+    object["from_stored_result"] = !job.reused_job_id.empty();
+    if (!job.reused_job_id.empty()) object["source_job_id"] = job.reused_job_id;
+    if (outcome->result.solution) add_solution_fields(puzzle, *outcome->result.solution, object);
+    if (outcome->hardest_start) {
+      object["hardest_start"] = encode_hardest_start(puzzle, *outcome->hardest_start);
+    }
+    object["statistics"] = encode_statistics(outcome->statistics, job.elapsed_seconds, detail);
+  }
+  return object;
+}
+
+Puzzle get_job_puzzle(const Job& job) {
+  Puzzle puzzle = deserialize_puzzle(job.canonical_puzzle);
+  puzzle.name = job.name;
+  return puzzle;
+}
+
+Json encode_resolved_puzzle(const Puzzle& puzzle) {
+  Json pieces = Json::array();
+  for (const PieceView& view : list_pieces(puzzle)) {
+    pieces.push_back(
+        {{"label", view.piece->label},
+         {"class", view.class_index},
+         {"cells", get_covered_cells(puzzle, *view.piece_class, view.piece->start_anchor)},
+         {"moves_horizontally", view.piece_class->moves_horizontally},
+         {"moves_vertically", view.piece_class->moves_vertically}});
+  }
+  Json goals = Json::array();
+  for (const Goal& goal : puzzle.goals) goals.push_back(encode_goal(puzzle, goal));
+  return {{"name", puzzle.name},
+          {"kind", get_kind_name(puzzle.kind)},
+          {"metric", get_metric_name(puzzle.metric)},
+          {"row_count", puzzle.row_count},
+          {"column_count", puzzle.column_count},
+          {"walls", list_terrain_cells(puzzle, Terrain::kWall)},
+          {"gates", list_terrain_cells(puzzle, Terrain::kGate)},
+          {"pieces", pieces},
+          {"goals", goals},
+          {"canonical_form", serialize_puzzle(puzzle)}};
+}
+
+Json encode_puzzle_entry(const PuzzleEntry& entry) {
+  Json object{{"line", entry.line_number.value_or(0)},
+              {"format", get_format_name(entry.format)},
+              {"warnings", Json::array()}};
+  if (entry.error) object["error"] = ApiError(*entry.error).encode_json();
+  if (entry.parsed) {
+    for (const Diagnostic& warning : entry.parsed->warnings) {
+      object["warnings"].push_back(format_diagnostic(warning));
+    }
+    object["puzzle"] = encode_resolved_puzzle(entry.parsed->puzzle);
+    object["puzzle"]["native"] = encode_definition(entry.parsed->definition);
+  }
+  return object;
+}
+
+}  // namespace neroli

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "api/http_message.h"
+#include "cluster/job_service.h"
+
+namespace neroli {
+
+// One request in progress.
+struct ApiCall {
+  JobService& service;
+  Executor& executor;  // Parses and encodes, so that large bodies do not stall the event thread.
+  HttpRequest request;
+  std::string job_id;  // From the path.
+  Responder respond;
+};
+using ApiCallPointer = std::shared_ptr<const ApiCall>;
+
+// Each serves one operation of docs/openapi.yaml. It either responds once or throws ApiError.
+void serve_job_submission(const ApiCallPointer& call);
+void serve_job_list(const ApiCallPointer& call);
+void serve_job(const ApiCallPointer& call);
+void serve_job_cancellation(const ApiCallPointer& call);
+void serve_job_puzzle(const ApiCallPointer& call);
+void serve_start_picture(const ApiCallPointer& call);
+void serve_solution_picture(const ApiCallPointer& call);
+void serve_histogram_picture(const ApiCallPointer& call);
+void serve_batch_submission(const ApiCallPointer& call);
+void serve_batch_read(const ApiCallPointer& call);
+void serve_puzzle_check(const ApiCallPointer& call);
+void serve_record_export(const ApiCallPointer& call);
+void serve_record_import(const ApiCallPointer& call);
+
+}  // namespace neroli

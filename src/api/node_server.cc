@@ -1,0 +1,79 @@
+#include "api/node_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <thread>
+
+#include "api/http_server.h"
+#include "api/router.h"
+#include "node/node.h"
+#include "node/process.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kApiThreadCount = 2;
+
+HttpServerOptions create_http_options(const NodeOptions& node_options) {
+  const NodeConfig& node = node_options.config.nodes[node_options.node_id];
+  HttpServerOptions options;
+  options.address = node.http_address;
+  options.listener_descriptor = node_options.http_listener_descriptor;
+  if (uses_https(node)) {
+    options.certificate_file = node_options.config.http_certificate_file;
+    options.private_key_file = node_options.config.http_key_file;
+  }
+  const std::uint64_t memory_mebibytes = node_options.memory_limit_bytes >> 20;
+  options.max_connection_count = std::clamp<std::uint64_t>(memory_mebibytes, 128, 4096);
+  options.max_total_body_size = std::clamp<std::uint64_t>(memory_mebibytes / 16, 8, 64) << 20;
+  return options;
+}
+
+}  // namespace
+
+// The members are destroyed in reverse order, after the event loop has stopped.
+struct NodeServer::Parts {
+  explicit Parts(NodeOptions options)
+      : node(io_context, std::move(options)),
+        http_server(create_http_server(io_context, create_http_options(node.get_options()))),
+        api_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-api"),
+        router(create_router(node, api_executor, http_server->get_counters(),
+                             read_api_token(node.get_options().config))) {}
+
+  void run_event_loop() {
+    request_low_thread_latency();
+    node.start_protocols();
+    http_server->start_serving(*router);
+    io_context.run();
+    spdlog::info("node {} stops", node.get_options().node_id);
+  }
+
+  boost::asio::io_context io_context{1};
+  Node node;
+  std::unique_ptr<HttpServer> http_server;
+  ThreadPool api_executor;
+  std::unique_ptr<HttpHandler> router;
+  std::jthread event_thread;
+};
+
+NodeServer::NodeServer(NodeOptions options) : parts_(std::make_unique<Parts>(std::move(options))) {}
+
+NodeServer::~NodeServer() { request_stop(); }
+
+void NodeServer::run_in_foreground() {
+  boost::asio::signal_set signals(parts_->io_context, SIGTERM, SIGINT);
+  signals.async_wait(
+      [this](boost::system::error_code /*error*/, int /*signal*/) { request_stop(); });
+  parts_->run_event_loop();
+}
+
+void NodeServer::start_in_background() {
+  parts_->event_thread = std::jthread([&parts = *parts_] { parts.run_event_loop(); });
+}
+
+void NodeServer::request_stop() { parts_->io_context.stop(); }
+
+}  // namespace neroli

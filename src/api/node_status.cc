@@ -1,0 +1,154 @@
+#include "api/node_status.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "api/api_error.h"
+#include "node/process.h"
+
+namespace neroli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Writes the Prometheus text format.
+struct MetricsWriter {
+  // A name that ends in "_total" is a counter, and any other a gauge.
+  void write_header(std::string_view name, std::string_view help) {
+    text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help,
+                        name.ends_with("_total") ? "counter" : "gauge");
+  }
+
+  void write_metric(std::string_view name, std::string_view help, auto value) {
+    write_header(name, help);
+    text += fmt::format("{} {}\n", name, +value);
+  }
+
+  std::string text;
+};
+
+void write_cluster_metrics(const Node& node, MetricsWriter& writer) {
+  const ClusterStatus status = node.get_job_service().get_cluster_status();
+  writer.write_metric("neroli_healthy", "1 if this node has caught up and reaches a majority.",
+                      node.get_job_service().is_healthy());
+  writer.write_metric("neroli_coordinator", "1 if this node is the coordinator.",
+                      status.coordinator_id == node.get_options().node_id);
+  writer.write_metric("neroli_election_term", "The term of the coordinator.", status.term);
+  writer.write_metric("neroli_configured_nodes", "Nodes in cluster.toml.", status.nodes.size());
+  writer.write_metric("neroli_live_nodes", "Nodes that are believed to be up.",
+                      std::ranges::count_if(status.nodes, &NodeStatus::is_live));
+  writer.write_metric("neroli_ready_nodes", "Live nodes that have caught up and can store records.",
+                      std::ranges::count_if(status.nodes, &NodeStatus::is_ready));
+}
+
+void write_job_metrics(const JobMetrics& metrics, MetricsWriter& writer) {
+  writer.write_metric("neroli_job_records", "Job records on this node.", metrics.record_count);
+  writer.write_metric("neroli_unfinished_jobs", "Jobs that are queued or running on any node.",
+                      metrics.unfinished_job_count);
+  writer.write_metric("neroli_quarantined_jobs", "Jobs with two results that differ.",
+                      metrics.quarantined_job_count);
+  writer.write_metric("neroli_running_searches", "Searches that this node drives.",
+                      metrics.running_search_count);
+  writer.write_metric("neroli_jobs_submitted_total", "Jobs submitted to this node.",
+                      metrics.jobs_submitted);
+  writer.write_metric("neroli_results_reused_total", "Jobs answered from a stored result.",
+                      metrics.results_reused);
+  writer.write_metric("neroli_searches_started_total", "Searches that this node started.",
+                      metrics.searches_started);
+  writer.write_metric("neroli_searches_completed_total", "Searches that this node completed.",
+                      metrics.searches_completed);
+  writer.write_metric("neroli_searches_failed_total", "Searches that failed on this node.",
+                      metrics.searches_failed);
+  writer.write_metric("neroli_jobs_reassigned_total", "Jobs moved to another driver.",
+                      metrics.jobs_reassigned);
+  writer.write_metric("neroli_elections_won_total", "Elections that this node won.",
+                      metrics.elections_won);
+  writer.write_metric("neroli_replication_rounds_total", "Rounds of record replication.",
+                      metrics.replication_rounds);
+  writer.write_metric("neroli_store_errors_total", "Failed operations of the job store.",
+                      metrics.store_errors);
+}
+
+void write_network_metrics(const NetworkCounters& counters, MetricsWriter& writer) {
+  writer.write_metric("neroli_peer_connections", "Open connections to other nodes.",
+                      counters.connected_peer_count);
+  writer.write_metric("neroli_peer_sent_messages_total", "Messages queued for other nodes.",
+                      counters.messages_sent);
+  writer.write_metric("neroli_peer_received_messages_total", "Messages from other nodes.",
+                      counters.messages_received);
+  writer.write_metric("neroli_peer_sent_bytes_total", "Bytes sent to other nodes, with TLS.",
+                      counters.bytes_sent);
+  writer.write_metric("neroli_peer_received_bytes_total", "Bytes from other nodes, with TLS.",
+                      counters.bytes_received);
+  writer.write_metric("neroli_peer_writes_total", "System calls that sent to other nodes.",
+                      counters.write_call_count);
+  writer.write_metric("neroli_peer_lost_connections_total", "Open connections that failed.",
+                      counters.lost_connection_count);
+  writer.write_metric("neroli_peer_rejected_connections_total",
+                      "Connections closed for a wrong secret, cluster, version or frame.",
+                      counters.rejected_connection_count);
+}
+
+void write_http_metrics(const HttpCounters& counters, MetricsWriter& writer) {
+  writer.write_metric("neroli_http_connections", "Open HTTP connections.",
+                      counters.open_connection_count);
+  writer.write_header("neroli_http_responses_total", "HTTP responses by status code.");
+  for (const auto& [status, count] : counters.response_counts) {
+    writer.text += fmt::format("neroli_http_responses_total{{code=\"{}\"}} {}\n", status, count);
+  }
+}
+
+void write_process_metrics(const NodeOptions& options, MetricsWriter& writer) {
+  const ProcessUsage usage = get_process_usage();
+  writer.write_metric("neroli_compute_threads", "The value of --threads.", options.thread_count);
+  writer.write_metric("neroli_memory_limit_bytes", "The value of --memory.",
+                      options.memory_limit_bytes);
+  writer.write_metric("neroli_peak_resident_memory_bytes", "Peak resident memory since the start.",
+                      usage.peak_resident_bytes);
+  writer.write_metric("process_resident_memory_bytes", "Resident memory.", usage.resident_bytes);
+  writer.write_metric("process_cpu_seconds_total", "User and system CPU time.", usage.cpu_seconds);
+}
+
+}  // namespace
+
+HttpResponse create_health_response(const Node& node) {
+  if (node.get_job_service().is_healthy()) return create_json_response(200, {{"status", "ok"}});
+  return ApiError(ErrorCode::kUnavailable, "this node has not caught up or reaches no majority")
+      .create_response();
+}
+
+HttpResponse create_cluster_response(const Node& node) {
+  const NodeOptions& options = node.get_options();
+  const ClusterStatus status = node.get_job_service().get_cluster_status();
+  Json nodes = Json::array();
+  for (const NodeConfig& config : options.config.nodes) {
+    nodes.push_back({{"id", config.id},
+                     {"peer_address", format_network_address(config.peer_address)},
+                     {"http_address", format_network_address(config.http_address)},
+                     {"machine", config.machine},
+                     {"state", status.nodes.at(config.id).is_live ? "up" : "down"},
+                     {"is_ready", status.nodes.at(config.id).is_ready}});
+  }
+  return create_json_response(
+      200, {{"cluster_id", fmt::format("{:016x}", options.config.cluster_id)},
+            {"node_id", options.node_id},
+            {"coordinator_id", status.coordinator_id ? Json(*status.coordinator_id) : Json()},
+            {"is_healthy", node.get_job_service().is_healthy()},
+            {"version", NEROLI_VERSION},
+            {"nodes", std::move(nodes)}});
+}
+
+HttpResponse create_metrics_response(const Node& node, const HttpCounters& http_counters) {
+  MetricsWriter writer;
+  write_cluster_metrics(node, writer);
+  write_job_metrics(node.get_job_service().get_metrics(), writer);
+  write_network_metrics(node.get_network_counters(), writer);
+  write_http_metrics(http_counters, writer);
+  write_process_metrics(node.get_options(), writer);
+  return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+          .body = std::move(writer.text)};
+}
+
+}  // namespace neroli

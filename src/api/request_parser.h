@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "api/api_error.h"
+#include "cluster/job.h"
+#include "puzzle/puzzle_file.h"
+
+// These functions are pure and can be slow, so they run off the event thread. They throw ApiError
+// or InputError.
+namespace neroli {
+
+inline constexpr std::size_t kMaxBatchEntryCount = 1000;
+inline constexpr std::size_t kMaxBatchBodySize = std::size_t{4} << 20;
+
+// Reads the `wait` parameter.
+Duration parse_wait_timeout(const HttpRequest& request);
+
+// Reads the `limit` parameter.
+std::size_t parse_page_size(const HttpRequest& request);
+
+// Returns the query parameter `name`, or an empty string.
+std::string get_query_value(const HttpRequest& request, const std::string& name);
+
+// Reads the body of POST /v1/check.
+std::vector<PuzzleEntry> parse_puzzle_request(const HttpRequest& request);
+
+// Reads POST /v1/jobs.
+JobSubmission parse_submission(const HttpRequest& request);
+
+// Reads POST /v1/batch/submit.
+using BatchEntry = std::variant<JobSubmission, ApiError>;
+std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request);
+
+// Reads a JSON object whose only key is `key`, with a list of strings.
+std::vector<std::string> parse_string_list(const HttpRequest& request, const std::string& key);
+
+}  // namespace neroli
