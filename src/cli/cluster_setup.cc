@@ -88,7 +88,7 @@ ManagedCluster create_managed_cluster(const Options& options) {
     nodes = create_host_node_configs(read_hosts_file(cluster_options.hosts_file, cluster.settings),
                                      base_port != 0 ? base_port : kDefaultBasePort);
   } else if (const std::size_t node_count = cluster_options.local_node_count; node_count != 0) {
-    if (base_port == 0) base_port = find_free_port_range(kDefaultBasePort, 2 * node_count);
+    if (base_port == 0) base_port = find_free_port_range(2 * node_count);
     nodes = create_local_node_configs(node_count, base_port);
   } else {
     throw InputError(fmt::format("pass --local N or --hosts FILE to create a cluster in {}",

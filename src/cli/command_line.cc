@@ -237,7 +237,7 @@ class CommandLineParser {
       app->add_option("--hosts", cluster.hosts_file, "A file with one [USER@]HOST per node")
           ->excludes(local_option);
       add_count_option(*app, "--base-port", cluster.base_port, 1, 65534,
-                       "The first port (default: 7400; with --local, the first free range)");
+                       "The first port (default: 7400 with --hosts, a free range with --local)");
       app->add_option("--ssh-config", cluster.ssh_config_file, "A configuration file for ssh -F")
           ->check(CLI::ExistingFile);
       app->add_option("--remote-dir", cluster.remote_directory,

@@ -4,7 +4,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include <limits>
+#include <random>
 #include <system_error>
 
 #include "base/errors.h"
@@ -30,18 +30,24 @@ LoopbackListener listen_on_loopback(std::uint16_t port) {
   return {.socket = std::move(listener), .port = ntohs(address.sin_port)};
 }
 
-std::uint16_t find_free_port_range(std::uint16_t first_port, std::size_t port_count) {
-  std::size_t base_port = first_port;
-  for (std::size_t port = first_port; port <= std::numeric_limits<std::uint16_t>::max(); ++port) {
+std::uint16_t find_free_port_range(std::size_t port_count) {
+  constexpr std::size_t kMinPort = 10000;
+  constexpr std::size_t kFirstEphemeralPort = 32768;
+  constexpr int kMaxAttemptCount = 1000;
+  std::random_device random;
+  std::uniform_int_distribution base_ports(kMinPort, kFirstEphemeralPort - port_count);
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const std::size_t base_port = base_ports(random);
     try {
-      listen_on_loopback(static_cast<std::uint16_t>(port));
+      for (std::size_t port = base_port; port < base_port + port_count; ++port) {
+        listen_on_loopback(static_cast<std::uint16_t>(port));
+      }
+      return static_cast<std::uint16_t>(base_port);
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::address_in_use) throw;
-      base_port = port + 1;
     }
-    if (port + 1 - base_port == port_count) return static_cast<std::uint16_t>(base_port);
   }
-  throw InputError(fmt::format("no {} consecutive loopback ports are free", port_count));
+  throw InputError(fmt::format("found no {} consecutive free ports: pass --base-port", port_count));
 }
 
 }  // namespace neroli::cli

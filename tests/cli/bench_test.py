@@ -1,0 +1,41 @@
+"""bench/run."""
+
+import json
+import os
+import sys
+
+from support import BINARY, NODE_RESOURCES, PARKING, REPOSITORY, CommandTest, run_tests
+
+
+class BenchTest(CommandTest):
+    def run_bench(self, *arguments, expected_status=0):
+        command = (sys.executable, "-B", REPOSITORY / "bench" / "run", "--binary", BINARY)
+        return self.run_program(*command, *arguments, expected_status=expected_status)
+
+    def test_repeats_a_search_on_a_temporary_cluster(self):
+        output = self.run_bench(
+            "small-parking", "--nodes", 3, *NODE_RESOURCES, "--repeats", 2, "--save", "jobs"
+        ).stdout
+        self.assertRegex(output, r"(small-parking .* exact\n){2}small-parking: median")
+        job = json.loads((self.directory / "jobs" / "small-parking-2.json").read_text())
+        self.assertEqual(job["statistics"]["positions_expanded"], 838)
+        self.assertEqual(os.listdir(self.temporary_directory), [])
+
+    def test_fails_on_a_wrong_answer(self):
+        self.write_file("wrong.expected.json", '{"reachable_positions": 839}')
+        puzzle = self.write_file("wrong.toml", PARKING.read_text())
+        process = self.run_bench(puzzle, *NODE_RESOURCES, expected_status=1)
+        self.assertIn("reachable_positions is 838, expected 839", process.stderr)
+
+    def test_measures_latency_on_a_running_cluster(self):
+        config = self.start_cluster("main", 3)
+        output = self.run_bench(
+            "--config", config, "--latency", "small-parking", "--duration", 0.5, "--json"
+        ).stdout
+        summary = json.loads(output)
+        self.assertEqual(summary["job_count"], len(self.run_json("jobs", "--config", config)))
+        self.assertLessEqual(summary["p50_ms"], summary["p99_ms"])
+
+
+if __name__ == "__main__":
+    run_tests()

@@ -1,0 +1,176 @@
+"""`neroli cluster` and the client commands against local node processes."""
+
+import os
+import signal
+import socket
+import stat
+import subprocess
+import tomllib
+
+from support import (
+    BINARY,
+    HUARONG_DAO,
+    LARGE_PUZZLE,
+    PARKING,
+    WORKLOADS,
+    CommandTest,
+    find_processes,
+    run_tests,
+    wait_until,
+)
+
+
+class RunningClusterTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("main", 3))
+
+    def run_cluster(self, command, *arguments, expected_status=0):
+        return self.run_neroli(
+            "cluster", command, "--dir", "main", *arguments, expected_status=expected_status
+        )
+
+    def read_process_ids(self):
+        return [int((self.directory / f"main/node-{i}.pid").read_text()) for i in range(3)]
+
+    def submit_puzzle(self, *arguments):
+        return self.run_neroli("submit", *arguments).stdout.strip()
+
+    def get_result(self, job_id, *arguments):
+        return self.run_json("result", job_id, "--wait", *arguments)[0]["result"]
+
+    def test_client_commands(self):
+        job_id = self.submit_puzzle(PARKING, "--idempotency-key", "key")
+        self.assertEqual(self.submit_puzzle(PARKING, "--idempotency-key", "key"), job_id)
+        self.assert_expected_result(PARKING, self.get_result(job_id))
+        self.assertRegex(self.run_neroli("result", job_id).stdout, r"Optimal moves +25\n")
+        self.assertEqual(self.run_neroli("status", job_id).stdout, "Six By Six: complete\n")
+        self.assertEqual(self.run_json("cancel", job_id)[0]["state"], "complete")
+
+        large_id = self.submit_puzzle(LARGE_PUZZLE)
+        self.assertIn("--wait", self.run_neroli("result", large_id, expected_status=1).stderr)
+        self.assertEqual(self.run_json("cancel", large_id)[0]["state"], "cancelled")
+        self.run_neroli("result", large_id, "--wait", expected_status=1)
+        self.assertEqual([job["id"] for job in self.run_json("jobs")], [large_id, job_id])
+        self.assertEqual(len(self.run_neroli("jobs", "--limit", 1).stdout.splitlines()), 2)
+        for unknown_id in ("0" * 64, "../cluster"):
+            self.run_neroli("status", unknown_id, expected_status=2)
+
+    def test_stored_result_is_announced_unless_forced(self):
+        solve = ("solve", PARKING, "--config", "main/cluster.toml")
+        self.assertNotIn("stored result", self.run_neroli(*solve).stdout)
+        self.assertIn("stored result", self.run_neroli(*solve).stdout)
+        self.assertNotIn("stored result", self.run_neroli(*solve, "--force").stdout)
+
+    def test_up_is_idempotent_and_down_keeps_the_records(self):
+        for name in ("token", "secret"):
+            self.assertEqual(stat.S_IMODE((self.directory / "main" / name).stat().st_mode), 0o600)
+        job_id = self.submit_puzzle(PARKING)
+        process_ids = self.read_process_ids()
+        self.run_cluster("up", "--local", 3)
+        self.assertEqual(self.read_process_ids(), process_ids)
+        self.run_cluster("up", "--local", 4, expected_status=2)
+        self.assertIn("3 of 3 nodes are healthy", self.run_cluster("status").stdout)
+
+        self.run_cluster("down")
+        self.assertEqual(find_processes(self.directory / "main"), [])
+        self.run_cluster("up")
+        self.assert_expected_result(PARKING, self.get_result(job_id))
+        self.assertEqual(len(find_processes(f"{self.directory}/main/node-0\0--threads=1\0")), 1)
+
+    def test_clients_need_a_majority(self):
+        self.run_cluster("down", "--id", 0)
+        self.assert_expected_result(PARKING, self.get_result(self.submit_puzzle(PARKING)))
+        self.assertIn("majority", self.run_cluster("restart", "--id", 1, expected_status=3).stderr)
+        self.run_cluster("down", "--id", 1)
+        self.run_neroli("submit", PARKING, "--timeout", 0, expected_status=3)
+        self.run_cluster("status", expected_status=3)
+
+    def test_up_replaces_only_a_killed_node(self):
+        process_ids = self.read_process_ids()
+        os.kill(process_ids[1], signal.SIGKILL)
+        wait_until(lambda: len(find_processes(self.directory / "main")) == 2, "node 1 has ended")
+        self.assertIn("unreachable", self.run_cluster("status").stdout)
+        self.run_cluster("up")
+        is_same = [a == b for a, b in zip(process_ids, self.read_process_ids(), strict=True)]
+        self.assertEqual(is_same, [True, False, True])
+
+    def test_rolling_restart_during_a_job(self):
+        puzzle = WORKLOADS / "sliding-slide-30m.toml"
+        process_ids = self.read_process_ids()
+        job_id = self.submit_puzzle(puzzle)
+        waiter = subprocess.Popen(
+            [BINARY, "result", job_id, "--wait"], env=self.environment, stdout=subprocess.DEVNULL
+        )
+        self.addCleanup(waiter.kill)
+        self.run_cluster("restart")
+        self.assertFalse(set(process_ids) & set(self.read_process_ids()))
+        self.assert_expected_result(puzzle, self.get_result(job_id))
+        self.assertEqual(waiter.wait(), 0)
+
+    def test_export_and_import_into_a_cluster_of_another_size(self):
+        self.run_json("solve", PARKING, HUARONG_DAO, "--config", "main/cluster.toml")
+        self.run_neroli("export", "backup.json")
+        backup = (self.directory / "backup.json").read_text()
+        self.assertEqual(self.run_neroli("export").stdout, backup)
+
+        new_cluster = ("--config", self.start_cluster("resized", 5))
+        truncated = self.write_file("truncated.json", backup[:-10])
+        self.run_neroli("import", truncated, *new_cluster, expected_status=2)
+        for _ in range(2):
+            self.run_neroli("import", "backup.json", *new_cluster)
+            self.assertEqual(self.run_json("jobs", *new_cluster), self.run_json("jobs"))
+        self.assertEqual(len(self.run_json("jobs")), 2)
+
+
+class StoppedClusterTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.run_neroli("cluster", "init", "--dir", "main", "--local", 3)
+
+    def test_up_names_a_port_in_use_and_stops_the_other_nodes(self):
+        nodes = tomllib.loads((self.directory / "main/cluster.toml").read_text())["nodes"]
+        host, port = nodes[1]["peer_address"].split(":")
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "main")
+        with socket.create_server((host, int(port))):
+            process = self.run_neroli("cluster", "up", "--dir", "main", expected_status=3)
+        self.assertRegex(process.stderr, f"node 1 did not start.*{port}")
+        self.assertEqual(find_processes(self.directory / "main"), [])
+
+    def test_down_ignores_a_stale_pid_file(self):
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as unrelated_process:
+            self.write_file("main/node-0.pid", f"{unrelated_process.pid}\n")
+            self.run_neroli("cluster", "down", "--dir", "main")
+        self.assertEqual(unrelated_process.returncode, 0)
+
+    def test_init_keeps_an_existing_cluster(self):
+        token = (self.directory / "main/token").read_text()
+        self.run_neroli("cluster", "init", "--dir", "main", "--local", 3, expected_status=2)
+        self.assertEqual((self.directory / "main/token").read_text(), token)
+
+
+class TlsTest(CommandTest):
+    def test_client_verifies_the_certificate(self):
+        """Runs in a private network namespace, because loopback addresses use no TLS."""
+        namespace = ("unshare", "--user", "--map-root-user", "--net")
+        if subprocess.run([*namespace, "true"], capture_output=True).returncode != 0:
+            self.skipTest("cannot create a network namespace")
+        self.write_file("hosts", "192.0.2.1\n")
+        script = """
+            ip link set lo up && ip address add 192.0.2.1/32 dev lo
+            "$0" cluster init --dir main --hosts hosts && "$0" cluster init --dir other --hosts hosts
+            trap '"$0" cluster down --dir main --this-host --id 0' EXIT
+            "$0" cluster up --dir main --this-host --id 0 --threads 1
+            "$0" solve "$1" --config main/cluster.toml
+            cp main/token other/token
+            "$0" jobs --config other/cluster.toml --timeout 0
+        """
+        process = self.run_program(
+            *namespace, "sh", "-ec", script, BINARY, PARKING, expected_status=3
+        )
+        self.assertRegex(process.stdout, r"Optimal moves +25\n")
+        self.assertIn("certificate verify failed", process.stderr)
+
+
+if __name__ == "__main__":
+    run_tests()

@@ -1,0 +1,96 @@
+"""The client's retries, against mock nodes that fail in a scripted order."""
+
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from support import PARKING, CommandTest, run_tests
+
+JOB_ID = "ab" * 32
+ERROR = {"error": {"code": "unavailable", "message": "scripted failure"}}
+DISCONNECT = (None, None)
+
+
+def create_batch_reply(*statuses, state="queued"):
+    job = {"job": {"id": JOB_ID, "name": "mock", "state": state}}
+    entries = [{"status": status} | (job if status < 300 else ERROR) for status in statuses]
+    return 200, {"entries": entries}
+
+
+class MockNodeHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):  # noqa: N802
+        test = self.server.test
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        test.requests.append((self.server.server_port, self.client_address, body))
+        status, reply = test.replies.pop(0) if test.replies else (503, ERROR)
+        if status is None:
+            self.close_connection = True
+            return
+        content = json.dumps(reply).encode()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(content)))
+        self.end_headers()
+        self.wfile.write(content)
+
+    def log_message(self, *_):
+        pass
+
+
+class FailoverTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.requests = []
+        self.replies = []
+        self.run_neroli("cluster", "init", "--dir", "mock", "--local", 3)
+        config = self.directory / "mock" / "cluster.toml"
+        lines = config.read_text().splitlines()
+        for index, line in enumerate(lines):
+            if line.startswith("http_address"):
+                lines[index] = f'http_address = "127.0.0.1:{self.start_mock_node()}"'
+        config.write_text("\n".join(lines))
+        self.environment["NEROLI_CONFIG"] = str(config)
+
+    def start_mock_node(self):
+        server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), MockNodeHandler))
+        server.test = self
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.shutdown)
+        return server.server_port
+
+    def test_unknown_outcomes_are_retried_on_other_nodes_with_the_same_key(self):
+        self.replies = [DISCONNECT, (503, ERROR), create_batch_reply(429), create_batch_reply(202)]
+        self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
+        ports, _, bodies = zip(*self.requests, strict=True)
+        self.assertEqual(len(set(ports)), 3)
+        self.assertEqual(bodies, (bodies[0],) * 4)
+        self.assertTrue(bodies[0]["entries"][0]["idempotency_key"])
+
+    def test_only_unresolved_entries_are_retried(self):
+        self.replies = [create_batch_reply(202, 503, 400), create_batch_reply(202)]
+        rows = self.run_json("submit", PARKING, PARKING, PARKING, expected_status=2)
+        self.assertEqual([row["state"] for row in rows], ["queued", "queued", "invalid"])
+        first_entries, second_entries = (body["entries"] for _, _, body in self.requests)
+        self.assertEqual(second_entries, [first_entries[1]])
+
+    def test_accepted_jobs_are_printed_when_the_cluster_becomes_unavailable(self):
+        self.replies = [create_batch_reply(202, 503)]
+        rows = self.run_json("submit", PARKING, PARKING, "--timeout", 1, expected_status=3)
+        self.assertEqual([row["state"] for row in rows], ["queued", "unknown"])
+
+    def test_refusal_is_not_retried(self):
+        self.replies = [(401, ERROR)]
+        self.assertIn("scripted", self.run_neroli("submit", PARKING, expected_status=2).stderr)
+        self.assertEqual(len(self.requests), 1)
+
+    def test_polling_reuses_the_connection(self):
+        self.replies = [create_batch_reply(200)] * 3 + [create_batch_reply(200, state="cancelled")]
+        config = self.environment["NEROLI_CONFIG"]
+        self.run_neroli("solve", PARKING, "--config", config, expected_status=1)
+        self.assertEqual(len(self.requests), 4)
+        self.assertEqual(len({client_address for _, client_address, _ in self.requests}), 1)
+
+
+if __name__ == "__main__":
+    run_tests()

@@ -1,0 +1,77 @@
+"""Usage errors, and the commands that need no cluster."""
+
+import json
+from xml.etree import ElementTree
+
+from support import PARKING, CommandTest, run_tests
+
+
+class UsageTest(CommandTest):
+    def test_prints_version_and_help(self):
+        self.assertRegex(self.run_neroli("--version").stdout, r"^neroli \d+\.\d+\.\d+\n$")
+        self.assertIn("--hardest-start", self.run_neroli("solve", "--help").stdout)
+
+    def test_bad_usage_names_its_cause_and_exits_with_2(self):
+        ragged = self.write_file("ragged.toml", 'start = """\nAB.\nA.\n"""\n')
+        hosts = self.write_file("hosts", "# comment\n-oOption=1\n")
+        for arguments, cause in [
+            ([], "no command"),
+            (["slove"], "slove"),
+            (["solve"], "FILE"),
+            (["solve", "absent.toml"], "absent.toml"),
+            (["solve", ragged], "row 2"),
+            (["solve", PARKING, "--nodes", "-1"], "--nodes"),
+            (["solve", PARKING, "--nodes", "0"], "--nodes"),
+            (["solve", PARKING, "--memory", "1MiB"], "--memory"),
+            (["solve", PARKING, "--metric", "hop"], "step, slide, piece"),
+            (["solve", PARKING, "--json", "--csv"], "--csv"),
+            (["solve", PARKING, "--nodes", "2", "--config", "cluster.toml"], "--config"),
+            (["jobs"], "NEROLI_CONFIG"),
+            (["jobs", "--config", "absent.toml"], "absent.toml"),
+            (["verify", PARKING, "absent.json"], "absent.json"),
+            (["verify", PARKING, "."], "directory"),
+            (["verify", PARKING, PARKING], "parse error"),
+            (["cluster", "up", "--dir", "new"], "--local"),
+            (["cluster", "init", "--dir", "new", "--hosts", hosts], "hosts:2"),
+            (["cluster", "init", "--dir", "new", "--local", "2", "--base-port", "65534"], "port"),
+        ]:
+            with self.subTest(arguments=arguments):
+                process = self.run_neroli(*arguments, expected_status=2)
+                self.assertIn(cause, process.stderr)
+                self.assertEqual(process.stdout, "")
+        self.assertFalse((self.directory / "new").exists())
+
+
+class OfflineCommandTest(CommandTest):
+    def test_check_shows_the_reading_and_warnings(self):
+        path = self.write_file("split.toml", 'start = """\nA.A\nB.C\n"""\n')
+        process = self.run_neroli("check", path, "--metric", "step")
+        self.assertIn("2 rows, 3 columns, 3 pieces, step metric", process.stdout)
+        self.assertIn("B=C", process.stdout)
+        self.assertIn("warning", process.stderr)
+        self.assertEqual(self.run_json("check", path)[0]["format"], "toml")
+
+    def test_verify_accepts_only_a_correct_result_or_job(self):
+        (result,) = self.run_json("reference", PARKING)
+        self.assert_expected_result(PARKING, result)
+        for document, expected_status in [
+            ({"state": "complete", "result": result}, 0),
+            ({"state": "running"}, 1),
+            (result | {"solution": result["solution"][::-1]}, 1),
+            (result | {"reachable_positions": 1}, 1),
+            ([], 2),
+        ]:
+            path = self.write_file("document.json", json.dumps(document))
+            self.run_neroli("verify", PARKING, path, expected_status=expected_status)
+
+    def test_render_writes_three_pictures(self):
+        result = self.write_file("r.json", self.run_neroli("reference", PARKING, "--json").stdout)
+        paths = self.run_neroli("render", PARKING, result, "-o", "pictures").stdout.split()
+        names = ("start", "solution", "histogram")
+        self.assertEqual(paths, [f"pictures/small-parking-{name}.svg" for name in names])
+        for path in paths:
+            self.assertTrue(ElementTree.parse(self.directory / path).getroot().tag.endswith("svg"))
+
+
+if __name__ == "__main__":
+    run_tests()

@@ -1,0 +1,148 @@
+"""`neroli solve` on a temporary cluster."""
+
+import csv
+import json
+import os
+import pty
+import select
+import shutil
+import signal
+import subprocess
+
+from support import (
+    BINARY,
+    HUARONG_DAO,
+    LARGE_PUZZLE,
+    NODE_RESOURCES,
+    PARKING,
+    TIMEOUT_SECONDS,
+    WORKLOADS,
+    CommandTest,
+    find_processes,
+    run_tests,
+    wait_until,
+)
+
+ONE_MOVE_ROW = "............AA......................"
+TWO_MOVE_ROW = "..........B.AA..B..................."
+
+
+class ResultTest(CommandTest):
+    def test_results_are_equal_on_1_3_and_8_nodes_and_in_the_reference(self):
+        paths = sorted(WORKLOADS.glob("small-*.toml")) + sorted(WORKLOADS.glob("*-deep.toml"))
+        references = [self.run_json("reference", path, "--threads", 1)[0] for path in paths]
+        for path, result in zip(paths, references, strict=True):
+            self.assert_expected_result(path, result)
+        for node_count in (1, 3, 8):
+            jobs = self.run_json("solve", *paths, "--nodes", node_count, *NODE_RESOURCES)
+            for path, job, expected in zip(paths, jobs, references, strict=True):
+                with self.subTest(puzzle=path.name, node_count=node_count):
+                    self.assertEqual(job["result"], expected)
+                    self.assertEqual(
+                        job["statistics"]["positions_expanded"], expected["reachable_positions"]
+                    )
+        self.assertEqual(os.listdir(self.temporary_directory), [])
+
+    def test_report_has_the_reading_figures_histogram_moves_and_hardest_start(self):
+        process = self.run_neroli("solve", HUARONG_DAO, "--hardest-start")
+        self.assertRegex(
+            process.stdout,
+            r"(?s)piece metric.*Optimal moves +81\n.*25,955.*Positions by depth.*"
+            r"Solution.*Hardest start: 93 moves",
+        )
+        self.assertEqual(process.stderr, "")
+
+    def test_metric_option_overrides_the_file(self):
+        (job,) = self.run_json("solve", HUARONG_DAO, "--metric", "step")
+        self.assert_expected_result(WORKLOADS / "small-huarong-dao-step.toml", job["result"])
+
+    def test_max_positions_fails_the_job(self):
+        (job,) = self.run_json("solve", HUARONG_DAO, "--max-positions", 100, expected_status=1)
+        self.assertEqual(job["state"], "failed")
+        self.assertIn("max_positions", job["error"])
+
+
+class PackTest(CommandTest):
+    def test_bad_row_is_reported_and_keeps_the_other_rows(self):
+        self.write_file("pack.txt", f"{TWO_MOVE_ROW}\n\n{ONE_MOVE_ROW[:-1]}\n{ONE_MOVE_ROW}\n")
+        process = self.run_neroli("solve", "pack.txt", "--csv", expected_status=2)
+        self.assertIn("pack.txt:3", process.stderr)
+        rows = csv.DictReader(process.stdout.splitlines())
+        self.assertEqual(
+            [(row["source"], row["state"], row["solution"], row["unmoved_pieces"]) for row in rows],
+            [
+                ("pack.txt:1", "complete", "BU1 AR4", ""),
+                ("pack.txt:3", "invalid", "", ""),
+                ("pack.txt:4", "complete", "AR4", ""),
+            ],
+        )
+
+    def test_pack_of_several_batches_stays_in_input_order(self):
+        self.write_file("pack.txt", f"{ONE_MOVE_ROW}\n{TWO_MOVE_ROW}\n" * 1100)
+        jobs = self.run_json("solve", "pack.txt", "--nodes", 3, *NODE_RESOURCES)
+        self.assertEqual([job["name"] for job in jobs], [f"pack:{n}" for n in range(1, 2201)])
+        self.assertEqual([job["result"]["optimal_moves"] for job in jobs], [1, 2] * 1100)
+
+    def test_names_stay_text_in_every_format(self):
+        name = '=SUM(1,2) "quoted" \x1b[31m\x9b'
+        for file_name in ("pack/a.json", "pack/b.json"):
+            self.write_file(file_name, json.dumps({"name": name, "start": "A."}))
+        self.assertEqual([job["name"] for job in self.run_json("solve", "pack")], [name, name])
+        for arguments in (["pack"], ["pack/a.json"], ["pack", "--csv"], ["pack", "--json"]):
+            self.assertNotRegex(self.run_neroli("solve", *arguments).stdout, "[\x1b\x9b]")
+        rows = csv.DictReader(self.run_neroli("solve", "pack", "--csv").stdout.splitlines())
+        self.assertEqual(next(rows)["name"], '\'=SUM(1,2) "quoted" \\u001b[31m\\u009b')
+
+
+class InterruptionTest(CommandTest):
+    def start_large_job(self, node_count):
+        """Returns the process once its terminal shows the progress of the search."""
+        self.puzzle = shutil.copy(LARGE_PUZZLE, self.directory)  # Marks the processes of this test.
+        terminal, process_terminal = pty.openpty()
+        self.addCleanup(os.close, terminal)
+        arguments = [BINARY, "solve", self.puzzle, "--nodes", node_count, *NODE_RESOURCES]
+        process = subprocess.Popen(
+            list(map(str, arguments)),
+            env=self.environment,
+            stderr=process_terminal,
+            start_new_session=True,
+        )
+        os.close(process_terminal)
+        self.addCleanup(process.wait)
+        self.addCleanup(process.kill)
+        output = b""
+        while b"positions so far" not in output:
+            self.assertTrue(select.select([terminal], [], [], TIMEOUT_SECONDS)[0], output)
+            output += os.read(terminal, 4096)
+        self.assertEqual(len(find_processes(self.puzzle)), node_count + 2)
+        return process
+
+    def list_leftovers(self):
+        return find_processes(self.puzzle) + os.listdir(self.temporary_directory)
+
+    def test_ctrl_c_leaves_no_process_or_file(self):
+        process = self.start_large_job(3)
+        os.killpg(process.pid, signal.SIGINT)
+        self.assertEqual(process.wait(TIMEOUT_SECONDS), -signal.SIGINT)
+        self.assertEqual(self.list_leftovers(), [])
+
+    def test_sigkill_leaves_no_process_or_file(self):
+        os.killpg(self.start_large_job(3).pid, signal.SIGKILL)
+        wait_until(lambda: not self.list_leftovers(), "the supervisor has cleaned up")
+
+    def test_loss_of_the_only_node_exits_with_3(self):
+        process = self.start_large_job(1)
+        node_id = process.pid
+        for _ in ("supervisor", "node"):
+            node_id = int(self.run_program("ps", "-o", "pid=", "--ppid", node_id).stdout)
+        os.kill(node_id, signal.SIGKILL)
+        self.assertEqual(process.wait(TIMEOUT_SECONDS), 3)
+        self.assertEqual(self.list_leftovers(), [])
+
+    def test_full_standard_output_is_an_error(self):
+        command = '"$0" solve "$1" >/dev/full'
+        self.run_program("sh", "-c", command, BINARY, PARKING, expected_status=1)
+
+
+if __name__ == "__main__":
+    run_tests()
