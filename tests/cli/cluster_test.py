@@ -158,7 +158,8 @@ class TlsTest(CommandTest):
         self.write_file("hosts", "192.0.2.1\n")
         script = """
             ip link set lo up && ip address add 192.0.2.1/32 dev lo
-            "$0" cluster init --dir main --hosts hosts && "$0" cluster init --dir other --hosts hosts
+            "$0" cluster init --dir main --hosts hosts
+            "$0" cluster init --dir other --hosts hosts
             trap '"$0" cluster down --dir main --this-host --id 0' EXIT
             "$0" cluster up --dir main --this-host --id 0 --threads 1
             "$0" solve "$1" --config main/cluster.toml

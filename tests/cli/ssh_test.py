@@ -58,7 +58,7 @@ class SshTest(CommandTest):
         if os.geteuid() == 0:
             Path("/run/sshd").mkdir(
                 mode=0o755, exist_ok=True
-            )  # Its privilege separation directory.
+            )  # For privilege separation.
         server = subprocess.Popen([SSHD, "-D", "-f", config, "-E", self.directory / "sshd.log"])
         self.addCleanup(server.wait)
         self.addCleanup(server.terminate)
