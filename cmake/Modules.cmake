@@ -30,7 +30,6 @@ function(neroli_add_module name)
   endforeach()
 
   add_library(neroli_${name} STATIC ${sources} ${module_GENERATED_SOURCES})
-  set_property(GLOBAL APPEND PROPERTY NEROLI_MODULES neroli_${name})
   if(module_GENERATED_SOURCES)
     add_custom_target(${name}_generated_sources DEPENDS ${module_GENERATED_SOURCES})
     add_dependencies(neroli_${name} ${name}_generated_sources)

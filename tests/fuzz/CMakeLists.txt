@@ -1,7 +1,7 @@
-# One libFuzzer target per *_fuzzer.cc, linked against every module. Its seed inputs, if it has any,
-# are the files in corpus/NAME_fuzzer/. Other presets compile the sources without linking them.
+# One libFuzzer target per *_fuzzer.cc, linked against the modules whose headers it includes. Its
+# seed inputs, if it has any, are the files in corpus/NAME_fuzzer/. Other presets compile the
+# sources without linking them.
 set(NEROLI_FUZZ_SECONDS 20 CACHE STRING "Duration of each fuzzer's test")
-get_property(modules GLOBAL PROPERTY NEROLI_MODULES)
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
 add_custom_target(fuzzers)
 
@@ -24,5 +24,9 @@ foreach(source IN LISTS fuzzer_sources)
   else()
     add_library(${name} OBJECT ${source})
   endif()
+
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
+  file(STRINGS ${source} modules REGEX "^#include \"[a-z_]+/")
+  list(TRANSFORM modules REPLACE "^#include \"([a-z_]+)/.*" "neroli_\\1")
   target_link_libraries(${name} PRIVATE ${modules})
 endforeach()
