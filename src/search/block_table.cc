@@ -1,8 +1,11 @@
+// Most successors are duplicates, so a batch is first looked up with loads only, and only its
+// misses are stored. journal/block-table.md compares this with a probe that inserts at once.
+
 #include "search/block_table.h"
 
 #include <algorithm>
 #include <array>
-#include <bit>
+#include <type_traits>
 
 #include "search/key_array.h"
 
@@ -16,100 +19,156 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-// A bucket is one vector of keys, most recently used first; 0 marks an empty slot. Bucket 0 is
-// permanently full and receives only key 0, which therefore overflows.
-constexpr std::size_t kBatchSize = 256;
+constexpr std::size_t kBucketWordCount = BlockTable::kBucketWordCount;
+constexpr std::size_t kBatchKeyCount = 256;
+using OffsetArray = std::array<std::uint64_t, kBatchKeyCount>;
 
-// Indexed by the mask of matching slots: shifts the slots before the match, or all, up by one.
-alignas(64) constexpr auto kShiftPermutations = [] {
-  std::array<std::array<std::uint32_t, 2 * kWordLaneCount>, 1 << kWordLaneCount> permutations{};
-  for (std::size_t mask = 0; mask < permutations.size(); ++mask) {
-    for (std::uint32_t half = 2; half < 2 * kWordLaneCount; ++half) {
-      permutations[mask][half] =
-          static_cast<int>(half / 2) <= std::countr_zero(mask) ? half - 2 : half;
-    }
-  }
-  return permutations;
-}();
-
-void reset_buckets(KeyBuffer& buckets, std::size_t expected_key_count) {
-  const std::size_t slots_per_3_keys = kWordLaneCount >= 8 ? 8 : 12;
-  const std::size_t size =
-      hwy::RoundUpTo(expected_key_count * slots_per_3_keys / 3, kWordLaneCount) +
-      (8 * kWordLaneCount);
-  buckets.clear();
-  KeyWord* slots = buckets.reserve_words(size);
-  buckets.commit_words(size);
-  std::fill_n(slots, size, 0);
-  std::fill_n(slots, kWordLaneCount, 1);
-}
-
-HWY_INLINE void compute_bucket_offsets(std::span<const KeyWord> keys, std::size_t bucket_count,
-                                       std::uint64_t* offsets) {
-  const WordTag tag;
-  for (std::size_t index = 0; index < keys.size(); index += kWordLaneCount) {
-    const auto words = hn::LoadU(tag, keys.data() + index);
-    const auto folded = hn::Xor(words, hn::ShiftRight<29>(words));
-    const auto hashes = hn::ShiftRight<32>(hn::Mul(folded, hn::Set(tag, kHashMultiplier)));
-    const auto buckets = hn::ShiftRight<32>(hn::Mul(hashes, hn::Set(tag, bucket_count - 1)));
-    const auto slots =
-        hn::ShiftLeft<std::countr_zero(kWordLaneCount)>(hn::Add(buckets, hn::Set(tag, 1)));
-    hn::Store(hn::IfThenZeroElse(hn::Eq(words, hn::Zero(tag)), slots), tag, offsets + index);
-  }
-}
-
-// Moves `key` to the front of `bucket`, whose slots `matches` hold it.
-HWY_INLINE hn::Vec<WordTag> move_to_front(hn::Vec<WordTag> bucket, hn::Vec<WordTag> key,
-                                          [[maybe_unused]] std::uint8_t matches) {
-#if HWY_TARGET != HWY_SCALAR
-  const hn::Repartition<std::uint32_t, WordTag> half_tag;
-  const auto indexes = hn::SetTableIndices(half_tag, kShiftPermutations[matches].data());
-  bucket = hn::BitCast(WordTag(), hn::TableLookupLanes(hn::BitCast(half_tag, bucket), indexes));
+// Writes the index of each key's bucket, times 2^kShift.
+template <std::size_t kKeyWordCount, int kShift>
+HWY_INLINE void hash_keys(std::span<const KeyWord> keys, std::size_t bucket_count,
+                          OffsetArray& offsets) {
+  if constexpr (kKeyWordCount == 1) {
+    const WordTag tag;
+    for (std::size_t index = 0; index < keys.size(); index += kWordLaneCount) {
+      const auto hashes = hn::ShiftRight<32>(
+          hn::Mul(hn::LoadU(tag, keys.data() + index), hn::Set(tag, kHashMultiplier)));
+#if HWY_TARGET == HWY_SCALAR
+      const auto products = hn::Mul(hashes, hn::Set(tag, bucket_count));
+#else
+      const hn::Repartition<std::uint32_t, WordTag> half_tag;
+      const auto products =
+          hn::MulEven(hn::BitCast(half_tag, hashes),
+                      hn::Set(half_tag, static_cast<std::uint32_t>(bucket_count)));
 #endif
-  return hn::IfThenElse(hn::FirstN(WordTag(), 1), key, bucket);
+      hn::Store(hn::ShiftLeft<kShift>(hn::ShiftRight<32>(products)), tag, &offsets[index]);
+    }
+  } else {
+    for (std::size_t index = 0; index < keys.size() / 2; ++index) {
+      const KeyWord hash =
+          (keys[2 * index] + hash_key(keys.subspan((2 * index) + 1, 1))) * kHashMultiplier;
+      offsets[index] = ((hash >> 32) * bucket_count) >> 32 << kShift;
+    }
+  }
 }
 
-// No store address depends on a bucket's contents, and no branch on whether a key is new: either
-// makes the loop three times slower (journal/block-table.md).
-void insert_into_buckets(std::span<const KeyWord> keys, std::span<KeyWord> slots,
-                         KeyBuffer* new_keys, KeyBuffer& overflow_keys) {
+// Returns 0 if the bucket does not contain `key`.
+template <std::size_t kKeyWordCount>
+HWY_INLINE std::uint8_t match_bucket(const KeyWord* bucket, const KeyWord* key) {
   const WordTag tag;
-  HWY_ALIGN std::array<std::uint64_t, kBatchSize> offsets;
-  HWY_ALIGN std::array<std::uint8_t, kBatchSize> match_masks{};
-  while (!keys.empty()) {
-    const auto batch = keys.first(std::min(keys.size(), kBatchSize));
-    keys = keys.subspan(batch.size());
-    compute_bucket_offsets(batch, slots.size() / kWordLaneCount, offsets.data());
+  if constexpr (kKeyWordCount == 1) {
+    const auto key_lanes = hn::Set(tag, *key);
+    auto is_match = hn::Eq(hn::Load(tag, bucket), key_lanes);
+    for (std::size_t lane = kWordLaneCount; lane < kBucketWordCount; lane += kWordLaneCount) {
+      is_match = hn::Or(is_match, hn::Eq(hn::Load(tag, bucket + lane), key_lanes));
+    }
+    return get_mask_bits(is_match);
+  } else {
+    unsigned bits = 0;
+    for (std::size_t lane = 0; lane < kBucketWordCount; lane += kWordLaneCount) {
+      bits |=
+          get_mask_bits(hn::Eq(hn::Load(tag, bucket + lane), hn::LoadDup128(tag, key + (lane % 2))))
+          << lane;
+    }
+    return bits & (bits >> 1) & 0x55;
+  }
+}
 
-    KeyWord* overflow = overflow_keys.reserve_words(batch.size());
-    std::size_t overflow_count = 0;
+// Writes the keys that are in no bucket to `misses`, and returns their word count.
+template <std::size_t kKeyWordCount>
+HWY_INLINE std::size_t find_misses(std::span<const KeyWord> keys,
+                                   const BlockTable::Buckets& buckets, KeyWord* misses) {
+  const std::size_t key_count = keys.size() / kKeyWordCount;
+  const KeyWord* slots = buckets.slots.get_words().data();
+  HWY_ALIGN OffsetArray offsets;
+  hash_keys<kKeyWordCount, 3>(keys, buckets.sizes.size(), offsets);
+  std::array<std::uint8_t, kBatchKeyCount + 8> matches;
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < key_count; ++index) {
+    matches[index] =
+        match_bucket<kKeyWordCount>(slots + offsets[index], &keys[index * kKeyWordCount]);
+  }
+  std::fill_n(&matches[key_count], 8, 1);
+
+  std::size_t word_count = 0;
+  if constexpr (kKeyWordCount == 1) {
+    const WordTag tag;
+    for (std::size_t index = 0; index < key_count; index += kWordLaneCount) {
+      const auto is_miss = hn::Eq(load_bytes(&matches[index]), hn::Zero(tag));
+      word_count += store_compressed(hn::LoadU(tag, &keys[index]), is_miss, misses + word_count);
+    }
+  } else {
+    for (std::size_t index = 0; index < key_count; ++index) {
+      hwy::CopyBytes<kKeyWordCount * sizeof(KeyWord)>(&keys[index * kKeyWordCount],
+                                                      misses + word_count);
+      word_count += matches[index] == 0 ? kKeyWordCount : 0;
+    }
+  }
+  return word_count;
+}
+
+// Appends each key to its bucket, or to overflow_keys if that is full. If `keys` is mutable,
+// removes the overflowing keys from it. Returns the number of words that went to buckets.
+template <std::size_t kKeyWordCount, typename Word>
+HWY_INLINE std::size_t store_keys(std::span<Word> keys, BlockTable::Buckets& buckets) {
+  HWY_ALIGN OffsetArray bucket_indexes;
+  hash_keys<kKeyWordCount, 0>(keys, buckets.sizes.size(), bucket_indexes);
+  KeyWord* slots = buckets.slots.get_words().data();
+  std::uint8_t* sizes = buckets.sizes.data();
+  std::array<std::uint16_t, kBatchKeyCount> overflow_offsets;
+  std::size_t overflow_count = 0;
+  const std::size_t key_count = keys.size() / kKeyWordCount;
 #pragma GCC unroll 4
-    for (std::size_t index = 0; index < batch.size(); ++index) {
-      KeyWord* bucket_slots = slots.data() + offsets[index];
-      const auto bucket = hn::Load(tag, bucket_slots);
-      const auto key = hn::Set(tag, batch[index]);
-      std::array<std::uint8_t, 8> matches{};
-      hn::StoreMaskBits(tag, hn::Eq(bucket, key), matches.data());
-      if (bucket_slots[kWordLaneCount - 1] != 0) [[unlikely]] {
-        overflow[overflow_count] = batch[index];
-        overflow_count += matches[0] == 0 ? 1 : 0;
-        match_masks[index] = 1;
-        continue;
-      }
-      match_masks[index] = matches[0];
-      hn::Store(move_to_front(bucket, key, matches[0]), tag, bucket_slots);
+  for (std::size_t index = 0; index < key_count; ++index) {
+    const std::size_t bucket = bucket_indexes[index];
+    const std::size_t size = sizes[bucket];
+    if (size == kBucketWordCount) [[unlikely]] {
+      overflow_offsets[overflow_count++] = static_cast<std::uint16_t>(index * kKeyWordCount);
+      continue;
     }
-    overflow_keys.commit_words(overflow_count);
-    if (new_keys == nullptr) continue;
+    sizes[bucket] = static_cast<std::uint8_t>(size + kKeyWordCount);
+    hwy::CopyBytes<kKeyWordCount * sizeof(KeyWord)>(&keys[index * kKeyWordCount],
+                                                    slots + (bucket * kBucketWordCount) + size);
+  }
 
-    std::fill(match_masks.begin() + batch.size(), match_masks.end(), 1);
-    KeyWord* output = new_keys->reserve_words(batch.size());
-    std::size_t new_count = 0;
-    for (std::size_t index = 0; index < batch.size(); index += kWordLaneCount) {
-      const auto is_new = hn::Eq(load_bytes(&match_masks[index]), hn::Zero(tag));
-      new_count += store_compressed(hn::LoadU(tag, &batch[index]), is_new, output + new_count);
+  std::size_t word_count = keys.size();
+  while (overflow_count > 0) {
+    const std::size_t offset = overflow_offsets[--overflow_count];
+    hwy::CopyBytes<kKeyWordCount * sizeof(KeyWord)>(
+        &keys[offset], buckets.overflow_keys.reserve_words(kKeyWordCount));
+    buckets.overflow_keys.commit_words(kKeyWordCount);
+    word_count -= kKeyWordCount;
+    if constexpr (!std::is_const_v<Word>) {
+      for (std::size_t word = 0; word < kKeyWordCount; ++word)
+        keys[offset + word] = keys[word_count + word];
     }
-    new_keys->commit_words(new_count);
+  }
+  return word_count;
+}
+
+template <std::size_t kKeyWordCount>
+HWY_INLINE void insert_batches(std::span<const KeyWord> keys, BlockTable::Buckets& buckets,
+                               KeyBuffer* new_keys) {
+  while (!keys.empty()) {
+    const auto batch = keys.first(std::min(keys.size(), kBatchKeyCount * kKeyWordCount));
+    keys = keys.subspan(batch.size());
+    if (new_keys == nullptr) {
+      store_keys<kKeyWordCount>(batch, buckets);
+    } else {
+      KeyWord* misses = new_keys->reserve_words(batch.size());
+      const std::size_t word_count = find_misses<kKeyWordCount>(batch, buckets, misses);
+      new_keys->commit_words(store_keys<kKeyWordCount>(std::span(misses, word_count), buckets));
+    }
+  }
+}
+
+// Looks the keys up first unless `new_keys` is null.
+void insert_into_buckets(std::span<const KeyWord> keys, std::size_t key_word_count,
+                         BlockTable::Buckets& buckets, KeyBuffer* new_keys) {
+  buckets.overflow_keys.clear();
+  if (key_word_count == 1) {
+    insert_batches<1>(keys, buckets, new_keys);
+  } else {
+    insert_batches<2>(keys, buckets, new_keys);
   }
 }
 
@@ -119,23 +178,40 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace neroli {
 
-HWY_EXPORT(reset_buckets);
 HWY_EXPORT(insert_into_buckets);
 
 void BlockTable::reset_keys(std::size_t expected_key_count) {
-  if (key_word_count_ == 1) HWY_DYNAMIC_DISPATCH(reset_buckets)(buckets_, expected_key_count);
-  overflow_set_.reset_keys(key_word_count_ == 1 ? expected_key_count / 128 : expected_key_count);
+  if (key_word_count_ > kMaxBucketKeyWordCount) {
+    overflow_set_.reset_keys(expected_key_count);
+    return;
+  }
+  overflow_set_.reset_keys(expected_key_count / 64);
+  // 3 of 8 single-word slots, or 1.5 of 4 two-word slots, are expected to fill.
+  const std::size_t bucket_count = (expected_key_count * key_word_count_ / 3) + 2;
+  buckets_.sizes.assign(bucket_count, 0);
+  // Lookups ignore the sizes, so an unused slot must hold a key of another bucket. Key 0 hashes to
+  // bucket 0, and the key whose lowest word is 1 to the upper half of the buckets.
+  KeyWord* slots = buckets_.slots.reserve_words(bucket_count * kBucketWordCount);
+  std::fill_n(slots, bucket_count * kBucketWordCount, 0);
+  static_assert(kHashMultiplier >> 63 == 1);
+  for (std::size_t offset = 0; offset < kBucketWordCount; offset += key_word_count_)
+    slots[offset] = 1;
 }
 
-void BlockTable::insert_keys(std::span<const KeyWord> keys, KeyBuffer* new_keys) {
-  if (keys.empty()) return;
-  if (key_word_count_ == 1) {
-    overflow_keys_.clear();
-    HWY_DYNAMIC_DISPATCH(insert_into_buckets)(keys, buckets_.get_words(), new_keys, overflow_keys_);
-    keys = overflow_keys_.get_words();
+void BlockTable::load_keys(std::span<const KeyWord> keys) {
+  if (key_word_count_ <= kMaxBucketKeyWordCount) {
+    HWY_DYNAMIC_DISPATCH(insert_into_buckets)(keys, key_word_count_, buckets_, nullptr);
+    keys = buckets_.overflow_keys.get_words();
   }
-  const std::span<const KeyWord> absent_keys = overflow_set_.insert_keys(keys);
-  if (new_keys != nullptr) new_keys->append_words(absent_keys);
+  overflow_set_.insert_keys(keys);
+}
+
+void BlockTable::insert_keys(std::span<const KeyWord> keys, KeyBuffer& new_keys) {
+  if (key_word_count_ <= kMaxBucketKeyWordCount) {
+    HWY_DYNAMIC_DISPATCH(insert_into_buckets)(keys, key_word_count_, buckets_, &new_keys);
+    keys = buckets_.overflow_keys.get_words();
+  }
+  new_keys.append_words(overflow_set_.insert_keys(keys));
 }
 
 }  // namespace neroli

@@ -1,6 +1,7 @@
 #include "search/depth_step.h"
 
 #include <algorithm>
+#include <initializer_list>
 #include <utility>
 
 #include "search/block_plan.h"
@@ -16,14 +17,24 @@ namespace {
 
 constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
 
+// Input keys of a block whose table fills about two thirds of a 1 MiB cache.
+constexpr std::size_t kBlockWordCount = 32 << 10;
+// Cross-block successors per sort. More find few further duplicates, and leave the cache.
+constexpr std::size_t kRemoteWordLimit = 64 << 10;
+// An upper estimate of all scratch memory per input word of a block.
+constexpr std::size_t kScratchBytesPerWord = 128;
+
 class BlockStepper final : public DepthStepper {
  public:
   BlockStepper(std::shared_ptr<const PositionSpace> space, std::size_t scratch_byte_limit)
       : space_(std::move(space)),
         generator_(space_->create_move_generator()),
         key_word_count_(space_->get_key_word_count()),
-        block_key_count_(std::min<std::size_t>(65536, scratch_byte_limit / 128) / key_word_count_),
-        remote_word_limit_(std::min<std::size_t>(1 << 18, scratch_byte_limit / 64)) {}
+        is_bipartite_(space_->is_bipartite()),
+        block_key_count_(std::min(kBlockWordCount * (is_bipartite_ ? 2 : 1),
+                                  scratch_byte_limit / kScratchBytesPerWord) /
+                         key_word_count_),
+        remote_word_limit_(std::min(kRemoteWordLimit, scratch_byte_limit / kScratchBytesPerWord)) {}
 
   StepOutput run_step(const StepInput& input) override {
     Task task(input, key_word_count_);
@@ -33,7 +44,8 @@ class BlockStepper final : public DepthStepper {
     candidate_reader_.open_slices(input.candidates);
     remote_keys_.clear();
     for (const PrefixInterval& block : plan_blocks(input, block_key_count_)) {
-      complete_block(block, task);
+      read_block(block, task.output);
+      complete_block(task);
       expand_block(block, task);
     }
     flush_remote_keys(task);
@@ -65,22 +77,53 @@ class BlockStepper final : public DepthStepper {
     RunWriter goal_writer;
   };
 
-  // Leaves the positions of depth d in current_keys_.
-  void complete_block(PrefixInterval block, Task& task) {
-    known_keys_.clear();
+  void read_block(PrefixInterval block, StepOutput& output) {
+    older_keys_.clear();
+    previous_keys_.clear();
     current_keys_.clear();
-    next_keys_.clear();
-    task.output.older_digest += older_reader_.read_keys(block, known_keys_);
-    task.output.previous_digest += previous_reader_.read_keys(block, known_keys_);
-    task.output.accepted_digest += accepted_reader_.read_keys(block, current_keys_);
-    task.output.candidate_digest += candidate_reader_.read_keys(block, next_keys_);
-    table_.reset_keys((known_keys_.get_size() + (2 * current_keys_.get_size())) / key_word_count_);
-    table_.insert_keys(known_keys_.get_words(), nullptr);
-    table_.insert_keys(current_keys_.get_words(), nullptr);
+    candidate_keys_.clear();
+    output.older_digest += older_reader_.read_keys(block, older_keys_);
+    output.previous_digest += previous_reader_.read_keys(block, previous_keys_);
+    output.accepted_digest += accepted_reader_.read_keys(block, current_keys_);
+    output.candidate_digest += candidate_reader_.read_keys(block, candidate_keys_);
+  }
+
+  // Leaves the positions of depth d in current_keys_, and in the table every known position that
+  // can be one of their successors.
+  void complete_block(Task& task) {
+    const bool has_candidates = candidate_keys_.get_size() > 0;
+    if (is_bipartite_) {
+      // Parity keeps candidates out of depth d - 1 and successors out of depth d, so two tables of
+      // half the size suffice.
+      if (has_candidates) {
+        load_table({&older_keys_, &current_keys_}, candidate_keys_.get_size() / 4);
+        admit_candidates(task);
+      }
+      load_table({&previous_keys_}, current_keys_.get_size() * 5 / 4);
+    } else if (has_candidates) {
+      load_table({&older_keys_, &previous_keys_, &current_keys_},
+                 std::max(current_keys_.get_size(), candidate_keys_.get_size() / 4));
+      admit_candidates(task);
+    } else {
+      load_table({&previous_keys_, &current_keys_}, current_keys_.get_size() * 5 / 4);
+    }
+  }
+
+  void load_table(std::initializer_list<const KeyBuffer*> buffers,
+                  std::size_t expected_new_word_count) {
+    std::size_t word_count = expected_new_word_count;
+    for (const KeyBuffer* buffer : buffers) word_count += buffer->get_size();
+    table_.reset_keys(word_count / key_word_count_);
+    for (const KeyBuffer* buffer : buffers) table_.load_keys(buffer->get_words());
+  }
+
+  void admit_candidates(Task& task) {
     const std::size_t accepted_size = current_keys_.get_size();
-    table_.insert_keys(next_keys_.get_words(), &current_keys_);
-    task.admitted_writer.append_keys(
-        sorter_.sort_unique_keys(current_keys_.get_words().subspan(accepted_size)));
+    table_.insert_keys(candidate_keys_.get_words(), current_keys_);
+    const auto admitted_keys =
+        sorter_.sort_unique_keys(current_keys_.get_words().subspan(accepted_size));
+    current_keys_.truncate_words(accepted_size + admitted_keys.size());
+    task.admitted_writer.append_keys(admitted_keys);
   }
 
   void expand_block(PrefixInterval block, Task& task) {
@@ -95,7 +138,7 @@ class BlockStepper final : public DepthStepper {
       task.output.successor_count += successors.size() / key_word_count_;
       goal_keys_.append_words(goal_keys);
       table_.insert_keys(partition_keys(successors, key_word_count_, block, remote_keys_),
-                         &next_keys_);
+                         next_keys_);
       if (remote_keys_.get_size() >= remote_word_limit_) flush_remote_keys(task);
     }
     task.accepted_writer.append_keys(sorter_.sort_unique_keys(next_keys_.get_words()));
@@ -123,6 +166,7 @@ class BlockStepper final : public DepthStepper {
   std::shared_ptr<const PositionSpace> space_;
   std::unique_ptr<MoveGenerator> generator_;
   std::size_t key_word_count_;
+  bool is_bipartite_;
   std::size_t block_key_count_;
   std::size_t remote_word_limit_;
   SliceReader older_reader_{key_word_count_};
@@ -131,7 +175,9 @@ class BlockStepper final : public DepthStepper {
   SliceReader candidate_reader_{key_word_count_};
   BlockTable table_{key_word_count_};
   KeySorter sorter_{key_word_count_};
-  KeyBuffer known_keys_;
+  KeyBuffer older_keys_;
+  KeyBuffer previous_keys_;
+  KeyBuffer candidate_keys_;
   KeyBuffer current_keys_;
   KeyBuffer next_keys_;
   KeyBuffer remote_keys_;

@@ -62,8 +62,10 @@ class DepthStepper {
   virtual StepOutput run_step(const StepInput& input) = 0;
 };
 
-// Scratch memory is allocated on demand, and stays under `scratch_byte_limit` unless a single
-// prefix has more positions than fit. Precondition: scratch_byte_limit >= 2 MiB.
+// Scratch memory is allocated on demand. Blocks are sized so that it stays under
+// `scratch_byte_limit`, plus 2 to 8 KiB per input slice, unless a single prefix has more positions
+// than fit or the frontier more than doubles in one depth. Precondition: scratch_byte_limit >= 2
+// MiB.
 std::unique_ptr<DepthStepper> create_depth_stepper(std::shared_ptr<const PositionSpace> space,
                                                    std::size_t scratch_byte_limit);
 

@@ -14,7 +14,8 @@ namespace {
 template <typename Layout>
 class LayoutSpace final : public PositionSpace {
  public:
-  LayoutSpace(const Puzzle& puzzle, Layout layout) : layout_(std::move(layout)) {
+  LayoutSpace(const Puzzle& puzzle, Layout layout)
+      : layout_(std::move(layout)), metric_(puzzle.metric) {
     for (const PieceClass& piece_class : puzzle.classes) {
       for (const Piece& piece : piece_class.pieces) start_.push_back(piece.start_anchor);
     }
@@ -37,6 +38,9 @@ class LayoutSpace final : public PositionSpace {
 
   [[nodiscard]] Key get_start_key() const override { return encode_position(start_); }
 
+  // A step changes the parity of the sum of the rows and columns of all anchors.
+  [[nodiscard]] bool is_bipartite() const override { return metric_ == Metric::kStep; }
+
   [[nodiscard]] Key find_smallest_position(std::span<const KeyWord> keys) const override {
     const std::size_t word_count = layout_.key_word_count;
     Position smallest = decode_key(keys.first(word_count));
@@ -53,6 +57,7 @@ class LayoutSpace final : public PositionSpace {
 
  private:
   Layout layout_;
+  Metric metric_;
   Position start_;
 };
 

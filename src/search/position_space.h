@@ -51,6 +51,9 @@ class PositionSpace {
   [[nodiscard]] virtual Position decode_key(std::span<const KeyWord> key) const = 0;
   [[nodiscard]] virtual Key get_start_key() const = 0;
 
+  // Returns true only if no move connects two positions of the same depth.
+  [[nodiscard]] virtual bool is_bipartite() const = 0;
+
   // Returns the key with the smallest Position. Precondition: `keys` is not empty.
   [[nodiscard]] virtual Key find_smallest_position(std::span<const KeyWord> keys) const = 0;
 

@@ -65,7 +65,9 @@ HWY_INLINE std::size_t store_compressed(hn::Vec<WordTag> words, hn::Mask<WordTag
 HWY_INLINE hn::Vec<WordTag> load_expanded(const std::uint64_t* input, std::uint8_t mask_bits) {
   auto words = hn::LoadU(WordTag(), input);
 #if HWY_TARGET <= HWY_AVX3
-  words.raw = _mm512_maskz_expand_epi64(mask_bits, words.raw);
+  // The zero-masking form has a false dependency on its destination register on AMD CPUs.
+  words.raw = _mm512_mask_expand_epi64(words.raw, mask_bits, words.raw);
+  words.raw = _mm512_maskz_mov_epi64(mask_bits, words.raw);
   return words;
 #else
 #if HWY_TARGET != HWY_SCALAR

@@ -1,4 +1,5 @@
-neroli_add_module(local_search DEPENDS neroli_search)
+neroli_add_module(local_search DEPENDS neroli_search
+                  TEST_DEPENDS neroli_reference neroli_puzzle_generator)
 
 add_executable(search_benchmark main.cc)
 target_link_libraries(search_benchmark PRIVATE neroli_local_search neroli_puzzle CLI11::CLI11

@@ -61,6 +61,7 @@ class RandomGraph final : public PositionSpace {
   [[nodiscard]] bool is_goal(const Key& key) const { return vertices_.at(key) % 7 == 3; }
 
   [[nodiscard]] std::size_t get_key_word_count() const override { return shape_.key_word_count; }
+  [[nodiscard]] bool is_bipartite() const override { return shape_.is_bipartite; }
   [[nodiscard]] Key get_start_key() const override { return keys_[0]; }
   [[nodiscard]] Key encode_position(const Position& position) const override {
     return keys_[position[0]];

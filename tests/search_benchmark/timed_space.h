@@ -26,6 +26,7 @@ class TimedSpace final : public PositionSpace {
   [[nodiscard]] Position decode_key(std::span<const KeyWord> key) const override {
     return space_->decode_key(key);
   }
+  [[nodiscard]] bool is_bipartite() const override { return space_->is_bipartite(); }
   [[nodiscard]] Key get_start_key() const override { return space_->get_start_key(); }
   [[nodiscard]] Key find_smallest_position(std::span<const KeyWord> keys) const override {
     return space_->find_smallest_position(keys);
