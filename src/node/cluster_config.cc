@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <openssl/sha.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +11,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "puzzle/toml_library.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli {

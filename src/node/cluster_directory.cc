@@ -1,7 +1,6 @@
 #include "node/cluster_directory.h"
 
 #include <fmt/core.h>
-#include <toml++/toml.h>
 
 #include <limits>
 #include <map>
@@ -11,6 +10,7 @@
 #include "base/errors.h"
 #include "net/certificate.h"
 #include "net/openssl_support.h"
+#include "puzzle/toml_library.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli {

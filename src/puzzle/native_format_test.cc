@@ -1,5 +1,7 @@
 #include "puzzle/native_format.h"
 
+#include <fmt/format.h>
+
 #include "puzzle/test_helpers.h"
 
 namespace neroli {
@@ -55,7 +57,7 @@ TEST(NativeFormatTest, DoesNotCountDotsInStringsOrCommentsAsKeySeparators) {
   for (const std::string& name :
        {"'" + dots + "'", R"("\")" + dots + "\"", R"("""")" + dots + R"("""")", "'' # '" + dots,
         "'\\' # " + dots}) {
-    EXPECT_EQ(parse_toml_definition("name = " + name + "\nstart = '" + dots + "'").start, dots)
+    EXPECT_EQ(parse_toml_definition(fmt::format("name = {}\nstart = '{}'", name, dots)).start, dots)
         << name;
   }
 }
@@ -65,6 +67,9 @@ TEST(NativeFormatTest, RejectsInvalidToml) {
       {"name = 'x'", "start: this key is required"},
       {"start = 'A.'\n goals = ''", R"(line 2, column 2: unknown key "goals")"},
       {"start = 'A.'\nstart = 'B.'", "invalid TOML at line 2"},
+      {"[.]", "invalid TOML at line 1"},
+      {"goal = [}", "invalid TOML at line 1"},
+      {"name = \u00e9", "invalid TOML at line 1"},
       {"start = 3", "start: expected a string"},
       {"start = 'A.'\nmetric = 'moves'", R"(metric: "moves" is not one of step, slide, piece)"},
       {"start = 'A.'\ngoal = []", "goal: the list is empty"},

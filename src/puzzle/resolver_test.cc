@@ -48,9 +48,7 @@ TEST(ResolverTest, AppliesTheDefaultMetricOfEachKind) {
 TEST(ResolverTest, IgnoresWhitespaceAroundAGrid) {
   const Puzzle expected = resolve_definition({.start = "AAB\n.#B"});
   for (const char* start : {"\n\nAAB\n.#B\n\n", "AAB\r\n.#B\r\n", "  AAB \n  .#B\t\n  ",
-                            "\xEF\xBB\xBF"
-                            "AAB\n.#B",
-                            "A A B\n . # B", "A\tA\tB\n.\t#\tB"}) {
+                            "\uFEFFAAB\n.#B", "A A B\n . # B", "A\tA\tB\n.\t#\tB"}) {
     EXPECT_EQ(resolve_definition({.start = start}), expected) << start;
   }
 }

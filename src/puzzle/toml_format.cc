@@ -1,11 +1,11 @@
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "puzzle/native_format.h"
 #include "puzzle/native_keys.h"
+#include "puzzle/toml_library.h"
 
 namespace neroli {
 namespace {

@@ -43,7 +43,7 @@ class FrontierSearch {
       std::uint64_t max_key_count = std::numeric_limits<std::uint64_t>::max()) const {
     const std::size_t thread_count = choose_thread_count(current);
     // Expanding a fraction of `current` per round bounds the memory for duplicate successors.
-    const std::size_t round_count = current.count_keys() < 1024 ? 1 : 8;
+    const std::size_t round_count = std::clamp<std::size_t>(current.count_keys() / 1024, 1, 16);
     std::vector<std::array<Shard, Set::kShardCount>> successors(thread_count);
     Set next;
     for (std::size_t round = 0; round < round_count && next.count_keys() <= max_key_count;

@@ -147,7 +147,8 @@ auto run_solver(const Puzzle& puzzle, const ReferenceOptions& options, const Tas
   CHECK(word_count <= kMaxWordCount, "word_count={} exceeds {}", word_count, kMaxWordCount);
   if (word_count <= 1) return task(Solver<1>(puzzle, layout, options));
   if (word_count <= 2) return task(Solver<2>(puzzle, layout, options));
-  if (word_count <= 4) return task(Solver<4>(puzzle, layout, options));
+  if (word_count <= 3) return task(Solver<3>(puzzle, layout, options));
+  if (word_count <= 6) return task(Solver<6>(puzzle, layout, options));
   if (word_count <= 12) return task(Solver<12>(puzzle, layout, options));
   return task(Solver<kMaxWordCount>(puzzle, layout, options));
 }
