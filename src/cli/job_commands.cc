@@ -4,7 +4,7 @@
 #include "cli/job_support.h"
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
-#include "puzzle/native_format.h"
+#include "puzzle/canonical_form.h"
 
 namespace neroli::cli {
 namespace {
@@ -55,7 +55,8 @@ ExitStatus run_result(const Options& options) {
     return ExitStatus::kFailure;
   }
   if (options.output_format == OutputFormat::kText) {
-    Puzzle puzzle = parse_json_puzzle(client.get_puzzle(options.job_id).at("native").dump()).puzzle;
+    Puzzle puzzle = deserialize_puzzle(
+        client.get_puzzle(options.job_id).at("canonical_form").get<std::string>());
     puzzle.name = job.at("name");
     fmt::print("{}{}", format_puzzle(puzzle), format_job(puzzle, job));
   }

@@ -1,6 +1,6 @@
 #include "client/job_client.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <optional>
@@ -168,11 +168,12 @@ Json JobClient::cancel_job(const std::string& job_id) {
 }
 
 void JobClient::list_jobs(std::size_t page_size, const std::function<bool(const Json&)>& on_item) {
-  read_pages("/v1/jobs", "jobs", std::min(page_size, kMaxBatchItemCount), on_item);
+  read_pages("/v1/jobs", {fmt::format("limit={}", std::min(page_size, kMaxBatchItemCount))}, "jobs",
+             on_item);
 }
 
 void JobClient::export_records(const std::function<bool(const Json&)>& on_item) {
-  read_pages("/v1/records", "records", kMaxBatchItemCount, on_item);
+  read_pages("/v1/records", {}, "records", on_item);
 }
 
 void JobClient::import_records(std::span<const Json> records) {
@@ -199,16 +200,18 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
   return replies;
 }
 
-void JobClient::read_pages(const std::string& path, const std::string& list_key,
-                           std::size_t page_size, const std::function<bool(const Json&)>& on_item) {
-  std::string cursor_parameter;
+void JobClient::read_pages(const std::string& path, const std::vector<std::string>& parameters,
+                           const std::string& list_key,
+                           const std::function<bool(const Json&)>& on_item) {
+  std::vector<std::string> page_parameters = parameters;
   while (true) {
     const Json page = cluster_.send_request(
-        {Method::kGet, fmt::format("{}?limit={}{}", path, page_size, cursor_parameter), ""});
+        {Method::kGet, fmt::format("{}?{}", path, fmt::join(page_parameters, "&")), ""});
     if (!std::ranges::all_of(page.at(list_key), on_item) || page.at("next_cursor").is_null()) {
       return;
     }
-    cursor_parameter = "&cursor=" + page.at("next_cursor").get<std::string>();
+    page_parameters = parameters;
+    page_parameters.push_back("cursor=" + page.at("next_cursor").get<std::string>());
   }
 }
 

@@ -55,8 +55,8 @@ class JobClient {
   std::vector<JobReply> send_batch(const std::string& path, const std::string& list_key,
                                    std::span<const Json> items,
                                    std::chrono::milliseconds server_wait);
-  void read_pages(const std::string& path, const std::string& list_key, std::size_t page_size,
-                  const std::function<bool(const Json&)>& on_item);
+  void read_pages(const std::string& path, const std::vector<std::string>& parameters,
+                  const std::string& list_key, const std::function<bool(const Json&)>& on_item);
 
   FailoverClient cluster_;
 };
