@@ -27,27 +27,30 @@ using OffsetArray = std::array<std::uint64_t, kBatchKeyCount>;
 template <std::size_t kKeyWordCount, int kShift>
 HWY_INLINE void hash_keys(std::span<const KeyWord> keys, std::size_t bucket_count,
                           OffsetArray& offsets) {
-  if constexpr (kKeyWordCount == 1) {
-    const WordTag tag;
-    for (std::size_t index = 0; index < keys.size(); index += kWordLaneCount) {
-      const auto hashes = hn::ShiftRight<32>(
-          hn::Mul(hn::LoadU(tag, keys.data() + index), hn::Set(tag, kHashMultiplier)));
+  const WordTag tag;
+  for (std::size_t index = 0; index * kKeyWordCount < keys.size(); index += kWordLaneCount) {
+    auto words = hn::LoadU(tag, &keys[index * kKeyWordCount]);
+    if constexpr (kKeyWordCount == 2) {
+      // Only one vector of padding is readable.
+      const std::size_t high_offset = std::min((index * 2) + kWordLaneCount, keys.size());
+      const auto high_words = hn::LoadU(tag, keys.data() + high_offset);
 #if HWY_TARGET == HWY_SCALAR
-      const auto products = hn::Mul(hashes, hn::Set(tag, bucket_count));
+      const auto prefixes = high_words;
 #else
-      const hn::Repartition<std::uint32_t, WordTag> half_tag;
-      const auto products =
-          hn::MulEven(hn::BitCast(half_tag, hashes),
-                      hn::Set(half_tag, static_cast<std::uint32_t>(bucket_count)));
+      const auto prefixes = hn::ConcatOdd(tag, high_words, words);
+      words = hn::ConcatEven(tag, high_words, words);
 #endif
-      hn::Store(hn::ShiftLeft<kShift>(hn::ShiftRight<32>(products)), tag, &offsets[index]);
+      words = hn::Add(words, hn::RotateRight<32>(hn::Mul(prefixes, hn::Set(tag, kHashMultiplier))));
     }
-  } else {
-    for (std::size_t index = 0; index < keys.size() / 2; ++index) {
-      const KeyWord hash =
-          (keys[2 * index] + hash_key(keys.subspan((2 * index) + 1, 1))) * kHashMultiplier;
-      offsets[index] = ((hash >> 32) * bucket_count) >> 32 << kShift;
-    }
+    const auto hashes = hn::ShiftRight<32>(hn::Mul(words, hn::Set(tag, kHashMultiplier)));
+#if HWY_TARGET == HWY_SCALAR
+    const auto products = hn::Mul(hashes, hn::Set(tag, bucket_count));
+#else
+    const hn::Repartition<std::uint32_t, WordTag> half_tag;
+    const auto products = hn::MulEven(hn::BitCast(half_tag, hashes),
+                                      hn::Set(half_tag, static_cast<std::uint32_t>(bucket_count)));
+#endif
+    hn::Store(hn::ShiftLeft<kShift>(hn::ShiftRight<32>(products)), tag, &offsets[index]);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "search/key_array.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/chunk_codec.cc"
@@ -161,12 +162,14 @@ bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
       hn::StoreU(words, tag, keys.data() + index);
     });
     keys[key_word_count - 1] += first_prefix;
-    for (std::size_t column = 0; column < key_word_count; ++column) {
-      KeyWord word = 0;
-      for (std::size_t index = column; index < keys.size(); index += key_word_count) {
-        keys[index] = word = column + 1 == key_word_count ? word + keys[index] : word ^ keys[index];
+    specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+      for (std::size_t offset = word_count; offset < keys.size(); offset += word_count) {
+        KeyWord* key = &keys[offset];
+        const KeyWord* previous_key = key - word_count;
+        for (std::size_t word = 0; word + 1 < word_count; ++word) key[word] ^= previous_key[word];
+        key[word_count - 1] += previous_key[word_count - 1];
       }
-    }
+    });
     return true;
   }
   keys[0] = first_prefix;

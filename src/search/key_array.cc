@@ -1,7 +1,6 @@
 #include "search/key_array.h"
 
 #include <algorithm>
-#include <cstring>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/key_array.cc"
@@ -13,17 +12,33 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-std::uint64_t sum_single_word_hashes(std::span<const KeyWord> keys) {
-  const hn::ScalableTag<KeyWord> tag;
-  const std::size_t lane_count = hn::Lanes(tag);
+// One round of hash_key in each lane.
+HWY_INLINE hn::Vec<WordTag> mix_words(hn::Vec<WordTag> words) {
+  const auto products = hn::Mul(words, hn::Set(WordTag(), kHashMultiplier));
+  return hn::Xor(products, hn::ShiftRight<32>(products));
+}
+
+std::uint64_t sum_key_hashes(std::span<const KeyWord> keys, std::size_t key_word_count) {
+  const WordTag tag;
   auto sums = hn::Zero(tag);
-  std::size_t index = 0;
-  for (; index + lane_count <= keys.size(); index += lane_count) {
-    const auto products = hn::Mul(hn::LoadU(tag, &keys[index]), hn::Set(tag, kHashMultiplier));
-    sums = hn::Add(sums, hn::Xor(products, hn::ShiftRight<32>(products)));
+  std::size_t offset = 0;
+  if (key_word_count == 1) {
+    for (; offset + kWordLaneCount <= keys.size(); offset += kWordLaneCount) {
+      sums = hn::Add(sums, mix_words(hn::LoadU(tag, &keys[offset])));
+    }
+  } else if (key_word_count == 2) {
+    for (; offset + (2 * kWordLaneCount) <= keys.size(); offset += 2 * kWordLaneCount) {
+      hn::Vec<WordTag> low_words;
+      hn::Vec<WordTag> prefixes;
+      hn::LoadInterleaved2(tag, &keys[offset], low_words, prefixes);
+      sums = hn::Add(sums, mix_words(hn::Xor(mix_words(low_words), prefixes)));
+    }
   }
   std::uint64_t sum = hn::GetLane(hn::SumOfLanes(tag, sums));
-  for (; index < keys.size(); ++index) sum += hash_key(keys.subspan(index, 1));
+  specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+    for (; offset < keys.size(); offset += word_count)
+      sum += hash_key(keys.subspan(offset, word_count));
+  });
   return sum;
 }
 
@@ -47,12 +62,14 @@ std::size_t partition_words(std::span<KeyWord> keys, std::size_t key_word_count,
       inside_count += store_compressed(words, hn::Not(is_outside), &keys[inside_count]);
     }
   }
-  for (; offset < keys.size(); offset += key_word_count) {
-    const bool is_inside = keys[offset + key_word_count - 1] - interval.first <= span;
-    KeyWord* output = is_inside ? &keys[inside_count] : outside_words + offset - inside_count;
-    std::memmove(output, &keys[offset], key_word_count * sizeof(KeyWord));
-    inside_count += is_inside ? key_word_count : 0;
-  }
+  specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+    for (; offset < keys.size(); offset += word_count) {
+      const bool is_inside = keys[offset + word_count - 1] - interval.first <= span;
+      copy_key(&keys[offset], word_count, outside_words + offset - inside_count);
+      copy_key(&keys[offset], word_count, &keys[inside_count]);
+      inside_count += static_cast<std::size_t>(is_inside) * word_count;
+    }
+  });
   return inside_count;
 }
 
@@ -62,7 +79,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace neroli {
 
-HWY_EXPORT(sum_single_word_hashes);
+HWY_EXPORT(sum_key_hashes);
 HWY_EXPORT(partition_words);
 
 std::span<KeyWord> partition_keys(std::span<KeyWord> keys, std::size_t key_word_count,
@@ -74,12 +91,7 @@ std::span<KeyWord> partition_keys(std::span<KeyWord> keys, std::size_t key_word_
 }
 
 KeyDigest compute_digest(std::span<const KeyWord> keys, std::size_t key_word_count) {
-  if (key_word_count == 1) return {keys.size(), HWY_DYNAMIC_DISPATCH(sum_single_word_hashes)(keys)};
-  KeyDigest digest;
-  for (std::size_t offset = 0; offset < keys.size(); offset += key_word_count) {
-    digest += {1, hash_key(keys.subspan(offset, key_word_count))};
-  }
-  return digest;
+  return {keys.size() / key_word_count, HWY_DYNAMIC_DISPATCH(sum_key_hashes)(keys, key_word_count)};
 }
 
 std::size_t count_words_up_to(std::span<const KeyWord> keys, std::size_t key_word_count,

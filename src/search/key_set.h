@@ -23,7 +23,7 @@ class KeySet {
 
  private:
   void resize_slots(std::size_t key_count);
-  bool insert_key(std::span<const KeyWord> key, std::size_t offset);
+  void insert_batch(std::span<const KeyWord> keys, auto key_word_count);
 
   std::size_t key_word_count_;
   KeyBuffer keys_;

@@ -16,8 +16,6 @@ class KeySorter {
   std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys);
 
  private:
-  void sort_wide_keys(std::span<KeyWord> entries, std::span<const KeyWord> keys);
-
   std::size_t key_word_count_;
   KeyBuffer network_scratch_;
   KeyBuffer entries_;

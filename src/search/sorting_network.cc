@@ -211,18 +211,20 @@ class SortingNetwork {
   }
 };
 
-// Sorts the offsets of `words` from `minimum` as values of type Lane.
+// Sorts the offsets of `words` from a base as values of type Lane, which is signed because AVX2 has
+// no unsigned 64-bit comparison.
 template <typename Lane>
 HWY_INLINE std::size_t sort_unique_offsets(std::span<KeyWord> words, KeyWord minimum,
                                            KeyBuffer& scratch) {
   using Network = SortingNetwork<Lane>;
   constexpr std::size_t kTileSize = Network::kTileRowCount * Network::kLaneCount;
+  const KeyWord base = minimum - static_cast<KeyWord>(std::numeric_limits<Lane>::min());
   const std::size_t size = words.size();
   const std::size_t padded_size = hwy::RoundUpTo(size, kTileSize);
   scratch.clear();
   Lane* lanes = reinterpret_cast<Lane*>(scratch.reserve_words(padded_size));
   for (std::size_t index = 0; index < size; ++index) {
-    lanes[index] = static_cast<Lane>(words[index] - minimum);
+    lanes[index] = static_cast<Lane>(words[index] - base);
   }
   std::fill(lanes + size, lanes + padded_size, std::numeric_limits<Lane>::max());
   Network::sort_rows(lanes, padded_size / Network::kLaneCount);
@@ -231,9 +233,10 @@ HWY_INLINE std::size_t sort_unique_offsets(std::span<KeyWord> words, KeyWord min
   const hn::Rebind<Lane, decltype(tag)> lane_tag;
   const auto load_words = [&](std::size_t index) HWY_ATTR {
     if constexpr (sizeof(Lane) == sizeof(KeyWord)) {
-      return hn::LoadU(tag, lanes + index);
+      return hn::BitCast(tag, hn::LoadU(lane_tag, lanes + index));
     } else {
-      return hn::PromoteTo(tag, hn::LoadU(lane_tag, lanes + index));
+      return hn::BitCast(
+          tag, hn::PromoteTo(hn::RebindToSigned<WordTag>(), hn::LoadU(lane_tag, lanes + index)));
     }
   };
   std::size_t count = 0;
@@ -241,10 +244,10 @@ HWY_INLINE std::size_t sort_unique_offsets(std::span<KeyWord> words, KeyWord min
   for (; index + hn::Lanes(tag) < size; index += hn::Lanes(tag)) {
     const auto offsets = load_words(index);
     const auto is_last = hn::Ne(offsets, load_words(index + 1));
-    count += store_compressed(hn::Add(offsets, hn::Set(tag, minimum)), is_last, &words[count]);
+    count += store_compressed(hn::Add(offsets, hn::Set(tag, base)), is_last, &words[count]);
   }
   for (; index < size; ++index) {
-    words[count] = minimum + lanes[index];
+    words[count] = base + static_cast<KeyWord>(lanes[index]);
     count += index + 1 == size || lanes[index] != lanes[index + 1] ? 1 : 0;
   }
   return count;
@@ -258,8 +261,8 @@ std::size_t sort_and_count_words(std::span<KeyWord> words, KeyBuffer& scratch) {
     maximum = std::max(maximum, word);
   }
   return maximum - minimum <= std::numeric_limits<std::uint32_t>::max()
-             ? sort_unique_offsets<std::uint32_t>(words, minimum, scratch)
-             : sort_unique_offsets<KeyWord>(words, minimum, scratch);
+             ? sort_unique_offsets<std::int32_t>(words, minimum, scratch)
+             : sort_unique_offsets<std::int64_t>(words, minimum, scratch);
 }
 
 }  // namespace neroli::HWY_NAMESPACE
