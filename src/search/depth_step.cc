@@ -84,6 +84,7 @@ class BlockStepper final : public DepthStepper {
     candidate_keys_.clear();
     output.older_digest += older_reader_.read_keys(block, older_keys_);
     output.previous_digest += previous_reader_.read_keys(block, previous_keys_);
+    generator_->set_previous_depth(previous_keys_.get_words());
     output.accepted_digest += accepted_reader_.read_keys(block, current_keys_);
     output.candidate_digest += candidate_reader_.read_keys(block, candidate_keys_);
   }

@@ -8,24 +8,6 @@
 #include "search/key_packing.h"
 
 namespace neroli {
-namespace {
-
-// Calls `function` with `word_count`, as a compile-time constant for the common values.
-template <typename Function>
-void dispatch_word_count(std::size_t word_count, Function function) {
-  switch (word_count) {
-    case 2:
-      return function(std::integral_constant<std::size_t, 2>{});
-    case 4:
-      return function(std::integral_constant<std::size_t, 4>{});
-    case 8:
-      return function(std::integral_constant<std::size_t, 8>{});
-    default:
-      return function(word_count);
-  }
-}
-
-}  // namespace
 
 KeyBatch::KeyBatch(std::size_t key_word_count, std::size_t max_key_count)
     : key_word_count_(key_word_count), key_columns_(key_word_count + 1, max_key_count) {
@@ -94,6 +76,16 @@ void KeyBatch::append_wide_successors(std::span<const KeyWord> parent_indices,
       toggle_prefix_hash(std::span(output + (row * word_count), word_count));
     }
   });
+}
+
+std::span<const KeyWord> KeyBatch::remove_cached_successors(std::size_t count,
+                                                            const KeyCache& cache) {
+  KeyWord* indices = cached_indices_.reserve_words(count);
+  const std::size_t cached_count =
+      count -
+      cache.remove_cached_keys(successors_.get_words().last(count * key_word_count_), indices);
+  successors_.truncate_words(successors_.get_size() - (cached_count * key_word_count_));
+  return {indices, cached_count};
 }
 
 }  // namespace neroli

@@ -5,6 +5,7 @@
 
 #include "search/column_array.h"
 #include "search/key_buffer.h"
+#include "search/key_cache.h"
 #include "search/position_space.h"
 
 namespace neroli {
@@ -47,6 +48,10 @@ class KeyBatch {
                               std::span<const std::size_t> changed_word_indices,
                               ColumnView changed_words);
 
+  // Removes those of the last `count` successors that are in `cache`. Returns their indices among
+  // these `count`, valid until the next call.
+  std::span<const KeyWord> remove_cached_successors(std::size_t count, const KeyCache& cache);
+
   [[nodiscard]] MoveGenerator::Expansion get_expansion() const {
     return {successors_.get_words(), goal_keys_.get_words()};
   }
@@ -59,6 +64,7 @@ class KeyBatch {
   ColumnArray key_columns_;
   KeyBuffer successors_;
   KeyBuffer goal_keys_;
+  KeyBuffer cached_indices_;
 };
 
 }  // namespace neroli

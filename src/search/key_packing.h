@@ -1,7 +1,9 @@
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <span>
+#include <type_traits>
 #include <vector>
 
 #include "search/position_space.h"
@@ -34,14 +36,37 @@ struct KeyPacking {
 // each word, and unused words are the low words. Precondition: every width is under 64.
 KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit);
 
+inline constexpr KeyWord kWordHashMultiplier = 0x9E3779B97F4A7C15;
+
+// Only the high bits of the result are well mixed.
+inline KeyWord hash_words(std::span<const KeyWord> words) {
+  KeyWord hash = 0;
+  for (const KeyWord word : words) hash = (std::rotl(hash, 32) + word) * kWordHashMultiplier;
+  return hash;
+}
+
 // XORs a 16-bit hash of the lower words into the prefix, so that a wide key has many prefixes even
 // if the pieces of its top word never move. Is its own inverse, and leaves a one-word key
 // unchanged.
-template <std::size_t kExtent>
-void toggle_prefix_hash(std::span<KeyWord, kExtent> key) {
-  KeyWord hash = 0;
-  for (const KeyWord word : key.first(key.size() - 1)) hash = (hash + word) * 0x9E3779B97F4A7C15;
-  key.back() ^= hash >> 48;
+inline void toggle_prefix_hash(std::span<KeyWord> key) {
+  key.back() ^= hash_words(key.first(key.size() - 1)) >> 48;
+}
+
+// Calls `function` with `word_count`, as a compile-time constant for the common values.
+template <typename Function>
+auto dispatch_word_count(std::size_t word_count, Function function) {
+  switch (word_count) {
+    case 1:
+      return function(std::integral_constant<std::size_t, 1>{});
+    case 2:
+      return function(std::integral_constant<std::size_t, 2>{});
+    case 4:
+      return function(std::integral_constant<std::size_t, 4>{});
+    case 8:
+      return function(std::integral_constant<std::size_t, 8>{});
+    default:
+      return function(word_count);
+  }
 }
 
 }  // namespace neroli

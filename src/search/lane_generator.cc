@@ -3,8 +3,11 @@
 
 #define HWY_WANT_AVX3_DL
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <memory>
+#include <ranges>
 #include <type_traits>
 
 #include "search/key_batch.h"
@@ -27,10 +30,24 @@ constexpr std::size_t kMaxBatchSize = 256;
 // lane l of vector b. So converting between bytes and words moves no data between lanes.
 constexpr std::size_t kBlockKeyCount = 8 * kWordLaneCount;
 
-// A slice is the keys that one pass over the tables handles, as this many byte vectors.
+// A byte column has one byte per key of the batch.
+constexpr std::size_t kColumnWordCount = kMaxBatchSize / 8;
+
+// By key index: the offset of its byte in a byte column.
+constexpr auto kByteOffsets = [] {
+  static_assert(std::endian::native == std::endian::little);
+  std::array<std::uint16_t, kMaxBatchSize> offsets{};
+  for (std::size_t index = 0; index < kMaxBatchSize; ++index) {
+    const std::size_t row = index % kBlockKeyCount;
+    offsets[index] = index - row + (row % kWordLaneCount * 8) + (row / kWordLaneCount);
+  }
+  return offsets;
+}();
+
+// One pass over a group's tables handles this many byte vectors.
 constexpr std::size_t kSliceBlockCount = 2;
-constexpr std::size_t kSliceKeyCount = kSliceBlockCount * kBlockKeyCount;
 constexpr std::size_t kSliceWordCount = kSliceBlockCount * kWordLaneCount;
+using Slice = std::array<WordVector, kSliceBlockCount>;
 
 HWY_INLINE WordVector look_up_states(const StateTable& table, WordVector states) {
 #if HWY_TARGET == HWY_SCALAR
@@ -46,72 +63,108 @@ HWY_INLINE WordVector look_up_states(const StateTable& table, WordVector states)
 #endif
 }
 
+// Returns 0xFF for each byte that is not 0.
+HWY_INLINE WordVector find_nonzero_bytes(WordVector bytes) {
+#if HWY_TARGET == HWY_SCALAR
+  const WordVector low_bits = broadcast_word(0x7F7F7F7F7F7F7F7F);
+  const WordVector top_bits = hn::AndNot(low_bits, ((bytes & low_bits) + low_bits) | bytes);
+  return top_bits | (top_bits - hn::ShiftRight<7>(top_bits));
+#else
+  const hn::Repartition<std::uint8_t, WordTag> byte_tag;
+  return hn::BitCast(kWordTag, hn::VecFromMask(byte_tag, hn::Ne(hn::BitCast(byte_tag, bytes),
+                                                                hn::Zero(byte_tag))));
+#endif
+}
+
+// Returns the byte vector of (word >> shift) & mask, for one block of `words`.
+HWY_INLINE WordVector pack_bytes(const KeyWord* words, int shift, KeyWord mask) {
+  WordVector bytes = hn::Zero(kWordTag);
+  HWY_UNROLL(8)
+  for (int byte = 0; byte < 8; ++byte) {
+    const WordVector values = shift_right(load_words(words + (byte * kWordLaneCount)), shift);
+    bytes |= hn::ShiftLeftSame(values & broadcast_word(mask), 8 * byte);
+  }
+  return bytes;
+}
+
+// Returns 0xFF for the first `key_count` keys of a block. Precondition: it has more keys.
+HWY_INLINE WordVector select_first_bytes(std::size_t key_count) {
+  const KeyWord full_bytes = (KeyWord{1} << (key_count / kWordLaneCount * 8)) - 1;
+  return hn::IfThenElse(hn::FirstN(kWordTag, key_count % kWordLaneCount),
+                        broadcast_word((full_bytes << 8) | 0xFF), broadcast_word(full_bytes));
+}
+
+// Handles the groups from the least significant to the most. Once a move leads back to the previous
+// depth, it omits the moves of the other groups that commute with that one (docs/keys.md).
 class LaneGenerator final : public MoveGenerator {
  public:
   explicit LaneGenerator(const LaneLayout& layout)
       : layout_(layout),
         batch_(layout.key_word_count, kMaxBatchSize),
-        rows_(3, 4 * kMaxBatchSize),
+        previous_keys_(layout.key_word_count),
+        rows_(kRowColumnCount, 4 * kMaxBatchSize),
         states_(state_storage_.reserve_words(layout.groups.size() * kColumnWordCount)),
-        moves_(move_storage_.reserve_words(layout.groups.size() * 2 * kColumnWordCount)),
-        is_occupied_(occupancy_storage_.reserve_words(layout.shared_cell_count * kSliceWordCount)) {
-  }
+        cells_(cell_storage_.reserve_words(layout.shared_cell_count * 2 * kColumnWordCount)) {}
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
 
+  void set_previous_depth(std::span<const KeyWord> keys) override {
+    previous_keys_.assign_keys(keys);
+  }
+
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
-    for (std::size_t row = 0; row < batch_.get_key_count(); row += kSliceKeyCount) {
-      decode_slice(row);
-      find_moves(row);
-    }
+    word_count_ = hwy::DivCeil(batch_.get_key_count(), 8 * kSliceWordCount) * kSliceWordCount;
+    std::fill_n(cells_, layout_.shared_cell_count * 2 * kColumnWordCount, 0);
+    has_parent_.fill(0);
+    for (std::size_t index = 0; index < layout_.groups.size(); ++index) decode_group(index);
     for (std::size_t row = 0; row < batch_.get_key_count(); row += kBlockKeyCount) find_goals(row);
-    for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
-      if (layout_.key_word_count == 1) {
-        append_successors<2>(index);
-      } else {
-        append_successors<3>(index);
-      }
+    for (std::size_t index = layout_.groups.size(); index-- > 0;) {
+      const KeyField field = layout_.groups[index].field;
+      find_moves(index);
+      const std::size_t row_count = expand_set_rows<1>(
+          rows_, std::integral_constant<std::size_t, kRowColumnCount>{}, collect_moves(field));
+      if (row_count == 0) continue;
+      append_successors(field, row_count);
+      // A field that is equal in all of the previous keys is above the block, so its moves leave
+      // it.
+      if ((previous_keys_.get_varying_bits(field.word_index) & field.get_word_mask()) == 0)
+        continue;
+      const auto parent_rows = batch_.remove_cached_successors(row_count, previous_keys_);
+      if (!parent_rows.empty()) record_parents(index, parent_rows);
     }
     return batch_.get_expansion();
   }
 
  private:
-  using Slice = std::array<WordVector, kSliceBlockCount>;
+  // The columns of rows_: a set of next states, the key word with their field, and the key's index.
+  enum RowColumn : std::uint8_t { kSetColumn, kKeyColumn, kIndexColumn, kRowColumnCount };
 
-  static constexpr std::size_t kColumnWordCount = kMaxBatchSize / 8;
+  using ByteColumn = std::array<KeyWord, kColumnWordCount>;
 
-  [[nodiscard]] KeyWord* get_states(std::size_t group_index, std::size_t row) const {
-    return states_ + (group_index * kColumnWordCount) + (row / 8);
+  [[nodiscard]] KeyWord* get_states(std::size_t group_index) const {
+    return states_ + (group_index * kColumnWordCount);
   }
-  [[nodiscard]] KeyWord* get_moves(std::size_t group_index, std::size_t half,
-                                   std::size_t row) const {
-    return moves_ + (((2 * group_index) + half) * kColumnWordCount) + (row / 8);
-  }
+  // Each cell has two byte columns: whether a piece covers it, and whether the move back to the
+  // recorded parent enters it.
+  static constexpr std::size_t kCellWordCount = 2 * kColumnWordCount;
+  static constexpr std::size_t kParentPathOffset = kColumnWordCount;
 
-  // Fills the states of the slice that starts at `row`, and is_occupied_.
-  HWY_NOINLINE void decode_slice(std::size_t row) {
-    KeyWord* const is_occupied = is_occupied_;
-    const std::size_t word_count = layout_.shared_cell_count * kSliceWordCount;
-    for (std::size_t offset = 0; offset < word_count; offset += kWordLaneCount) {
-      store_words(hn::Zero(kWordTag), is_occupied + offset);
-    }
-    for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
-      const LaneGroup& group = layout_.groups[index];
-      const KeyField field = group.field;
-      const KeyWord* keys = batch_.get_key_column(field.word_index) + row;
+  // Fills the group's states, and marks the cells that it covers.
+  HWY_NOINLINE void decode_group(std::size_t group_index) {
+    const std::span<const SharedCell> shared_cells = layout_.groups[group_index].shared_cells;
+    const KeyField field = layout_.groups[group_index].field;
+    const KeyWord* keys = batch_.get_key_column(field.word_index);
+    KeyWord* const cells = cells_;
+    for (std::size_t offset = 0; offset < word_count_; offset += kSliceWordCount) {
       Slice states;
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
-        states[block] = hn::Zero(kWordTag);
-        HWY_UNROLL(8)
-        for (int shift = 0; shift < 64; shift += 8, keys += kWordLaneCount) {
-          states[block] |= hn::ShiftLeftSame(
-              shift_right(load_words(keys), field.shift) & broadcast_word(field.value_mask), shift);
-        }
-        store_words(states[block], get_states(index, row) + (block * kWordLaneCount));
+        const std::size_t word = offset + (block * kWordLaneCount);
+        states[block] = pack_bytes(keys + (8 * word), field.shift, field.value_mask);
+        store_words(states[block], get_states(group_index) + word);
       }
-      for (const SharedCell& cell : std::span(group.shared_cells)) {
-        KeyWord* words = is_occupied + (cell.index * kSliceWordCount);
+      for (const SharedCell& cell : shared_cells) {
+        KeyWord* words = cells + (cell.index * kCellWordCount) + offset;
         for (std::size_t block = 0; block < kSliceBlockCount; ++block, words += kWordLaneCount) {
           store_words(load_words(words) | look_up_states(cell.is_covered, states[block]), words);
         }
@@ -119,34 +172,67 @@ class LaneGenerator final : public MoveGenerator {
     }
   }
 
-  // Fills the legal moves of the slice that starts at `row`. A move never enters a cell that its
-  // own group covers, so the occupancy need not exclude that group.
-  HWY_NOINLINE void find_moves(std::size_t row) {
-    for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
-      const LaneGroup& group = layout_.groups[index];
+  // Fills moves_. A move never enters a cell that its own group covers, so the covered cells need
+  // not exclude that group.
+  HWY_NOINLINE void find_moves(std::size_t group_index) {
+    const LaneGroup& group = layout_.groups[group_index];
+    for (std::size_t offset = 0; offset < word_count_; offset += kSliceWordCount) {
       Slice states;
-      std::array<Slice, 2> moves;
+      std::array<Slice, 2> blocked;
+      std::array<Slice, 2> required;
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
-        states[block] = load_words(get_states(index, row) + (block * kWordLaneCount));
-        for (std::size_t half = 0; half < 2; ++half) {
-          moves[half][block] = look_up_states(group.moves[half], states[block]);
-        }
+        const std::size_t word = offset + (block * kWordLaneCount);
+        states[block] = load_words(get_states(group_index) + word);
+        blocked[0][block] = blocked[1][block] = hn::Zero(kWordTag);
+        required[0][block] = required[1][block] = hn::Not(load_words(&has_parent_[word]));
       }
       for (const SharedCell& cell : group.shared_cells) {
-        const KeyWord* words = is_occupied_ + (cell.index * kSliceWordCount);
-        for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
-          const WordVector is_occupied = load_words(words + (block * kWordLaneCount));
+        const KeyWord* words = cells_ + (cell.index * kCellWordCount) + offset;
+        for (std::size_t block = 0; block < kSliceBlockCount; ++block, words += kWordLaneCount) {
           for (std::size_t half = 0; half < 2; ++half) {
-            moves[half][block] =
-                hn::AndNot(is_occupied & look_up_states(cell.blocked_moves[half], states[block]),
-                           moves[half][block]);
+            const WordVector entering = look_up_states(cell.entering_moves[half], states[block]);
+            blocked[half][block] |= entering & load_words(words);
+            required[half][block] |= entering & load_words(words + kParentPathOffset);
           }
         }
       }
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
         for (std::size_t half = 0; half < 2; ++half) {
-          store_words(moves[half][block], get_moves(index, half, row) + (block * kWordLaneCount));
+          const WordVector moves = look_up_states(group.moves[half], states[block]);
+          store_words(hn::AndNot(blocked[half][block], moves & required[half][block]),
+                      &moves_[half][offset + (block * kWordLaneCount)]);
         }
+      }
+    }
+  }
+
+  // Records one parent for each key of `parent_rows` that has none yet.
+  HWY_NOINLINE void record_parents(std::size_t group_index, std::span<const KeyWord> parent_rows) {
+    // Two byte columns: the halves of a set that contains only the state of one parent.
+    alignas(64) std::array<ByteColumn, 2> parent_sets{};
+    const std::span low_bytes = std::as_writable_bytes(std::span(parent_sets[0]));
+    const std::span high_bytes = std::as_writable_bytes(std::span(parent_sets[1]));
+    const ColumnView rows = rows_.get_view();
+    for (const KeyWord row : parent_rows | std::views::reverse) {
+      const KeyWord set = rows.get_column(kSetColumn)[row];
+      const std::size_t offset = kByteOffsets[rows.get_column(kIndexColumn)[row]];
+      low_bytes[offset] = static_cast<std::byte>(set & -set);
+      high_bytes[offset] = static_cast<std::byte>((set & -set) >> 8);
+    }
+    const std::span<const SharedCell> shared_cells = layout_.groups[group_index].shared_cells;
+    KeyWord* const parent_paths = cells_ + kParentPathOffset;
+    for (std::size_t word = 0; word < word_count_; word += kWordLaneCount) {
+      const WordVector had_parent = load_words(&has_parent_[word]);
+      const WordVector low = hn::AndNot(had_parent, load_words(&parent_sets[0][word]));
+      const WordVector high = hn::AndNot(had_parent, load_words(&parent_sets[1][word]));
+      store_words(had_parent | find_nonzero_bytes(low | high), &has_parent_[word]);
+      const WordVector states = load_words(get_states(group_index) + word);
+      for (const SharedCell& cell : shared_cells) {
+        if (!cell.is_in_earlier_group) continue;
+        KeyWord* words = parent_paths + (cell.index * kCellWordCount) + word;
+        const WordVector entering = (low & look_up_states(cell.entering_moves[0], states)) |
+                                    (high & look_up_states(cell.entering_moves[1], states));
+        store_words(load_words(words) | find_nonzero_bytes(entering), words);
       }
     }
   }
@@ -158,8 +244,8 @@ class LaneGenerator final : public MoveGenerator {
       for (const std::vector<StateCondition>& clause : goal) {
         WordVector any_holds = hn::Zero(kWordTag);
         for (const StateCondition& condition : clause) {
-          any_holds |=
-              look_up_states(condition.table, load_words(get_states(condition.group_index, row)));
+          any_holds |= look_up_states(condition.table,
+                                      load_words(get_states(condition.group_index) + (row / 8)));
         }
         all_hold &= any_holds;
       }
@@ -175,80 +261,69 @@ class LaneGenerator final : public MoveGenerator {
     }
   }
 
-  // Writes one row per key in which the group can move: the set of its next states, the key word
-  // with the group's field, and for a wide key its index. Returns the row count.
-  template <std::size_t kColumnCount>
-  HWY_NOINLINE std::size_t collect_moves(std::size_t group_index) {
+  // Writes one row per key for which moves_ is not empty. Returns the row count.
+  HWY_NOINLINE std::size_t collect_moves(KeyField field) {
     const std::size_t key_count = batch_.get_key_count();
-    const std::array<const KeyWord*, 2> sources{
-        batch_.get_key_column(layout_.groups[group_index].field.word_index),
-        batch_.get_index_column()};
-    const KeyWord* low_moves = get_moves(group_index, 0, 0);
-    const KeyWord* high_moves = get_moves(group_index, 1, 0);
+    const KeyWord* keys = batch_.get_key_column(field.word_index);
+    const KeyWord* indices = batch_.get_index_column();
     const ColumnView rows = rows_.get_view();
     std::size_t row_count = 0;
     for (std::size_t row = 0; row < key_count; row += kBlockKeyCount) {
-      WordVector low = load_words(low_moves + (row / 8));
-      WordVector high = load_words(high_moves + (row / 8));
+      WordVector low = load_words(&moves_[0][row / 8]);
+      WordVector high = load_words(&moves_[1][row / 8]);
       if (key_count - row < kBlockKeyCount) {
         const WordVector is_valid = select_first_bytes(key_count - row);
         low &= is_valid;
         high &= is_valid;
       }
+      if (hn::AllFalse(kWordTag, is_nonzero(low | high))) continue;
       HWY_UNROLL(8)
       for (int byte = 0; byte < 8; ++byte) {
         const WordVector set =
             (hn::ShiftRightSame(low, 8 * byte) & broadcast_word(0xFF)) |
             (hn::ShiftLeft<8>(hn::ShiftRightSame(high, 8 * byte)) & broadcast_word(0xFF00));
         const RowMask can_move = is_nonzero(set);
-        for (std::size_t column = 1; column < kColumnCount; ++column) {
-          store_compressed(load_words(sources[column - 1] + row + (byte * kWordLaneCount)),
-                           can_move, rows.get_column(column) + row_count);
-        }
-        row_count += store_compressed(set, can_move, rows.get_column(0) + row_count);
+        const std::size_t offset = row + (byte * kWordLaneCount);
+        store_compressed(load_words(keys + offset), can_move,
+                         rows.get_column(kKeyColumn) + row_count);
+        store_compressed(load_words(indices + offset), can_move,
+                         rows.get_column(kIndexColumn) + row_count);
+        row_count += store_compressed(set, can_move, rows.get_column(kSetColumn) + row_count);
       }
     }
     return row_count;
   }
 
-  // Returns 0xFF for the first `key_count` keys of a block. Precondition: it has more keys.
-  static HWY_INLINE WordVector select_first_bytes(std::size_t key_count) {
-    const KeyWord full_bytes = (KeyWord{1} << (key_count / kWordLaneCount * 8)) - 1;
-    return hn::IfThenElse(hn::FirstN(kWordTag, key_count % kWordLaneCount),
-                          broadcast_word((full_bytes << 8) | 0xFF), broadcast_word(full_bytes));
-  }
-
-  template <std::size_t kColumnCount>
-  HWY_NOINLINE void append_successors(std::size_t group_index) {
-    const std::size_t row_count =
-        expand_set_rows<1>(rows_, std::integral_constant<std::size_t, kColumnCount>{},
-                           collect_moves<kColumnCount>(group_index));
+  // Appends, for each row, its key with the lowest state of its set in `field`.
+  HWY_NOINLINE void append_successors(KeyField field, std::size_t row_count) {
     const ColumnView rows = rows_.get_view();
-    const KeyField field = layout_.groups[group_index].field;
-    constexpr bool kIsWide = kColumnCount == 3;
-    KeyWord* output = kIsWide ? rows.get_column(1) : batch_.append_narrow_successors(row_count);
+    const bool is_wide = layout_.key_word_count > 1;
+    KeyWord* output =
+        is_wide ? rows.get_column(kKeyColumn) : batch_.append_narrow_successors(row_count);
     const WordVector word_mask = broadcast_word(field.get_word_mask());
     for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
-      const WordVector set = load_words(rows.get_column(0) + row);
+      const WordVector set = load_words(rows.get_column(kSetColumn) + row);
       const WordVector state = hn::PopulationCount(hn::AndNot(set, set - broadcast_word(1)));
-      const WordVector key = hn::AndNot(word_mask, load_words(rows.get_column(1) + row));
+      const WordVector key = hn::AndNot(word_mask, load_words(rows.get_column(kKeyColumn) + row));
       store_words(key | shift_left(state, field.shift), output + row);
     }
-    if (kIsWide) {
-      batch_.append_wide_successors({rows.get_column(2), row_count}, {&field.word_index, 1},
-                                    rows.skip_columns(1));
+    if (is_wide) {
+      batch_.append_wide_successors({rows.get_column(kIndexColumn), row_count},
+                                    {&field.word_index, 1}, rows.skip_columns(kKeyColumn));
     }
   }
 
   const LaneLayout& layout_;
   KeyBatch batch_;
+  KeyCache previous_keys_;
   ColumnArray rows_;
   KeyBuffer state_storage_;
-  KeyBuffer move_storage_;
-  KeyBuffer occupancy_storage_;
-  KeyWord* states_;       // By group: one byte per key of the batch.
-  KeyWord* moves_;        // By group and half of a StateSetTable: one byte per key of the batch.
-  KeyWord* is_occupied_;  // By shared cell: one byte per key of the current slice.
+  KeyBuffer cell_storage_;
+  KeyWord* states_;             // One byte column per group.
+  KeyWord* cells_;              // kCellWordCount words per shared cell.
+  std::size_t word_count_ = 0;  // The words of a byte column that this batch uses, in whole slices.
+  alignas(64) std::array<ByteColumn, 2> moves_{};  // The halves of the current group's next states.
+  alignas(64) ByteColumn has_parent_{};
 };
 
 }  // namespace

@@ -141,7 +141,7 @@ void build_tables(LaneGroup& group, Metric metric) {
       const auto [low, high] = std::minmax(piece->anchors[source], piece->anchors[destination]);
       const int lead = low == piece->anchors[source] ? piece->length * piece->cell_stride : 0;
       for (int cell = low + lead; cell < high + lead; cell += piece->cell_stride) {
-        add_state(cells[cell].blocked_moves, source, destination);
+        add_state(cells[cell].entering_moves, source, destination);
       }
     }
   }
@@ -180,8 +180,9 @@ LaneGoal convert_goal(const Goal& goal, const std::vector<LaneGroup>& groups) {
 // Drops the cells that only one group can cover, and numbers the others consecutively.
 void number_shared_cells(LaneLayout& layout, std::size_t cell_count) {
   std::vector<int> group_counts(cell_count);
-  for (const LaneGroup& group : layout.groups) {
-    for (const SharedCell& cell : group.shared_cells) ++group_counts[cell.index];
+  for (LaneGroup& group : layout.groups) {
+    for (SharedCell& cell : group.shared_cells)
+      cell.is_in_earlier_group = group_counts[cell.index]++ > 0;
   }
   std::vector<std::size_t> indices(cell_count);
   for (std::size_t cell = 0; cell < cell_count; ++cell) {

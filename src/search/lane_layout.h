@@ -26,9 +26,10 @@ using StateSetTable = std::array<StateTable, 2>;
 
 // A cell that the pieces of more than one group can cover.
 struct SharedCell {
-  StateTable is_covered;        // 0xFF in the states in which this group covers the cell.
-  StateSetTable blocked_moves;  // The moves that enter the cell.
-  std::size_t index = 0;        // Under LaneLayout::shared_cell_count.
+  StateTable is_covered;             // 0xFF in the states in which this group covers the cell.
+  StateSetTable entering_moves;      // The moves that enter the cell.
+  std::size_t index = 0;             // Under LaneLayout::shared_cell_count.
+  bool is_in_earlier_group = false;  // A more significant group can cover the cell too.
 };
 
 struct LanePiece {

@@ -24,15 +24,21 @@ class MoveGenerator {
   // Returns the number of keys per call that keeps the scratch memory in the CPU's cache.
   [[nodiscard]] virtual std::size_t get_max_batch_size() const = 0;
 
+  // Declares that the keys expanded until the next call have depth d, and that `keys` are some
+  // positions of depth d - 1. If there are any, the generator may omit successors, but expanding
+  // all of depth d still returns each position of depth d + 1 at least once (docs/keys.md).
+  virtual void set_previous_depth(std::span<const KeyWord> /*keys*/) {}
+
   struct Expansion {
-    // Every key that is one move from an input key, in any order: one per (input, neighbor) pair.
+    // Every key that is one move from an input key, in any order: one per (input, neighbor) pair,
+    // unless set_previous_depth allows fewer.
     std::span<KeyWord> successors;
     // The input keys that satisfy the goal.
     std::span<const KeyWord> goal_keys;
   };
 
   // The spans are valid until the next call, and 64 readable bytes follow each.
-  // Precondition: `keys` has at most get_max_batch_size() valid keys.
+  // Precondition: `keys` has 1 to get_max_batch_size() valid keys.
   virtual Expansion expand_keys(std::span<const KeyWord> keys) = 0;
 };
 

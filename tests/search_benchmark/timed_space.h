@@ -45,6 +45,12 @@ class TimedSpace final : public PositionSpace {
       return generator_->get_max_batch_size();
     }
 
+    void set_previous_depth(std::span<const KeyWord> keys) override {
+      const auto start_time = std::chrono::steady_clock::now();
+      generator_->set_previous_depth(keys);
+      total_time_ += std::chrono::steady_clock::now() - start_time;
+    }
+
     Expansion expand_keys(std::span<const KeyWord> keys) override {
       const auto start_time = std::chrono::steady_clock::now();
       const Expansion expansion = generator_->expand_keys(keys);

@@ -1,0 +1,130 @@
+// Shows that the successors which set_previous_depth omits lose no position and change no depth.
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <random>
+#include <set>
+
+#include "puzzle/position.h"
+#include "puzzle/puzzle_file.h"
+#include "reference/move_generator.h"
+#include "search/position_space.h"
+#include "unbounded_puzzle.h"
+
+namespace neroli {
+namespace {
+
+using Depth = std::vector<Position>;
+
+// Returns the first depths of the reference search, until `position_limit` positions are known.
+std::vector<Depth> list_first_depths(const Puzzle& puzzle, std::size_t position_limit) {
+  reference::MoveGenerator generator(puzzle);
+  std::vector<Depth> depths{{get_start_position(puzzle)}};
+  std::set<Position> known_positions{get_start_position(puzzle)};
+  while (!depths.back().empty()) {
+    Depth next;
+    for (const Position& position : depths.back()) {
+      generator.visit_neighbors(position, [&](const Position& neighbor) {
+        if (known_positions.insert(neighbor).second) next.push_back(neighbor);
+      });
+      if (known_positions.size() > position_limit) return depths;
+    }
+    depths.push_back(std::move(next));
+  }
+  return depths;
+}
+
+class PruningTest : public testing::Test {
+ protected:
+  ~PruningTest() override { hwy::SetSupportedTargetsForTest(0); }
+
+  void check_puzzle(const Puzzle& puzzle, std::size_t position_limit) {
+    const std::vector<Depth> depths = list_first_depths(puzzle, position_limit);
+    const auto space = create_position_space(
+        puzzle, random_() % 2 == 0 ? kMaxWordBitCount : 4 + static_cast<int>(random_() % 20));
+    std::vector<std::vector<Key>> keys(depths.size());
+    for (std::size_t depth = 0; depth < depths.size(); ++depth) {
+      for (const Position& position : depths[depth]) {
+        keys[depth].push_back(space->encode_position(position));
+      }
+    }
+    for (std::int64_t targets = supported_targets_; targets != 0; targets &= targets - 1) {
+      hwy::SetSupportedTargetsForTest(targets & -targets);
+      const auto generator = space->create_move_generator();
+      for (std::size_t depth = 1; depth + 1 < keys.size(); ++depth) {
+        const std::set<Key> successors = expand_depth(*generator, keys[depth - 1], keys[depth]);
+        for (const Key& key : keys[depth + 1]) {
+          ASSERT_TRUE(successors.contains(key)) << "depth=" << depth << " targets=" << targets;
+        }
+      }
+    }
+  }
+
+  // Gives each batch its own random part of `previous`, as the blocks of a search do.
+  std::set<Key> expand_depth(MoveGenerator& generator, const std::vector<Key>& previous,
+                             std::span<const Key> current) {
+    const std::size_t word_count = current.front().size();
+    std::set<Key> successors;
+    while (!current.empty()) {
+      const std::size_t batch_size =
+          std::min(current.size(), 1 + (random_() % generator.get_max_batch_size()));
+      Key batch;
+      for (const Key& key : current.first(batch_size)) {
+        batch.insert(batch.end(), key.begin(), key.end());
+      }
+      current = current.subspan(batch_size);
+      generator.set_previous_depth({});
+      const auto all_words = generator.expand_keys(batch).successors;
+      const std::set<Key> neighbors = split_keys(all_words, word_count);
+      neighbor_count_ += all_words.size() / word_count;
+
+      const std::uint64_t omitted_percent = random_() % 2 == 0 ? 0 : 50;
+      Key hints;
+      for (const Key& key : previous) {
+        if (random_() % 100 >= omitted_percent) hints.insert(hints.end(), key.begin(), key.end());
+      }
+      generator.set_previous_depth(hints);
+      const auto words = generator.expand_keys(batch).successors;
+      successor_count_ += words.size() / word_count;
+      std::set<Key> batch_successors = split_keys(words, word_count);
+      EXPECT_TRUE(std::ranges::includes(neighbors, batch_successors));
+      successors.merge(batch_successors);
+    }
+    return successors;
+  }
+
+  static std::set<Key> split_keys(std::span<const KeyWord> words, std::size_t word_count) {
+    std::set<Key> keys;
+    for (; !words.empty(); words = words.subspan(word_count)) {
+      keys.emplace(words.data(), words.data() + word_count);
+    }
+    return keys;
+  }
+
+  const std::int64_t supported_targets_ = hwy::SupportedTargets();
+  std::mt19937_64 random_{1};
+  std::size_t neighbor_count_ = 0;
+  std::size_t successor_count_ = 0;
+};
+
+TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOnRandomPuzzles) {
+  for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const Puzzle puzzle = generate_unbounded_puzzle(seed);
+    if (puzzle.terrain.size() <= 121) check_puzzle(puzzle, 800);
+  }
+  EXPECT_LT(successor_count_, neighbor_count_);
+}
+
+TEST_F(PruningTest, OmitsOverAThirdOfTheSuccessorsOfADenseParkingLot) {
+  const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
+  check_puzzle(read_single_puzzle(directory / "parking-slide-70m.toml").puzzle, 20'000);
+  EXPECT_LT(3 * successor_count_, 2 * neighbor_count_);
+}
+
+}  // namespace
+}  // namespace neroli
