@@ -7,7 +7,7 @@
 
 #include "search/key_array.h"
 #include "search/run.h"
-#include "search/sorting_network.h"
+#include "search/word_sort.h"
 
 namespace neroli {
 namespace {
@@ -18,7 +18,7 @@ constexpr std::size_t kMaxComparisonSortSize = 8;
 // above the index, sorts those single words, and recurses on ties. Writes the distinct keys to
 // `output` and returns their end.
 KeyWord* sort_wide_keys(std::span<KeyWord> entries, std::span<const KeyWord> keys,
-                        auto key_word_count, KeyBuffer& scratch, KeyWord* output) {
+                        auto key_word_count, SortScratch& scratch, KeyWord* output) {
   const int index_bit_count = std::bit_width(keys.size() / key_word_count);
   const KeyWord index_mask = (KeyWord{1} << index_bit_count) - 1;
   const auto get_key = [&](KeyWord entry) {
@@ -77,13 +77,13 @@ KeyWord* sort_wide_keys(std::span<KeyWord> entries, std::span<const KeyWord> key
 
 std::span<KeyWord> KeySorter::sort_unique_keys(std::span<KeyWord> keys) {
   if (keys.size() <= key_word_count_) return keys;
-  if (key_word_count_ == 1) return sort_unique_words(keys, network_scratch_);
+  if (key_word_count_ == 1) return sort_unique_words(keys, scratch_);
   const std::size_t key_count = keys.size() / key_word_count_;
   const std::span<KeyWord> entries(entries_.reserve_words(key_count), key_count);
   std::iota(entries.begin(), entries.end(), 0);
   KeyWord* sorted_keys = sorted_keys_.reserve_words(keys.size());
   const KeyWord* end = specialize_word_count(key_word_count_, [&](auto word_count) {
-    return sort_wide_keys(entries, keys, word_count, network_scratch_, sorted_keys);
+    return sort_wide_keys(entries, keys, word_count, scratch_, sorted_keys);
   });
   std::copy_n(sorted_keys, end - sorted_keys, keys.begin());
   return keys.first(end - sorted_keys);

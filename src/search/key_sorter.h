@@ -4,6 +4,7 @@
 #include <span>
 
 #include "search/key_buffer.h"
+#include "search/word_sort.h"
 
 namespace neroli {
 
@@ -17,7 +18,7 @@ class KeySorter {
 
  private:
   std::size_t key_word_count_;
-  KeyBuffer network_scratch_;
+  SortScratch scratch_;
   KeyBuffer entries_;
   KeyBuffer sorted_keys_;
 };

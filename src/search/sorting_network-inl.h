@@ -4,21 +4,23 @@
 // the minimum to the lower index, so rows past the end act as infinity and are never stored.
 // journal/block-sort.md compares it with VQSort.
 
-#include "search/sorting_network.h"
+// Included once per Highway target.
+#if defined(NEROLI_SEARCH_SORTING_NETWORK_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_SORTING_NETWORK_INL_H
+#undef NEROLI_SEARCH_SORTING_NETWORK_INL_H
+#else
+#define NEROLI_SEARCH_SORTING_NETWORK_INL_H
+#endif
+
+#include <hwy/highway.h>
 
 #include <algorithm>
 #include <bit>
 #include <limits>
 
-#undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "search/sorting_network.cc"
-#include <hwy/foreach_target.h>
-#include <hwy/highway.h>
-
-#include "search/simd_compress.h"
-
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
 
 template <typename Lane>
 class SortingNetwork {
@@ -211,72 +213,7 @@ class SortingNetwork {
   }
 };
 
-// Sorts the offsets of `words` from a base as values of type Lane, which is signed because AVX2 has
-// no unsigned 64-bit comparison.
-template <typename Lane>
-HWY_INLINE std::size_t sort_unique_offsets(std::span<KeyWord> words, KeyWord minimum,
-                                           KeyBuffer& scratch) {
-  using Network = SortingNetwork<Lane>;
-  constexpr std::size_t kTileSize = Network::kTileRowCount * Network::kLaneCount;
-  const KeyWord base = minimum - static_cast<KeyWord>(std::numeric_limits<Lane>::min());
-  const std::size_t size = words.size();
-  const std::size_t padded_size = hwy::RoundUpTo(size, kTileSize);
-  scratch.clear();
-  Lane* lanes = reinterpret_cast<Lane*>(scratch.reserve_words(padded_size));
-  for (std::size_t index = 0; index < size; ++index) {
-    lanes[index] = static_cast<Lane>(words[index] - base);
-  }
-  std::fill(lanes + size, lanes + padded_size, std::numeric_limits<Lane>::max());
-  Network::sort_rows(lanes, padded_size / Network::kLaneCount);
-
-  const WordTag tag;
-  const hn::Rebind<Lane, decltype(tag)> lane_tag;
-  const auto load_words = [&](std::size_t index) HWY_ATTR {
-    if constexpr (sizeof(Lane) == sizeof(KeyWord)) {
-      return hn::BitCast(tag, hn::LoadU(lane_tag, lanes + index));
-    } else {
-      return hn::BitCast(
-          tag, hn::PromoteTo(hn::RebindToSigned<WordTag>(), hn::LoadU(lane_tag, lanes + index)));
-    }
-  };
-  std::size_t count = 0;
-  std::size_t index = 0;
-  for (; index + hn::Lanes(tag) < size; index += hn::Lanes(tag)) {
-    const auto offsets = load_words(index);
-    const auto is_last = hn::Ne(offsets, load_words(index + 1));
-    count += store_compressed(hn::Add(offsets, hn::Set(tag, base)), is_last, &words[count]);
-  }
-  for (; index < size; ++index) {
-    words[count] = base + static_cast<KeyWord>(lanes[index]);
-    count += index + 1 == size || lanes[index] != lanes[index + 1] ? 1 : 0;
-  }
-  return count;
-}
-
-std::size_t sort_and_count_words(std::span<KeyWord> words, KeyBuffer& scratch) {
-  KeyWord minimum = words[0];
-  KeyWord maximum = words[0];
-  for (const KeyWord word : words) {
-    minimum = std::min(minimum, word);
-    maximum = std::max(maximum, word);
-  }
-  return maximum - minimum <= std::numeric_limits<std::uint32_t>::max()
-             ? sort_unique_offsets<std::int32_t>(words, minimum, scratch)
-             : sort_unique_offsets<std::int64_t>(words, minimum, scratch);
-}
-
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
-#if HWY_ONCE
-namespace neroli {
-
-HWY_EXPORT(sort_and_count_words);
-
-std::span<KeyWord> sort_unique_words(std::span<KeyWord> words, KeyBuffer& scratch) {
-  if (words.size() <= 1) return words;
-  return words.first(HWY_DYNAMIC_DISPATCH(sort_and_count_words)(words, scratch));
-}
-
-}  // namespace neroli
 #endif

@@ -1,0 +1,184 @@
+// Quicksort down to parts that fit the first-level cache, then a sorting network on each part.
+
+#include "search/word_sort.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <limits>
+#include <type_traits>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/word_sort.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "search/simd_compress.h"
+#include "search/sorting_network-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+constexpr std::size_t kMaxNetworkSize = 1024;
+
+// Sorts the offsets of `words` from a base as values of type Lane, which is signed because AVX2 has
+// no unsigned 64-bit comparison.
+template <typename Lane>
+HWY_INLINE std::size_t sort_unique_offsets(std::span<const KeyWord> words, KeyWord minimum,
+                                           KeyWord* output, KeyBuffer& scratch) {
+  using Network = SortingNetwork<Lane>;
+  constexpr std::size_t kTileSize = Network::kTileRowCount * Network::kLaneCount;
+  const KeyWord base = minimum - static_cast<KeyWord>(std::numeric_limits<Lane>::min());
+  const std::size_t size = words.size();
+  const std::size_t padded_size = hwy::RoundUpTo(size, kTileSize);
+  Lane* lanes = reinterpret_cast<Lane*>(scratch.reserve_words(padded_size));
+  for (std::size_t index = 0; index < size; ++index) {
+    lanes[index] = static_cast<Lane>(words[index] - base);
+  }
+  std::fill(lanes + size, lanes + padded_size, std::numeric_limits<Lane>::max());
+  Network::sort_rows(lanes, padded_size / Network::kLaneCount);
+
+  const WordTag tag;
+  const hn::Rebind<Lane, decltype(tag)> lane_tag;
+  const auto load_words = [&](std::size_t index) HWY_ATTR {
+    if constexpr (sizeof(Lane) == sizeof(KeyWord)) {
+      return hn::BitCast(tag, hn::LoadU(lane_tag, lanes + index));
+    } else {
+      return hn::BitCast(
+          tag, hn::PromoteTo(hn::RebindToSigned<WordTag>(), hn::LoadU(lane_tag, lanes + index)));
+    }
+  };
+  std::size_t count = 0;
+  std::size_t index = 0;
+  for (; index + hn::Lanes(tag) < size; index += hn::Lanes(tag)) {
+    const auto offsets = load_words(index);
+    const auto is_last = hn::Ne(offsets, load_words(index + 1));
+    count += store_compressed(hn::Add(offsets, hn::Set(tag, base)), is_last, output + count);
+  }
+  for (; index < size; ++index) {
+    output[count] = base + static_cast<KeyWord>(lanes[index]);
+    count += index + 1 == size || lanes[index] != lanes[index + 1] ? 1 : 0;
+  }
+  return count;
+}
+
+// Writes the distinct words, ascending, to `output`, which may overlap them. Returns their count.
+std::size_t sort_with_network(std::span<const KeyWord> words, KeyWord* output, KeyBuffer& scratch) {
+  KeyWord minimum = words[0];
+  KeyWord maximum = words[0];
+  for (const KeyWord word : words) {
+    minimum = std::min(minimum, word);
+    maximum = std::max(maximum, word);
+  }
+  return maximum - minimum <= std::numeric_limits<std::uint32_t>::max()
+             ? sort_unique_offsets<std::int32_t>(words, minimum, output, scratch)
+             : sort_unique_offsets<std::int64_t>(words, minimum, output, scratch);
+}
+
+// Returns the median of evenly spaced samples.
+KeyWord choose_pivot(std::span<const KeyWord> words) {
+  constexpr std::size_t kSampleCount = 9;
+  std::array<KeyWord, kSampleCount> samples{};
+  const std::size_t stride = words.size() / kSampleCount;
+  for (std::size_t index = 0; index < kSampleCount; ++index)
+    samples[index] = words[(index * stride) + (stride / 2)];
+  const auto get_median = [](KeyWord first, KeyWord second, KeyWord third) {
+    return std::max(std::min(first, second), std::min(std::max(first, second), third));
+  };
+  return get_median(get_median(samples[0], samples[3], samples[6]),
+                    get_median(samples[1], samples[4], samples[7]),
+                    get_median(samples[2], samples[5], samples[8]));
+}
+
+// Moves the lanes that are not in `mask_bits` to the front, and the others to the back.
+HWY_INLINE hn::Vec<WordTag> partition_lanes(hn::Vec<WordTag> words,
+                                            [[maybe_unused]] std::size_t mask_bits) {
+#if HWY_TARGET == HWY_SCALAR
+  return words;
+#else
+  // AVX2 permutes only 32-bit lanes by a variable index.
+  using Index = std::conditional_t<HWY_TARGET <= HWY_AVX3, std::uint8_t, std::uint32_t>;
+  constexpr std::size_t kIndexesPerLane = HWY_TARGET <= HWY_AVX3 ? 1 : 2;
+  alignas(64) static constexpr auto kPermutations = [] {
+    std::array<std::array<Index, kWordLaneCount * kIndexesPerLane>, 1 << kWordLaneCount>
+        permutations{};
+    for (std::size_t mask = 0; mask < permutations.size(); ++mask) {
+      std::size_t count = 0;
+      for (const std::size_t side : {0, 1}) {
+        for (Index index = 0; index < kWordLaneCount * kIndexesPerLane; ++index) {
+          if ((mask >> (index / kIndexesPerLane) & 1) == side) permutations[mask][count++] = index;
+        }
+      }
+    }
+    return permutations;
+  }();
+#if HWY_TARGET <= HWY_AVX3
+  return hn::TableLookupLanes(
+      words, hn::IndicesFromVec(WordTag(), load_bytes(kPermutations[mask_bits].data())));
+#else
+  const hn::Repartition<Index, WordTag> half_tag;
+  const auto indexes = hn::SetTableIndices(half_tag, kPermutations[mask_bits].data());
+  return hn::BitCast(WordTag(), hn::TableLookupLanes(hn::BitCast(half_tag, words), indexes));
+#endif
+#endif
+}
+
+// Writes the words up to `pivot`, then the others, to `output`. Returns the count of the former.
+std::size_t partition_around(std::span<const KeyWord> words, KeyWord pivot, KeyWord* output) {
+  const WordTag tag;
+  KeyWord* low_end = output;
+  KeyWord* high_start = output + words.size();
+  std::size_t index = 0;
+#pragma GCC unroll 2
+  for (; index + (2 * kWordLaneCount) <= words.size(); index += kWordLaneCount) {
+    const auto lanes = hn::LoadU(tag, &words[index]);
+    const unsigned high_bits = get_mask_bits(hn::Gt(lanes, hn::Set(tag, pivot)));
+    const auto partitioned = partition_lanes(lanes, high_bits);
+    hn::StoreU(partitioned, tag, low_end);
+    hn::StoreU(partitioned, tag, high_start - kWordLaneCount);
+    low_end += kWordLaneCount - std::popcount(high_bits);
+    high_start -= std::popcount(high_bits);
+  }
+  for (const KeyWord word : words.subspan(index)) {
+    *low_end = high_start[-1] = word;
+    low_end += static_cast<std::size_t>(word <= pivot);
+    high_start -= static_cast<std::size_t>(word > pivot);
+  }
+  return low_end - output;
+}
+
+// Like sort_with_network. `spare` has as many words as `words`; the two swap roles at each level.
+// The network also takes over after `level_limit` levels, which bounds the cost of bad pivots.
+std::size_t sort_part(std::span<KeyWord> words, KeyWord* spare, int level_limit, KeyWord* output,
+                      KeyBuffer& scratch) {
+  if (words.empty()) return 0;
+  if (words.size() <= kMaxNetworkSize || level_limit == 0)
+    return sort_with_network(words, output, scratch);
+  const std::size_t low_count = partition_around(words, choose_pivot(words), spare);
+  const std::span<KeyWord> parts(spare, words.size());
+  const std::size_t count =
+      sort_part(parts.first(low_count), words.data(), level_limit - 1, output, scratch);
+  return count + sort_part(parts.subspan(low_count), words.data() + low_count, level_limit - 1,
+                           output + count, scratch);
+}
+
+std::size_t sort_and_count_words(std::span<KeyWord> words, SortScratch& scratch) {
+  return sort_part(words, scratch.partitions.reserve_words(words.size()),
+                   std::bit_width(words.size()), words.data(), scratch.network);
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neroli {
+
+HWY_EXPORT(sort_and_count_words);
+
+std::span<KeyWord> sort_unique_words(std::span<KeyWord> words, SortScratch& scratch) {
+  if (words.size() <= 1) return words;
+  return words.first(HWY_DYNAMIC_DISPATCH(sort_and_count_words)(words, scratch));
+}
+
+}  // namespace neroli
+#endif
