@@ -24,27 +24,6 @@ constexpr std::size_t kRemoteWordLimit = 64 << 10;
 // An upper estimate of all scratch memory per input word of a block.
 constexpr std::size_t kScratchBytesPerWord = 128;
 
-// Removes the keys of `known`, a concatenation of ascending sequences, from the ascending `keys`.
-std::span<KeyWord> subtract_keys(std::span<KeyWord> keys, std::span<const KeyWord> known) {
-  while (!known.empty()) {
-    const std::span<const KeyWord> sequence(known.begin(), std::ranges::is_sorted_until(known));
-    known = known.subspan(sequence.size());
-    std::size_t index = 0;
-    std::size_t count = 0;
-    for (std::size_t known_index = 0; index < keys.size() && known_index < sequence.size();) {
-      const KeyWord key = keys[index];
-      const KeyWord known_key = sequence[known_index];
-      keys[count] = key;
-      count += static_cast<std::size_t>(key < known_key);
-      index += static_cast<std::size_t>(key <= known_key);
-      known_index += static_cast<std::size_t>(key >= known_key);
-    }
-    std::copy(keys.begin() + index, keys.end(), keys.begin() + count);
-    keys = keys.first(count + keys.size() - index);
-  }
-  return keys;
-}
-
 class BlockStepper final : public DepthStepper {
  public:
   BlockStepper(std::shared_ptr<const PositionSpace> space, std::size_t scratch_byte_limit)
@@ -114,13 +93,7 @@ class BlockStepper final : public DepthStepper {
   // can be one of their successors.
   void complete_block(Task& task) {
     const bool has_candidates = candidate_keys_.get_size() > 0;
-    if (key_word_count_ == 1) {
-      auto keys = sorter_.sort_unique_keys(candidate_keys_.get_words());
-      keys = subtract_keys(subtract_keys(keys, older_keys_.get_words()), current_keys_.get_words());
-      if (!is_bipartite_) keys = subtract_keys(keys, previous_keys_.get_words());
-      current_keys_.append_words(keys);
-      task.admitted_writer.append_keys(keys);
-    } else if (is_bipartite_) {
+    if (is_bipartite_) {
       // Parity keeps candidates out of depth d - 1 and successors out of depth d, so two tables of
       // half the size suffice.
       if (has_candidates) {
@@ -165,20 +138,11 @@ class BlockStepper final : public DepthStepper {
       task.output.expanded_count += batch.size() / key_word_count_;
       task.output.successor_count += successors.size() / key_word_count_;
       goal_keys_.append_words(goal_keys);
-      const auto local_keys = partition_keys(successors, key_word_count_, block, remote_keys_);
-      if (key_word_count_ == 1) {
-        next_keys_.append_words(local_keys);
-      } else {
-        table_.insert_keys(local_keys, next_keys_);
-      }
+      table_.insert_keys(partition_keys(successors, key_word_count_, block, remote_keys_),
+                         next_keys_);
       if (remote_keys_.get_size() >= remote_word_limit_) flush_remote_keys(task);
     }
-    auto keys = sorter_.sort_unique_keys(next_keys_.get_words());
-    if (key_word_count_ == 1) {
-      keys = subtract_keys(keys, previous_keys_.get_words());
-      if (!is_bipartite_) keys = subtract_keys(keys, current_keys_.get_words());
-    }
-    task.accepted_writer.append_keys(keys);
+    task.accepted_writer.append_keys(sorter_.sort_unique_keys(next_keys_.get_words()));
     record_goals(task);
   }
 
