@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/engine.pb.h"
+#include "engine/memory_plan.h"
+#include "engine/run_store.h"
+#include "puzzle/puzzle.h"
+#include "search/depth_step.h"
+#include "search/position_space.h"
+
+namespace neroli {
+
+// What all searches on a node share. Thread-safe.
+struct NodeResources {
+  SearchTuning tuning;
+  MemoryPlan memory;
+  NodeId node_id = 0;
+  std::size_t node_count = 1;
+  std::shared_ptr<RunStore> run_store;
+};
+
+// The constants of one attempt on one node. Background work keeps it alive.
+struct AttemptContext {
+  // Throws InputError if the invitation's puzzle is invalid.
+  AttemptContext(NodeResources node, std::string job_id, const wire::Invite& invite);
+
+  NodeResources node;
+  std::string job_id;
+  wire::Invite invite;
+  Puzzle puzzle;
+  std::shared_ptr<const PositionSpace> space;
+};
+
+// Keeps steppers, and their scratch memory, between tasks. Thread-safe.
+class StepperPool {
+ public:
+  StepOutput run_step(const AttemptContext& context, const StepInput& input);
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<DepthStepper>> idle_steppers_;
+};
+
+wire::Failure create_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id,
+                             const std::string& detail);
+
+// Runs `work`, and converts a StorageError or a CorruptDataError to this node's failure.
+std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function<void()>& work);
+
+}  // namespace neroli

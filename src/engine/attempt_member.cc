@@ -1,0 +1,340 @@
+#include "engine/attempt_member.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "engine/search_state.h"
+#include "engine/shard_policy.h"
+#include "engine/thin_rounds.h"
+
+namespace neroli {
+
+AttemptMember::AttemptMember(Environment& environment, const NodeResources& node,
+                             ShardStore& shard_store, std::string job_id, wire::Invite invite,
+                             std::shared_ptr<JobCounters> counters)
+    : environment_(environment),
+      node_(node),
+      shard_store_(shard_store),
+      job_id_(std::move(job_id)),
+      invite_(std::move(invite)),
+      counters_(std::move(counters)),
+      links_(environment, node, invite_.attempt_id(), counters_) {}
+
+std::shared_ptr<const AttemptContext> AttemptMember::get_context() {
+  if (!context_) context_ = std::make_shared<AttemptContext>(node_, job_id_, invite_);
+  return context_;
+}
+
+void AttemptMember::start_search(wire::SearchState state, Run start_run) {
+  run_and_advance([&] {
+    table_ = std::make_shared<MemberTable>(get_context(), 0, std::move(state), Layout{});
+    table_->add_run(kAcceptedRole, node_.run_store->add_run(std::move(start_run)));
+  });
+}
+
+void AttemptMember::accept_join(wire::Join join) {
+  run_and_advance([&] { pending_join_ = std::make_unique<wire::Join>(std::move(join)); });
+}
+
+void AttemptMember::resume() {
+  run_and_advance([&] { is_paused_ = false; });
+}
+
+void AttemptMember::fail_attempt(const wire::Failure& failure) {
+  if (failure_) return;
+  failure_ = std::make_unique<wire::Failure>(failure);
+  if (round_) counters_->unreported = table_->get_report().counters();
+  links_.close_links(failure);
+  round_ = nullptr;
+  table_ = nullptr;
+  tick_timer_ = nullptr;
+  unread_frames_.clear();
+  if (observer_ != nullptr) observer_->handle_failure(failure);
+}
+
+void AttemptMember::receive_frame(NodeId sender, Frame frame) {
+  const FrameKind kind = frame.trailer.kind;
+  if (failure_ && kind != FrameKind::kFailure) {
+    send_failure_frame(*environment_.network, sender, invite_.attempt_id(), *failure_);
+  }
+  run_and_advance([&] {
+    if (kind == FrameKind::kFailure) {
+      fail_attempt(parse_engine_message<wire::Failure>(frame.payload));
+    } else if (const auto failure = links_.receive_frame(sender, frame)) {
+      fail_attempt(*failure);
+    } else if (kind == FrameKind::kJoin) {
+      pending_join_ = std::make_unique<wire::Join>(parse_engine_message<wire::Join>(frame.payload));
+    } else if (kind == FrameKind::kParcels || kind == FrameKind::kEndMarker) {
+      unread_frames_.emplace_back(sender, std::move(frame));
+    }
+  });
+}
+
+void AttemptMember::handle_disconnect(NodeId peer) {
+  if (const auto failure = links_.handle_disconnect(peer)) fail_attempt(*failure);
+}
+
+void AttemptMember::run_and_advance(const std::function<void()>& action) {
+  if (failure_) return;
+  const std::shared_ptr<AttemptMember> self = shared_from_this();
+  const auto failure = capture_failure(node_.node_id, [&] {
+    action();
+    while (!failure_ && advance_once()) {
+    }
+  });
+  if (failure) fail_attempt(*failure);
+  schedule_tick();
+}
+
+bool AttemptMember::advance_once() {
+  if (!table_) {
+    if (!pending_join_) return false;
+    install_join(*std::exchange(pending_join_, nullptr));
+    return true;
+  }
+  if (is_table_lent_ || is_paused_) return false;
+  if (!round_) {
+    begin_round();
+    return true;
+  }
+  read_frames();
+  start_tasks();
+  if (!round_->has_reported && round_->finished_task_count == round_->plan.tasks.size()) {
+    send_report();
+  }
+  const std::optional<wire::RoundSummary> summary = round_->exchange->advance_stages();
+  if (unspilled_bytes_ > node_.memory.queue_bytes) return false;
+  round_->exchange->grant_credits();
+  if (summary) end_round(*summary);
+  return summary.has_value();
+}
+
+void AttemptMember::install_join(const wire::Join& join) {
+  if (join.state().round() < next_round_) return;
+  const auto& members = join.state().members();
+  const auto member = std::find_if(members.begin(), members.end(), [&](const wire::MemberId& id) {
+    return id.node_id() == node_.node_id && id.boot_id() == environment_.boot_id;
+  });
+  if (member == members.end()) throw CorruptDataError("the join does not list this node's boot ID");
+  const auto slot = static_cast<Slot>(member - members.begin());
+  for (int index = 0; index < join.shard_loaders_size(); ++index) {
+    if (join.shard_loaders(index) != slot) continue;
+    auto shard = shard_store_.find_shard(job_id_, join.checkpoint_id(), index);
+    if (!shard) throw CorruptDataError(fmt::format("checkpoint shard {} is missing", index));
+    load_tasks_.emplace_back(LoadTask{std::move(shard)});
+  }
+  record_probe("engine.join");
+  table_ = std::make_shared<MemberTable>(get_context(), slot, join.state(),
+                                         decode_layout(join.layout()));
+}
+
+void AttemptMember::begin_round() {
+  if (table_->is_thin_round()) {
+    start_thin_rounds();
+    return;
+  }
+  round_ = std::make_unique<Round>();
+  round_->start_time = environment_.clock->get_time();
+  round_->plan = table_->plan_round();
+  for (RoundTask& task : std::exchange(load_tasks_, {}))
+    round_->plan.tasks.push_back(std::move(task));
+  round_->exchange = std::make_unique<RoundExchange>(
+      links_, node_, table_->get_state(), table_->get_layout().grid, table_->get_slot(),
+      [this](RunRole role, Run run) { receive_parcel(role, std::move(run)); });
+  save_shards(std::move(round_->plan.shards));
+}
+
+void AttemptMember::start_thin_rounds() {
+  struct Outcome {
+    std::vector<Shard> shards;
+    std::optional<wire::Failure> failure;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  is_table_lent_ = true;
+  environment_.compute_executor->submit_work(
+      [outcome, table = table_, additions = collect_node_report(), node_id = node_.node_id] {
+        outcome->failure =
+            capture_failure(node_id, [&] { run_thin_rounds(*table, additions, outcome->shards); });
+      },
+      [this, outcome, self = shared_from_this()] {
+        if (outcome->failure) fail_attempt(*outcome->failure);
+        run_and_advance([&] {
+          is_table_lent_ = false;
+          save_shards(std::move(outcome->shards));
+          publish_round_end({}, {});
+        });
+      });
+}
+
+void AttemptMember::read_frames() {
+  const std::uint64_t round = table_->get_state().round();
+  for (auto& [sender, frame] : std::exchange(unread_frames_, {})) {
+    if (frame.trailer.round > round) {
+      unread_frames_.emplace_back(sender, std::move(frame));
+    } else {
+      round_->exchange->receive_frame(sender, frame);
+    }
+  }
+}
+
+void AttemptMember::start_tasks() {
+  // A few queued tasks keep the workers busy while this thread handles a completion.
+  const std::size_t worker_count = node_.memory.worker_count;
+  const bool has_idle_threads = worker_count < environment_.compute_executor->get_thread_count();
+  const std::size_t max_task_count = worker_count + (has_idle_threads ? 0 : (worker_count + 1) / 2);
+  Round& round = *round_;
+  while (round.started_task_count < round.plan.tasks.size() &&
+         round.started_task_count < round.finished_task_count + max_task_count &&
+         links_.get_queued_bytes() <= node_.memory.queue_bytes) {
+    const auto run = std::make_shared<TaskRun>();
+    run->task = std::move(round.plan.tasks[round.started_task_count++]);
+    environment_.compute_executor->submit_work(
+        [run, input = round.plan.input, node_id = node_.node_id] {
+          run->failure =
+              capture_failure(node_id, [&] { run->result = execute_task(*input, run->task); });
+        },
+        [this, run, self = shared_from_this()] { finish_task(*run); });
+  }
+}
+
+void AttemptMember::finish_task(TaskRun& run) {
+  if (run.failure) {
+    const auto* load_task = std::get_if<LoadTask>(&run.task);
+    if (load_task != nullptr && run.failure->cause() == wire::FAILURE_CAUSE_CORRUPT) {
+      record_probe("engine.corrupt_checkpoint_shard");
+      shard_store_.remove_shard(*load_task->shard);
+    }
+    fail_attempt(*run.failure);
+  }
+  if (failure_) {
+    add_sum(counters_->pending, kLateExpansionCounter,
+            get_sum(run.result.summary.counters(), kExpandedCounter));
+  }
+  run_and_advance([&] {
+    ++round_->finished_task_count;
+    table_->add_result(run.result);
+    for (const auto& [destination, parcels] : run.result.parcels) {
+      round_->exchange->send_parcels(destination, parcels);
+    }
+  });
+}
+
+void AttemptMember::receive_parcel(RunRole role, Run run) {
+  const std::size_t size = run.payload.size();
+  const std::shared_ptr<StoredRun> stored = node_.run_store->add_run(std::move(run));
+  table_->add_run(role, stored);
+  if (!node_.run_store->is_over_limit()) return;
+  struct Outcome {
+    std::uint64_t spilled_bytes = 0;
+    std::optional<wire::Failure> failure;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  unspilled_bytes_ += size;
+  environment_.file_executor->submit_work(
+      [outcome, stored, run_store = node_.run_store, node_id = node_.node_id] {
+        outcome->failure = capture_failure(
+            node_id, [&] { outcome->spilled_bytes = run_store->spill_if_over_limit(*stored); });
+      },
+      [this, outcome, size, self = shared_from_this()] {
+        add_sum(counters_->pending, kSpilledByteCounter, outcome->spilled_bytes);
+        if (outcome->failure) fail_attempt(*outcome->failure);
+        run_and_advance([&] { unspilled_bytes_ -= size; });
+      });
+}
+
+void AttemptMember::send_report() {
+  round_->has_reported = true;
+  const Duration busy_time = environment_.clock->get_time() - round_->start_time;
+  speed_.add_round(round_->plan.load, busy_time);
+  wire::RoundSummary& report = table_->get_report();
+  merge_summary(report, collect_node_report());
+  report.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
+  report.add_capacities(speed_.get_capacity());
+  round_->exchange->send_report(report);
+  round_->plan.input = nullptr;
+}
+
+wire::RoundSummary AttemptMember::collect_node_report() {
+  wire::RoundSummary report =
+      observer_ != nullptr ? observer_->take_directives() : wire::RoundSummary();
+  report.mutable_counters()->Swap(&counters_->pending);
+  add_sum(*report.mutable_counters(), kPendingSaveCounter,
+          shard_store_.count_pending_saves(job_id_));
+  report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
+  return report;
+}
+
+void AttemptMember::end_round(const wire::RoundSummary& summary) {
+  const Duration elapsed = environment_.clock->get_time() - round_->start_time;
+  const std::uint32_t old_width = table_->get_layout().grid.get_width();
+  table_->end_round(summary);
+  round_ = nullptr;
+  if (!is_search_ended(table_->get_state())) send_joins(old_width);
+  publish_round_end(summary, elapsed);
+}
+
+void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duration elapsed) {
+  const std::shared_ptr<MemberTable> table = table_;
+  const wire::SearchState& state = table->get_state();
+  next_round_ = state.round();
+  counters_->totals = state.counters();
+  counters_->unreported.Clear();
+  const auto& checkpoints = state.confirmed_checkpoints();
+  if (!checkpoints.empty() && checkpoints.rbegin()->id() != swept_checkpoint_id_) {
+    swept_checkpoint_id_ = checkpoints.rbegin()->id();
+    for (const auto& shard : shard_store_.list_shards(job_id_)) {
+      if (is_shard_set_obsolete(shard->footer.description().set(), state)) {
+        shard_store_.remove_shard(*shard);
+      }
+    }
+  }
+  if (is_search_ended(state) || table->get_slot() >= table->get_layout().grid.get_width()) {
+    table_ = nullptr;
+  }
+  if (observer_ != nullptr && !observer_->handle_round_end(state, summary, elapsed)) {
+    is_paused_ = true;
+    table->release_steppers();
+  }
+}
+
+void AttemptMember::send_joins(std::uint32_t old_width) {
+  const std::uint32_t width = table_->get_layout().grid.get_width();
+  if (table_->get_slot() + old_width >= width) return;
+  wire::Join join;
+  *join.mutable_state() = table_->get_state();
+  *join.mutable_layout() = encode_layout(table_->get_layout());
+  const Frame frame{{.kind = FrameKind::kJoin}, join.SerializeAsString()};
+  for (Slot slot = table_->get_slot() + old_width; slot < width; slot += old_width) {
+    const wire::MemberId& member = join.state().members(static_cast<int>(slot));
+    links_.add_peer(member);
+    links_.send_frame(member.node_id(), frame);
+  }
+}
+
+void AttemptMember::save_shards(std::vector<Shard> shards) {
+  for (Shard& shard : shards) {
+    shard_store_.save_shard(
+        std::move(shard),
+        choose_replica_node(table_->get_state(), table_->get_slot(), environment_.machines),
+        counters_);
+  }
+}
+
+void AttemptMember::schedule_tick() {
+  if (tick_timer_ || (!round_ && unread_frames_.empty())) return;
+  tick_timer_ = environment_.clock->start_timer(node_.tuning.tick_interval, [this] {
+    run_and_advance([this] {
+      tick_timer_ = nullptr;
+      // Frames for an idle member mean that its join is on its way, or lost.
+      unjoined_tick_count_ = !table_ && !unread_frames_.empty() ? unjoined_tick_count_ + 1 : 0;
+      if (unjoined_tick_count_ > 2 * node_.tuning.max_silent_tick_count) {
+        fail_attempt(create_failure(wire::FAILURE_CAUSE_LINK, node_.node_id, node_.node_id,
+                                    "no join has arrived"));
+      } else if (const auto failure = links_.handle_tick()) {
+        fail_attempt(*failure);
+      }
+    });
+  });
+}
+
+}  // namespace neroli

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "engine/attempt_links.h"
+#include "engine/member_table.h"
+#include "engine/round_exchange.h"
+#include "engine/shard_store.h"
+#include "engine/speed_estimate.h"
+
+namespace neroli {
+
+// The driver's view of its own member, which takes part in every round.
+class AttemptObserver {
+ public:
+  virtual ~AttemptObserver() = default;
+  // Returns the fields of the next report that only the driver sets.
+  virtual wire::RoundSummary take_directives() = 0;
+  // `summary` is empty after thin rounds. Returns false to pause until AttemptMember::resume.
+  virtual bool handle_round_end(const wire::SearchState& state, const wire::RoundSummary& summary,
+                                Duration elapsed) = 0;
+  virtual void handle_failure(const wire::Failure& failure) = 0;
+};
+
+// One node's part in one attempt. It is idle until it joins, runs rounds while its slot is below
+// the layout's width, and is then idle again. Rounds need no coordinator: every member derives the
+// next state and layout from the same merged reports. Any failure ends the attempt on all members.
+class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
+ public:
+  AttemptMember(Environment& environment, const NodeResources& node, ShardStore& shard_store,
+                std::string job_id, wire::Invite invite, std::shared_ptr<JobCounters> counters);
+
+  // Throws InputError if the invitation's puzzle is invalid.
+  std::shared_ptr<const AttemptContext> get_context();
+  void set_observer(AttemptObserver* observer) { observer_ = observer; }
+
+  // Starts at depth 0 as the only member. `state` comes from create_initial_state(start_run).
+  void start_search(wire::SearchState state, Run start_run);
+  // Ignores a repeated `join`.
+  void accept_join(wire::Join join);
+  void resume();
+  // Frees all runs and tells the other members. Only the first call has an effect.
+  void fail_attempt(const wire::Failure& failure);
+
+  void receive_frame(NodeId sender, Frame frame);
+  void handle_disconnect(NodeId peer);
+
+ private:
+  // The progress of the current round.
+  struct Round {
+    MemberTable::RoundPlan plan;
+    std::unique_ptr<RoundExchange> exchange;
+    TimePoint start_time;
+    std::size_t started_task_count = 0;
+    std::size_t finished_task_count = 0;
+    bool has_reported = false;
+  };
+
+  struct TaskRun {
+    RoundTask task;
+    TaskResult result;
+    std::optional<wire::Failure> failure;
+  };
+
+  // Runs `action`, then everything that has become possible. An error fails the attempt.
+  void run_and_advance(const std::function<void()>& action);
+  // Returns true if a further call can make progress.
+  bool advance_once();
+  void install_join(const wire::Join& join);
+  void begin_round();
+  void start_thin_rounds();
+  void read_frames();
+  void start_tasks();
+  void finish_task(TaskRun& run);
+  void receive_parcel(RunRole role, Run run);
+  void send_report();
+  wire::RoundSummary collect_node_report();
+  void end_round(const wire::RoundSummary& summary);
+  void publish_round_end(const wire::RoundSummary& summary, Duration elapsed);
+  void send_joins(std::uint32_t old_width);
+  void save_shards(std::vector<Shard> shards);
+  void schedule_tick();
+
+  Environment& environment_;
+  const NodeResources& node_;
+  ShardStore& shard_store_;
+  std::string job_id_;
+  wire::Invite invite_;
+  std::shared_ptr<JobCounters> counters_;
+  AttemptObserver* observer_ = nullptr;
+  std::shared_ptr<const AttemptContext> context_;
+  AttemptLinks links_;
+  std::unique_ptr<wire::Failure> failure_;
+
+  std::unique_ptr<wire::Join> pending_join_;
+  std::uint64_t next_round_ = 0;        // This member has ended all earlier rounds.
+  std::shared_ptr<MemberTable> table_;  // While the member is not idle.
+  std::vector<RoundTask> load_tasks_;
+  std::unique_ptr<Round> round_;
+  std::deque<std::pair<NodeId, Frame>> unread_frames_;  // Of this round or a later one.
+  bool is_table_lent_ = false;                          // A worker runs thin rounds on table_.
+  bool is_paused_ = false;
+  std::uint64_t unspilled_bytes_ = 0;
+  std::uint64_t swept_checkpoint_id_ = 0;
+  SpeedEstimate speed_;
+
+  std::unique_ptr<Timer> tick_timer_;
+  std::uint32_t unjoined_tick_count_ = 0;
+};
+
+}  // namespace neroli

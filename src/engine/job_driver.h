@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "engine/exclusion_list.h"
+#include "engine/recovery_plan.h"
+#include "engine/search_node.h"
+#include "engine/search_service.h"
+#include "engine/solution_tracer.h"
+
+namespace neroli {
+
+// Takes one job through as many attempts as it needs. It starts alone, invites the other nodes when
+// the frontier outgrows this one, requests checkpoints, traces the solution, and after a failure
+// resumes from the newest whole checkpoint.
+class JobDriver : public AttemptObserver, public std::enable_shared_from_this<JobDriver> {
+ public:
+  // `handle_end` runs just before the host learns the outcome, and may destroy the driver.
+  JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions, SearchRequest request,
+            std::function<void()> handle_end);
+
+  void start_job();
+  // No callback has an effect afterwards.
+  void stop_job();
+  [[nodiscard]] SearchProgress get_progress() const;
+
+ private:
+  enum class Turn : std::uint8_t { kNone, kRequested, kGranted };
+
+  // Everything that ends with an attempt. Callbacks hold it weakly.
+  struct Attempt {
+    wire::SearchCall invite_call;
+    std::shared_ptr<AttemptMember> member;
+    std::shared_ptr<SolutionTracer> tracer;
+    std::set<NodeId> member_ids;
+    wire::RoundSummary directives;
+    std::uint64_t checkpoint_id = 0;  // The checkpoint that it resumed from.
+    std::function<void()> continue_on_turn;
+    TimePoint next_invite_time;
+    TimePoint checkpoint_time;
+    std::uint64_t checkpoint_progress = 0;
+    bool has_failed = false;
+  };
+
+  wire::RoundSummary take_directives() override;
+  bool handle_round_end(const wire::SearchState& state, const wire::RoundSummary& summary,
+                        Duration elapsed) override;
+  void handle_failure(const wire::Failure& failure) override;
+
+  // Returns `callback`, made inert once the current attempt has ended.
+  template <typename Callback>
+  auto bind_to_attempt(Callback callback);
+
+  void begin_attempt(bool is_recovery);
+  void end_attempt();
+  void start_at_depth_zero();
+  void recover_attempt(const GatherReplies& replies);
+  void load_checkpoint(const LoadPlan& plan);
+  void prepare_state(wire::SearchState& state) const;
+  void request_turn();
+  void wait_for_turn(std::function<void()> action);
+  void invite_missing_nodes();
+  std::vector<wire::MemberId> enroll_members(const GatherReplies& replies);
+  [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
+  [[nodiscard]] bool is_checkpoint_due() const;
+  void start_trace();
+  void handle_disk_failure(const wire::Failure& failure);
+  void schedule_recovery(Duration delay);
+  void complete_if_ready();
+  void fail_job(std::string error);
+  void end_job(const std::function<void()>& report_outcome);
+
+  SearchNode& node_;
+  Environment& environment_;
+  const SearchTuning& tuning_;
+  SearchHost& host_;
+  ExclusionList& exclusions_;
+  SearchRequest request_;
+  std::function<void()> handle_end_;
+
+  std::shared_ptr<Attempt> attempt_;
+  wire::SearchState state_;  // At the end of the last round.
+  std::vector<KeyWord> solution_keys_;
+  std::vector<DepthTiming> timeline_;
+  std::uint32_t width_ = 1;
+  Turn turn_ = Turn::kNone;
+  std::string waiting_reason_;
+  std::set<std::uint64_t> rejected_checkpoint_ids_;
+  std::set<NodeId> diskless_node_ids_;
+  std::uint32_t fruitless_attempt_count_ = 0;  // Since the search last passed max_progress_.
+  std::uint64_t max_progress_ = 0;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,219 @@
+#include "engine/layout.h"
+
+#include <algorithm>
+#include <numeric>
+#include <queue>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/probe.h"
+#include "runtime/grid.h"
+
+namespace neroli {
+namespace {
+
+constexpr KeyWord kLastPrefix = ~KeyWord{0};
+// An owner beyond every width: the range joins the range before it.
+constexpr Slot kPrecedingOwner = ~Slot{0};
+
+struct Assignment {
+  PrefixInterval interval;
+  std::uint32_t value = 0;  // The share of an offer, then the slot that receives it.
+};
+
+std::vector<Assignment> list_assignments(const wire::IntervalList& list) {
+  std::vector<Assignment> assignments;
+  assignments.reserve(list.values_size());
+  for (int index = 0; index < list.values_size(); ++index) {
+    assignments.push_back({{list.firsts(index), list.lasts(index)}, list.values(index)});
+  }
+  return assignments;
+}
+
+// Returns `map` with the disjoint `assignments` applied. A range whose owner is not below `width`
+// joins the range before it.
+std::shared_ptr<const PartitionMap> apply_assignments(const PartitionMap& map,
+                                                      std::vector<Assignment> assignments,
+                                                      std::uint32_t width) {
+  std::ranges::sort(assignments, {}, [](const Assignment& entry) { return entry.interval.first; });
+  auto result = std::make_shared<PartitionMap>();
+  const auto append_range = [&](KeyWord first, Slot owner) {
+    if (owner >= width || owner == result->owners.back()) return;
+    if (first == 0) {
+      result->owners.back() = owner;
+    } else {
+      result->first_prefixes.push_back(first);
+      result->owners.push_back(owner);
+    }
+  };
+  std::size_t index = 0;
+  const auto copy_ranges = [&](KeyWord first, KeyWord last) {
+    while (index + 1 < map.owners.size() && map.first_prefixes[index + 1] <= first) ++index;
+    append_range(first, map.owners[index]);
+    while (index + 1 < map.owners.size() && map.first_prefixes[index + 1] <= last) {
+      ++index;
+      append_range(map.first_prefixes[index], map.owners[index]);
+    }
+  };
+  KeyWord next_prefix = 0;
+  for (const auto& [interval, owner] : assignments) {
+    if (interval.first > next_prefix) copy_ranges(next_prefix, interval.first - 1);
+    append_range(interval.first, owner);
+    if (interval.last == kLastPrefix) return result;
+    next_prefix = interval.last + 1;
+  }
+  copy_ranges(next_prefix, kLastPrefix);
+  return result;
+}
+
+std::shared_ptr<const PartitionMap> build_claimed_map(const wire::IntervalList& claims,
+                                                      std::uint32_t width) {
+  const std::vector<Assignment> assignments = list_assignments(claims);
+  KeyWord claimed_size = 0;  // All 2^64 prefixes wrap to zero.
+  for (const auto& [interval, slot] : assignments)
+    claimed_size += interval.last - interval.first + 1;
+  if (assignments.empty() || claimed_size != 0) {
+    throw CorruptDataError("the shards of the checkpoint do not cover all prefixes");
+  }
+  return apply_assignments({}, assignments, width);
+}
+
+// Sets next.output_map and next.incoming_shares.
+void assign_offers(const Layout& layout, const wire::RoundSummary& summary, Layout& next) {
+  next.output_map = next.input_map;
+  next.incoming_shares.assign(next.output_width, 0);
+  if (!summary.has_offers() && next.output_width >= next.input_width) return;
+
+  std::priority_queue<std::pair<std::int64_t, Slot>> deficits;
+  for (Slot slot = 0; slot < next.output_width; ++slot) {
+    const auto index = static_cast<int>(slot);
+    const std::int64_t share =
+        index < summary.retained_shares_size() ? summary.retained_shares(index) : 0;
+    deficits.emplace(layout.target_shares[slot] - share, slot);
+  }
+  const PartitionMap& map = *next.input_map;
+  std::vector<Assignment> offers = list_assignments(summary.offers());
+  std::ranges::stable_sort(offers, std::greater<>(), &Assignment::value);
+  for (auto& [interval, value] : offers) {
+    if (value == 0) {
+      value = kPrecedingOwner;
+      continue;
+    }
+    const auto [deficit, slot] = deficits.top();
+    deficits.pop();
+    deficits.emplace(deficit - value, slot);
+    const auto range = std::ranges::upper_bound(map.first_prefixes, interval.first);
+    if (slot != map.owners[range - map.first_prefixes.begin() - 1]) {
+      next.incoming_shares[slot] += value;
+    }
+    value = slot;
+  }
+  record_probe("engine.rebalance");
+  next.output_map = apply_assignments(map, std::move(offers), next.output_width);
+}
+
+// Widens early and narrows late, because each change moves most of the frontier.
+std::uint32_t choose_width(std::uint32_t width, const LayoutInput& input,
+                           const SearchTuning& tuning) {
+  const std::uint64_t useful_width =
+      input.frontier_size / (tuning.positions_per_thread * input.thread_count);
+  std::uint64_t new_width = width;
+  if (useful_width > width) {
+    // The first row fills before the others, whose members then join along their columns.
+    const std::size_t column_count = get_grid_column_count(input.node_count);
+    new_width = width < column_count ? std::min(4 * useful_width, column_count) : 4 * useful_width;
+  } else if (useful_width * 12 < width) {
+    new_width = 2 * useful_width;
+  }
+  new_width = std::max<std::uint64_t>(new_width, input.is_driver_diskless ? 2 : 1);
+  return round_down_width(std::min(new_width, input.member_count), input.node_count, tuning);
+}
+
+// A capacity of zero is not yet measured, and counts as the mean of the others.
+std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
+                                                 const wire::RoundSummary& summary,
+                                                 bool is_driver_diskless) {
+  std::vector<std::uint64_t> capacities(summary.capacities().begin(), summary.capacities().end());
+  const auto measured_count = capacities.size() - std::ranges::count(capacities, 0U);
+  const std::uint64_t mean =
+      measured_count == 0 ? 1 : std::reduce(capacities.begin(), capacities.end()) / measured_count;
+  capacities.resize(width);
+  std::ranges::replace(capacities, 0U, mean);
+  if (is_driver_diskless && width > 1) capacities[0] = 0;
+
+  const std::uint64_t total = std::reduce(capacities.begin(), capacities.end());
+  std::vector<std::uint32_t> shares(width);
+  for (Slot slot = 0; slot < width; ++slot) {
+    shares[slot] = static_cast<std::uint32_t>(capacities[slot] * kWholeShare / total);
+  }
+  return shares;
+}
+
+}  // namespace
+
+Layout advance_layout(const Layout& layout, const wire::RoundSummary& summary,
+                      const LayoutInput& input, const SearchTuning& tuning) {
+  if (input.member_count == 1 && !summary.has_claims()) return layout;
+  Layout next;
+  next.input_map = summary.has_claims() ? build_claimed_map(summary.claims(), layout.output_width)
+                                        : layout.output_map;
+  next.input_width = layout.output_width;
+  next.output_width = static_cast<std::uint32_t>(layout.target_shares.size());
+  assign_offers(layout, summary, next);
+  next.target_shares = compute_target_shares(choose_width(next.output_width, input, tuning),
+                                             summary, input.is_driver_diskless);
+  next.grid = choose_exchange_grid(std::max(next.input_width, next.output_width),
+                                   input.bytes_per_member, input.node_count, tuning);
+  return next;
+}
+
+Layout create_load_layout(std::uint32_t width, std::size_t node_count, const SearchTuning& tuning) {
+  Layout layout;
+  layout.input_width = width;
+  layout.output_width = width;
+  layout.target_shares.assign(width, kWholeShare / width);
+  layout.incoming_shares.assign(width, 0);
+  layout.grid = choose_exchange_grid(width, 0, node_count, tuning);
+  return layout;
+}
+
+std::vector<PrefixInterval> list_owned_intervals(const PartitionMap& map, Slot slot) {
+  std::vector<PrefixInterval> intervals;
+  for (std::size_t index = 0; index < map.owners.size(); ++index) {
+    if (map.owners[index] != slot) continue;
+    const bool is_last = index + 1 == map.owners.size();
+    intervals.push_back(
+        {map.first_prefixes[index], is_last ? kLastPrefix : map.first_prefixes[index + 1] - 1});
+  }
+  return intervals;
+}
+
+wire::LayoutRecord encode_layout(const Layout& layout) {
+  const auto copy_field = [](const auto& values, auto* field) {
+    field->Add(values.begin(), values.end());
+  };
+  wire::LayoutRecord record;
+  copy_field(layout.output_map->first_prefixes, record.mutable_first_prefixes());
+  copy_field(layout.output_map->owners, record.mutable_owners());
+  record.set_input_width(layout.input_width);
+  record.set_output_width(layout.output_width);
+  copy_field(layout.target_shares, record.mutable_target_shares());
+  copy_field(layout.incoming_shares, record.mutable_incoming_shares());
+  copy_field(layout.grid.get_radices(), record.mutable_radices());
+  return record;
+}
+
+Layout decode_layout(const wire::LayoutRecord& record) {
+  const auto copy_field = [](const auto& field) { return std::vector(field.begin(), field.end()); };
+  Layout layout;
+  layout.output_map = std::make_shared<PartitionMap>(
+      PartitionMap{copy_field(record.first_prefixes()), copy_field(record.owners())});
+  layout.input_width = record.input_width();
+  layout.output_width = record.output_width();
+  layout.target_shares = copy_field(record.target_shares());
+  layout.incoming_shares = copy_field(record.incoming_shares());
+  layout.grid = ExchangeGrid(copy_field(record.radices()));
+  return layout;
+}
+
+}  // namespace neroli

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "engine/engine.pb.h"
+#include "engine/exchange_grid.h"
+#include "engine/search_tuning.h"
+#include "search/depth_step.h"
+
+namespace neroli {
+
+// A share is a fraction of a round's total load, in units of 1 / kWholeShare.
+inline constexpr std::uint32_t kWholeShare = 1U << 22;
+
+// Who owns which prefixes in one round. Every member derives the same layout from the rounds'
+// summaries, with integer arithmetic. A round reads runs by input_map and sends everything that
+// outlives it by output_map, so a range changes its owner together with all its depths.
+struct Layout {
+  std::shared_ptr<const PartitionMap> input_map = std::make_shared<PartitionMap>();
+  std::shared_ptr<const PartitionMap> output_map = input_map;
+  std::uint32_t input_width = 1;  // Every owner is below its map's width.
+  std::uint32_t output_width = 1;
+  // By slot: the load that this round's offers aim for. Its size is the next output_width.
+  std::vector<std::uint32_t> target_shares{kWholeShare};
+  // By slot: the load that output_map moves to that slot.
+  std::vector<std::uint32_t> incoming_shares{0};
+  ExchangeGrid grid;  // Of width max(input_width, output_width).
+};
+
+// What the next layout depends on, besides the summary.
+struct LayoutInput {
+  std::uint64_t frontier_size = 0;
+  std::uint64_t bytes_per_member = 0;
+  std::size_t member_count = 1;
+  std::size_t node_count = 1;
+  std::uint32_t thread_count = 1;
+  bool is_driver_diskless = false;
+};
+
+// Returns the next round's layout: the offered ranges go to the slots that are furthest below
+// their targets, and the targets follow the frontier's size and the members' capacities.
+// Throws CorruptDataError if the claims of a load round do not cover all prefixes.
+Layout advance_layout(const Layout& layout, const wire::RoundSummary& summary,
+                      const LayoutInput& input, const SearchTuning& tuning);
+
+// Returns the layout of a round in which `width` members load a checkpoint.
+Layout create_load_layout(std::uint32_t width, std::size_t node_count, const SearchTuning& tuning);
+
+// Returns the ranges of `slot`, ascending.
+std::vector<PrefixInterval> list_owned_intervals(const PartitionMap& map, Slot slot);
+
+// A joining member owns nothing under input_map, so the record omits it.
+wire::LayoutRecord encode_layout(const Layout& layout);
+Layout decode_layout(const wire::LayoutRecord& record);
+
+}  // namespace neroli

@@ -1,0 +1,178 @@
+#include "engine/member_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/load_profile.h"
+#include "engine/range_offers.h"
+#include "engine/round_summary.h"
+#include "engine/search_state.h"
+
+namespace neroli {
+namespace {
+
+// The mean of kRoleLoads over a typical round's input.
+constexpr std::uint64_t kLoadPerKey = 3;
+
+bool overlaps_any(const PrefixInterval& bounds, std::span<const PrefixInterval> intervals) {
+  const auto next = std::ranges::lower_bound(intervals, bounds.first, {}, &PrefixInterval::last);
+  return next != intervals.end() && next->first <= bounds.last;
+}
+
+// Returns the bytes that a member sent in the round, without relayed bytes and shards.
+std::uint64_t estimate_bytes_per_member(const wire::RoundSummary& summary, std::uint32_t width) {
+  constexpr std::uint64_t kBytesPerSuccessor = 3;
+  return get_sum(summary.counters(), kSentSuccessorCounter) * kBytesPerSuccessor / width;
+}
+
+}  // namespace
+
+MemberTable::MemberTable(std::shared_ptr<const AttemptContext> context, Slot slot,
+                         wire::SearchState state, Layout layout)
+    : context_(std::move(context)),
+      slot_(slot),
+      state_(std::move(state)),
+      layout_(std::move(layout)) {}
+
+bool MemberTable::is_thin_round() const {
+  const NodeResources& node = context_->node;
+  const std::uint64_t max_key_count =
+      std::min(2 * node.tuning.min_task_key_count, node.memory.task_key_count);
+  return state_.action() == wire::ROUND_ACTION_STEP && !state_.saves_checkpoint() &&
+         layout_.grid.get_width() == 1 && layout_.target_shares.size() == 1 &&
+         compute_total_load(state_.expected_digests()) <= max_key_count * kLoadPerKey;
+}
+
+MemberTable::RoundPlan MemberTable::plan_round() {
+  auto input = std::make_shared<RoundInput>();
+  input->context = context_;
+  input->steppers = steppers_;
+  input->slot = slot_;
+  input->runs = std::exchange(runs_, {});
+  input->output_map = layout_.output_map;
+  const bool counts_goals = !state_.is_measuring_distance() && !state_.is_recount();
+  input->finds_smallest_goal = counts_goals && state_.goal_count() == 0;
+  input->collects_goals = counts_goals && context_->invite.find_hardest_start();
+
+  RoundPlan plan;
+  plan.input = input;
+  report_.Clear();
+  if (state_.action() == wire::ROUND_ACTION_STEP) {
+    plan_step(plan);
+  } else if (state_.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
+    for (const auto& run : input->runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
+  }
+  return plan;
+}
+
+void MemberTable::plan_step(RoundPlan& plan) {
+  const NodeResources& node = context_->node;
+  const std::vector<PrefixInterval> intervals = list_owned_intervals(*layout_.input_map, slot_);
+  const std::vector<PrefixInterval> next_intervals =
+      list_owned_intervals(*layout_.output_map, slot_);
+  plan_shards(plan, intervals);
+
+  const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, next_intervals);
+  plan_migration(plan, kPreviousRole, kOlderRole, lost_intervals);
+  plan_migration(plan, kAcceptedRole, kPreviousRole, lost_intervals);
+  plan_migration(plan, kGoalRole, kGoalRole, lost_intervals);
+  if (is_thin_round()) {
+    plan.tasks.emplace_back(StepTask{intervals});
+    return;
+  }
+
+  const std::uint64_t total_load = compute_total_load(state_.expected_digests());
+  const std::uint64_t max_load = node.memory.task_key_count * kLoadPerKey;
+  const std::uint64_t range_count =
+      layout_.target_shares.size() * node.tuning.ranges_per_member / layout_.input_width;
+  const std::uint64_t part_count =
+      total_load / layout_.input_width / max_load + 6 * node.memory.worker_count + range_count;
+  const LoadProfile profile(plan.input->runs, 1024 + 32 * part_count);
+  plan.load = profile.get_load({});
+  for (auto& task : divide_intervals(profile, intervals, node.memory.worker_count,
+                                     node.tuning.min_task_key_count * kLoadPerKey, max_load)) {
+    plan.tasks.emplace_back(StepTask{std::move(task)});
+  }
+  offer_ranges(layout_, slot_, intersect_intervals(intervals, next_intervals), profile, total_load,
+               node.tuning, report_);
+}
+
+void MemberTable::plan_migration(RoundPlan& plan, RunRole role, RunRole next_role,
+                                 std::span<const PrefixInterval> lost_intervals) {
+  const std::uint64_t max_key_count = context_->node.memory.task_key_count / 2;
+  std::uint64_t key_count = max_key_count;
+  for (const auto& run : plan.input->runs[role]) {
+    if (!overlaps_any(run->get_bounds(), lost_intervals)) {
+      add_run(next_role, run);
+      continue;
+    }
+    if (key_count >= max_key_count) {
+      plan.tasks.emplace_back(MigrationTask{next_role, {}});
+      key_count = 0;
+    }
+    std::get<MigrationTask>(plan.tasks.back()).runs.push_back(run);
+    key_count += run->get_digest().count;
+  }
+}
+
+void MemberTable::plan_shards(RoundPlan& plan, std::span<const PrefixInterval> intervals) const {
+  if (slot_ >= layout_.input_width) return;
+  const RunTable& runs = plan.input->runs;
+  const auto add_shard = [&](const wire::ShardSet& set) -> Shard& {
+    Shard& shard = plan.shards.emplace_back();
+    shard.footer.set_format_version(kShardFormatVersion);
+    shard.footer.set_key_encoding_version(kKeyEncodingVersion);
+    shard.footer.set_job_id(context_->job_id);
+    *shard.footer.mutable_description()->mutable_set() = set;
+    shard.footer.mutable_description()->set_index(slot_);
+    return shard;
+  };
+  if (state_.saves_trace_layer()) {
+    add_shard(*state_.trace_layers().rbegin()).runs[kPreviousRole] = runs[kPreviousRole];
+  }
+  if (state_.saves_checkpoint()) {
+    // The roles are those of the round that expands the last counted depth again.
+    Shard& shard = add_shard(state_.pending_checkpoint());
+    shard.is_checkpoint = true;
+    shard.runs[kPreviousRole] = runs[kOlderRole];
+    shard.runs[kAcceptedRole] = runs[kPreviousRole];
+    shard.runs[kGoalRole] = runs[kGoalRole];
+    for (const PrefixInterval& interval : intervals) {
+      append_interval(*shard.footer.mutable_intervals(), interval, 0);
+    }
+    if (slot_ == 0) *shard.footer.mutable_description()->mutable_manifest() = state_;
+  }
+}
+
+void MemberTable::add_run(RunRole role, std::shared_ptr<StoredRun> run) {
+  runs_[role].push_back(std::move(run));
+}
+
+void MemberTable::add_result(TaskResult& result) {
+  for (const RunRole role : kRunRoles) {
+    for (auto& run : result.local_runs[role]) add_run(role, std::move(run));
+  }
+  merge_summary(report_, result.summary);
+}
+
+void MemberTable::end_round(const wire::RoundSummary& summary) {
+  const bool was_measuring_distance = state_.is_measuring_distance();
+  advance_state(state_, summary, layout_.output_width, *context_);
+  if (state_.is_measuring_distance() && !was_measuring_distance) {
+    RunList goals = std::move(runs_[kGoalRole]);
+    runs_ = {};
+    runs_[kAcceptedRole] = std::move(goals);
+  }
+  const LayoutInput input{
+      .frontier_size = std::max(get_frontier_size(state_),
+                                get_digest(state_.expected_digests(), kAcceptedRole).count),
+      .bytes_per_member = estimate_bytes_per_member(summary, layout_.input_width),
+      .member_count = static_cast<std::size_t>(state_.members_size()),
+      .node_count = context_->node.node_count,
+      .thread_count = state_.thread_count(),
+      .is_driver_diskless = state_.is_driver_diskless()};
+  layout_ = advance_layout(layout_, summary, input, context_->node.tuning);
+  report_.Clear();
+}
+
+}  // namespace neroli

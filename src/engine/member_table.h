@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "engine/attempt_context.h"
+#include "engine/layout.h"
+#include "engine/round_task.h"
+#include "engine/shard.h"
+
+namespace neroli {
+
+// One member's slice of the transposition table, with its copy of the search state. It turns a
+// round into tasks and their results into a report, and performs no I/O itself. One thread at a
+// time may use it.
+class MemberTable {
+ public:
+  struct RoundPlan {
+    std::shared_ptr<const RoundInput> input;
+    std::vector<RoundTask> tasks;
+    std::vector<Shard> shards;  // To be saved.
+    std::uint64_t load = 0;
+  };
+
+  MemberTable(std::shared_ptr<const AttemptContext> context, Slot slot, wire::SearchState state,
+              Layout layout);
+
+  [[nodiscard]] Slot get_slot() const { return slot_; }
+  [[nodiscard]] const wire::SearchState& get_state() const { return state_; }
+  [[nodiscard]] const Layout& get_layout() const { return layout_; }
+  // The member's report on the current round, so far.
+  [[nodiscard]] wire::RoundSummary& get_report() { return report_; }
+
+  // Returns true if the next round is one task, on this member alone, and saves no checkpoint.
+  [[nodiscard]] bool is_thin_round() const;
+
+  // Moves the stored runs into the plan. Each round is one call of this, add_run or add_result for
+  // everything that it produces for this member, and one call of end_round.
+  RoundPlan plan_round();
+  void add_run(RunRole role, std::shared_ptr<StoredRun> run);
+  void add_result(TaskResult& result);
+  // Takes the merged reports of all members. Throws CorruptDataError.
+  void end_round(const wire::RoundSummary& summary);
+
+  // Frees the scratch memory of the workers.
+  void release_steppers() { steppers_ = std::make_shared<StepperPool>(); }
+
+ private:
+  void plan_step(RoundPlan& plan);
+  void plan_migration(RoundPlan& plan, RunRole role, RunRole next_role,
+                      std::span<const PrefixInterval> lost_intervals);
+  void plan_shards(RoundPlan& plan, std::span<const PrefixInterval> intervals) const;
+
+  std::shared_ptr<const AttemptContext> context_;
+  std::shared_ptr<StepperPool> steppers_ = std::make_shared<StepperPool>();
+  Slot slot_;
+  wire::SearchState state_;
+  Layout layout_;
+  RunTable runs_;  // Input of the next round.
+  wire::RoundSummary report_;
+};
+
+}  // namespace neroli

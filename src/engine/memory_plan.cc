@@ -1,0 +1,38 @@
+#include "engine/memory_plan.h"
+
+#include <algorithm>
+
+namespace neroli {
+namespace {
+
+constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
+// Code, connections, the job store and the HTTP server.
+constexpr std::uint64_t kProcessBytes = 32 * kMebibyte;
+// A task's loaded input, its output and the serialized copy, for a parking puzzle.
+constexpr std::uint64_t kTaskBytesPerKey = 16;
+
+}  // namespace
+
+MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_count,
+                       std::size_t node_count, const SearchTuning& tuning) {
+  const std::uint64_t available =
+      std::max(memory_limit_bytes, kProcessBytes + 16 * kMebibyte) - kProcessBytes;
+  const std::uint64_t peer_count = std::min<std::uint64_t>(node_count, 64);
+
+  MemoryPlan plan;
+  plan.worker_count = std::clamp<std::size_t>(available / (12 * kMebibyte), 1, thread_count);
+  plan.scratch_bytes = std::clamp(available / 4 / plan.worker_count, 2 * kMebibyte, 64 * kMebibyte);
+  plan.task_key_count =
+      std::min(available / 6 / plan.worker_count / kTaskBytesPerKey, tuning.max_task_key_count);
+  plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);
+  plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);
+  plan.queue_bytes = std::min(available / 32, 128 * tuning.max_frame_size);
+
+  const std::uint64_t buffer_bytes =
+      plan.worker_count * (plan.scratch_bytes + plan.task_key_count * kTaskBytesPerKey) +
+      peer_count * (plan.link_window_bytes + 2 * plan.frame_size) + 2 * plan.queue_bytes;
+  plan.run_bytes = tuning.run_memory_bytes.value_or((available - buffer_bytes) * 2 / 3);
+  return plan;
+}
+
+}  // namespace neroli

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "engine/search_tuning.h"
+
+namespace neroli {
+
+// How a node divides its memory limit. The sum leaves slack for the allocator.
+struct MemoryPlan {
+  std::size_t worker_count = 1;      // Tasks of one search that run at once.
+  std::size_t scratch_bytes = 0;     // Per worker.
+  std::uint64_t task_key_count = 0;  // Input keys per task, which bounds its output.
+  std::uint64_t run_bytes = 0;       // All jobs' runs; the excess spills to disk.
+  std::size_t frame_size = 0;
+  std::uint64_t link_window_bytes = 0;  // Unprocessed bytes that one peer may have sent.
+  std::uint64_t queue_bytes = 0;        // Bytes that wait for credit, and bytes that wait to spill.
+};
+
+MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_count,
+                       std::size_t node_count, const SearchTuning& tuning);
+
+}  // namespace neroli

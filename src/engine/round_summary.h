@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "engine/engine.pb.h"
+#include "engine/run_store.h"
+
+namespace neroli {
+
+// Indices into the `counters` of a RoundSummary and a SearchState.
+enum Counter : std::uint8_t {
+  kExpandedCounter,
+  kSuccessorCounter,
+  kSentSuccessorCounter,
+  kMessageCounter,
+  kByteCounter,
+  kShardByteCounter,
+  kSpilledByteCounter,
+  kGoalCounter,
+  kPendingSaveCounter,
+  kSaveMicrosecondCounter,
+  kMaxBusyMicrosecondCounter,
+  kMeanBusyMicrosecondCounter,
+  kRecoveryCounter,
+  kLateExpansionCounter,  // By tasks that ended after their attempt.
+};
+
+// An absent element reads as zero.
+using SumList = google::protobuf::RepeatedField<std::uint64_t>;
+
+std::uint64_t get_sum(const SumList& sums, int index);
+void add_sum(SumList& sums, int index, std::uint64_t value);
+void add_sums(SumList& sums, const SumList& addends);
+
+KeyDigest get_digest(const SumList& digests, RunRole role);
+void add_digest(SumList& digests, RunRole role, const KeyDigest& digest);
+
+void append_interval(wire::IntervalList& list, const PrefixInterval& interval, std::uint32_t value);
+
+// Merges the report of later slots into `summary`.
+void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later);
+
+}  // namespace neroli

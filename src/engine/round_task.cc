@@ -1,0 +1,123 @@
+#include "engine/round_task.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "engine/message_codec.h"
+#include "engine/round_summary.h"
+
+namespace neroli {
+namespace {
+
+void store_local_run(Run run, RunRole role, RunStore& run_store, TaskResult& result) {
+  StoredRun& stored = *result.local_runs[role].emplace_back(run_store.add_run(std::move(run)));
+  add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
+          run_store.spill_if_over_limit(stored));
+}
+
+void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult& result) {
+  if (owned.owner == input.slot) {
+    store_local_run(std::move(owned.run), role, *input.context->node.run_store, result);
+    return;
+  }
+  std::string& parcels = result.parcels[owned.owner];
+  const std::size_t start = parcels.size();
+  serialize_run(owned.run, parcels);
+  append_trailer(parcels, ParcelTrailer{static_cast<std::uint32_t>(parcels.size() - start),
+                                        static_cast<std::uint16_t>(owned.owner), role});
+  if (role == kCandidateRole) {
+    add_sum(*result.summary.mutable_counters(), kSentSuccessorCounter, owned.run.digest.count);
+  }
+}
+
+StepOutput run_step(const RoundInput& input, const StepTask& task) {
+  const PrefixInterval bounds{task.intervals.front().first, task.intervals.back().last};
+  std::vector<StoredRun::LoadedSlice> loaded_slices;
+  const auto load_slices = [&](RunRole role) {
+    std::vector<RunSlice> slices;
+    for (const auto& run : input.runs[role]) {
+      if (run->get_bounds().last < bounds.first || run->get_bounds().first > bounds.last) continue;
+      StoredRun::LoadedSlice loaded = run->load_slice(bounds);
+      if (loaded.slice.chunks.empty()) continue;
+      slices.push_back(loaded.slice);
+      loaded_slices.push_back(std::move(loaded));
+    }
+    return slices;
+  };
+  StepInput step;
+  step.intervals = task.intervals;
+  step.older = load_slices(kOlderRole);
+  step.previous = load_slices(kPreviousRole);
+  step.accepted = load_slices(kAcceptedRole);
+  step.candidates = load_slices(kCandidateRole);
+  step.partition_map = input.output_map.get();
+  step.find_smallest_goal = input.finds_smallest_goal;
+  step.collect_goals = input.collects_goals;
+  return input.steppers->run_step(*input.context, step);
+}
+
+void execute(const RoundInput& input, const StepTask& task, TaskResult& result) {
+  StepOutput output = run_step(input, task);
+  SumList& counters = *result.summary.mutable_counters();
+  add_sum(counters, kGoalCounter, output.goal_count);
+  add_sum(counters, kSuccessorCounter, output.successor_count);
+  add_sum(counters, kExpandedCounter, output.expanded_count);
+  SumList& read_digests = *result.summary.mutable_read_digests();
+  add_digest(read_digests, kCandidateRole, output.candidate_digest);
+  add_digest(read_digests, kAcceptedRole, output.accepted_digest);
+  add_digest(read_digests, kPreviousRole, output.previous_digest);
+  add_digest(read_digests, kOlderRole, output.older_digest);
+  if (const std::optional<Key>& key = output.smallest_goal) {
+    result.summary.mutable_selected_keys()->Add(key->begin(), key->end());
+  }
+  const auto route_runs = [&](std::vector<OwnedRun>& runs, RunRole role) {
+    for (OwnedRun& owned : runs) {
+      add_digest(*result.summary.mutable_written_digests(), role, owned.run.digest);
+      route_run(std::move(owned), role, input, result);
+    }
+  };
+  route_runs(output.next_candidates, kCandidateRole);
+  route_runs(output.next_accepted, kAcceptedRole);
+  route_runs(output.admitted, kPreviousRole);
+  route_runs(output.goals, kGoalRole);
+}
+
+void execute(const RoundInput& input, const MigrationTask& task, TaskResult& result) {
+  record_probe("engine.migrate_runs");
+  const std::size_t key_word_count = input.context->space->get_key_word_count();
+  for (const auto& run : task.runs) {
+    for (OwnedRun& part : split_run(*run->load_run(), *input.output_map, key_word_count)) {
+      route_run(std::move(part), task.role, input, result);
+    }
+  }
+}
+
+void execute(const RoundInput& input, const SelectionTask& task, TaskResult& result) {
+  const PositionSpace& space = *input.context->space;
+  std::vector<KeyWord> keys;
+  decode_slice(task.run->load_slice({}).slice, space.get_key_word_count(), keys);
+  add_digest(*result.summary.mutable_read_digests(), kOlderRole, task.run->get_digest());
+  const Key smallest = space.find_smallest_position(keys);
+  result.summary.mutable_selected_keys()->Add(smallest.begin(), smallest.end());
+}
+
+void execute(const RoundInput& input, const LoadTask& task, TaskResult& result) {
+  visit_shard_runs(
+      *task.shard, [](const PrefixInterval& /*bounds*/) { return true; },
+      [&](RunRole role, const Run& run) {
+        store_local_run(run, role, *input.context->node.run_store, result);
+      });
+  wire::IntervalList& claims = *result.summary.mutable_claims();
+  claims = task.shard->footer.intervals();
+  std::ranges::fill(*claims.mutable_values(), input.slot);
+}
+
+}  // namespace
+
+TaskResult execute_task(const RoundInput& input, const RoundTask& task) {
+  TaskResult result;
+  std::visit([&](const auto& alternative) { execute(input, alternative, result); }, task);
+  return result;
+}
+
+}  // namespace neroli

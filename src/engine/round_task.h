@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "engine/attempt_context.h"
+#include "engine/exchange_grid.h"
+#include "engine/run_store.h"
+#include "engine/shard.h"
+
+namespace neroli {
+
+// A parcel is one serialized run on its way to another slot, followed by this trailer.
+struct ParcelTrailer {
+  std::uint32_t size = 0;
+  std::uint16_t destination = 0;
+  std::uint16_t role = 0;
+};
+
+// What the tasks of one round share. Immutable, apart from the pool.
+struct RoundInput {
+  std::shared_ptr<const AttemptContext> context;
+  std::shared_ptr<StepperPool> steppers;
+  Slot slot = 0;
+  RunTable runs;
+  std::shared_ptr<const PartitionMap> output_map;
+  bool finds_smallest_goal = false;
+  bool collects_goals = false;
+};
+
+// Completes and expands the depth inside `intervals`.
+struct StepTask {
+  std::vector<PrefixInterval> intervals;
+};
+// Sends the keys of `runs` to their new owners, who read them in `role`.
+struct MigrationTask {
+  RunRole role = kOlderRole;
+  RunList runs;
+};
+// Reports the key with the smallest Position of a run in kOlderRole.
+struct SelectionTask {
+  std::shared_ptr<StoredRun> run;
+};
+// Reads one shard of a checkpoint, and claims its intervals.
+struct LoadTask {
+  std::shared_ptr<const Shard> shard;
+};
+using RoundTask = std::variant<StepTask, MigrationTask, SelectionTask, LoadTask>;
+
+struct TaskResult {
+  RunTable local_runs;                  // Input of the next round.
+  std::map<Slot, std::string> parcels;  // By destination.
+  wire::RoundSummary summary;
+};
+
+// Thread-safe and blocking. Throws CorruptDataError or StorageError.
+TaskResult execute_task(const RoundInput& input, const RoundTask& task);
+
+}  // namespace neroli

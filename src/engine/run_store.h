@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "runtime/file_system.h"
+#include "search/depth_step.h"
+#include "search/run.h"
+
+namespace neroli {
+
+// What a run is to the round that reads it. The first four are the fields of StepInput.
+enum RunRole : std::uint8_t { kOlderRole, kPreviousRole, kAcceptedRole, kCandidateRole, kGoalRole };
+inline constexpr std::array kRunRoles{kOlderRole, kPreviousRole, kAcceptedRole, kCandidateRole,
+                                      kGoalRole};
+
+class RunStore;
+
+// A run whose payload is in memory or in a spill file. Its index is always in memory. Thread-safe.
+class StoredRun {
+ public:
+  // A slice, with the buffers that it points into.
+  struct LoadedSlice {
+    RunSlice slice;
+    std::shared_ptr<const Run> run;
+    std::shared_ptr<const std::string> pages;
+  };
+
+  StoredRun(Run run, std::shared_ptr<std::atomic<std::uint64_t>> used_bytes);
+  StoredRun(const StoredRun&) = delete;
+  StoredRun& operator=(const StoredRun&) = delete;
+  ~StoredRun();
+
+  [[nodiscard]] const KeyDigest& get_digest() const { return digest_; }
+  [[nodiscard]] const PrefixInterval& get_bounds() const { return bounds_; }
+  // The returned run's payload can be empty.
+  [[nodiscard]] std::shared_ptr<const Run> get_index() const;
+
+  // Both can block, and throw CorruptDataError or StorageError.
+  [[nodiscard]] std::shared_ptr<const Run> load_run() const;
+  // Returns the chunks that overlap `interval`, which can be none.
+  [[nodiscard]] LoadedSlice load_slice(const PrefixInterval& interval) const;
+
+ private:
+  friend class RunStore;
+  struct SpillLocation;
+
+  KeyDigest digest_;
+  PrefixInterval bounds_;
+  std::shared_ptr<std::atomic<std::uint64_t>> used_bytes_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Run> run_;
+  std::shared_ptr<const SpillLocation> spill_;
+};
+
+using RunList = std::vector<std::shared_ptr<StoredRun>>;
+using RunTable = std::array<RunList, kRunRoles.size()>;
+
+// Accounts for the memory of a node's runs, and spills the excess. Thread-safe.
+class RunStore {
+ public:
+  RunStore(FileSystem& file_system, std::uint64_t byte_limit);
+
+  std::shared_ptr<StoredRun> add_run(Run run);
+  [[nodiscard]] bool is_over_limit() const { return *used_bytes_ > byte_limit_; }
+
+  // Moves the payload of `run` to disk if the store is over its limit. Returns the bytes written.
+  // Blocks, and throws StorageError. Only one thread may call it for a run.
+  std::uint64_t spill_if_over_limit(StoredRun& run);
+
+ private:
+  std::shared_ptr<File> get_spill_file();
+
+  FileSystem& file_system_;
+  std::uint64_t byte_limit_;
+  std::shared_ptr<std::atomic<std::uint64_t>> used_bytes_;
+  std::mutex mutex_;
+  std::weak_ptr<File> spill_file_;
+};
+
+}  // namespace neroli

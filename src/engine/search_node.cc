@@ -1,0 +1,199 @@
+#include "engine/search_node.h"
+
+#include <utility>
+
+#include "base/probe.h"
+
+namespace neroli {
+namespace {
+
+NodeResources create_resources(const Environment& environment, const SearchTuning& tuning) {
+  const MemoryPlan memory =
+      plan_memory(environment.memory_limit_bytes, environment.compute_executor->get_thread_count(),
+                  environment.get_node_count(), tuning);
+  return {tuning, memory, environment.node_id, environment.get_node_count(),
+          std::make_shared<RunStore>(*environment.file_system, memory.run_bytes)};
+}
+
+}  // namespace
+
+SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, const SearchTuning& tuning)
+    : environment_(environment),
+      gatherer_(gatherer),
+      resources_(create_resources(environment, tuning)),
+      shard_store_(environment, resources_) {
+  for (const Channel channel : {Channel::kSearchControl, Channel::kSearchData}) {
+    environment.network->set_message_handler(channel, [this](NodeId sender, std::string message) {
+      handle_message(sender, std::move(message));
+    });
+  }
+  environment.network->add_disconnect_handler([this](NodeId peer) {
+    for (const auto& [attempt_id, member] : members_) member->handle_disconnect(peer);
+  });
+  gatherer.set_handler(GatherService::kSearch,
+                       [this](NodeId origin, const std::string& payload, const Reply& reply) {
+                         auto call = parse_engine_message<wire::SearchCall>(payload);
+                         shard_store_.wait_until_ready([=, this, call = std::move(call)] {
+                           handle_call(origin, call, reply);
+                         });
+                       });
+}
+
+std::shared_ptr<JobCounters> SearchNode::get_counters(const std::string& job_id) {
+  return jobs_[job_id].counters;
+}
+
+std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_id,
+                                                         NodeId driver_id,
+                                                         const wire::Invite& invite) {
+  if (!members_.contains(invite.attempt_id())) {
+    end_attempt(std::exchange(jobs_[job_id].attempt_ids[driver_id], invite.attempt_id()));
+    members_[invite.attempt_id()] = std::make_shared<AttemptMember>(
+        environment_, resources_, shard_store_, job_id, invite, get_counters(job_id));
+  }
+  return members_.at(invite.attempt_id());
+}
+
+void SearchNode::end_attempt(std::uint64_t attempt_id) {
+  if (const auto entry = members_.extract(attempt_id)) {
+    entry.mapped()->fail_attempt(create_failure(wire::FAILURE_CAUSE_STOPPED, resources_.node_id,
+                                                resources_.node_id, "the attempt was ended"));
+  }
+}
+
+void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> targets,
+                            std::function<void(GatherReplies)> completion,
+                            std::function<bool(const GatherReplies&)> is_sufficient) {
+  std::string payload = call.SerializeAsString();
+  auto count_and_complete = [counters = get_counters(call.job_id()), request_size = payload.size(),
+                             node_id = resources_.node_id,
+                             completion = std::move(completion)](GatherReplies replies) {
+    for (const auto& [replier_id, reply] : replies) {
+      if (replier_id == node_id) continue;
+      add_sum(counters->pending, kByteCounter, request_size + reply.payload.size());
+      add_sum(counters->pending, kMessageCounter, 2);
+    }
+    completion(std::move(replies));
+  };
+  gatherer_.gather_replies({GatherService::kSearch, std::move(targets), std::move(payload),
+                            resources_.tuning.gather_timeout, std::move(is_sufficient)},
+                           std::move(count_and_complete));
+}
+
+void SearchNode::remove_job(const std::string& job_id) {
+  if (const auto job = jobs_.extract(job_id)) {
+    for (const auto& [driver_id, attempt_id] : job.mapped().attempt_ids) end_attempt(attempt_id);
+  }
+  shard_store_.remove_job(job_id);
+}
+
+void SearchNode::remove_jobs(const std::function<bool(const std::string&)>& is_ended) {
+  std::vector<std::string> job_ids = shard_store_.list_job_ids();
+  for (const auto& [job_id, job] : jobs_) job_ids.push_back(job_id);
+  for (const std::string& job_id : job_ids) {
+    if (is_ended(job_id)) remove_job(job_id);
+  }
+}
+
+void SearchNode::handle_message(NodeId sender, std::string message) {
+  const auto type = take_trailer<SearchMessageType>(message);
+  if (type != SearchMessageType::kAttemptFrame) {
+    shard_store_.get_transfers().handle_message(sender, type, std::move(message));
+    return;
+  }
+  const auto trailer = take_trailer<FrameTrailer>(message);
+  const bool is_failure = trailer.kind == FrameKind::kFailure;
+  const auto member = members_.find(trailer.attempt_id);
+  if (member != members_.end() &&
+      (is_failure || trailer.receiver_boot_id == environment_.boot_id)) {
+    member->second->receive_frame(sender, {trailer, std::move(message)});
+  } else if (!is_failure) {
+    record_probe("engine.frame_of_unknown_attempt");
+    send_failure_frame(*environment_.network, sender, trailer.attempt_id,
+                       create_failure(wire::FAILURE_CAUSE_STOPPED, resources_.node_id,
+                                      resources_.node_id, "the node does not know the attempt"));
+  }
+}
+
+void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
+  if (call.has_invite()) {
+    answer_invite(origin, call, reply);
+  } else if (call.has_copy_shards()) {
+    copy_shards(call, reply);
+  } else if (call.has_find_keys()) {
+    find_keys(call, reply);
+  } else if (const auto member = members_.find(call.join().attempt_id());
+             member != members_.end()) {
+    member->second->accept_join(call.join());
+    reply({});
+  }
+}
+
+void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
+  // The driver's own member exists already, and a late invitation must not replace its successor.
+  if (origin != resources_.node_id) accept_invite(call.job_id(), origin, call.invite());
+  wire::InviteReply answer;
+  if (call.invite().lists_shards()) {
+    for (const auto& shard : shard_store_.list_shards(call.job_id())) {
+      *answer.add_shards() = shard->footer.description();
+    }
+    *answer.mutable_counters() = get_counters(call.job_id())->totals;
+    *answer.mutable_unreported_counters() = get_counters(call.job_id())->unreported;
+  }
+  reply(answer.SerializeAsString());
+}
+
+void SearchNode::copy_shards(const wire::SearchCall& call, const Reply& reply) {
+  const wire::CopyShards& copies = call.copy_shards();
+  // A failed copy needs no report: the member that lacks the shard fails the attempt.
+  const auto remaining_count = std::make_shared<std::size_t>(1);
+  const auto count_copy = [remaining_count, reply](bool /*was_delivered*/) {
+    if (--*remaining_count == 0) reply({});
+  };
+  for (const wire::ShardCopy& copy : copies.copies()) {
+    if (copy.source_id() != resources_.node_id) continue;
+    if (auto shard = shard_store_.find_shard(call.job_id(), copies.set_id(), copy.index())) {
+      ++*remaining_count;
+      shard_store_.copy_shard(std::move(shard), copy.destination_id(), get_counters(call.job_id()),
+                              count_copy);
+    }
+  }
+  count_copy(true);
+}
+
+void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
+  struct Lookup {
+    ShardStore::ShardList shards;
+    ShardStore::ShardList unreadable_shards;
+    wire::FindKeysReply answer;
+  };
+  const auto lookup = std::make_shared<Lookup>();
+  for (auto& shard : shard_store_.list_shards(call.job_id())) {
+    if (shard->footer.description().set().id() != call.find_keys().set_id()) continue;
+    lookup->shards.push_back(std::move(shard));
+  }
+  environment_.file_executor->submit_work(
+      [lookup, query = call.find_keys()] {
+        for (const auto& shard : lookup->shards) {
+          const auto failure = capture_failure(0, [&] {
+            std::string_view input = query.run();
+            const Run run = parse_run(input);
+            std::vector<KeyWord> keys;
+            decode_slice({run.chunks, run.payload}, query.key_word_count(), keys);
+            keys = find_shard_keys(*shard, keys, query.key_word_count());
+            lookup->answer.mutable_keys()->Add(keys.begin(), keys.end());
+            lookup->answer.add_searched_indices(shard->footer.description().index());
+          });
+          if (failure) lookup->unreadable_shards.push_back(shard);
+        }
+      },
+      [this, lookup, reply] {
+        for (const auto& shard : lookup->unreadable_shards) {
+          record_probe("engine.corrupt_trace_shard");
+          shard_store_.remove_shard(*shard);
+        }
+        reply(lookup->answer.SerializeAsString());
+      });
+}
+
+}  // namespace neroli

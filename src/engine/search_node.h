@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "engine/attempt_member.h"
+#include "engine/shard_store.h"
+#include "runtime/gatherer.h"
+
+namespace neroli {
+
+// The side of a node that serves drivers, its own included: it holds the members of attempts and
+// the shards, answers the drivers' calls and dispatches the members' frames.
+class SearchNode {
+ public:
+  SearchNode(Environment& environment, Gatherer& gatherer, const SearchTuning& tuning);
+
+  Environment& get_environment() { return environment_; }
+  [[nodiscard]] const NodeResources& get_resources() const { return resources_; }
+  ShardStore& get_shard_store() { return shard_store_; }
+  std::shared_ptr<JobCounters> get_counters(const std::string& job_id);
+
+  // Returns the member of the invitation's attempt, and ends that driver's earlier attempt.
+  std::shared_ptr<AttemptMember> accept_invite(const std::string& job_id, NodeId driver_id,
+                                               const wire::Invite& invite);
+
+  // Sends `call` to `targets`, and counts its traffic for the job.
+  void call_nodes(const wire::SearchCall& call, std::vector<NodeId> targets,
+                  std::function<void(GatherReplies)> completion,
+                  std::function<bool(const GatherReplies&)> is_sufficient = {});
+
+  // Removes the members, counters and shards of a job, or of each job that satisfies `is_ended`.
+  void remove_job(const std::string& job_id);
+  void remove_jobs(const std::function<bool(const std::string&)>& is_ended);
+
+ private:
+  using Reply = std::function<void(std::string)>;
+  struct Job {
+    std::shared_ptr<JobCounters> counters = std::make_shared<JobCounters>();
+    std::map<NodeId, std::uint64_t> attempt_ids;  // By driver.
+  };
+
+  void handle_message(NodeId sender, std::string message);
+  void handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply);
+  void answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply);
+  void copy_shards(const wire::SearchCall& call, const Reply& reply);
+  void find_keys(const wire::SearchCall& call, const Reply& reply);
+  void end_attempt(std::uint64_t attempt_id);
+
+  Environment& environment_;
+  Gatherer& gatherer_;
+  NodeResources resources_;
+  ShardStore shard_store_;
+  std::map<std::string, Job> jobs_;
+  std::map<std::uint64_t, std::shared_ptr<AttemptMember>> members_;  // By attempt ID.
+};
+
+}  // namespace neroli

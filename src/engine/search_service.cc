@@ -1,0 +1,67 @@
+#include "engine/search_service.h"
+
+#include <map>
+#include <utility>
+
+#include "engine/job_driver.h"
+
+namespace neroli {
+namespace {
+
+constexpr Duration kSweepInterval = std::chrono::seconds(1);
+
+class NodeSearchService : public SearchService {
+ public:
+  NodeSearchService(Environment& environment, Gatherer& gatherer, SearchHost& host,
+                    const SearchTuning& tuning)
+      : host_(host),
+        node_(environment, gatherer, tuning),
+        exclusions_(environment.node_id, tuning.min_exclusion) {
+    schedule_sweep();
+  }
+
+  void start_search(SearchRequest request) override {
+    const std::string job_id = request.job_id;
+    if (drivers_.contains(job_id)) return;
+    const auto driver = std::make_shared<JobDriver>(node_, host_, exclusions_, std::move(request),
+                                                    [this, job_id] { drivers_.erase(job_id); });
+    drivers_[job_id] = driver;
+    driver->start_job();
+  }
+
+  void stop_search(const std::string& job_id) override {
+    if (const auto driver = drivers_.extract(job_id)) driver.mapped()->stop_job();
+  }
+
+  [[nodiscard]] std::optional<SearchProgress> get_progress(
+      const std::string& job_id) const override {
+    const auto driver = drivers_.find(job_id);
+    if (driver == drivers_.end()) return std::nullopt;
+    return driver->second->get_progress();
+  }
+
+ private:
+  void schedule_sweep() {
+    sweep_timer_ = node_.get_environment().clock->start_timer(kSweepInterval, [this] {
+      node_.remove_jobs([this](const std::string& job_id) {
+        return !drivers_.contains(job_id) && host_.is_job_ended(job_id);
+      });
+      schedule_sweep();
+    });
+  }
+
+  SearchHost& host_;
+  SearchNode node_;
+  ExclusionList exclusions_;
+  std::map<std::string, std::shared_ptr<JobDriver>> drivers_;
+  std::unique_ptr<Timer> sweep_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<SearchService> create_search_service(Environment& environment, Gatherer& gatherer,
+                                                     SearchHost& host, const SearchTuning& tuning) {
+  return std::make_unique<NodeSearchService>(environment, gatherer, host, tuning);
+}
+
+}  // namespace neroli

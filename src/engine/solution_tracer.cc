@@ -1,0 +1,126 @@
+#include "engine/solution_tracer.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace neroli {
+
+// Belongs to a worker while advance_trace runs, and otherwise to the event thread.
+struct SolutionTracer::Work {
+  Work(std::shared_ptr<const PositionSpace> space, const wire::SearchState& state)
+      : key_word_count(space->get_key_word_count()), trace(std::move(space), state) {}
+
+  // Continues until the trace ends or needs other nodes.
+  void run_local_queries() {
+    if (!found_keys.empty()) trace.apply_query_result(std::exchange(found_keys, {}));
+    while (const wire::ShardSet* layer = trace.get_next_layer()) {
+      const std::span<const KeyWord> keys = trace.prepare_query();
+      const auto shard = local_layers.find(layer->id());
+      if (shard != local_layers.end() && !capture_failure(0, [&] {
+            trace.apply_query_result(find_shard_keys(*shard->second, keys, key_word_count));
+          })) {
+        continue;
+      }
+      if (keys.empty()) throw CorruptDataError("the trace has no position to look up");
+      query.Clear();
+      query.set_set_id(layer->id());
+      query.set_key_word_count(key_word_count);
+      serialize_run(encode_run(keys, key_word_count), *query.mutable_run());
+      shard_count = layer->shard_count();
+      return;
+    }
+    solution_keys = trace.finish_trace();
+  }
+
+  std::size_t key_word_count;
+  SolutionTrace trace;
+  std::map<std::uint64_t, std::shared_ptr<const Shard>> local_layers;  // Those of one shard.
+  wire::FindKeys query;
+  std::uint32_t shard_count = 0;
+  std::vector<KeyWord> found_keys;
+  std::vector<KeyWord> solution_keys;
+  bool has_failed = false;
+};
+
+namespace {
+
+// Returns the found keys, or none unless all `shard_count` shards were searched.
+std::vector<KeyWord> merge_found_keys(const GatherReplies& replies, std::uint32_t shard_count) {
+  std::set<std::uint32_t> searched_indices;
+  std::vector<KeyWord> keys;
+  for (const auto& [node_id, reply] : replies) {
+    wire::FindKeysReply answer;
+    if (!answer.ParseFromString(reply.payload)) continue;
+    searched_indices.insert(answer.searched_indices().begin(), answer.searched_indices().end());
+    keys.insert(keys.end(), answer.keys().begin(), answer.keys().end());
+  }
+  if (searched_indices.size() < shard_count) keys.clear();
+  return keys;
+}
+
+}  // namespace
+
+SolutionTracer::SolutionTracer(SearchNode& node, std::shared_ptr<const AttemptContext> context,
+                               const wire::SearchState& state,
+                               std::function<std::vector<NodeId>()> list_holders,
+                               Completion completion)
+    : node_(node),
+      context_(std::move(context)),
+      list_holders_(std::move(list_holders)),
+      completion_(std::move(completion)),
+      work_(std::make_shared<Work>(context_->space, state)) {
+  for (const wire::MemberId& member : state.members()) members_.push_back(member.node_id());
+}
+
+void SolutionTracer::start_trace() {
+  for (auto& shard : node_.get_shard_store().list_shards(context_->job_id)) {
+    const wire::ShardSet& set = shard->footer.description().set();
+    if (set.shard_count() == 1) work_->local_layers[set.id()] = shard;
+  }
+  advance_trace();
+}
+
+void SolutionTracer::advance_trace() {
+  node_.get_environment().compute_executor->submit_work(
+      [work = work_] {
+        work->has_failed = capture_failure(0, [&] { work->run_local_queries(); }).has_value();
+      },
+      [this, weak_self = weak_from_this()] {
+        const std::shared_ptr<SolutionTracer> self = weak_self.lock();
+        if (!self) return;
+        if (work_->has_failed || !work_->solution_keys.empty()) {
+          completion_(std::move(work_->solution_keys));
+          return;
+        }
+        // Unless the attempt has changed, shard i is on slot i.
+        std::vector<NodeId> targets = members_;
+        targets.resize(std::min<std::size_t>(targets.size(), work_->shard_count));
+        query_layer(std::move(targets), false);
+      });
+}
+
+void SolutionTracer::query_layer(std::vector<NodeId> targets, bool is_last_try) {
+  record_probe(is_last_try ? "engine.trace_on_replicas" : "engine.trace_across_nodes");
+  wire::SearchCall call;
+  call.set_job_id(context_->job_id);
+  *call.mutable_find_keys() = work_->query;
+  node_.call_nodes(call, std::move(targets),
+                   [this, is_last_try, weak_self = weak_from_this()](const GatherReplies& replies) {
+                     const std::shared_ptr<SolutionTracer> self = weak_self.lock();
+                     if (!self) return;
+                     work_->found_keys = merge_found_keys(replies, work_->shard_count);
+                     if (!work_->found_keys.empty()) {
+                       advance_trace();
+                     } else if (is_last_try) {
+                       completion_({});
+                     } else {
+                       query_layer(list_holders_(), true);
+                     }
+                   });
+}
+
+}  // namespace neroli

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/search_node.h"
+#include "engine/solution_trace.h"
+
+namespace neroli {
+
+// Runs a SolutionTrace in the background, and answers its queries from the nodes' shards.
+// Destroying the last reference cancels it.
+class SolutionTracer : public std::enable_shared_from_this<SolutionTracer> {
+ public:
+  // Receives the solution's keys, or none if a retained depth is not wholly readable.
+  using Completion = std::function<void(std::vector<KeyWord>)>;
+
+  // `list_holders` returns the nodes that can hold shards.
+  SolutionTracer(SearchNode& node, std::shared_ptr<const AttemptContext> context,
+                 const wire::SearchState& state, std::function<std::vector<NodeId>()> list_holders,
+                 Completion completion);
+
+  void start_trace();
+
+ private:
+  struct Work;
+
+  void advance_trace();
+  void query_layer(std::vector<NodeId> targets, bool is_last_try);
+
+  SearchNode& node_;
+  std::shared_ptr<const AttemptContext> context_;
+  std::vector<NodeId> members_;
+  std::function<std::vector<NodeId>()> list_holders_;
+  Completion completion_;
+  std::shared_ptr<Work> work_;
+};
+
+}  // namespace neroli
