@@ -19,8 +19,8 @@ constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
 
 // Input keys of a block whose table fills about two thirds of a 1 MiB cache.
 constexpr std::size_t kBlockWordCount = 32 << 10;
-// Cross-block successors per sort. More find few further duplicates, and leave the cache.
-constexpr std::size_t kRemoteWordLimit = 64 << 10;
+// Cross-block successors per sort. Each sort adds a run per owner that later tasks must read.
+constexpr std::size_t kRemoteWordLimit = 256 << 10;
 // An upper estimate of all scratch memory per input word of a block.
 constexpr std::size_t kScratchBytesPerWord = 128;
 
