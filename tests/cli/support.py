@@ -97,7 +97,7 @@ class CommandTest(unittest.TestCase):
 
 def run_tests():
     """Runs the tests of the main module; reports them as skipped if none of them ran."""
-    result = unittest.main(exit=False, verbosity=2).result
+    result = unittest.main(exit=False, verbosity=2, catchbreak=True).result
     if not result.wasSuccessful():
         sys.exit(1)
     sys.exit(SKIPPED_EXIT_STATUS if len(result.skipped) >= result.testsRun else 0)
