@@ -12,8 +12,6 @@ namespace {
 constexpr std::array<unsigned char, 1> kSessionContext = {1};
 constexpr std::string_view kPskIdentity = "neroli";
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
-// RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key.
-constexpr std::uint64_t kMaxRecordsPerKey = std::uint64_t{1} << 22;
 
 }  // namespace
 
@@ -27,8 +25,6 @@ TlsContext::TlsContext(std::string_view secret) : context_(SSL_CTX_new(TLS_metho
                                                kSessionContext.size()) == 1 &&
                 SSL_CTX_set_num_tickets(context, 0) == 1 &&
                 SSL_CTX_set_app_data(context, this) == 1);
-  // With an empty trust store, a certificate cannot substitute for the key.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
@@ -87,16 +83,19 @@ const BIO_METHOD* TlsSession::get_bio_method() {
   return kMethod;
 }
 
-TlsSession::TlsSession(const TlsContext& context, TlsRole role)
-    : ssl_(SSL_new(context.context_.get())) {
+TlsSession::TlsSession(const TlsContext& context, TlsRole role, std::uint64_t max_records_per_key)
+    : ssl_(SSL_new(context.context_.get())), max_records_per_key_(max_records_per_key) {
   BIO* const bio = BIO_new(get_bio_method());
   CHECK_OPENSSL(ssl_ && bio);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
   if (role == TlsRole::kClient) {
+    // With an empty trust store, a server's certificate cannot substitute for the key.
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
     SSL_set_connect_state(ssl_.get());
   } else {
+    // A server has no certificate, so it can complete only a handshake with the key.
     SSL_set_accept_state(ssl_.get());
   }
 }
@@ -123,7 +122,7 @@ void TlsSession::encrypt_bytes(std::string_view plaintext, std::string& output) 
   output_ = &output;
   ERR_clear_error();
   record_count_ += (plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH) + 1;
-  if (record_count_ > kMaxRecordsPerKey &&
+  if (record_count_ > max_records_per_key_ &&
       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
     record_count_ = 0;
   }

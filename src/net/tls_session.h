@@ -36,7 +36,9 @@ enum class TlsRole : bool { kClient, kServer };
 // throws CorruptDataError ends the session.
 class TlsSession {
  public:
-  TlsSession(const TlsContext& context, TlsRole role);
+  // RFC 8446, section 5.5, allows 2^24.5 records per AES-GCM key.
+  TlsSession(const TlsContext& context, TlsRole role,
+             std::uint64_t max_records_per_key = std::uint64_t{1} << 22);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession() = default;
@@ -55,6 +57,7 @@ class TlsSession {
   static const BIO_METHOD* get_bio_method();
 
   OpenSslPointer<SSL, SSL_free> ssl_;
+  std::uint64_t max_records_per_key_;
   bool is_established_ = false;
   std::uint64_t record_count_ = 0;  // Encrypted under the current key.
   // The BIO's source and sink during one call.

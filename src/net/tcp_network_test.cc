@@ -1,0 +1,315 @@
+#include "net/tcp_network.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <random>
+
+#include "base/errors.h"
+#include "base/probe.h"
+#include "net/frame.h"
+#include "net/tls_session.h"
+#include "tests/support/loopback.h"
+
+namespace neroli {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr std::uint64_t kClusterId = 77;
+constexpr std::string_view kSecret = "the secret of the cluster";
+
+struct TestNode {
+  explicit TestNode(TcpNetworkOptions options)
+      : network(create_tcp_network(io_context, std::move(options))) {
+    for (const Channel channel : {Channel::kRecords, Channel::kSearchData}) {
+      network->set_message_handler(channel, [this](NodeId sender, std::string message) {
+        if (message == "corrupt") throw CorruptDataError("planted");
+        senders.push_back(sender);
+        messages.push_back(std::move(message));
+      });
+    }
+    network->add_disconnect_handler([this](NodeId peer) { disconnects.push_back(peer); });
+  }
+
+  void send_message(NodeId receiver, std::string message,
+                    Channel channel = Channel::kRecords) const {
+    network->send_message(receiver, channel, std::move(message));
+  }
+  [[nodiscard]] const NetworkCounters& get_counters() const { return network->get_counters(); }
+
+  boost::asio::io_context io_context;
+  std::unique_ptr<TcpNetwork> network;
+  std::vector<NodeId> senders;
+  std::vector<std::string> messages;
+  std::vector<NodeId> disconnects;
+};
+
+class TcpNetworkTest : public ::testing::Test {
+ protected:
+  TcpNetworkOptions create_options(NodeId node_id) {
+    TcpNetworkOptions options;
+    options.node_id = node_id;
+    options.boot_id = ++boot_count_;
+    options.cluster_id = kClusterId;
+    options.secret = kSecret;
+    options.handshake_timeout = std::chrono::minutes(5);
+    for (const ReservedPort& port : ports_) options.addresses.push_back(port.get_address());
+    return options;
+  }
+
+  TestNode& start_node(const TcpNetworkOptions& options) {
+    nodes_.erase(options.node_id);
+    return nodes_.try_emplace(options.node_id, options).first->second;
+  }
+  TestNode& start_node(NodeId node_id) { return start_node(create_options(node_id)); }
+
+  [[nodiscard]] bool wait_until(const auto& condition) {
+    return run_until(
+        [this] {
+          for (auto& [node_id, node] : nodes_) run_handlers(node.io_context);
+        },
+        condition);
+  }
+
+  void expect_delivery(NodeId sender, NodeId receiver) {
+    const std::string message = "message " + std::to_string(++message_count_);
+    nodes_.at(sender).send_message(receiver, message);
+    const TestNode& node = nodes_.at(receiver);
+    ASSERT_TRUE(
+        wait_until([&] { return !node.messages.empty() && node.messages.back() == message; }));
+    EXPECT_EQ(node.senders.back(), sender);
+  }
+
+  // Sends `plaintext` to node 0 from a client that has the secret, and awaits the rejection.
+  void expect_rejection(const std::string& plaintext) {
+    const std::uint64_t rejected_count = nodes_.at(0).get_counters().rejected_connection_count;
+    RawClient client(ports_[0]);
+    const TlsContext context(kSecret);
+    TlsSession session(context, TlsRole::kClient);
+    std::size_t consumed_size = 0;
+    ASSERT_TRUE(wait_until([&] {
+      const std::string input = client.receive_bytes().substr(consumed_size);
+      consumed_size += input.size();
+      std::string output;
+      session.decrypt_bytes(input, output, nullptr);
+      if (session.is_established()) session.encrypt_bytes(plaintext, output);
+      client.send_bytes(output);
+      return session.is_established();
+    }));
+    ASSERT_TRUE(wait_until([&] { return client.is_closed(); }));
+    EXPECT_EQ(nodes_.at(0).get_counters().rejected_connection_count, rejected_count + 1);
+  }
+
+  std::deque<ReservedPort> ports_{2};
+  std::map<NodeId, TestNode> nodes_;
+  BootId boot_count_ = 0;
+  int message_count_ = 0;
+};
+
+TEST_F(TcpNetworkTest, DeliversMessagesOfEverySizeInOrderInBothDirections) {
+  const std::array nodes{&start_node(0), &start_node(1)};
+  std::mt19937 random(1);  // NOLINT(cert-msc*): reproducible.
+  std::vector<std::string> expected_messages;
+  for (const std::size_t size : {0, 1, 16'384, 262'120, 262'144, 262'145, 0, 9'000'000, 5}) {
+    std::string& message = expected_messages.emplace_back(size, '\0');
+    std::ranges::generate(message, [&] { return static_cast<char>(random()); });
+    nodes[0]->send_message(1, message, Channel::kSearchData);
+    nodes[1]->send_message(0, message, Channel::kSearchData);
+  }
+  for (const TestNode* node : nodes) {
+    ASSERT_TRUE(wait_until([&] { return node->messages.size() == expected_messages.size(); }));
+    EXPECT_TRUE(node->messages == expected_messages);
+  }
+}
+
+TEST_F(TcpNetworkTest, DeliversToItselfAfterTheCall) {
+  TestNode& node = start_node(0);
+  node.send_message(0, "corrupt");
+  node.send_message(0, "first");
+  EXPECT_THAT(node.messages, IsEmpty());
+  expect_delivery(0, 0);
+  EXPECT_EQ(node.messages.front(), "first");
+}
+
+TEST_F(TcpNetworkTest, SimultaneousDialsLoseNothingInAnyInterleaving) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    nodes_.clear();
+    const std::array nodes{&start_node(0), &start_node(1)};
+    nodes[0]->send_message(1, "early");
+    nodes[1]->send_message(0, "early");
+    std::mt19937 random(seed);
+    for (int step = 0; step < 200; ++step) nodes.at(random() % 2)->io_context.poll_one();
+    expect_delivery(0, 1);
+    expect_delivery(1, 0);
+    for (const TestNode* node : nodes) {
+      ASSERT_EQ(node->messages.size(), 2) << "seed=" << seed;
+      ASSERT_THAT(node->disconnects, IsEmpty()) << "seed=" << seed;
+    }
+  }
+  EXPECT_GT(get_probe_counts()["net.simultaneous_dial"], 0);
+}
+
+TEST_F(TcpNetworkTest, CoalescesTheMessagesOfOneTurnIntoOneWrite) {
+  const TestNode& sender = start_node(0);
+  start_node(1);
+  expect_delivery(0, 1);
+  const std::uint64_t write_count = sender.get_counters().write_call_count;
+  for (int index = 0; index < 100; ++index) sender.send_message(1, "small");
+  expect_delivery(0, 1);
+  EXPECT_EQ(sender.get_counters().write_call_count, write_count + 1);
+}
+
+TEST_F(TcpNetworkTest, ControlMessageOvertakesQueuedData) {
+  const TestNode& sender = start_node(0);
+  const TestNode& receiver = start_node(1);
+  for (int index = 0; index < 40; ++index) {
+    sender.send_message(1, std::string(1 << 20, 'd'), Channel::kSearchData);
+  }
+  ASSERT_TRUE(wait_until([&] { return !receiver.messages.empty(); }));
+  sender.send_message(1, "control");
+  ASSERT_TRUE(wait_until([&] { return receiver.messages.size() == 41; }));
+  EXPECT_NE(receiver.messages.back().size(), std::string("control").size());
+}
+
+TEST_F(TcpNetworkTest, ReportsRefusalAndReachesARestartedPeer) {
+  TestNode& node = start_node(0);
+  node.send_message(1, "lost");
+  ASSERT_TRUE(wait_until([&] { return !node.disconnects.empty(); }));
+  const TestNode& first_peer = start_node(1);
+  expect_delivery(0, 1);
+  EXPECT_EQ(first_peer.messages.size(), 1);
+
+  node.disconnects.clear();
+  start_node(1);
+  expect_delivery(1, 0);
+  EXPECT_THAT(node.disconnects, ElementsAre(1));
+  expect_delivery(0, 1);
+}
+
+TEST_F(TcpNetworkTest, NewConnectionReplacesOneThatWasNeverClosed) {
+  const TestNode& node = start_node(0);
+  start_node(1);
+  expect_delivery(0, 1);
+  // As after a power loss, the old process keeps its socket and stays silent.
+  const auto silent_node = nodes_.extract(1);
+  const ReservedPort new_port;
+  TcpNetworkOptions options = create_options(1);
+  options.addresses[1] = new_port.get_address();
+  start_node(options);
+  expect_delivery(1, 0);
+  expect_delivery(0, 1);
+  EXPECT_THAT(node.disconnects, ElementsAre(1));
+}
+
+TEST_F(TcpNetworkTest, ConnectsToANonNeighborOnDemandByName) {
+  ports_.resize(36);
+  TcpNetworkOptions options = create_options(0);
+  options.addresses[35].host = "localhost";
+  const TestNode& node = start_node(options);
+  start_node(1);
+  start_node(35);
+  ASSERT_TRUE(wait_until([&] { return node.get_counters().connected_peer_count == 1; }));
+  expect_delivery(0, 35);
+  EXPECT_EQ(node.get_counters().connected_peer_count, 2);
+}
+
+TEST_F(TcpNetworkTest, CorruptDataErrorClosesOnlyThatConnection) {
+  ports_.resize(3);
+  const TestNode& receiver = start_node(0);
+  const TestNode& sender = start_node(1);
+  start_node(2);
+  sender.send_message(0, "corrupt");
+  sender.send_message(0, "after the error");
+  ASSERT_TRUE(wait_until([&] { return !sender.disconnects.empty(); }));
+  EXPECT_THAT(receiver.messages, IsEmpty());
+  expect_delivery(2, 0);
+  expect_delivery(1, 0);
+  EXPECT_THAT(receiver.disconnects, ElementsAre(1));
+}
+
+TEST_F(TcpNetworkTest, RejectsAnotherSecretOrCluster) {
+  for (const bool has_secret : {false, true}) {
+    nodes_.clear();
+    const TestNode& node = start_node(0);
+    TcpNetworkOptions options = create_options(1);
+    if (has_secret) {
+      ++options.cluster_id;
+    } else {
+      options.secret = "another secret";
+    }
+    const TestNode& stranger = start_node(options);
+    stranger.send_message(0, "message");
+    ASSERT_TRUE(wait_until([&] {
+      return !stranger.disconnects.empty() && node.get_counters().rejected_connection_count > 0;
+    }));
+    EXPECT_THAT(node.messages, IsEmpty());
+    EXPECT_EQ(node.get_counters().connected_peer_count, 0);
+  }
+}
+
+TEST_F(TcpNetworkTest, RejectsInvalidFramesAndHellos) {
+  const TestNode& node = start_node(0);
+  const auto encode_message = [](std::size_t stream, const std::string& payload) {
+    std::string bytes;
+    append_frame({kClusterId, stream, payload.size(), payload}, bytes);
+    return bytes;
+  };
+  const auto encode_hello_frame = [&](NodeId sender, NodeId receiver) {
+    return encode_message(kHelloStream, encode_hello({sender, receiver, ++boot_count_, 1}));
+  };
+  expect_rejection(std::string(100, 'x'));
+  expect_rejection(encode_hello_frame(1, 0).replace(0, 1, 1, '\2'));
+  expect_rejection(encode_message(static_cast<std::size_t>(Channel::kRecords), "before the hello"));
+  expect_rejection(encode_hello_frame(1, 1));
+  expect_rejection(encode_hello_frame(0, 0));
+  expect_rejection(encode_hello_frame(2, 0));
+  expect_rejection(encode_hello_frame(1, 0).append(encode_hello_frame(1, 0)));
+  EXPECT_THAT(node.messages, IsEmpty());
+  start_node(1);
+  expect_delivery(1, 0);
+}
+
+TEST_F(TcpNetworkTest, ClosesPlaintextAndSilentConnections) {
+  TcpNetworkOptions options = create_options(0);
+  options.handshake_timeout = std::chrono::milliseconds(50);
+  start_node(options);
+  RawClient silent_client(ports_[0]);
+  RawClient http_client(ports_[0]);
+  http_client.send_bytes("GET / HTTP/1.1\r\n\r\n");
+  EXPECT_TRUE(wait_until([&] { return silent_client.is_closed() && http_client.is_closed(); }));
+}
+
+TEST_F(TcpNetworkTest, BoundsUnidentifiedConnectionsAndStillAdmitsAPeer) {
+  TestNode& node = start_node(0);
+  std::deque<RawClient> clients;
+  for (int index = 0; index < 100; ++index) clients.emplace_back(ports_[0]);
+  ASSERT_TRUE(wait_until([&] { return clients[30].is_closed() && !node.disconnects.empty(); }));
+  EXPECT_FALSE(clients.back().is_closed());
+  start_node(1);
+  expect_delivery(1, 0);
+}
+
+TEST_F(TcpNetworkTest, FullSendQueueFailsTheConnectionAfterTheCall) {
+  TcpNetworkOptions options = create_options(0);
+  options.max_queued_bytes = 1000;
+  const TestNode& node = start_node(options);
+  start_node(1);
+  expect_delivery(0, 1);
+  node.send_message(1, std::string(2000, 'x'));
+  node.send_message(1, "overflow");
+  EXPECT_THAT(node.disconnects, IsEmpty());
+  ASSERT_TRUE(wait_until([&] { return !node.disconnects.empty(); }));
+  EXPECT_THAT(node.disconnects, Contains(1));
+  expect_delivery(0, 1);
+}
+
+TEST_F(TcpNetworkTest, ReportsAPortInUse) {
+  start_node(0);
+  EXPECT_THROW(TestNode{create_options(0)}, InputError);
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,4 @@
+find_package(benchmark REQUIRED)
+add_executable(transport_benchmark transport_benchmark.cc)
+target_include_directories(transport_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(transport_benchmark PRIVATE neroli_node benchmark::benchmark_main)
