@@ -8,8 +8,6 @@
 namespace neroli {
 namespace {
 
-// With SSL_VERIFY_PEER, a server refuses a session that has no ID context.
-constexpr std::array<unsigned char, 1> kSessionContext = {1};
 constexpr std::string_view kPskIdentity = "neroli";
 constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
 
@@ -21,8 +19,6 @@ TlsContext::TlsContext(std::string_view secret) : context_(SSL_CTX_new(TLS_metho
   CHECK_OPENSSL(context && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                 SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
                 SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-                SSL_CTX_set_session_id_context(context, kSessionContext.data(),
-                                               kSessionContext.size()) == 1 &&
                 SSL_CTX_set_num_tickets(context, 0) == 1 &&
                 SSL_CTX_set_app_data(context, this) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -48,11 +44,10 @@ TlsContext::TlsContext(std::string_view secret) : context_(SSL_CTX_new(TLS_metho
 SSL_SESSION* TlsContext::create_psk_session(SSL* ssl) {
   const auto& key = static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->key_;
   SSL_SESSION* const session = SSL_SESSION_new();
-  CHECK_OPENSSL(
-      session && SSL_SESSION_set1_master_key(session, key.data(), key.size()) == 1 &&
-      SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
-      SSL_SESSION_set1_id_context(session, kSessionContext.data(), kSessionContext.size()) == 1 &&
-      SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+  CHECK_OPENSSL(session && SSL_SESSION_set1_master_key(session, key.data(), key.size()) == 1 &&
+                SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) ==
+                    1 &&
+                SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
   return session;
 }
 
