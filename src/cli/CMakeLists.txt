@@ -1,7 +1,3 @@
-if(NOT TARGET neroli_api OR NOT EXISTS ${PROJECT_SOURCE_DIR}/src/engine/CMakeLists.txt)
-  return()
-endif()
-
 neroli_add_module(cli DEPENDS neroli_api neroli_client neroli_node neroli_puzzle neroli_reference
                   neroli_render CLI11::CLI11)
 set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS

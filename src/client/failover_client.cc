@@ -39,8 +39,8 @@ FailoverClient::FailoverClient(ClusterAccess access) : access_(std::move(access)
   std::ranges::shuffle(access_.endpoints, std::random_device());
 }
 
-Json FailoverClient::send_request(const Request& request, milliseconds server_wait) {
-  const Clock::time_point deadline = Clock::now() + server_wait + access_.retry_timeout;
+Json FailoverClient::send_request(const Request& request, milliseconds extra_timeout) {
+  const Clock::time_point deadline = Clock::now() + extra_timeout + access_.retry_timeout;
   const std::size_t attempts_per_pass = std::min(access_.endpoints.size(), kMaxAttemptsPerPass);
   milliseconds response_timeout = kInitialResponseTimeout;
   milliseconds backoff{2};
@@ -53,7 +53,7 @@ Json FailoverClient::send_request(const Request& request, milliseconds server_wa
       }
       try {
         const Response response =
-            connection_->send_request(request, server_wait + response_timeout);
+            connection_->send_request(request, extra_timeout + response_timeout);
         if (response.status / 100 == 2) return Json::parse(response.body);
         if (!is_retryable_status(response.status)) throw InputError(get_error_message(response));
         last_failure = get_error_message(response);

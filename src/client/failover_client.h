@@ -35,11 +35,11 @@ class FailoverClient {
  public:
   explicit FailoverClient(ClusterAccess access);
 
-  // Returns the JSON body of a 2xx response. `server_wait` is how long `request` asks the node to
-  // hold its response. Throws InputError with the server's message for a 4xx response other than
-  // 408 and 429, and UnavailableError once retry_timeout has passed without another answer.
-  // Precondition: `request` is idempotent.
-  Json send_request(const Request& request, std::chrono::milliseconds server_wait = {});
+  // Returns the JSON body of a 2xx response. `extra_timeout` allows for a long poll or a large
+  // request. Throws InputError with the server's message for a 4xx response other than 408 and 429,
+  // and UnavailableError once retry_timeout has passed without another answer. Precondition:
+  // `request` is idempotent.
+  Json send_request(const Request& request, std::chrono::milliseconds extra_timeout = {});
 
   // Makes the next request go to another node.
   void switch_node();

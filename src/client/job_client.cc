@@ -18,6 +18,9 @@ using Clock = std::chrono::steady_clock;
 constexpr std::size_t kMaxBatchItemCount = 1000;
 constexpr std::size_t kMaxBatchBytes = std::size_t{3} << 20;  // The server accepts 4 MiB.
 constexpr std::chrono::minutes kWaitRetryTimeout{2};
+// Added to the response timeout, so that a large request to a slow node is not abandoned.
+constexpr milliseconds kTimeoutPerItem{10};
+constexpr milliseconds kPageTimeout{2'000};
 constexpr int kStatusNotFound = 404;
 constexpr int kStatusUnavailable = 503;
 
@@ -179,7 +182,8 @@ void JobClient::export_records(const std::function<bool(const Json&)>& on_item) 
 void JobClient::import_records(std::span<const Json> records) {
   while (!records.empty()) {
     const std::span<const Json> batch = select_batch(records);
-    cluster_.send_request({Method::kPost, "/v1/records", serialize_batch("records", batch)});
+    cluster_.send_request({Method::kPost, "/v1/records", serialize_batch("records", batch)},
+                          std::ssize(batch) * kTimeoutPerItem);
     records = records.subspan(batch.size());
   }
 }
@@ -188,8 +192,8 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
                                             std::span<const Json> items, milliseconds server_wait) {
   const std::string target =
       fmt::format("{}?wait={}", path, std::chrono::duration<double>(server_wait).count());
-  Json response =
-      cluster_.send_request({Method::kPost, target, serialize_batch(list_key, items)}, server_wait);
+  Json response = cluster_.send_request({Method::kPost, target, serialize_batch(list_key, items)},
+                                        server_wait + (std::ssize(items) * kTimeoutPerItem));
   std::vector<JobReply> replies;
   for (std::size_t index = 0; index < items.size(); ++index) {
     Json& entry = response.at("entries").at(index);
@@ -206,7 +210,8 @@ void JobClient::read_pages(const std::string& path, const std::vector<std::strin
   std::vector<std::string> page_parameters = parameters;
   while (true) {
     const Json page = cluster_.send_request(
-        {Method::kGet, fmt::format("{}?{}", path, fmt::join(page_parameters, "&")), ""});
+        {Method::kGet, fmt::format("{}?{}", path, fmt::join(page_parameters, "&")), ""},
+        kPageTimeout);
     if (!std::ranges::all_of(page.at(list_key), on_item) || page.at("next_cursor").is_null()) {
       return;
     }
