@@ -1,0 +1,4 @@
+neroli_add_python_test(page page_test.py)
+set_tests_properties(
+  page PROPERTIES PROCESSORS 2 ENVIRONMENT_MODIFICATION
+                  PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tests/cli)
