@@ -48,7 +48,7 @@ class CommandLineParser {
         "Exit status: 0 final result, 1 failed job or check, 2 bad input or usage, 3 cluster "
         "unavailable.");
     add_solve_commands();
-    add_offline_commands();
+    add_file_commands();
     add_client_commands();
     add_node_command();
     add_cluster_commands();
@@ -158,7 +158,7 @@ class CommandLineParser {
     }
   }
 
-  void add_offline_commands() {
+  void add_file_commands() {
     CLI::App& check = add_command(app_, "check", run_check, "Show how puzzle files are read");
     check.add_option("FILE", options_.paths, "Puzzle files, packs or directories")->required();
     add_read_options(check);
@@ -178,8 +178,11 @@ class CommandLineParser {
     add_count_option(reference, "--threads", options_.resources.thread_count, 1, kMaxThreadCount,
                      "Search threads (default: all cores)");
     verify.add_option("RESULT", options_.result_path, "A job or result in JSON")->required();
-    render.add_option("RESULT", options_.result_path,
-                      "A job or result in JSON; without it only the start is drawn");
+    CLI::Option* result_option = render.add_option(
+        "RESULT", options_.result_path, "A job or result in JSON (default: solve the puzzle)");
+    render.add_flag("--start-only", options_.draws_start_only, "Draw only the start; do not solve")
+        ->excludes(result_option);
+    add_connection_options(render);
     render.add_option("-o,--output", options_.output_path, "The directory of the SVG files");
   }
 

@@ -13,7 +13,7 @@ using Command = ExitStatus (*)(const Options&);
 ExitStatus run_solve(const Options& options);
 ExitStatus run_submit(const Options& options);
 
-// offline_commands.cc
+// file_commands.cc
 ExitStatus run_check(const Options& options);
 ExitStatus run_reference(const Options& options);
 ExitStatus run_verify(const Options& options);

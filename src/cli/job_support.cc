@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
 #include <chrono>
 #include <iterator>
 
@@ -10,9 +12,12 @@
 #include "cli/cluster_access.h"
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
+#include "puzzle/native_format.h"
 
 namespace neroli::cli {
 
+using client::JobReply;
+using client::Json;
 using std::chrono::milliseconds;
 
 client::JobClient connect_to_cluster(const Options& options) {
@@ -23,6 +28,18 @@ client::JobClient connect_to_cluster(const Options& options) {
   access.retry_timeout = std::chrono::duration_cast<milliseconds>(
       std::chrono::duration<double>(options.retry_timeout_seconds));
   return client::JobClient(std::move(access));
+}
+
+SolverSession::SolverSession(const Options& options) {
+  if (!options.config_file.empty()) {
+    client_.emplace(connect_to_cluster(options));
+    return;
+  }
+  cluster_.emplace(options.node_count, options.resources);
+  client::ClusterAccess access = create_cluster_access(cluster_->get_config());
+  // The supervisor reports a cluster that has stopped, so one that does not answer is only busy.
+  access.retry_timeout = std::chrono::hours(24);
+  client_.emplace(std::move(access));
 }
 
 std::vector<PuzzleEntry> read_inputs(const Options& options) {
@@ -52,6 +69,35 @@ client::Json create_error_row(const PuzzleEntry& entry, const char* state,
           {"source", format_entry_source(entry)},
           {"state", state},
           {"error", error}};
+}
+
+std::vector<JobReply> submit_entries(client::JobClient& client,
+                                     const std::vector<PuzzleEntry>& entries,
+                                     const Options& options) {
+  const std::string key = options.idempotency_key.empty()
+                              ? to_string(boost::uuids::random_generator()())
+                              : options.idempotency_key;
+  std::vector<Json> submissions;
+  std::vector<std::size_t> entry_indices;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index].error) continue;
+    Json puzzle = encode_definition(entries[index].parsed->definition);
+    puzzle["name"] = entries[index].name;
+    // The index keeps equal puzzles with different names apart.
+    submissions.push_back(
+        {{"puzzle", std::move(puzzle)},
+         {"idempotency_key", entries.size() == 1 ? key : fmt::format("{}:{}", key, index)},
+         {"max_positions", options.max_positions},
+         {"hardest_start", options.finds_hardest_start},
+         {"force", options.forces_search}});
+    entry_indices.push_back(index);
+  }
+  std::vector<JobReply> submitted = client.submit_jobs(submissions);
+  std::vector<JobReply> replies(entries.size());
+  for (std::size_t index = 0; index < submitted.size(); ++index) {
+    replies[entry_indices[index]] = std::move(submitted[index]);
+  }
+  return replies;
 }
 
 void wait_with_progress(client::JobClient& client, std::span<client::JobReply> replies,

@@ -31,6 +31,7 @@ struct Options {
   std::string path;
   std::string result_path;
   std::string output_path;
+  bool draws_start_only = false;
   ReadOptions read_options;
   OutputFormat output_format = OutputFormat::kText;
 

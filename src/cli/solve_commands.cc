@@ -1,16 +1,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <boost/uuid/random_generator.hpp>
-#include <boost/uuid/uuid_io.hpp>
 
-#include "cli/cluster_access.h"
 #include "cli/commands.h"
 #include "cli/job_support.h"
 #include "cli/puzzle_report.h"
-#include "cli/temporary_cluster.h"
 #include "cli/terminal.h"
-#include "puzzle/native_format.h"
 
 namespace neroli::cli {
 namespace {
@@ -19,36 +14,6 @@ using client::JobReply;
 using client::Json;
 
 constexpr std::size_t kMaxNameWidth = 40;
-
-// Returns one reply per entry. That of an entry with an error has neither a status nor a job.
-std::vector<JobReply> submit_entries(client::JobClient& client,
-                                     const std::vector<PuzzleEntry>& entries,
-                                     const Options& options) {
-  const std::string key = options.idempotency_key.empty()
-                              ? to_string(boost::uuids::random_generator()())
-                              : options.idempotency_key;
-  std::vector<Json> submissions;
-  std::vector<std::size_t> entry_indices;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    if (entries[index].error) continue;
-    Json puzzle = encode_definition(entries[index].parsed->definition);
-    puzzle["name"] = entries[index].name;
-    // The index keeps equal puzzles with different names apart.
-    submissions.push_back(
-        {{"puzzle", std::move(puzzle)},
-         {"idempotency_key", entries.size() == 1 ? key : fmt::format("{}:{}", key, index)},
-         {"max_positions", options.max_positions},
-         {"hardest_start", options.finds_hardest_start},
-         {"force", options.forces_search}});
-    entry_indices.push_back(index);
-  }
-  std::vector<JobReply> submitted = client.submit_jobs(submissions);
-  std::vector<JobReply> replies(entries.size());
-  for (std::size_t index = 0; index < submitted.size(); ++index) {
-    replies[entry_indices[index]] = std::move(submitted[index]);
-  }
-  return replies;
-}
 
 // Prints the outcome of each entry, and accumulates the exit status.
 class OutcomePrinter {
@@ -105,18 +70,21 @@ class OutcomePrinter {
   ExitStatus exit_status_ = ExitStatus::kSuccess;
 };
 
-bool has_valid_entry(const std::vector<PuzzleEntry>& entries) {
-  return std::ranges::any_of(entries, [](const PuzzleEntry& entry) { return !entry.error; });
+// Warns if a database row states other figures than the search found.
+void compare_stated_figures(const PuzzleEntry& entry, const Json& job) {
+  if (!job.contains("result")) return;
+  for (const auto& [key, stated] : {std::pair("optimal_moves", entry.stated_moves),
+                                    std::pair("reachable_positions", entry.stated_positions)}) {
+    const Json& found = job.at("result").at(key);
+    // Databases write 0 moves for an unsolvable puzzle.
+    if (!stated || *stated == (found.is_null() ? 0 : found.get<std::uint64_t>())) continue;
+    print_warning(fmt::format("{}: {} is {}, but the row states {}", format_entry_source(entry),
+                              key, found.dump(), *stated));
+  }
 }
 
-ExitStatus solve_entries(client::JobClient client, const std::vector<PuzzleEntry>& entries,
-                         const Options& options) {
-  std::vector<JobReply> replies = submit_entries(client, entries, options);
-  OutcomePrinter printer(entries, options, /*shows_id=*/false);
-  wait_with_progress(client, replies, [&](std::size_t index) {
-    printer.print_outcome(entries[index], replies[index]);
-  });
-  return printer.get_exit_status();
+bool has_valid_entry(const std::vector<PuzzleEntry>& entries) {
+  return std::ranges::any_of(entries, [](const PuzzleEntry& entry) { return !entry.error; });
 }
 
 }  // namespace
@@ -124,14 +92,16 @@ ExitStatus solve_entries(client::JobClient client, const std::vector<PuzzleEntry
 ExitStatus run_solve(const Options& options) {
   const std::vector<PuzzleEntry> entries = read_inputs(options);
   if (!has_valid_entry(entries)) return ExitStatus::kBadInput;
-  if (!options.config_file.empty()) {
-    return solve_entries(connect_to_cluster(options), entries, options);
-  }
-  const TemporaryCluster cluster(options.node_count, options.resources);
-  client::ClusterAccess access = create_cluster_access(cluster.get_config());
-  // The supervisor reports a cluster that has stopped, so one that does not answer is only busy.
-  access.retry_timeout = std::chrono::hours(24);
-  return solve_entries(client::JobClient(std::move(access)), entries, options);
+  SolverSession session(options);
+  std::vector<JobReply> replies = submit_entries(session.get_client(), entries, options);
+  OutcomePrinter printer(entries, options, /*shows_id=*/false);
+  wait_with_progress(session.get_client(), replies, [&](std::size_t index) {
+    printer.print_outcome(entries[index], replies[index]);
+    if (!options.read_options.metric && !options.read_options.target) {
+      compare_stated_figures(entries[index], replies[index].job);
+    }
+  });
+  return printer.get_exit_status();
 }
 
 ExitStatus run_submit(const Options& options) {

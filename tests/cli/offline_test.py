@@ -1,4 +1,4 @@
-"""Usage errors, and the commands that need no cluster."""
+"""Usage errors, and the commands that need no running cluster."""
 
 import json
 from xml.etree import ElementTree
@@ -71,6 +71,14 @@ class OfflineCommandTest(CommandTest):
         self.assertEqual(paths, [f"pictures/small-parking-{name}.svg" for name in names])
         for path in paths:
             self.assertTrue(ElementTree.parse(self.directory / path).getroot().tag.endswith("svg"))
+
+        solved_paths = self.run_neroli("render", PARKING).stdout.split()
+        self.assertEqual(
+            [(self.directory / path).read_text() for path in solved_paths],
+            [(self.directory / path).read_text() for path in paths],
+        )
+        output = self.run_neroli("render", PARKING, "--start-only").stdout
+        self.assertEqual(output, "small-parking-start.svg\n")
 
 
 if __name__ == "__main__":

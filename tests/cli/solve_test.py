@@ -77,6 +77,13 @@ class PackTest(CommandTest):
             ],
         )
 
+    def test_wrong_stated_figure_gets_a_warning(self):
+        self.write_file("pack.txt", f"01 {ONE_MOVE_ROW} 5\n03 {TWO_MOVE_ROW}\n")
+        self.assertEqual(
+            self.run_neroli("solve", "pack.txt").stderr,
+            "warning: pack.txt:2: optimal_moves is 2, but the row states 3\n",
+        )
+
     def test_pack_of_several_batches_stays_in_input_order(self):
         self.write_file("pack.txt", f"{ONE_MOVE_ROW}\n{TWO_MOVE_ROW}\n" * 1100)
         jobs = self.run_json("solve", "pack.txt", "--nodes", 3, *NODE_RESOURCES)

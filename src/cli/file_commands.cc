@@ -19,12 +19,12 @@ namespace {
 
 using client::Json;
 
-Puzzle read_puzzle(const Options& options) {
+ParsedPuzzle read_puzzle(const Options& options) {
   ParsedPuzzle parsed = read_single_puzzle(options.path, options.read_options);
   for (const Diagnostic& warning : parsed.warnings) {
     print_warning(fmt::format("{}: {}", options.path, format_diagnostic(warning)));
   }
-  return std::move(parsed.puzzle);
+  return parsed;
 }
 
 // Reads a job or a result object, and prints what is wrong with it. Returns std::nullopt unless it
@@ -51,6 +51,18 @@ std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std
     print_error(fmt::format("{}: {}", path, violation));
   }
   return violations.empty() ? result : std::nullopt;
+}
+
+// Returns std::nullopt, and prints the cause, if the job does not complete.
+std::optional<PuzzleResult> solve_puzzle(const ParsedPuzzle& parsed, const Options& options) {
+  SolverSession session(options);
+  std::vector<client::JobReply> replies = submit_entries(
+      session.get_client(), {PuzzleEntry{.name = parsed.puzzle.name, .parsed = parsed}}, options);
+  wait_with_progress(session.get_client(), replies, [](std::size_t) {});
+  const client::JobReply& reply = replies.front();
+  if (reply.job.contains("result")) return decode_result(reply.job.at("result"));
+  print_error(reply.job.is_null() ? reply.error : describe_job_state(reply.job));
+  return std::nullopt;
 }
 
 }  // namespace
@@ -80,7 +92,7 @@ ExitStatus run_check(const Options& options) {
 }
 
 ExitStatus run_reference(const Options& options) {
-  const Puzzle puzzle = read_puzzle(options);
+  const Puzzle puzzle = read_puzzle(options).puzzle;
   const PuzzleResult result = solve_reference(
       puzzle, {.thread_count = static_cast<int>(options.resources.thread_count),
                .report_progress = [](std::uint64_t depth, std::uint64_t position_count) {
@@ -95,7 +107,7 @@ ExitStatus run_reference(const Options& options) {
 }
 
 ExitStatus run_verify(const Options& options) {
-  const auto result = read_verified_result(read_puzzle(options), options.result_path);
+  const auto result = read_verified_result(read_puzzle(options).puzzle, options.result_path);
   if (!result) return ExitStatus::kFailure;
   if (result->solution) {
     fmt::print("OK: {} legal moves reach the goal, and the figures are consistent.\n",
@@ -107,10 +119,13 @@ ExitStatus run_verify(const Options& options) {
 }
 
 ExitStatus run_render(const Options& options) {
-  const Puzzle puzzle = read_puzzle(options);
+  const ParsedPuzzle parsed = read_puzzle(options);
+  const Puzzle& puzzle = parsed.puzzle;
   std::vector<std::pair<std::string, std::string>> pictures = {{"start", render_start_svg(puzzle)}};
-  if (!options.result_path.empty()) {
-    const auto result = read_verified_result(puzzle, options.result_path);
+  if (!options.draws_start_only) {
+    const auto result = options.result_path.empty()
+                            ? solve_puzzle(parsed, options)
+                            : read_verified_result(puzzle, options.result_path);
     if (!result) return ExitStatus::kFailure;
     if (result->solution) {
       pictures.emplace_back("solution", render_solution_svg(puzzle, *result->solution));
