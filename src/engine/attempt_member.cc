@@ -223,7 +223,7 @@ void AttemptMember::receive_parcel(RunRole role, Run run) {
   const std::size_t size = run.payload.size();
   const std::shared_ptr<StoredRun> stored = node_.run_store->add_run(std::move(run));
   table_->add_run(role, stored);
-  if (!node_.run_store->is_over_limit()) return;
+  if (!node_.run_store->is_over_limit() || !table_->can_spill()) return;
   struct Outcome {
     std::uint64_t spilled_bytes = 0;
     std::optional<wire::Failure> failure;

@@ -79,7 +79,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
     return;
   }
   if (!is_recovery) {
-    start_at_depth_zero();
+    start_at_depth_zero({{environment_.node_id, {environment_.boot_id, {}}}});
     return;
   }
   wire::SearchCall call = attempt_->invite_call;
@@ -104,12 +104,12 @@ void JobDriver::prepare_state(wire::SearchState& state) const {
   state.set_is_driver_diskless(diskless_node_ids_.contains(environment_.node_id));
 }
 
-void JobDriver::start_at_depth_zero() {
+void JobDriver::start_at_depth_zero(const GatherReplies& replies) {
   const PositionSpace& space = *attempt_->member->get_context()->space;
   Run start_run = encode_run(space.get_start_key(), space.get_key_word_count());
   wire::SearchState state = create_initial_state(start_run);
   prepare_state(state);
-  *state.add_members() = enroll_members({{environment_.node_id, {environment_.boot_id, {}}}}).at(0);
+  for (wire::MemberId& member : enroll_members(replies)) *state.add_members() = std::move(member);
   state_ = state;
   attempt_->member->start_search(std::move(state), std::move(start_run));
 }
@@ -135,7 +135,12 @@ void JobDriver::recover_attempt(const GatherReplies& replies) {
   if (!manifest) {
     record_probe("engine.restart_at_depth_zero");
     spdlog::info("job {}: no whole checkpoint; starting at depth 0", request_.job_id);
-    start_at_depth_zero();
+    // A driver without a disk cannot hold positions until the job's turn comes.
+    if (diskless_node_ids_.contains(environment_.node_id)) {
+      wait_for_turn([this, valid_replies] { start_at_depth_zero(valid_replies); });
+    } else {
+      start_at_depth_zero({*valid_replies.find(environment_.node_id)});
+    }
     return;
   }
   record_probe("engine.resume_from_checkpoint");
@@ -275,6 +280,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   if (state.progress() > max_progress_) {
     max_progress_ = state.progress();
     fruitless_attempt_count_ = 0;
+    have_all_disks_failed_ = false;
   }
   if (state.saves_checkpoint()) {
     attempt_->checkpoint_time = environment_.clock->get_time();
@@ -357,6 +363,12 @@ void JobDriver::handle_disk_failure(const wire::Failure& failure) {
       diskless_node_ids_.size(), environment_.get_node_count(), failure.reporter_id(),
       failure.detail());
   if (diskless_node_ids_.size() == environment_.get_node_count()) {
+    // The disks have failed one after another, and some may work again.
+    if (!std::exchange(have_all_disks_failed_, true)) {
+      diskless_node_ids_.clear();
+      schedule_recovery({});
+      return;
+    }
     attempt_->has_failed = true;
     timer_ = environment_.clock->start_timer(
         {}, [this, cause] { fail_job(cause + "; add disk space, memory or nodes"); });

@@ -58,7 +58,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
 
   void begin_attempt(bool is_recovery);
   void end_attempt();
-  void start_at_depth_zero();
+  // `replies` lists the first members, this node among them.
+  void start_at_depth_zero(const GatherReplies& replies);
   void recover_attempt(const GatherReplies& replies);
   void load_checkpoint(const LoadPlan& plan);
   void prepare_state(wire::SearchState& state) const;
@@ -94,6 +95,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::set<NodeId> diskless_node_ids_;
   std::uint32_t fruitless_attempt_count_ = 0;  // Since the search last passed max_progress_.
   std::uint64_t max_progress_ = 0;
+  bool have_all_disks_failed_ = false;  // Since the search last passed max_progress_.
   std::unique_ptr<Timer> timer_;
 };
 

@@ -43,6 +43,10 @@ bool MemberTable::is_thin_round() const {
          compute_total_load(state_.expected_digests()) <= max_key_count * kLoadPerKey;
 }
 
+bool MemberTable::can_spill() const {
+  return slot_ != 0 || !state_.is_driver_diskless() || state_.members_size() == 1;
+}
+
 MemberTable::RoundPlan MemberTable::plan_round() {
   auto input = std::make_shared<RoundInput>();
   input->context = context_;
@@ -51,8 +55,10 @@ MemberTable::RoundPlan MemberTable::plan_round() {
   input->runs = std::exchange(runs_, {});
   input->output_map = layout_.output_map;
   const bool counts_goals = !state_.is_measuring_distance() && !state_.is_recount();
+  input->has_single_source = !state_.is_measuring_distance();
   input->finds_smallest_goal = counts_goals && state_.goal_count() == 0;
   input->collects_goals = counts_goals && context_->invite.find_hardest_start();
+  input->can_spill = can_spill();
 
   RoundPlan plan;
   plan.input = input;

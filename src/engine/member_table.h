@@ -34,6 +34,8 @@ class MemberTable {
 
   // Returns true if the next round is one task, on this member alone, and saves no checkpoint.
   [[nodiscard]] bool is_thin_round() const;
+  // False on a driver without a disk, which holds runs only until other members take them.
+  [[nodiscard]] bool can_spill() const;
 
   // Moves the stored runs into the plan. Each round is one call of this, add_run or add_result for
   // everything that it produces for this member, and one call of end_round.

@@ -37,9 +37,15 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters) {
   const auto get_expanded_count = [](const SumList& counters) {
     return get_sum(counters, kExpandedCounter);
   };
+  const auto keep_newer = [&](const SumList& counters) {
+    if (get_expanded_count(counters) > get_expanded_count(known_counters))
+      known_counters = counters;
+  };
   for (const auto& [node_id, reply] : replies) {
-    if (get_expanded_count(reply.counters()) > get_expanded_count(known_counters)) {
-      known_counters = reply.counters();
+    keep_newer(reply.counters());
+    // The nodes that saw a checkpoint's totals may all have restarted since.
+    for (const wire::ShardDescription& shard : reply.shards()) {
+      keep_newer(shard.manifest().counters());
     }
   }
   // The report of a node with older totals is already part of the newest ones.

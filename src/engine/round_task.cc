@@ -9,15 +9,17 @@
 namespace neroli {
 namespace {
 
-void store_local_run(Run run, RunRole role, RunStore& run_store, TaskResult& result) {
+void store_local_run(Run run, RunRole role, const RoundInput& input, TaskResult& result) {
+  RunStore& run_store = *input.context->node.run_store;
   StoredRun& stored = *result.local_runs[role].emplace_back(run_store.add_run(std::move(run)));
+  if (!input.can_spill) return;
   add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
           run_store.spill_if_over_limit(stored));
 }
 
 void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult& result) {
   if (owned.owner == input.slot) {
-    store_local_run(std::move(owned.run), role, *input.context->node.run_store, result);
+    store_local_run(std::move(owned.run), role, input, result);
     return;
   }
   std::string& parcels = result.parcels[owned.owner];
@@ -51,6 +53,7 @@ StepOutput run_step(const RoundInput& input, const StepTask& task) {
   step.accepted = load_slices(kAcceptedRole);
   step.candidates = load_slices(kCandidateRole);
   step.partition_map = input.output_map.get();
+  step.has_single_source = input.has_single_source;
   step.find_smallest_goal = input.finds_smallest_goal;
   step.collect_goals = input.collects_goals;
   return input.steppers->run_step(*input.context, step);
@@ -104,9 +107,7 @@ void execute(const RoundInput& input, const SelectionTask& task, TaskResult& res
 void execute(const RoundInput& input, const LoadTask& task, TaskResult& result) {
   visit_shard_runs(
       *task.shard, [](const PrefixInterval& /*bounds*/) { return true; },
-      [&](RunRole role, const Run& run) {
-        store_local_run(run, role, *input.context->node.run_store, result);
-      });
+      [&](RunRole role, const Run& run) { store_local_run(run, role, input, result); });
   wire::IntervalList& claims = *result.summary.mutable_claims();
   claims = task.shard->footer.intervals();
   std::ranges::fill(*claims.mutable_values(), input.slot);

@@ -30,8 +30,10 @@ struct RoundInput {
   Slot slot = 0;
   RunTable runs;
   std::shared_ptr<const PartitionMap> output_map;
+  bool has_single_source = false;
   bool finds_smallest_goal = false;
   bool collects_goals = false;
+  bool can_spill = true;
 };
 
 // Completes and expands the depth inside `intervals`.

@@ -63,7 +63,8 @@ void SearchNode::end_attempt(std::uint64_t attempt_id) {
 
 void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> targets,
                             std::function<void(GatherReplies)> completion,
-                            std::function<bool(const GatherReplies&)> is_sufficient) {
+                            std::function<bool(const GatherReplies&)> is_sufficient,
+                            int timeout_factor) {
   std::string payload = call.SerializeAsString();
   auto count_and_complete = [counters = get_counters(call.job_id()), request_size = payload.size(),
                              node_id = resources_.node_id,
@@ -75,9 +76,10 @@ void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> ta
     }
     completion(std::move(replies));
   };
-  gatherer_.gather_replies({GatherService::kSearch, std::move(targets), std::move(payload),
-                            resources_.tuning.gather_timeout, std::move(is_sufficient)},
-                           std::move(count_and_complete));
+  gatherer_.gather_replies(
+      {GatherService::kSearch, std::move(targets), std::move(payload),
+       resources_.tuning.gather_timeout * timeout_factor, std::move(is_sufficient)},
+      std::move(count_and_complete));
 }
 
 void SearchNode::remove_job(const std::string& job_id) {

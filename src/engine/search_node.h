@@ -31,7 +31,8 @@ class SearchNode {
   // Sends `call` to `targets`, and counts its traffic for the job.
   void call_nodes(const wire::SearchCall& call, std::vector<NodeId> targets,
                   std::function<void(GatherReplies)> completion,
-                  std::function<bool(const GatherReplies&)> is_sufficient = {});
+                  std::function<bool(const GatherReplies&)> is_sufficient = {},
+                  int timeout_factor = 1);
 
   // Removes the members, counters and shards of a job, or of each job that satisfies `is_ended`.
   void remove_job(const std::string& job_id);

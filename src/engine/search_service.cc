@@ -9,6 +9,7 @@ namespace neroli {
 namespace {
 
 constexpr Duration kSweepInterval = std::chrono::seconds(1);
+constexpr std::uint64_t kSweepsPerFileListing = 10;
 
 class NodeSearchService : public SearchService {
  public:
@@ -43,9 +44,13 @@ class NodeSearchService : public SearchService {
  private:
   void schedule_sweep() {
     sweep_timer_ = node_.get_environment().clock->start_timer(kSweepInterval, [this] {
-      node_.remove_jobs([this](const std::string& job_id) {
+      const auto is_ended = [this](const std::string& job_id) {
         return !drivers_.contains(job_id) && host_.is_job_ended(job_id);
-      });
+      };
+      node_.remove_jobs(is_ended);
+      if (++sweep_count_ % kSweepsPerFileListing == 0) {
+        node_.get_shard_store().remove_orphaned_files(is_ended);
+      }
       schedule_sweep();
     });
   }
@@ -54,6 +59,7 @@ class NodeSearchService : public SearchService {
   SearchNode node_;
   ExclusionList exclusions_;
   std::map<std::string, std::shared_ptr<JobDriver>> drivers_;
+  std::uint64_t sweep_count_ = 0;
   std::unique_ptr<Timer> sweep_timer_;
 };
 

@@ -34,6 +34,10 @@ std::string get_shard_file_name(const wire::ShardFooter& footer) {
                      footer.description().index());
 }
 
+std::string get_shard_job_id(const std::string& file_name) {
+  return file_name.substr(0, file_name.find('-'));
+}
+
 Shard open_shard(std::shared_ptr<File> file) {
   const std::uint64_t size = file->get_size();
   const std::uint64_t footer_end = size - std::min<std::uint64_t>(size, sizeof(FileTrailer));

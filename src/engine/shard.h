@@ -24,6 +24,7 @@ struct Shard {
 };
 
 std::string get_shard_file_name(const wire::ShardFooter& footer);
+std::string get_shard_job_id(const std::string& file_name);
 
 // The functions below block, and throw CorruptDataError or StorageError.
 

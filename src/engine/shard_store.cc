@@ -148,11 +148,30 @@ void ShardStore::remove_deferred_shards(const std::string& job_id) {
   for (const auto& shard : std::exchange(jobs_[job_id].deferred_shards, {})) remove_shard(*shard);
 }
 
+void ShardStore::remove_orphaned_files(std::function<bool(const std::string&)> is_ended) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  environment_.file_executor->submit_work(
+      [names, file_system = environment_.file_system] {
+        capture_failure(0, [&] { *names = file_system->list_files(); });
+      },
+      [this, names, is_ended = std::move(is_ended)] {
+        for (const std::string& name : *names) {
+          if (!is_ended(get_shard_job_id(name))) continue;
+          record_probe("engine.orphaned_file");
+          remove_file(name, nullptr);
+        }
+      });
+}
+
 void ShardStore::remove_file(const Shard& shard) {
+  remove_file(get_shard_file_name(shard.footer), shard.file);
+}
+
+void ShardStore::remove_file(std::string name, std::shared_ptr<File> file) {
   // The file thread holds the last reference, because closing a large removed file is slow.
   environment_.file_executor->submit_work(
-      [file_system = environment_.file_system, name = get_shard_file_name(shard.footer),
-       file = shard.file]() mutable {
+      [file_system = environment_.file_system, name = std::move(name),
+       file = std::move(file)]() mutable {
         capture_failure(0, [&] { file_system->remove_file(name); });
         file = nullptr;
       },

@@ -44,6 +44,8 @@ class ShardStore {
   void remove_shard(const Shard& shard);
   void remove_job(const std::string& job_id);
   void remove_deferred_shards(const std::string& job_id);
+  // Removes the files of ended jobs that a failed listing or removal has left behind.
+  void remove_orphaned_files(std::function<bool(const std::string& job_id)> is_ended);
 
   ShardTransfers& get_transfers() { return transfers_; }
 
@@ -60,6 +62,7 @@ class ShardStore {
   void write_shard(const std::shared_ptr<const Shard>& shard, std::optional<NodeId> replica_id,
                    std::shared_ptr<JobCounters> counters);
   void remove_file(const Shard& shard);
+  void remove_file(std::string name, std::shared_ptr<File> file);
 
   Environment& environment_;
   const NodeResources& node_;

@@ -48,6 +48,8 @@ struct SolutionTracer::Work {
 
 namespace {
 
+constexpr int kMaxRetryCount = 5;
+
 // Returns the found keys, or none unless all `shard_count` shards were searched.
 std::vector<KeyWord> merge_found_keys(const GatherReplies& replies, std::uint32_t shard_count) {
   std::set<std::uint32_t> searched_indices;
@@ -99,28 +101,33 @@ void SolutionTracer::advance_trace() {
         // Unless the attempt has changed, shard i is on slot i.
         std::vector<NodeId> targets = members_;
         targets.resize(std::min<std::size_t>(targets.size(), work_->shard_count));
-        query_layer(std::move(targets), false);
+        query_layer(std::move(targets), 0);
       });
 }
 
-void SolutionTracer::query_layer(std::vector<NodeId> targets, bool is_last_try) {
-  record_probe(is_last_try ? "engine.trace_on_replicas" : "engine.trace_across_nodes");
+void SolutionTracer::query_layer(std::vector<NodeId> targets, int retry_count) {
+  record_probe(retry_count > 0 ? "engine.trace_on_replicas" : "engine.trace_across_nodes");
   wire::SearchCall call;
   call.set_job_id(context_->job_id);
   *call.mutable_find_keys() = work_->query;
-  node_.call_nodes(call, std::move(targets),
-                   [this, is_last_try, weak_self = weak_from_this()](const GatherReplies& replies) {
-                     const std::shared_ptr<SolutionTracer> self = weak_self.lock();
-                     if (!self) return;
-                     work_->found_keys = merge_found_keys(replies, work_->shard_count);
-                     if (!work_->found_keys.empty()) {
-                       advance_trace();
-                     } else if (is_last_try) {
-                       completion_({});
-                     } else {
-                       query_layer(list_holders_(), true);
-                     }
-                   });
+  // A live node that has not answered can be merely slow. A rollback would count its shards as
+  // present, and the next trace would fail in the same way.
+  auto completion = [this, retry_count, target_count = targets.size(),
+                     weak_self = weak_from_this()](const GatherReplies& replies) {
+    const std::shared_ptr<SolutionTracer> self = weak_self.lock();
+    if (!self) return;
+    work_->found_keys = merge_found_keys(replies, work_->shard_count);
+    if (!work_->found_keys.empty()) {
+      advance_trace();
+    } else if (retry_count == 0 ||
+               (replies.size() < target_count && retry_count < kMaxRetryCount)) {
+      query_layer(list_holders_(), retry_count + 1);
+    } else {
+      completion_({});
+    }
+  };
+  node_.call_nodes(call, std::move(targets), std::move(completion), {},
+                   1 << std::max(retry_count - 1, 0));
 }
 
 }  // namespace neroli

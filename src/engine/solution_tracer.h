@@ -28,7 +28,7 @@ class SolutionTracer : public std::enable_shared_from_this<SolutionTracer> {
   struct Work;
 
   void advance_trace();
-  void query_layer(std::vector<NodeId> targets, bool is_last_try);
+  void query_layer(std::vector<NodeId> targets, int retry_count);
 
   SearchNode& node_;
   std::shared_ptr<const AttemptContext> context_;

@@ -93,7 +93,7 @@ class BlockStepper final : public DepthStepper {
   // can be one of their successors.
   void complete_block(Task& task) {
     const bool has_candidates = candidate_keys_.get_size() > 0;
-    if (is_bipartite_) {
+    if (is_bipartite_ && task.input.has_single_source) {
       // Parity keeps candidates out of depth d - 1 and successors out of depth d, so two tables of
       // half the size suffice.
       if (has_candidates) {

@@ -27,6 +27,8 @@ struct StepInput {
   std::vector<RunSlice> accepted;         // Distinct positions that are known to have depth d.
   std::vector<RunSlice> candidates;       // The other successors of depth d - 1, with duplicates.
   const PartitionMap* partition_map = nullptr;  // The owners of the output.
+  // True only if depth 0 is one position. Several can differ in parity, even in a bipartite space.
+  bool has_single_source = false;
   bool find_smallest_goal = false;
   bool collect_goals = false;
 };

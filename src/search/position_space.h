@@ -57,7 +57,7 @@ class PositionSpace {
   [[nodiscard]] virtual Position decode_key(std::span<const KeyWord> key) const = 0;
   [[nodiscard]] virtual Key get_start_key() const = 0;
 
-  // Returns true only if no move connects two positions of the same depth.
+  // Returns true only if no move connects two positions at the same distance from one position.
   [[nodiscard]] virtual bool is_bipartite() const = 0;
 
   // Returns the key with the smallest Position. Precondition: `keys` is not empty.

@@ -69,6 +69,7 @@ std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthSte
                                             .accepted = accepted.find_slices(hull),
                                             .candidates = candidates.find_slices(hull),
                                             .partition_map = &plan.partition_map,
+                                            .has_single_source = true,
                                             .find_smallest_goal = options.collect_goals,
                                             .collect_goals = options.collect_goals});
       options.observe_step(depth, plan, output);
