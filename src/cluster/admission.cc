@@ -106,7 +106,8 @@ void Admission::commit_batch(const Batch& batch, const std::vector<ProcessId>& d
         proposals.emplace_back(Proposal{compute_job_id(batch.submissions[index]), nullptr});
     if (const auto* assignment = assignments_.find_assignment(proposal.id)) {
       proposal.record = assignment->record;
-    } else if (!context_.replica.is_job_ended(proposal.id)) {
+    } else if (context_.replica.get_stored_version(proposal.id).state <= RecordState::kSubmitted) {
+      // An ended record that has arrived here but is synced nowhere yet would read as absent.
       Record& record = new_records[proposal.id];
       if (!record) {
         record = create_record(batch, index, proposal.id, drivers[job_count % drivers.size()]);
@@ -136,7 +137,7 @@ void Admission::commit_batch(const Batch& batch, const std::vector<ProcessId>& d
   replicator_.commit_proposals(
       std::move(proposals), awaits_result ? kGridSubmissionDelay : Duration::zero(),
       [this, callback = batch.callback](std::optional<std::vector<Record>> records) {
-        // A record that has arrived here but is synced nowhere yet reads as absent.
+        // A stored record reads as absent if its row is corrupt and no majority holds it.
         if (!records || std::ranges::find(*records, Record{}) != records->end()) {
           return callback(create_unavailable_error(context_));
         }
