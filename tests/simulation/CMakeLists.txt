@@ -1,0 +1,11 @@
+neroli_add_module(cluster_simulation DEPENDS neroli_cluster neroli_engine neroli_simulation
+                                             neroli_puzzle_generator neroli_reference)
+target_include_directories(neroli_cluster_simulation PUBLIC ${PROJECT_SOURCE_DIR})
+target_compile_definitions(neroli_cluster_simulation
+                           PRIVATE NEROLI_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+
+add_executable(simulate_cluster main.cc)
+target_link_libraries(simulate_cluster PRIVATE neroli_cluster_simulation CLI11::CLI11)
+
+neroli_add_python_test(simulation_seeds run_seeds.py $<TARGET_FILE:simulate_cluster> 1 600
+                       --require-probes)

@@ -1,0 +1,175 @@
+#include "tests/simulation/clients.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "cluster/job_record.h"
+
+namespace neroli::simulation {
+
+Clients::Clients(Cluster& cluster, const Scenario& scenario)
+    : cluster_(cluster), scenario_(scenario), random_(cluster.simulator.get_random()) {
+  for (std::size_t index = 0; index < scenario.client_count; ++index) schedule_request();
+}
+
+void Clients::poll_unfinished_jobs(NodeId node_id) {
+  for (std::size_t index = 0; index < jobs_.size(); ++index) {
+    if (jobs_[index].reported_state == RecordState::kAbsent) {
+      submit_jobs(node_id, {index});
+    } else if (!jobs_[index].has_ended()) {
+      read_jobs(node_id, {index}, 1s);
+    }
+  }
+}
+
+void Clients::read_all_jobs(NodeId node_id) { read_jobs(node_id, list_job_indices(), {}); }
+
+bool Clients::have_all_jobs_ended() const {
+  return std::ranges::all_of(jobs_, &TrackedJob::has_ended);
+}
+
+bool Clients::has_pending_request() {
+  std::erase_if(pending_requests_, [&simulator = cluster_.simulator](const auto& entry) {
+    const auto& [node_id, boot_id] = entry.second;
+    return !simulator.is_running(node_id) || simulator.get_environment(node_id).boot_id != boot_id;
+  });
+  return !pending_requests_.empty();
+}
+
+// A client does not wait for its replies, so that a stalled node does not stop the workload.
+void Clients::schedule_request() {
+  cluster_.simulator.schedule_action(draw_log_uniform(random_, 200us, 2s), [this] {
+    if (!is_running_) return;
+    const NodeId node_id = random_.draw_integer(0, cluster_.get_node_count() - 1);
+    if (cluster_.is_responsive(node_id)) send_random_request(node_id);
+    schedule_request();
+  });
+}
+
+void Clients::send_random_request(NodeId node_id) {
+  const auto can_create_job = [this] { return jobs_.size() < scenario_.max_job_count; };
+  if (jobs_.empty() ||
+      (can_create_job() && random_.draw_boolean(have_all_jobs_ended() ? 0.3 : 0.03))) {
+    JobIndices indices{create_job()};
+    if (can_create_job() && random_.draw_boolean(0.2)) indices.push_back(create_job());
+    return submit_jobs(node_id, indices);
+  }
+  const std::size_t index =
+      random_.draw_boolean(0.5) ? jobs_.size() - 1 : random_.draw_integer(0, jobs_.size() - 1);
+  if (random_.draw_boolean(jobs_[index].reported_state == RecordState::kAbsent ? 0.5 : 0.1)) {
+    submit_jobs(node_id, {index});
+  } else if (random_.draw_boolean(0.01)) {
+    cancel_job(node_id, index);
+  } else if (random_.draw_boolean(0.1)) {
+    list_jobs(node_id);
+  } else {
+    read_jobs(node_id, {index}, random_.draw_boolean(0.7) ? 0s : random_.draw_duration(0s, 2s));
+  }
+}
+
+std::size_t Clients::create_job() {
+  const std::size_t index = jobs_.size();
+  const bool repeats_puzzle = index > 0 && random_.draw_boolean(0.1);
+  const SolvedPuzzle& puzzle = repeats_puzzle ? *jobs_.back().puzzle : draw_puzzle(random_);
+  JobSubmission submission{.name = fmt::format("job{}/{}", index, puzzle.name),
+                           .canonical_puzzle = puzzle.canonical_puzzle,
+                           .idempotency_key = std::to_string(index),
+                           .options = {.find_hardest_start = random_.draw_boolean(0.2),
+                                       .force = random_.draw_boolean(0.5)}};
+  if (random_.draw_boolean(0.1)) {
+    const std::uint64_t count = puzzle.result.reachable_positions;
+    submission.options.max_positions =
+        random_.draw_element(std::array{count / 2, count - 1, count});
+  }
+  const std::string id = format_job_id(compute_job_id(submission));
+  spdlog::info("CLIENT creates {} with id={}: {} positions, {} depths, find_hardest_start={}",
+               submission.name, id, puzzle.result.reachable_positions,
+               puzzle.result.depth_histogram.size(), submission.options.find_hardest_start);
+  jobs_.push_back({&puzzle, std::move(submission), id});
+  return index;
+}
+
+template <typename Value>
+ServiceCallback<Value> Clients::start_request(
+    NodeId node_id, const JobIndices& indices,
+    std::function<const Job*(const Value&, std::size_t position)> find_job) {
+  std::vector<RecordState> states_at_request;
+  for (const std::size_t index : indices) states_at_request.push_back(jobs_[index].reported_state);
+  const std::uint64_t request_id = next_request_id_++;
+  pending_requests_[request_id] = {node_id, cluster_.simulator.get_environment(node_id).boot_id};
+  return [=, this](const ServiceResult<Value>& result) {
+    cluster_.expect_true(pending_requests_.erase(request_id) == 1,
+                         "interface: a callback runs twice on node {}", node_id);
+    const bool is_fault_free = scenario_.fault_kinds.empty();
+    const auto* error = std::get_if<ServiceError>(&result);
+    if (error && error->code != ServiceErrorCode::kNotFound) {
+      ++unavailable_count_;
+      spdlog::debug("CLIENT gets from node {}: {}", node_id, error->message);
+      return cluster_.expect_true(error->code == ServiceErrorCode::kUnavailable && !is_fault_free,
+                                  "availability: node {} refuses: {}", node_id, error->message);
+    }
+    for (std::size_t position = 0; position < indices.size(); ++position) {
+      TrackedJob& job = jobs_[indices[position]];
+      const Job* reply = error ? nullptr : find_job(std::get<Value>(result), position);
+      spdlog::debug("CLIENT gets from node {}: {} state={} driver={} depth={} {}", node_id,
+                    job.submission.name, reply ? static_cast<int>(reply->state) : -1,
+                    reply && reply->driver_id ? static_cast<int>(*reply->driver_id) : -1,
+                    reply && reply->progress ? reply->progress->depth_histogram.size() : 0,
+                    reply ? reply->waiting_reason : "");
+      check_reply(cluster_, is_fault_free, job, states_at_request[position], reply);
+    }
+  };
+}
+
+void Clients::submit_jobs(NodeId node_id, const JobIndices& indices) {
+  std::vector<JobSubmission> submissions;
+  for (const std::size_t index : indices) submissions.push_back(jobs_[index].submission);
+  cluster_.get_service(node_id).submit_jobs(
+      std::move(submissions),
+      start_request<std::vector<Job>>(node_id, indices, [](const auto& jobs, std::size_t position) {
+        return &jobs.at(position);
+      }));
+}
+
+void Clients::read_jobs(NodeId node_id, const JobIndices& indices, Duration wait_timeout) {
+  std::vector<std::string> ids;
+  for (const std::size_t index : indices) ids.push_back(jobs_[index].id);
+  cluster_.get_service(node_id).get_jobs(
+      std::move(ids), wait_timeout,
+      start_request<std::vector<std::optional<Job>>>(
+          node_id, indices, [](const auto& jobs, std::size_t position) {
+            return jobs.at(position) ? &*jobs[position] : nullptr;
+          }));
+}
+
+void Clients::list_jobs(NodeId node_id) {
+  cluster_.get_service(node_id).list_jobs(
+      "", kMaxPageSize,
+      start_request<JobPage>(
+          node_id, list_job_indices(), [this](const JobPage& page, std::size_t index) {
+            const auto job = std::ranges::find(page.jobs, jobs_[index].id, &Job::id);
+            return job == page.jobs.end() ? nullptr : &*job;
+          }));
+}
+
+void Clients::cancel_job(NodeId node_id, std::size_t index) {
+  spdlog::info("CLIENT cancels {} on node {}", jobs_[index].submission.name, node_id);
+  jobs_[index].is_cancellation_requested = true;
+  cluster_.get_service(node_id).cancel_job(
+      jobs_[index].id,
+      start_request<Job>(node_id, {index}, [this](const Job& job, std::size_t /*position*/) {
+        cluster_.expect_true(job.has_ended(), "state: {} has not ended after its cancellation",
+                             job.name);
+        return &job;
+      }));
+}
+
+Clients::JobIndices Clients::list_job_indices() const {
+  JobIndices indices(jobs_.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
+}
+
+}  // namespace neroli::simulation

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "tests/simulation/promise_checker.h"
+
+namespace neroli::simulation {
+
+// Concurrent clients that submit, resubmit, read, list and cancel jobs through random nodes. Every
+// reply goes through check_reply.
+class Clients {
+ public:
+  // Starts the clients.
+  Clients(Cluster& cluster, const Scenario& scenario);
+
+  // Lets the requests in flight finish, and starts no other.
+  void stop_random_requests() { is_running_ = false; }
+  // Submits every job that no reply has shown, and reads every other one that has not ended.
+  void poll_unfinished_jobs(NodeId node_id);
+  // Reads every job.
+  void read_all_jobs(NodeId node_id);
+
+  [[nodiscard]] bool have_all_jobs_ended() const;
+  // Ignores the requests to processes that have stopped.
+  [[nodiscard]] bool has_pending_request();
+  [[nodiscard]] std::size_t get_unavailable_count() const { return unavailable_count_; }
+  [[nodiscard]] const std::deque<TrackedJob>& get_jobs() const { return jobs_; }
+
+ private:
+  using JobIndices = std::vector<std::size_t>;
+
+  void schedule_request();
+  void send_random_request(NodeId node_id);
+  std::size_t create_job();
+  void submit_jobs(NodeId node_id, const JobIndices& indices);
+  void read_jobs(NodeId node_id, const JobIndices& indices, Duration wait_timeout);
+  void list_jobs(NodeId node_id);
+  void cancel_job(NodeId node_id, std::size_t index);
+  [[nodiscard]] JobIndices list_job_indices() const;
+
+  // Returns the callback of a request about `indices`. `find_job` returns the reply's description
+  // of the job at one position of `indices`, or null.
+  template <typename Value>
+  ServiceCallback<Value> start_request(
+      NodeId node_id, const JobIndices& indices,
+      std::function<const Job*(const Value&, std::size_t position)> find_job);
+
+  Cluster& cluster_;
+  const Scenario& scenario_;
+  Random& random_;
+  bool is_running_ = true;
+  std::deque<TrackedJob> jobs_;
+  std::uint64_t next_request_id_ = 0;
+  std::map<std::uint64_t, std::pair<NodeId, BootId>> pending_requests_;
+  std::size_t unavailable_count_ = 0;
+};
+
+}  // namespace neroli::simulation

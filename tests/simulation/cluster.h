@@ -1,0 +1,44 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/job_service.h"
+#include "simulation/simulator.h"
+#include "tests/cluster/memory_record_store.h"
+#include "tests/simulation/scenario.h"
+
+namespace neroli::simulation {
+
+// The production job service and engine on every node of a simulator.
+class Cluster {
+ public:
+  explicit Cluster(const Scenario& scenario);
+
+  // Precondition: simulator.is_running(node_id).
+  JobService& get_service(NodeId node_id) { return simulator.get_software<JobService>(node_id); }
+  [[nodiscard]] std::size_t get_node_count() const { return stores.size(); }
+  [[nodiscard]] std::size_t get_majority_size() const { return stores.size() / 2 + 1; }
+  // Returns true if the node is running and not paused.
+  [[nodiscard]] bool is_responsive(NodeId node_id) const;
+
+  // Records the first violation, which ends the run.
+  template <typename... Arguments>
+  void expect_true(bool condition, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) {
+    if (condition || !violation.empty()) return;
+    violation = fmt::format(format, std::forward<Arguments>(arguments)...);
+  }
+
+  std::string violation;
+  // The nodes that have started on an empty or old disk and are not known to have caught up.
+  std::set<NodeId> stale_nodes;
+  bool have_all_disks_failed = false;  // At one time. Only then may a job fail for capacity.
+  std::vector<MemoryRecordStore> stores;
+  Simulator simulator;  // Last, because its nodes use `stores`.
+};
+
+}  // namespace neroli::simulation

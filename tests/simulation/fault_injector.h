@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "tests/simulation/cluster.h"
+
+namespace neroli::simulation {
+
+// Injects the scenario's faults, at random times and right after random messages.
+//
+// It stays within the fault model: while any disk is empty or old, the affected nodes together are
+// a minority. A node is affected from the start of a fault until it is healthy again after the
+// fault's end, and both ends of a cut link are affected.
+class FaultInjector {
+ public:
+  // Starts injecting.
+  FaultInjector(Cluster& cluster, const Scenario& scenario);
+
+  void stop_injection();
+  // Ends the active faults. If keeps_minority_faults, it keeps as many as affect only a minority.
+  void end_faults(bool keeps_minority_faults);
+  // Updates the affected nodes and Cluster::stale_nodes.
+  void release_recovered_nodes();
+  [[nodiscard]] bool has_active_fault(NodeId node_id) const;
+  [[nodiscard]] std::size_t get_fault_count() const { return fault_count_; }
+
+ private:
+  struct ActiveFault {
+    std::vector<NodeId> nodes;
+    std::function<void()> end_fault;
+  };
+  struct Backup {
+    DiskSnapshot files;
+    MemoryRecordStore records;
+  };
+
+  void schedule_timed_fault();
+  void draw_next_trigger();
+  void observe_message(const Message& message);
+  void inject_fault(NodeId node_id, NodeId peer_id);
+  // Returns the action that ends the fault.
+  std::function<void()> start_node_fault(FaultKind kind, NodeId node_id);
+  std::function<void()> cut_links(const std::vector<NodeId>& side,
+                                  const std::vector<NodeId>& other_side);
+  std::function<void()> cut_all_power();
+  void replace_disk(NodeId node_id, const Backup& backup);
+  void schedule_fault_end(std::uint64_t fault_id, Duration delay);
+  void end_fault(std::uint64_t fault_id);
+  std::vector<NodeId> draw_targets(FaultKind kind, NodeId node_id, NodeId peer_id);
+  [[nodiscard]] bool is_minority_with(const std::vector<NodeId>& nodes) const;
+
+  Cluster& cluster_;
+  const Scenario& scenario_;
+  Simulator& simulator_;
+  Random& random_;
+  bool is_injecting_ = true;
+  std::size_t fault_count_ = 0;
+  std::uint64_t next_fault_id_ = 0;
+  std::uint64_t messages_until_fault_ = 0;
+  std::map<std::uint64_t, ActiveFault> active_faults_;
+  std::set<NodeId> affected_nodes_;
+  std::size_t failed_disk_count_ = 0;
+  std::vector<Duration> fault_end_times_;  // By node.
+  std::map<NodeId, Backup> backups_;
+};
+
+}  // namespace neroli::simulation

@@ -1,0 +1,57 @@
+// Runs a range of seeds of the whole-cluster simulation. See docs/testing.md.
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <exception>
+
+#include "base/probe.h"
+#include "tests/simulation/seed_run.h"
+
+namespace neroli::simulation {
+namespace {
+
+int run_program(int argc, char** argv) {
+  std::uint32_t first_seed = 1;
+  std::uint32_t seed_count = 1;
+  std::optional<std::size_t> node_count;
+  bool is_logged = false;
+  bool stops_at_failure = false;
+  CLI::App app("Simulates a cluster under faults, and prints one line per seed and per probe.");
+  app.add_option("first_seed", first_seed, "The first seed")->required();
+  app.add_option("seed_count", seed_count, "The number of consecutive seeds");
+  app.add_option("--nodes", node_count, "Replaces the drawn node count")
+      ->check(CLI::Range(1, 1000));
+  app.add_flag("--log", is_logged, "Prints the scenario and the log of all nodes");
+  app.add_flag("--stop-at-failure", stops_at_failure, "Runs no seed after one that fails");
+  CLI11_PARSE(app, argc, argv);
+
+  bool has_failed = false;
+  for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {
+    const Scenario scenario = draw_scenario(seed, node_count);
+    if (is_logged) fmt::print(stderr, "{}\n", format_scenario(scenario));
+    const SeedReport report = run_scenario(scenario, is_logged);
+    has_failed |= !report.violation.empty();
+    fmt::print("seed={} nodes={} jobs={} faults={} events={} seconds={} {}\n", seed,
+               scenario.options.node_count, report.job_count, report.fault_count,
+               report.event_count, report.simulated_time / 1s,
+               report.violation.empty() ? "ok" : "FAILED " + report.violation);
+    std::fflush(stdout);
+    if (has_failed && stops_at_failure) break;
+  }
+  for (const auto& [name, count] : get_probe_counts()) fmt::print("probe {} {}\n", name, count);
+  return has_failed ? 1 : 0;
+}
+
+}  // namespace
+}  // namespace neroli::simulation
+
+int main(int argc, char** argv) {
+  try {
+    return neroli::simulation::run_program(argc, argv);
+  } catch (const std::exception& error) {
+    std::fputs(error.what(), stderr);
+    return 2;
+  }
+}

@@ -1,0 +1,113 @@
+#include "tests/simulation/promise_checker.h"
+
+#include <algorithm>
+
+#include "cluster/job_record.h"
+
+namespace neroli::simulation {
+namespace {
+
+RecordState get_record_state(const Job* reply) {
+  if (reply == nullptr) return RecordState::kAbsent;
+  switch (reply->state) {
+    case JobState::kComplete:
+      return RecordState::kComplete;
+    case JobState::kCancelled:
+      return RecordState::kCancelled;
+    case JobState::kFailed:
+      return RecordState::kFailed;
+    default:
+      return RecordState::kSubmitted;
+  }
+}
+
+bool exceeds_position_limit(const TrackedJob& job) {
+  const std::uint64_t max_positions = job.submission.options.max_positions;
+  return max_positions != 0 && job.puzzle->result.reachable_positions > max_positions;
+}
+
+// Promise 1. A stale node counts as a holder, because it catches up before it answers.
+void check_durability(Cluster& cluster, const TrackedJob& job, RecordState state) {
+  const JobId id = parse_job_id(job.id).value();
+  std::size_t holder_count = 0;
+  for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
+    const StoredRecord record = cluster.stores[node_id].read_record(id).value_or(StoredRecord{});
+    if (record.version.state >= state || cluster.stale_nodes.contains(node_id)) ++holder_count;
+  }
+  cluster.expect_true(holder_count >= cluster.get_majority_size(),
+                      "durability: state={} of {} is reported with holder_count={}",
+                      static_cast<int>(state), job.submission.name, holder_count);
+}
+
+// Promises 2 and 3. The reference solution is the canonical one, and has been replayed.
+void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& outcome) {
+  const PuzzleResult& expected = job.puzzle->result;
+  cluster.expect_true(outcome.result == expected,
+                      "result: {} differs from the reference: reachable_positions={} of {}, "
+                      "goal_positions={} of {}, has_equal_solution={}",
+                      job.submission.name, outcome.result.reachable_positions,
+                      expected.reachable_positions, outcome.result.goal_positions,
+                      expected.goal_positions, outcome.result.solution == expected.solution);
+  cluster.expect_true(
+      outcome.hardest_start ==
+          (job.submission.options.find_hardest_start ? job.puzzle->hardest_start : std::nullopt),
+      "result: the hardest start of {} differs from the reference", job.submission.name);
+  cluster.expect_true(!exceeds_position_limit(job), "result: {} is complete beyond max_positions",
+                      job.submission.name);
+}
+
+// Promise 5. Each attempt expands a position at most once per search.
+void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& job,
+                      const SearchOutcome& outcome) {
+  const SearchStatistics& statistics = outcome.statistics;
+  const std::uint64_t minimum =
+      outcome.result.reachable_positions * (outcome.hardest_start ? 2 : 1);
+  cluster.expect_true(statistics.positions_expanded >= minimum &&
+                          statistics.positions_expanded <= minimum * (statistics.recoveries + 1),
+                      "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
+                      job.submission.name, statistics.positions_expanded, minimum,
+                      statistics.recoveries);
+  cluster.expect_true(!is_fault_free || statistics.recoveries == 0,
+                      "expansions: {} has recoveries={} without a fault", job.submission.name,
+                      statistics.recoveries);
+}
+
+// Promise 4. Even an unfinished histogram shows only depths that are counted.
+void check_progress(Cluster& cluster, const TrackedJob& job, const SearchProgress& progress) {
+  const auto& histogram = progress.depth_histogram;
+  cluster.expect_true(
+      std::ranges::mismatch(histogram, job.puzzle->result.depth_histogram).in1 == histogram.end(),
+      "progress: the histogram of {} is not a prefix of the reference's", job.submission.name);
+}
+
+}  // namespace
+
+void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
+                 RecordState state_at_request, const Job* reply) {
+  const std::string& name = job.submission.name;
+  const RecordState state = get_record_state(reply);
+  cluster.expect_true(state >= state_at_request, "monotonicity: {} has state={} after state={}",
+                      name, static_cast<int>(state), static_cast<int>(state_at_request));
+  job.reported_state = std::max(job.reported_state, state);
+  if (reply == nullptr) return;
+
+  cluster.expect_true(reply->id == job.id && reply->options == job.submission.options &&
+                          reply->canonical_puzzle == job.submission.canonical_puzzle,
+                      "identity: the reply for {} describes another submission", name);
+  cluster.expect_true(reply->outcome.has_value() == (state == RecordState::kComplete),
+                      "result: {} has state={} and has_outcome={}", name, static_cast<int>(state),
+                      reply->outcome.has_value());
+  cluster.expect_true(state != RecordState::kCancelled || job.is_cancellation_requested,
+                      "state: {} is cancelled without a request", name);
+  cluster.expect_true(
+      state != RecordState::kFailed || exceeds_position_limit(job) || cluster.have_all_disks_failed,
+      "state: {} has failed: {}", name, reply->error);
+  check_durability(cluster, job, state);
+  if (reply->progress) check_progress(cluster, job, *reply->progress);
+  if (reply->outcome) {
+    check_result(cluster, job, *reply->outcome);
+    check_expansions(cluster, is_fault_free, job, *reply->outcome);
+  }
+}
+
+}  // namespace neroli::simulation

@@ -1,0 +1,56 @@
+#include "tests/simulation/puzzle_pool.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <functional>
+#include <map>
+
+#include "base/check.h"
+#include "puzzle/canonical_form.h"
+#include "puzzle/puzzle_file.h"
+#include "puzzle_generator/random_puzzle.h"
+#include "reference/solver.h"
+#include "reference/verifier.h"
+
+namespace neroli::simulation {
+namespace {
+
+// Solving a puzzle costs more than simulating its search, so seeds share a pool.
+constexpr std::uint64_t kRandomPuzzleCount = 300;
+constexpr std::array kWorkloadNames = {
+    "small-huarong-dao-step",   "small-huarong-dao-piece", "small-parking",
+    "small-disconnected-piece", "small-interchangeable",   "small-distinct",
+    "small-start-is-goal",      "small-no-legal-move",
+};
+
+const SolvedPuzzle& get_solved_puzzle(const std::string& name,
+                                      const std::function<Puzzle()>& create_puzzle) {
+  static std::map<std::string, SolvedPuzzle> solved_puzzles;
+  const auto [entry, is_new] = solved_puzzles.try_emplace(name);
+  if (is_new) {
+    const Puzzle puzzle = create_puzzle();
+    const ReferenceOptions options{.thread_count = 1};
+    entry->second = {name, serialize_puzzle(puzzle), solve_reference(puzzle, options),
+                     find_reference_hardest_start(puzzle, options)};
+    CHECK(verify_result(puzzle, entry->second.result).empty(),
+          "the reference solution of {} does not replay", name);
+  }
+  return entry->second;
+}
+
+}  // namespace
+
+const SolvedPuzzle& draw_puzzle(Random& random) {
+  if (random.draw_boolean(0.02)) {
+    const std::string name = random.draw_element(kWorkloadNames);
+    return get_solved_puzzle(name, [&] {
+      return read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+    });
+  }
+  const std::uint64_t seed = random.draw_integer(1, kRandomPuzzleCount);
+  return get_solved_puzzle(fmt::format("random-{}", seed),
+                           [seed] { return generate_random_puzzle(seed); });
+}
+
+}  // namespace neroli::simulation

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "puzzle/result.h"
+#include "simulation/random.h"
+
+namespace neroli::simulation {
+
+// A puzzle with the answers of the reference solver.
+struct SolvedPuzzle {
+  std::string name;
+  std::string canonical_puzzle;
+  PuzzleResult result;
+  std::optional<HardestStart> hardest_start;
+};
+
+// Returns one of a fixed pool of random puzzles and small workloads. Each is solved at its first
+// use, and lives until the process ends. Not thread-safe.
+const SolvedPuzzle& draw_puzzle(Random& random);
+
+}  // namespace neroli::simulation

@@ -1,0 +1,96 @@
+#!/usr/bin/env python3
+"""Runs a range of simulation seeds in parallel, and continues after a seed that crashes."""
+
+import argparse
+import re
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+REQUIRED_PROBES_PATH = Path(__file__).with_name("required_probes.txt")
+# Each process solves the puzzle pool again, so chunks are large.
+MAX_CHUNK_SIZE = 2500
+
+
+@dataclass
+class Summary:
+    """The outcome of a range of seeds."""
+
+    failures: list[str] = field(default_factory=list)
+    totals: Counter[str] = field(default_factory=Counter)
+    probes: Counter[str] = field(default_factory=Counter)
+
+
+def run_seeds(program: Path, seeds: range, stops_at_failure: bool = False) -> Summary:
+    """Runs `seeds` in one process, and the rest in another one after each crash."""
+    summary = Summary()
+    next_seed = seeds.start
+    while next_seed < seeds.stop and not (stops_at_failure and summary.failures):
+        command = [str(program), str(next_seed), str(seeds.stop - next_seed)]
+        command += ["--stop-at-failure"] * stops_at_failure
+        process = subprocess.run(command, capture_output=True, text=True, check=False)
+        for line in process.stdout.splitlines():
+            if line.startswith("probe "):
+                _, name, count = line.split()
+                summary.probes[name] += int(count)
+                continue
+            next_seed += 1
+            counts = re.findall(r" (jobs|faults|events|seconds)=(\d+)", line.split(" FAILED")[0])
+            summary.totals.update({name: int(count) for name, count in counts}, seeds=1)
+            if not line.endswith(" ok"):
+                summary.failures.append(line)
+        if process.returncode not in (0, 1) or not process.stdout:
+            details = " ".join(process.stderr.split())
+            summary.failures.append(f"seed={next_seed} CRASHED ({process.returncode}) {details}")
+            next_seed += 1
+    return summary
+
+
+def run_seeds_in_parallel(program: Path, seeds: range, process_count: int) -> Summary:
+    """Prints the failures of each chunk when it ends."""
+    chunk_size = min(MAX_CHUNK_SIZE, -(-len(seeds) // process_count))
+    chunks = [seeds[index : index + chunk_size] for index in range(0, len(seeds), chunk_size)]
+    total = Summary()
+    with ThreadPoolExecutor(process_count) as pool:
+        for summary in pool.map(lambda chunk: run_seeds(program, chunk), chunks):
+            for failure in summary.failures:
+                print(failure, flush=True)
+            total.failures += summary.failures
+            total.totals += summary.totals
+            total.probes += summary.probes
+    return total
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path, help="the path of simulate_cluster")
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("seed_count", type=int)
+    parser.add_argument("--processes", type=int, default=2, help="default: 2")
+    parser.add_argument(
+        "--require-probes",
+        action="store_true",
+        help=f"fail unless the seeds reach every probe of {REQUIRED_PROBES_PATH.name}",
+    )
+    arguments = parser.parse_args()
+    if min(arguments.first_seed, arguments.seed_count, arguments.processes) < 1:
+        parser.error("first_seed, seed_count and --processes must be positive")
+
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
+    summary = run_seeds_in_parallel(arguments.program.resolve(), seeds, arguments.processes)
+    for name, count in sorted(summary.probes.items()):
+        print(f"probe {name} {count}")
+    required_probes = REQUIRED_PROBES_PATH.read_text().split() if arguments.require_probes else []
+    missing_probes = [name for name in required_probes if name not in summary.probes]
+    for name in missing_probes:
+        print(f"FAILED: no seed reaches the probe {name}")
+    totals = " ".join(f"{name}={count}" for name, count in summary.totals.items())
+    print(f"{totals} failures={len(summary.failures)}")
+    return 1 if summary.failures or missing_probes else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

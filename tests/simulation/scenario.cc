@@ -1,0 +1,112 @@
+#include "tests/simulation/scenario.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+namespace neroli::simulation {
+namespace {
+
+// The cost of a run grows with the square of the node count.
+std::size_t draw_node_count(Random& random) {
+  if (random.draw_boolean(0.0003)) return random.draw_integer(131, 600);
+  if (random.draw_boolean(0.01)) return random.draw_integer(33, 130);
+  if (random.draw_boolean(0.08)) return random.draw_integer(10, 32);
+  if (random.draw_boolean(0.02)) return random.draw_integer(1, 2);
+  return random.draw_element(std::array{3, 3, 3, 4, 5, 5, 5, 6, 7, 8, 9});
+}
+
+SearchTuning draw_tuning(Random& random) {
+  SearchTuning tuning;
+  if (random.draw_boolean(0.02)) return tuning;
+  tuning.positions_per_thread = draw_log_uniform(random, 1, 15);
+  tuning.max_waiting_frontier = draw_log_uniform(random, 1, 1000);
+  tuning.min_task_key_count = draw_log_uniform(random, 4, 500);
+  tuning.max_task_key_count = tuning.min_task_key_count * draw_log_uniform(random, 1, 16);
+  tuning.imbalance_tolerance_percent = draw_log_uniform(random, 1, 50);
+  tuning.ranges_per_member = draw_log_uniform(random, 2, 8);
+  tuning.max_ranges_per_member = draw_log_uniform(random, 3, 40);
+  tuning.message_cost = draw_log_uniform(random, 1000, 10'000'000);
+  tuning.stage_cost = draw_log_uniform(random, 1000, 1'000'000);
+  tuning.max_mesh_size = random.draw_element(std::array{4, 32, 64});
+  tuning.max_frame_size = draw_log_uniform(random, 32, 8192);
+  tuning.checkpoint_growth_percent = draw_log_uniform(random, 1, 100);
+  tuning.min_checkpoint_interval = draw_log_uniform(random, 100us, 50ms);
+  tuning.checkpoint_interval_per_member = draw_log_uniform(random, 1us, 3ms);
+  tuning.solo_checkpoint_interval = draw_log_uniform(random, 1ms, 1s);
+  tuning.max_trace_interval = draw_log_uniform(random, 1, 8);
+  tuning.tick_interval = random.draw_duration(100ms, 250ms);
+  tuning.min_exclusion = draw_log_uniform(random, 100ms, 4s);
+  if (random.draw_boolean(0.3)) tuning.run_memory_bytes = draw_log_uniform(random, 1, 20'000);
+  return tuning;
+}
+
+}  // namespace
+
+const char* get_fault_name(FaultKind kind) {
+  constexpr std::array<const char*, kFaultKindCount> kNames = {
+      "fault.crash",     "fault.power_off",        "fault.empty_disk",          "fault.old_disk",
+      "fault.pause",     "fault.slow_node",        "fault.clock_jump",          "fault.file_damage",
+      "fault.full_disk", "fault.faulty_disk",      "fault.faulty_record_store", "fault.partition",
+      "fault.link_cut",  "fault.connection_reset", "fault.total_power_loss"};
+  return kNames.at(static_cast<std::size_t>(kind));
+}
+
+Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count) {
+  Random random(seed);
+  Scenario scenario;
+  SimulatorOptions& options = scenario.options;
+  options.seed = random.draw_bits();
+  options.node_count = node_count.value_or(draw_node_count(random));
+  options.nodes_per_machine = random.draw_boolean(0.7) ? 1 : random.draw_integer(2, 4);
+  options.max_thread_count = random.draw_element(std::array{1, 1, 2, 4});
+  options.message_latency.max = draw_log_uniform(random, 100us, 5ms);
+  options.message_latency.outlier_probability = random.draw_element(std::array{0.0, 0.01, 0.1});
+  options.message_latency.outlier_max = draw_log_uniform(random, 5ms, 50ms);
+  options.work_duration.max = draw_log_uniform(random, 10us, 10ms);
+  options.work_duration.outlier_max = draw_log_uniform(random, 10ms, 200ms);
+  scenario.tuning = draw_tuning(random);
+  scenario.client_count = random.draw_integer(1, 4);
+  scenario.max_job_count = random.draw_integer(2, 8);
+  scenario.workload_duration = draw_log_uniform(random, 2s, 30s);
+  if (random.draw_boolean(0.15)) return scenario;
+
+  for (std::size_t count = draw_log_uniform(random, 1, kFaultKindCount); count > 0; --count) {
+    scenario.fault_kinds.push_back(
+        static_cast<FaultKind>(random.draw_integer(0, kFaultKindCount - 1)));
+  }
+  scenario.max_fault_count = draw_log_uniform(random, 2, 40);
+  scenario.targets_searches = random.draw_boolean(0.6);
+  scenario.allows_majority_faults = random.draw_boolean(0.4);
+  scenario.keeps_minority_faults = random.draw_boolean(0.5);
+  return scenario;
+}
+
+std::string format_scenario(const Scenario& scenario) {
+  std::vector<std::string> fault_names(scenario.fault_kinds.size());
+  std::ranges::transform(scenario.fault_kinds, fault_names.begin(), get_fault_name);
+  const SearchTuning& tuning = scenario.tuning;
+  return fmt::format(
+      "node_count={} nodes_per_machine={} max_latency={} max_work_duration={} "
+      "positions_per_thread={} max_frame_size={} max_mesh_size={} spills={} "
+      "allows_majority_faults={} keeps_minority_faults={} fault_kinds=[{}]",
+      scenario.options.node_count, scenario.options.nodes_per_machine,
+      scenario.options.message_latency.max, scenario.options.work_duration.max,
+      tuning.positions_per_thread, tuning.max_frame_size, tuning.max_mesh_size,
+      tuning.run_memory_bytes.has_value(), scenario.allows_majority_faults,
+      scenario.keeps_minority_faults, fmt::join(fault_names, " "));
+}
+
+std::uint64_t draw_log_uniform(Random& random, std::uint64_t min, std::uint64_t max) {
+  const std::uint64_t lower_bound = min << random.draw_integer(0, std::bit_width(max / min) - 1);
+  return random.draw_integer(lower_bound, std::min(max, 2 * lower_bound - 1));
+}
+
+Duration draw_log_uniform(Random& random, Duration min, Duration max) {
+  return Duration(draw_log_uniform(random, min.count(), max.count()));
+}
+
+}  // namespace neroli::simulation

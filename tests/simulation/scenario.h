@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/search_tuning.h"
+#include "simulation/options.h"
+
+namespace neroli::simulation {
+
+enum class FaultKind : std::uint8_t {
+  kCrash,
+  kPowerOff,
+  kEmptyDisk,
+  kOldDisk,
+  kPause,
+  kSlowNode,
+  kClockJump,
+  kFileDamage,
+  kFullDisk,
+  kFaultyDisk,
+  kFaultyRecordStore,
+  kPartition,
+  kLinkCut,
+  kConnectionReset,
+  kTotalPowerLoss,
+};
+inline constexpr std::size_t kFaultKindCount = 15;
+
+const char* get_fault_name(FaultKind kind);
+
+// Everything that one seed decides before its run starts.
+struct Scenario {
+  SimulatorOptions options;
+  SearchTuning tuning;
+  std::size_t client_count = 1;
+  std::size_t max_job_count = 1;
+  Duration workload_duration{};
+
+  // Empty in a fault-free run. A few kinds at a time reach deeper states than all at once.
+  std::vector<FaultKind> fault_kinds;
+  std::size_t max_fault_count = 0;
+  // Faults follow the messages of searches, instead of all messages and random times.
+  bool targets_searches = false;
+  // Faults may affect a majority, as long as no disk is empty or old.
+  bool allows_majority_faults = false;
+  // Jobs must finish before the faults of a minority end.
+  bool keeps_minority_faults = false;
+};
+
+// `node_count` replaces the drawn number of nodes.
+Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count);
+
+std::string format_scenario(const Scenario& scenario);
+
+// Returns a value of [min, max] whose logarithm is about uniform. Precondition: 0 < min <= max.
+std::uint64_t draw_log_uniform(Random& random, std::uint64_t min, std::uint64_t max);
+Duration draw_log_uniform(Random& random, Duration min, Duration max);
+
+}  // namespace neroli::simulation

@@ -1,0 +1,164 @@
+#include "tests/simulation/seed_run.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "tests/simulation/clients.h"
+#include "tests/simulation/fault_injector.h"
+
+namespace neroli::simulation {
+namespace {
+
+// Simulated time. It covers the longest connection timeout and the exclusion of a flapping node.
+constexpr Duration kLivenessTimeout = 10min;
+constexpr Duration kHealthTimeout = 2min;
+constexpr Duration kFileRemovalTimeout = 2min;
+// Ends a livelock that takes no simulated time.
+constexpr std::uint64_t kMaxEventsPerNode = 3'000'000;
+
+class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit SimulatedTimeSink(const Simulator& simulator) : simulator_(simulator) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const std::optional<NodeId> node_id = simulator_.get_current_node();
+    fmt::print(stderr, "{:11.6f} {:>4} {}\n",
+               std::chrono::duration<double>(simulator_.get_time()).count(),
+               node_id ? fmt::format("n{}", *node_id) : "", message.payload);
+  }
+  void flush_() override {}
+
+  const Simulator& simulator_;
+};
+
+class SeedRun {
+ public:
+  SeedRun(const Scenario& scenario, bool is_logged) : scenario_(scenario), cluster_(scenario) {
+    spdlog::default_logger()->sinks() = {std::make_shared<SimulatedTimeSink>(simulator_)};
+    spdlog::set_level(is_logged ? spdlog::level::trace : spdlog::level::off);
+  }
+  SeedRun(const SeedRun&) = delete;
+  SeedRun& operator=(const SeedRun&) = delete;
+  ~SeedRun() { spdlog::set_level(spdlog::level::off); }
+
+  SeedReport run_phases() {
+    // With faults, the first start of the cluster is sometimes exposed to them too.
+    if (scenario_.fault_kinds.empty() || simulator_.get_random().draw_boolean(0.9)) {
+      wait_until_healthy();
+    }
+    Clients clients(cluster_, scenario_);
+    FaultInjector injector(cluster_, scenario_);
+    for (Duration elapsed{}; elapsed < scenario_.workload_duration; elapsed += 50ms) {
+      run_for(50ms);
+      injector.release_recovered_nodes();
+    }
+
+    spdlog::info("PHASE: no new faults");
+    injector.stop_injection();
+    injector.end_faults(scenario_.keeps_minority_faults);
+    clients.stop_random_requests();
+    wait_until("every job ends", kLivenessTimeout, [&] {
+      const NodeId node_id = draw_node();
+      if (!injector.has_active_fault(node_id)) clients.poll_unfinished_jobs(node_id);
+      return clients.have_all_jobs_ended();
+    });
+
+    spdlog::info("PHASE: no active faults");
+    injector.end_faults(false);
+    wait_until_healthy();
+    cluster_.stale_nodes.clear();
+    check_final_reads(clients);
+    check_idle_nodes();
+    return {cluster_.violation,         clients.get_jobs().size(),
+            injector.get_fault_count(), simulator_.get_event_count(),
+            simulator_.get_time(),      simulator_.get_network().get_trace_checksum()};
+  }
+
+ private:
+  NodeId draw_node() {
+    return simulator_.get_random().draw_integer(0, cluster_.get_node_count() - 1);
+  }
+
+  void run_for(Duration duration) {
+    const std::uint64_t max_event_count = kMaxEventsPerNode * cluster_.get_node_count();
+    simulator_.run_until(
+        [&] {
+          cluster_.expect_true(simulator_.get_event_count() < max_event_count,
+                               "liveness: the run exceeds {} events", max_event_count);
+          return !cluster_.violation.empty();
+        },
+        duration);
+  }
+
+  // Evaluates `predicate` at growing intervals of up to 1 s.
+  void wait_until(const char* description, Duration timeout,
+                  const std::function<bool()>& predicate) {
+    const Duration deadline = simulator_.get_time() + timeout;
+    for (Duration interval = 20ms; cluster_.violation.empty() && !predicate();
+         interval = std::min<Duration>(2 * interval, 1s)) {
+      cluster_.expect_true(simulator_.get_time() < deadline, "liveness: timeout until {}",
+                           description);
+      run_for(interval);
+    }
+  }
+
+  void wait_for_all_nodes(const char* description, Duration timeout,
+                          const std::function<bool(NodeId)>& predicate) {
+    wait_until(description, timeout, [&] {
+      for (NodeId node_id = 0; node_id < cluster_.get_node_count(); ++node_id) {
+        if (predicate(node_id)) continue;
+        spdlog::debug("waiting for node {} until {}", node_id, description);
+        return false;
+      }
+      return true;
+    });
+  }
+
+  void wait_until_healthy() {
+    wait_for_all_nodes("every node is healthy", kHealthTimeout,
+                       [&](NodeId node_id) { return cluster_.get_service(node_id).is_healthy(); });
+  }
+
+  void check_final_reads(Clients& clients) {
+    const auto wait_for_replies = [&] {
+      wait_until("every request is answered", kHealthTimeout,
+                 [&] { return !clients.has_pending_request(); });
+    };
+    wait_for_replies();
+    wait_until("a read of all jobs succeeds on three nodes", kHealthTimeout, [&] {
+      const std::size_t unavailable_count = clients.get_unavailable_count();
+      for (int index = 0; index < 3; ++index) clients.read_all_jobs(draw_node());
+      wait_for_replies();
+      return clients.get_unavailable_count() == unavailable_count;
+    });
+  }
+
+  void check_idle_nodes() {
+    wait_for_all_nodes("no node has an unfinished job", kFileRemovalTimeout, [&](NodeId node_id) {
+      const JobMetrics metrics = cluster_.get_service(node_id).get_metrics();
+      cluster_.expect_true(metrics.quarantined_job_count == 0,
+                           "result: node {} has a quarantined job", node_id);
+      return metrics.unfinished_job_count == 0 && metrics.running_search_count == 0;
+    });
+    wait_for_all_nodes("every position file is removed", kFileRemovalTimeout, [&](NodeId node_id) {
+      const Disk& disk = simulator_.get_disk(node_id);
+      return disk.get_used_bytes() == 0 && disk.take_snapshot().empty();
+    });
+  }
+
+  const Scenario& scenario_;
+  Cluster cluster_;
+  Simulator& simulator_ = cluster_.simulator;
+};
+
+}  // namespace
+
+SeedReport run_scenario(const Scenario& scenario, bool is_logged) {
+  spdlog::set_level(spdlog::level::off);
+  return SeedRun(scenario, is_logged).run_phases();
+}
+
+}  // namespace neroli::simulation
