@@ -24,6 +24,11 @@ constexpr std::size_t kRemoteWordLimit = 256 << 10;
 // An upper estimate of all scratch memory per input word of a block.
 constexpr std::size_t kScratchBytesPerWord = 128;
 
+// Candidates form clusters about as wide as their parents' intervals, with other tasks in between.
+KeyWord compute_width(std::span<const PrefixInterval> intervals) {
+  return intervals.empty() ? 0 : intervals.back().last - intervals.front().first;
+}
+
 class BlockStepper final : public DepthStepper {
  public:
   BlockStepper(std::shared_ptr<const PositionSpace> space, std::size_t scratch_byte_limit)
@@ -62,11 +67,13 @@ class BlockStepper final : public DepthStepper {
         : input(step_input),
           admitted_writer(create_writer(key_word_count, output.admitted)),
           accepted_writer(create_writer(key_word_count, output.next_accepted)),
-          candidate_writer(create_writer(key_word_count, output.next_candidates)),
+          candidate_writer(create_writer(key_word_count, output.next_candidates,
+                                         compute_width(input.intervals))),
           goal_writer(create_writer(key_word_count, output.goals)) {}
 
-    RunWriter create_writer(std::size_t key_word_count, std::vector<OwnedRun>& runs) const {
-      return {key_word_count, kRunPayloadSizeLimit, *input.partition_map, runs};
+    RunWriter create_writer(std::size_t key_word_count, std::vector<OwnedRun>& runs,
+                            KeyWord prefix_gap_limit = kMaxPrefix) const {
+      return {key_word_count, {kRunPayloadSizeLimit, prefix_gap_limit}, *input.partition_map, runs};
     }
 
     const StepInput& input;

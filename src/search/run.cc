@@ -48,7 +48,7 @@ std::uint64_t read_varint(CodedInputStream& stream, std::string_view name, std::
 
 Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count) {
   Run run;
-  append_chunks(keys, key_word_count, run);
+  append_chunks(keys, key_word_count, kMaxPrefix, run);
   run.chunks.shrink_to_fit();
   run.payload.shrink_to_fit();
   return run;
@@ -80,7 +80,7 @@ std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_ma
                                        digest.checksum, run.digest.checksum));
   }
   std::vector<OwnedRun> parts;
-  RunWriter writer(key_word_count, std::numeric_limits<std::size_t>::max(), partition_map, parts);
+  RunWriter writer(key_word_count, RunLimits{}, partition_map, parts);
   writer.append_keys(keys);
   writer.finish_runs();
   return parts;

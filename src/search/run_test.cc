@@ -248,11 +248,23 @@ TEST(RunTest, SplitRejectsWrongDigest) {
   EXPECT_THROW(split_run(run, {.first_prefixes = {0, 100}, .owners = {0, 1}}, 1), CorruptDataError);
 }
 
+TEST(RunTest, EndsChunksAtLargeGapsButKeepsEightKeys) {
+  Words words;
+  for (KeyWord index = 0; index < 40; ++index)
+    words.push_back(index + (index < 20 ? 0 : index * 1000));
+  neroli::Run run;
+  append_chunks(words, 1, 500, run);
+  std::vector<int> key_counts;
+  for (const Chunk& chunk : run.chunks) key_counts.push_back(chunk.key_count);
+  EXPECT_THAT(key_counts, testing::ElementsAre(20, 8, 8, 4));
+  EXPECT_EQ(decode_run(run, 1), words);
+}
+
 TEST(RunTest, WriterBoundsRunsAndLeavesNoSpareCapacity) {
   const Words words = create_squares(100'000);
   const PartitionMap partition_map;
   std::vector<OwnedRun> runs;
-  RunWriter writer(1, 10'000, partition_map, runs);
+  RunWriter writer(1, {.payload_size = 10'000}, partition_map, runs);
   for (std::size_t offset = 0; offset < words.size(); offset += 1000)
     writer.append_keys(std::span(words).subspan(offset, 1000));
   writer.finish_runs();

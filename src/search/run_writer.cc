@@ -10,11 +10,29 @@
 
 namespace neroli {
 
-void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count, Run& run) {
+namespace {
+
+constexpr std::size_t kMinCutChunkKeyCount = 8;
+
+std::span<const KeyWord> cut_at_large_gap(std::span<const KeyWord> keys, std::size_t key_word_count,
+                                          KeyWord prefix_gap_limit) {
+  if (keys.back() - keys[key_word_count - 1] <= prefix_gap_limit) return keys;
+  for (std::size_t end = kMinCutChunkKeyCount * key_word_count; end < keys.size();
+       end += key_word_count) {
+    if (keys[end + key_word_count - 1] - keys[end - 1] > prefix_gap_limit) return keys.first(end);
+  }
+  return keys;
+}
+
+}  // namespace
+
+void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count,
+                   KeyWord prefix_gap_limit, Run& run) {
   const std::size_t chunk_word_count = get_chunk_key_count(key_word_count) * key_word_count;
   std::array<char, kChunkBufferSize> buffer;
   while (!keys.empty()) {
-    const auto chunk_keys = keys.first(std::min(keys.size(), chunk_word_count));
+    const auto chunk_keys = cut_at_large_gap(keys.first(std::min(keys.size(), chunk_word_count)),
+                                             key_word_count, prefix_gap_limit);
     keys = keys.subspan(chunk_keys.size());
     CHECK(run.payload.size() + kChunkBufferSize <= std::numeric_limits<std::uint32_t>::max(),
           "payload size {} exceeds the range of payload_offset", run.payload.size());
@@ -41,7 +59,7 @@ void RunWriter::append_keys(std::span<const KeyWord> keys) {
 
 void RunWriter::finish_runs() {
   for (auto& [owner, open_run] : open_runs_) {
-    append_chunks(open_run.pending_keys, key_word_count_, open_run.run);
+    append_chunks(open_run.pending_keys, key_word_count_, limits_.prefix_gap, open_run.run);
     if (!open_run.run.chunks.empty()) emit_run(owner, open_run.run);
   }
   open_runs_.clear();
@@ -66,8 +84,8 @@ void RunWriter::append_owned_keys(std::uint32_t owner, std::span<const KeyWord> 
 }
 
 void RunWriter::write_chunk(std::uint32_t owner, std::span<const KeyWord> keys, Run& run) {
-  append_chunks(keys, key_word_count_, run);
-  if (run.payload.size() >= payload_size_limit_) emit_run(owner, run);
+  append_chunks(keys, key_word_count_, limits_.prefix_gap, run);
+  if (run.payload.size() >= limits_.payload_size) emit_run(owner, run);
 }
 
 void RunWriter::emit_run(std::uint32_t owner, Run& run) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <span>
 #include <vector>
@@ -10,19 +11,27 @@
 
 namespace neroli {
 
-// Appends `keys` to `run` as chunks, of which only the last may be partial.
+struct RunLimits {
+  // A run ends with the first chunk that takes its payload to this size.
+  std::size_t payload_size = std::numeric_limits<std::size_t>::max();
+  // A chunk of at least 8 keys ends before a larger difference between consecutive prefixes, so
+  // that readers of the prefixes in between need not decode it.
+  KeyWord prefix_gap = std::numeric_limits<KeyWord>::max();
+};
+
+// Appends `keys` to `run` as chunks; RunLimits describes `prefix_gap_limit`.
 // Precondition: `keys` is strictly ascending and follows every key of `run`.
-void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count, Run& run);
+void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count,
+                   KeyWord prefix_gap_limit, Run& run);
 
 // Encodes an ascending stream of keys as runs that each have one owner and no spare capacity.
 class RunWriter {
  public:
-  // A run ends with the first chunk that takes its payload to `payload_size_limit`.
   // `partition_map` and `output` must outlive the writer.
-  RunWriter(std::size_t key_word_count, std::size_t payload_size_limit,
-            const PartitionMap& partition_map, std::vector<OwnedRun>& output)
+  RunWriter(std::size_t key_word_count, RunLimits limits, const PartitionMap& partition_map,
+            std::vector<OwnedRun>& output)
       : key_word_count_(key_word_count),
-        payload_size_limit_(payload_size_limit),
+        limits_(limits),
         partition_map_(partition_map),
         output_(output) {}
 
@@ -43,7 +52,7 @@ class RunWriter {
   void emit_run(std::uint32_t owner, Run& run);
 
   std::size_t key_word_count_;
-  std::size_t payload_size_limit_;
+  RunLimits limits_;
   const PartitionMap& partition_map_;
   std::vector<OwnedRun>& output_;
   std::map<std::uint32_t, OpenRun> open_runs_;

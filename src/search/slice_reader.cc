@@ -8,7 +8,8 @@
 namespace neroli {
 
 void SliceReader::open_slices(std::span<const RunSlice> slices) {
-  cursors_.resize(slices.size());
+  cursors_.resize(std::max(cursors_.size(), slices.size()));
+  next_prefixes_.assign(slices.size(), 0);
   for (std::size_t index = 0; index < slices.size(); ++index) {
     cursors_[index].slice = slices[index];
     cursors_[index].unread_chunks = slices[index].chunks;
@@ -18,7 +19,18 @@ void SliceReader::open_slices(std::span<const RunSlice> slices) {
 
 KeyDigest SliceReader::read_keys(PrefixInterval interval, KeyBuffer& keys) {
   const std::size_t initial_size = keys.get_size();
-  for (Cursor& cursor : cursors_) read_slice(cursor, interval, keys);
+  for (std::size_t index = 0; index < next_prefixes_.size(); ++index) {
+    KeyWord& next_prefix = next_prefixes_[index];
+    if (next_prefix > interval.last) continue;
+    Cursor& cursor = cursors_[index];
+    read_slice(cursor, interval, keys);
+    if (!cursor.unread_keys.empty()) {
+      next_prefix = cursor.unread_keys[key_word_count_ - 1];
+    } else {
+      next_prefix =
+          cursor.unread_chunks.empty() ? kMaxPrefix : cursor.unread_chunks.front().first_prefix;
+    }
+  }
   return compute_digest(keys.get_words().subspan(initial_size), key_word_count_);
 }
 

@@ -35,7 +35,9 @@ class SliceReader {
   void read_decoded_keys(Cursor& cursor, PrefixInterval interval, KeyBuffer& keys) const;
 
   std::size_t key_word_count_;
-  std::vector<Cursor> cursors_;
+  std::vector<Cursor> cursors_;  // Never shrinks, so that the buffers are reused.
+  // By open slice: a lower bound of its unread prefixes. Most slices have none in most intervals.
+  std::vector<KeyWord> next_prefixes_;
 };
 
 }  // namespace neroli
