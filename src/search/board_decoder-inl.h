@@ -144,13 +144,13 @@ class BoardDecoder {
   }
 
   void remove_covered_cells(std::size_t class_index) {
-    const std::span<const int> offsets = layout_.classes[class_index].shape_offsets;
+    const OffsetSet& shape = layout_.classes[class_index].shape;
     const ColumnView anchors = get_anchors(class_index);
     const ColumnView input = get_free_cells(class_index);
     const ColumnView output = get_free_cells(class_index + 1);
     const std::size_t row_count = row_count_;
     for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      const Block covered_cells = Block::load_rows(anchors, row).cover_offsets(offsets);
+      const Block covered_cells = Block::load_rows(anchors, row).cover_shape(shape);
       Block::load_rows(input, row).remove_cells(covered_cells).store_rows(output, row);
     }
   }

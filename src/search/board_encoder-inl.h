@@ -152,12 +152,12 @@ class MoveEncoder {
   // Three passes, because the middle one has no vector instruction.
   HWY_NOINLINE void encode_bitmap(const CarriedBitmap& carried, ColumnView rows,
                                   std::size_t row_count) const {
-    const std::span<const int> offsets = board_class_.shape_offsets;
+    const OffsetSet& shape = board_class_.shape;
     const Block cells = Block::broadcast_board(carried.bitmap.cells);
     const ColumnView free_cells = rows.skip_columns(carried.free_column);
     const ColumnView masks = rows.skip_columns(get_column_count() - kWordCount);
     for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      const Block covered = Block::load_rows(rows, row).keep_lowest_cells().cover_offsets(offsets);
+      const Block covered = Block::load_rows(rows, row).keep_lowest_cells().cover_shape(shape);
       (Block::load_rows(free_cells, row).remove_cells(covered) & cells).store_rows(masks, row);
     }
     const ColumnView anchors = free_cells.skip_columns(kWordCount);

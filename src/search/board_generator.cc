@@ -87,7 +87,7 @@ class BoardGenerator final : public MoveGenerator {
       const auto find_steps = [&](DirectionIndex direction) HWY_ATTR
           __attribute__((always_inline)) {
             return empty.fit_offsets(
-                board_class.leading_offsets[direction],
+                board_class.leading_edges[direction],
                 Block::broadcast_board(board_class.step_destinations[direction]));
           };
       const Block movable = Block::load_rows(anchors, row) &
@@ -148,19 +148,18 @@ class BoardGenerator final : public MoveGenerator {
     const ColumnView rows = rows_.get_view();
     const ColumnView empty_cells = rows.skip_columns(encoder.get_column_count() - kWordCount);
     const std::span<const std::size_t> free_columns = encoder.get_later_free_columns();
-    const std::span<const int> offsets = board_class.shape_offsets;
     const int stride = layout_.row_stride;
     const Metric metric = layout_.metric;
     Block::create_empty().store_rows(rows, row_count);
     for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
       const Block source = Block::load_rows(rows, row).keep_lowest_cells();
-      const Block vacated_cells = source.cover_offsets(offsets);
+      const Block vacated_cells = source.cover_shape(board_class.shape);
       for (const std::size_t column : free_columns) {
         const ColumnView board = rows.skip_columns(column);
         (Block::load_rows(board, row) | vacated_cells).store_rows(board, row);
       }
       const Block free_cells = Block::load_rows(empty_cells, row) | vacated_cells;
-      const Block fitting = free_cells.fit_offsets(offsets.subspan(1), free_cells);
+      const Block fitting = free_cells.fit_offsets(board_class.shape, free_cells);
       const auto& destinations = board_class.step_destinations;
       const DirectionBlocks steps{fitting & Block::broadcast_board(destinations[kRight]),
                                   fitting & Block::broadcast_board(destinations[kLeft]),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <optional>
 #include <tuple>
 #include <utility>
 
@@ -29,6 +30,43 @@ bool can_move(const PieceClass& piece_class, CellOffset step) {
 
 int get_rank_width(std::size_t value_count) {
   return static_cast<int>(std::bit_width(value_count - 1));
+}
+
+// Returns a small set T with `offsets` = T | (T + distance), or nothing if there is none.
+std::optional<std::vector<int>> halve_offsets(const std::vector<int>& offsets, int distance) {
+  std::vector<int> half;
+  for (const int offset : offsets) {
+    if (std::ranges::binary_search(half, offset - distance)) continue;
+    if (std::ranges::binary_search(offsets, offset + distance)) {
+      half.push_back(offset);
+    } else if (std::ranges::binary_search(offsets, offset - distance)) {
+      half.insert(std::ranges::lower_bound(half, offset - distance), offset - distance);
+    } else {
+      return std::nullopt;
+    }
+  }
+  return half;
+}
+
+// Precondition: `offsets` is ascending.
+OffsetSet factor_offsets(std::vector<int> offsets) {
+  OffsetSet set{.bases = std::move(offsets), .doublings = {}};
+  // A doubling costs one shift, so it has to remove at least two bases.
+  while (set.bases.size() >= 4) {
+    std::vector<int> best_half;
+    int best_distance = 0;
+    for (int distance = 1; distance < 64; ++distance) {
+      auto half = halve_offsets(set.bases, distance);
+      if (half && half->size() < (best_distance == 0 ? set.bases.size() - 1 : best_half.size())) {
+        best_half = std::move(*half);
+        best_distance = distance;
+      }
+    }
+    if (best_distance == 0) break;
+    set.bases = std::move(best_half);
+    set.doublings.push_back(best_distance);
+  }
+  return set;
 }
 
 class BoardPlanner {
@@ -80,9 +118,10 @@ class BoardPlanner {
       visit_anchor(
           {piece.start_anchor / puzzle_.column_count, piece.start_anchor % puzzle_.column_count});
     }
-    for (std::size_t index = 0; index < anchors.size(); ++index) {
+    for (std::size_t expanded_count = 0; expanded_count < anchors.size();) {
+      const CellOffset anchor = anchors[expanded_count++];
       for (const CellOffset step : kSteps) {
-        if (can_move(piece_class, step)) visit_anchor(add_offsets(anchors[index], step));
+        if (can_move(piece_class, step)) visit_anchor(add_offsets(anchor, step));
       }
     }
     std::ranges::sort(anchors);
@@ -123,6 +162,7 @@ class BoardPlanner {
     for (const CellOffset offset : piece_class.shape) {
       board_class.shape_offsets.push_back((offset.row * layout_.row_stride) + offset.column);
     }
+    board_class.shape = factor_offsets(board_class.shape_offsets);
     for (const CellOffset anchor : anchors) {
       const int bit = get_bit(anchor);
       board_class.anchor_bits.push_back(bit);
@@ -132,11 +172,15 @@ class BoardPlanner {
     for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
       const CellOffset step = kSteps[direction];
       if (!can_move(piece_class, step)) continue;
+      std::vector<int> leading_offsets;
       for (std::size_t index = 0; index < piece_class.shape.size(); ++index) {
         const CellOffset next = add_offsets(piece_class.shape[index], step);
         if (std::ranges::binary_search(piece_class.shape, next)) continue;
-        board_class.leading_offsets[direction].push_back(board_class.shape_offsets[index]);
+        leading_offsets.push_back(board_class.shape_offsets[index]);
       }
+      // Assumes that one cell in four is empty.
+      board_class.mobility += 1U << (24 - 2 * std::min<std::size_t>(leading_offsets.size(), 12));
+      board_class.leading_edges[direction] = factor_offsets(std::move(leading_offsets));
       for (const CellOffset anchor : anchors) {
         const int bit = get_bit(add_offsets(anchor, step));
         if (bit >= 0 && board_class.anchors.has_bit(bit)) {
@@ -146,17 +190,11 @@ class BoardPlanner {
     }
   }
 
-  // Sorts the classes by the probability that a piece can move if one cell in four is empty.
-  // Returns the new index of each class of the puzzle.
+  // Sorts the classes by mobility. Returns the new index of each class of the puzzle.
   std::vector<std::size_t> order_classes() {
     std::vector<std::tuple<std::uint32_t, std::size_t, std::size_t>> sort_keys;
     for (const BoardClass& board_class : layout_.classes) {
-      std::uint32_t mobility = 0;
-      for (const std::vector<int>& offsets : board_class.leading_offsets) {
-        if (!offsets.empty())
-          mobility += 1U << (24 - 2 * std::min<std::size_t>(offsets.size(), 12));
-      }
-      sort_keys.emplace_back(mobility, board_class.piece_count, sort_keys.size());
+      sort_keys.emplace_back(board_class.mobility, board_class.piece_count, sort_keys.size());
     }
     std::ranges::sort(sort_keys);
     std::vector<BoardClass> classes;

@@ -21,6 +21,13 @@ struct Bitboard {
   void set_bit(int bit) { words[bit / 64] |= std::uint64_t{1} << (bit % 64); }
 };
 
+// A set of bit offsets, factored so that few shifts apply it: each element is one of `bases` plus
+// any subset of `doublings`. A 4x4 square has one base and four doublings.
+struct OffsetSet {
+  std::vector<int> bases;      // Ascending.
+  std::vector<int> doublings;  // Each under 64.
+};
+
 enum DirectionIndex : std::uint8_t { kRight, kLeft, kDown, kUp, kDirectionCount };
 
 // One bit per cell of `cells` that no earlier class covers: 1 if it is an anchor of the class.
@@ -36,8 +43,10 @@ struct BoardClass {
   std::size_t first_piece_index = 0;  // In a Position.
   std::size_t piece_count = 0;
   std::vector<int> shape_offsets;  // Bits relative to the anchor, ascending from 0.
-  // By direction: the shape_offsets of the cells that a step covers anew.
-  std::array<std::vector<int>, kDirectionCount> leading_offsets;
+  OffsetSet shape;                 // The same offsets.
+  // By direction: the offsets of the cells that a step covers anew.
+  std::array<OffsetSet, kDirectionCount> leading_edges;
+  std::uint32_t mobility = 0;  // Proportional to the probability that a piece can move.
   // By direction: the anchors at which a step can end on a board without other pieces.
   std::array<Bitboard, kDirectionCount> step_destinations;
 

@@ -20,7 +20,8 @@ KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit) {
   packing.word_count = std::bit_ceil(used_bit_counts.size());
   for (KeyField& field : packing.fields) {
     field.shift = used_bit_counts[field.word_index] - field.shift;
-    field.word_index = packing.word_count - 1 - field.word_index;
+    const bool is_in_last_word = field.word_index + 1 == used_bit_counts.size();
+    field.word_index = is_in_last_word ? 0 : packing.word_count - 1 - field.word_index;
   }
   return packing;
 }

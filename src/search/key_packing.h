@@ -33,7 +33,7 @@ struct KeyPacking {
 
 // Packs fields of the given `widths`, the first one most significant, into words of at most
 // `word_bit_limit` bits; a wider field gets a word of its own. Unused bits are the high bits of
-// each word, and unused words are the low words. Precondition: every width is under 64.
+// each word, and unused words are those after word 0. Precondition: every width is under 64.
 KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit);
 
 inline constexpr KeyWord kWordHashMultiplier = 0x9E3779B97F4A7C15;
@@ -46,10 +46,12 @@ inline KeyWord hash_words(std::span<const KeyWord> words) {
 }
 
 // XORs a 16-bit hash of the lower words into the prefix, so that a wide key has many prefixes even
-// if the pieces of its top word never move. Is its own inverse, and leaves a one-word key
-// unchanged.
+// if the pieces of its top word never move. The hash ignores the lowest 24 bits, so the most mobile
+// pieces keep the prefix. Is its own inverse, and leaves a one-word key unchanged.
 inline void toggle_prefix_hash(std::span<KeyWord> key) {
-  key.back() ^= hash_words(key.first(key.size() - 1)) >> 48;
+  if (key.size() == 1) return;
+  const KeyWord middle_hash = hash_words(key.subspan(1, key.size() - 2));
+  key.back() ^= ((middle_hash + (key.front() >> 24)) * kWordHashMultiplier) >> 48;
 }
 
 // Calls `function` with `word_count`, as a compile-time constant for the common values.

@@ -43,6 +43,24 @@ HWY_INLINE KeyWord deposit_bits(KeyWord word, KeyWord mask) {
 #endif
 }
 
+// Returns the high word of the 128-bit integer high:low after a left shift by 0 to 63 bits.
+HWY_INLINE WordVector shift_pair_left(WordVector high, WordVector low, int bit_count) {
+#if HWY_TARGET == HWY_AVX3_DL
+  return WordVector{_mm512_shldv_epi64(high.raw, low.raw, broadcast_word(bit_count).raw)};
+#else
+  return shift_left(high, bit_count) | shift_right(hn::ShiftRight<1>(low), 63 - bit_count);
+#endif
+}
+
+// Returns the low word of the 128-bit integer high:low after a right shift by 0 to 63 bits.
+HWY_INLINE WordVector shift_pair_right(WordVector high, WordVector low, int bit_count) {
+#if HWY_TARGET == HWY_AVX3_DL
+  return WordVector{_mm512_shrdv_epi64(low.raw, high.raw, broadcast_word(bit_count).raw)};
+#else
+  return shift_right(low, bit_count) | shift_left(hn::ShiftLeft<1>(high), 63 - bit_count);
+#endif
+}
+
 // The bitboards of kRowCount consecutive rows. A block of one-word boards is several vectors long,
 // which amortizes the loops over a shape's cells.
 template <std::size_t kWordCount>
@@ -112,25 +130,24 @@ struct BoardBlock {
   // Precondition for both: 0 <= bit_count < 64.
   HWY_INLINE BoardBlock operator<<(int bit_count) const {
     return generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-      const WordVector shifted = shift_left(words[vector][word], bit_count);
-      if (word == 0) return shifted;
-      return shifted | shift_right(hn::ShiftRight<1>(words[vector][word - 1]), 63 - bit_count);
+      if (word == 0) return shift_left(words[vector][word], bit_count);
+      return shift_pair_left(words[vector][word], words[vector][word - 1], bit_count);
     });
   }
   HWY_INLINE BoardBlock operator>>(int bit_count) const {
     return generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-      const WordVector shifted = shift_right(words[vector][word], bit_count);
-      if (word + 1 == kWordCount) return shifted;
-      return shifted | shift_left(hn::ShiftLeft<1>(words[vector][word + 1]), 63 - bit_count);
+      if (word + 1 == kWordCount) return shift_right(words[vector][word], bit_count);
+      return shift_pair_right(words[vector][word + 1], words[vector][word], bit_count);
     });
   }
 
-  // Returns the cells that `offsets`, which are ascending, cover from each anchor of this block.
-  [[nodiscard]] HWY_INLINE BoardBlock cover_offsets(std::span<const int> offsets) const {
-    BoardBlock cells = *this;
+  // Returns the cells that `shape` covers from each anchor of this block. Its first base is 0.
+  [[nodiscard]] HWY_INLINE BoardBlock cover_shape(const OffsetSet& shape) const {
     BoardBlock source = *this;
+    for (const int distance : shape.doublings) source = source | (source << distance);
+    BoardBlock cells = source;
     int source_offset = 0;
-    for (const int offset : offsets.subspan(1)) {
+    for (const int offset : std::span(shape.bases).subspan(1)) {
       for (; kWordCount > 1 && offset - source_offset >= 64; source_offset += 63) {
         source = source << 63;
       }
@@ -139,12 +156,13 @@ struct BoardBlock {
     return cells;
   }
 
-  // Returns those `anchors` from which all `offsets`, which are ascending, are cells of this block.
-  [[nodiscard]] HWY_INLINE BoardBlock fit_offsets(std::span<const int> offsets,
+  // Returns those `anchors` from which all of `offsets` are cells of this block.
+  [[nodiscard]] HWY_INLINE BoardBlock fit_offsets(const OffsetSet& offsets,
                                                   BoardBlock anchors) const {
     BoardBlock source = *this;
+    for (const int distance : offsets.doublings) source = source & (source >> distance);
     int source_offset = 0;
-    for (const int offset : offsets) {
+    for (const int offset : offsets.bases) {
       for (; kWordCount > 1 && offset - source_offset >= 64; source_offset += 63) {
         source = source >> 63;
       }

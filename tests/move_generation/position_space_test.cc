@@ -27,14 +27,14 @@ TEST(PositionSpaceTest, FitsEachLargeWorkloadInOneWord) {
 }
 
 TEST(PositionSpaceTest, GivesWideKeysDistinctPrefixesWhileTheTopPieceStays) {
-  const Puzzle puzzle = parse_toml_puzzle("start = '''\nAA...\nAAB..\n.....\n.....'''").puzzle;
+  const Puzzle puzzle = parse_toml_puzzle("start = '''\nAA...\nAABB.\n.....\n....C'''").puzzle;
   const auto space = create_position_space(puzzle, /*word_bit_limit=*/1);
-  ASSERT_EQ(space->get_key_word_count(), 2);
+  ASSERT_EQ(space->get_key_word_count(), 4);
   std::set<KeyWord> prefixes;
-  for (CellIndex cell = 7; cell < 20; ++cell) {
-    prefixes.insert(space->encode_position({0, cell}).back());
+  for (CellIndex cell = 10; cell < 14; ++cell) {
+    prefixes.insert(space->encode_position({0, cell, 19}).back());
   }
-  EXPECT_EQ(prefixes.size(), 13);
+  EXPECT_EQ(prefixes.size(), 4);
 }
 
 TEST(PositionSpaceTest, PutsTheLeastMobilePieceInTheMostSignificantBits) {
