@@ -34,8 +34,8 @@ void BoardLayout::write_key(const Position& position, std::span<KeyWord> key) co
   std::vector<int> bits;
   for (const BoardClass& board_class : classes) {
     bits.clear();
-    for (std::size_t index = 0; index < board_class.piece_count; ++index) {
-      bits.push_back(bit_by_cell[position[board_class.first_piece_index + index]]);
+    for (const std::size_t index : board_class.piece_indices) {
+      bits.push_back(bit_by_cell[position[index]]);
     }
     for (std::size_t index = 0; index < board_class.rank_fields.size(); ++index) {
       const auto rank = std::ranges::lower_bound(board_class.anchor_bits, bits[index]) -
@@ -68,8 +68,8 @@ Position BoardLayout::read_position(std::span<const KeyWord> key) const {
         if (((value >> field_bit) & 1) != 0) bits.push_back(bit);
       });
     }
-    for (std::size_t index = 0; index < board_class.piece_count; ++index) {
-      position[board_class.first_piece_index + index] = cell_by_bit[bits[index]];
+    for (std::size_t index = 0; index < bits.size(); ++index) {
+      position[board_class.piece_indices[index]] = cell_by_bit[bits[index]];
     }
     cover_cells(board_class, bits, covered_cells);
   }

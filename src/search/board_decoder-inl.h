@@ -155,38 +155,54 @@ class BoardDecoder {
     }
   }
 
-  // Returns a block whose first word is all ones in the rows that satisfy `goal`, and otherwise 0.
-  [[nodiscard]] HWY_INLINE Block test_goal(const BoardGoal& goal, std::size_t row) const {
-    const auto test_rows = [](const Block& block, bool expects_cells) HWY_ATTR {
-      return Block::generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-        if (word > 0) return hn::Zero(kWordTag);
-        const RowMask has_cells = is_nonzero(block.merge_words(vector));
-        return hn::VecFromMask(kWordTag, expects_cells ? has_cells : hn::Not(has_cells));
-      });
-    };
-    const Block empty_cells = Block::load_rows(get_empty_cells(), row);
-    Block result =
-        test_rows(Block::broadcast_board(goal.empty_cells).remove_cells(empty_cells), false);
-    for (const BoardGoal::Placement& placement : goal.placements) {
-      if (!result.has_any_cell()) break;
-      const Block anchors = Block::load_rows(get_anchors(placement.class_index), row);
-      result = result & test_rows(anchors & Block::broadcast_board(placement.anchors), true);
+  // Concatenates the masks that test_vector returns for the vectors of one block.
+  template <typename Function>
+  static HWY_INLINE std::uint64_t collect_row_bits(Function test_vector) {
+    std::uint64_t rows = 0;
+    HWY_UNROLL(4)
+    for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+      std::array<std::uint8_t, 8> bits{};
+      hn::StoreMaskBits(kWordTag, test_vector(vector), bits.data());
+      rows |= std::uint64_t{bits[0]} << (vector * kWordLaneCount);
     }
-    return result;
+    return rows;
+  }
+
+  // Returns one bit per row of the block that starts at `row`: 1 if it satisfies `goal`.
+  [[nodiscard]] HWY_INLINE std::uint64_t test_goal(const BoardGoal& goal, const KeyBatch& batch,
+                                                   std::size_t row) const {
+    const Block covered_cells = Block::broadcast_board(goal.empty_cells)
+                                    .remove_cells(Block::load_rows(get_empty_cells(), row));
+    std::uint64_t rows = collect_row_bits([&](std::size_t vector) HWY_ATTR {
+      return hn::Not(is_nonzero(covered_cells.merge_words(vector)));
+    });
+    for (const BoardGoal::FieldPlacement& placement : goal.field_placements) {
+      const KeyWord* keys = batch.get_key_column(placement.field.word_index) + row;
+      std::uint64_t placed_rows = 0;
+      for (const KeyWord rank : placement.ranks) {
+        placed_rows |= collect_row_bits([&](std::size_t vector) HWY_ATTR {
+          return hn::Eq(load_words(keys + (vector * kWordLaneCount)) &
+                            broadcast_word(placement.field.get_word_mask()),
+                        broadcast_word(rank << placement.field.shift));
+        });
+      }
+      rows &= placed_rows;
+      if (rows == 0) return 0;
+    }
+    for (const BoardGoal::Placement& placement : goal.placements) {
+      const Block anchors = Block::load_rows(get_anchors(placement.class_index), row) &
+                            Block::broadcast_board(placement.anchors);
+      rows &= collect_row_bits([&](std::size_t vector)
+                                   HWY_ATTR { return is_nonzero(anchors.merge_words(vector)); });
+    }
+    return rows;
   }
 
   void find_goals(KeyBatch& batch) const {
     for (std::size_t row = 0; row < row_count_; row += Block::kRowCount) {
-      Block is_goal = Block::create_empty();
-      for (const BoardGoal& goal : layout_.goals) is_goal = is_goal | test_goal(goal, row);
-      if (!is_goal.has_any_cell()) continue;
-      std::array<KeyWord, Block::kRowCount> flags;
-      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-        store_words(is_goal.words[vector][0], &flags[vector * kWordLaneCount]);
-      }
-      for (std::size_t index = 0; index < flags.size(); ++index) {
-        if (flags[index] != 0) batch.add_goal(row + index);
-      }
+      std::uint64_t rows = 0;
+      for (const BoardGoal& goal : layout_.goals) rows |= test_goal(goal, batch, row);
+      for (; rows != 0; rows &= rows - 1) batch.add_goal(row + std::countr_zero(rows));
     }
   }
 

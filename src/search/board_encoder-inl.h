@@ -10,6 +10,7 @@
 #include <hwy/highway.h>
 
 #include <algorithm>
+#include <bit>
 #include <span>
 #include <type_traits>
 #include <vector>
@@ -43,6 +44,10 @@ class MoveEncoder {
       }
     }
     if (is_key_wide_) source_columns_.push_back(batch.get_index_column());
+    if (board_class_.are_pieces_distinct) {
+      field_unit_column_ = get_column_count();
+      source_columns_.push_back(batch.get_index_column());  // Any column: it is overwritten.
+    }
     for (std::size_t index = class_index; index < layout.classes.size(); ++index) {
       if (layout.classes[index].bitmap_fields.empty()) continue;
       const std::size_t free_column = add_board_columns(decoder.get_free_cells(index));
@@ -72,8 +77,11 @@ class MoveEncoder {
     for (const CarriedBitmap& bitmap : own_bitmaps_) {
       toggle_anchor_bits(bitmap, rows, row_count, rows.get_column(bitmap.bitmap.field.word_index));
     }
-    // A single rank is overwritten by the insertion.
-    if (rank_fields_.size() > 1) remove_ranks(rows, row_count);
+    if (board_class_.are_pieces_distinct) {
+      clear_matching_field(rows, row_count);
+    } else if (rank_fields_.size() > 1) {  // A single rank is overwritten by the insertion.
+      remove_ranks(rows, row_count);
+    }
   }
 
   // Overwrites the columns of the empty cells.
@@ -87,8 +95,12 @@ class MoveEncoder {
                          is_last ? output : rows.get_column(bitmap.bitmap.field.word_index));
     }
     if (!rank_fields_.empty()) {
-      insert_ranks(rows, row_count,
-                   is_key_wide_ ? rows.get_column(rank_fields_.back().word_index) : output);
+      if (is_key_wide_) output = rows.get_column(rank_fields_.back().word_index);
+      if (board_class_.are_pieces_distinct) {
+        fill_cleared_field(rows, row_count, output);
+      } else {
+        insert_ranks(rows, row_count, output);
+      }
     }
     if (is_key_wide_) {
       const KeyWord* parent_indices = rows.get_column(kWordCount + changed_word_indices_.size());
@@ -264,11 +276,50 @@ class MoveEncoder {
     }
   }
 
+  // Clears the field that has the rank of the piece's anchor, and records the field's lowest bit.
+  HWY_NOINLINE void clear_matching_field(ColumnView rows, std::size_t row_count) const {
+    KeyWord unit_bits = 0;
+    for (const KeyField& field : rank_fields_) unit_bits |= KeyWord{1} << field.shift;
+    const int top_bit = std::popcount(rank_fields_.front().value_mask) - 1;
+    const WordVector all_units = broadcast_word(unit_bits);
+    KeyWord* keys = rows.get_column(rank_fields_.front().word_index);
+    KeyWord* units = rows.get_column(field_unit_column_);
+    for (std::size_t row = 0; row < row_count;) {
+      for (const RankVector& ranks : rank_anchors(rows, row)) {
+        const WordVector key = load_words(keys + row);
+        const WordVector repeated_rank = hn::BitCast(kWordTag, ranks) * all_units;
+        const WordVector difference = key ^ repeated_rank;
+        // The lowest field whose top bit the subtraction sets is the one that is 0.
+        const WordVector borrows =
+            shift_right(hn::AndNot(difference, difference - all_units), top_bit) & all_units;
+        const WordVector unit = hn::AndNot(borrows - broadcast_word(1), borrows);
+        store_words(hn::AndNot(shift_left(unit, top_bit + 1) - unit, key), keys + row);
+        store_words(unit, units + row);
+        row += kWordLaneCount;
+      }
+    }
+  }
+
+  HWY_NOINLINE void fill_cleared_field(ColumnView rows, std::size_t row_count,
+                                       KeyWord* output) const {
+    const KeyWord* keys = rows.get_column(rank_fields_.front().word_index);
+    const KeyWord* units = rows.get_column(field_unit_column_);
+    for (std::size_t row = 0; row < row_count;) {
+      for (const RankVector& ranks : rank_anchors(rows, row)) {
+        store_words(
+            load_words(keys + row) | (hn::BitCast(kWordTag, ranks) * load_words(units + row)),
+            output + row);
+        row += kWordLaneCount;
+      }
+    }
+  }
+
   const BoardClass& board_class_;
   bool is_key_wide_;
   std::vector<std::size_t> changed_word_indices_;  // The key words in the first source columns.
   std::vector<const KeyWord*> source_columns_;
   std::vector<KeyField> rank_fields_;
+  std::size_t field_unit_column_ = 0;  // For distinct pieces: the lowest bit of the cleared field.
   std::vector<CarriedBitmap> own_bitmaps_;
   std::vector<CarriedBitmap> later_bitmaps_;
   std::vector<std::size_t> later_free_columns_;

@@ -44,7 +44,7 @@ class BoardGenerator final : public MoveGenerator {
       if (row_count == 0) continue;
       const Encoder& encoder = encoders_[index];
       const std::size_t column_count = encoder.get_column_count();
-      if (layout_.classes[index].piece_count > 1) {
+      if (layout_.classes[index].piece_indices.size() > 1) {
         row_count = expand_set_rows<kWordCount>(rows_, column_count, row_count);
       }
       encoder.remove_pieces(rows_.get_view(), row_count);
@@ -94,25 +94,19 @@ class BoardGenerator final : public MoveGenerator {
                             ((find_steps(kRight) >> 1) | (find_steps(kLeft) << 1) |
                              (find_steps(kDown) >> stride) | (find_steps(kUp) << stride));
       std::array<RowMask, Block::kVectorCount> can_move;
-      std::array<std::size_t, Block::kVectorCount> output_rows;
       HWY_UNROLL(4)
       for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
         can_move[vector] = is_nonzero(movable.merge_words(vector));
-        output_rows[vector] = row_count;
-        for (std::size_t word = 0; word < kWordCount; ++word) {
-          store_compressed(movable.words[vector][word], can_move[vector],
-                           output.get_column(word) + row_count);
-        }
-        row_count += hn::CountTrue(kWordTag, can_move[vector]);
       }
-      KeyWord* column = output.get_column(kWordCount);
-      for (const KeyWord* source : sources) {
-        HWY_UNROLL(4)
-        for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-          store_compressed(load_words(source + row + (vector * kWordLaneCount)), can_move[vector],
-                           column + output_rows[vector]);
+      const RowSelection<Block::kVectorCount> selection(can_move, row_count);
+      HWY_UNROLL(4)
+      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
+        for (std::size_t word = 0; word < kWordCount; ++word) {
+          selection.store_vector(vector, movable.words[vector][word], output.get_column(word));
         }
-        column += output.stride;
+      }
+      for (std::size_t index = 0; index < sources.size(); ++index) {
+        selection.copy_column(sources[index] + row, output.get_column(kWordCount + index));
       }
     }
     return row_count;

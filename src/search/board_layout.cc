@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <numeric>
 #include <optional>
 #include <tuple>
@@ -12,24 +13,12 @@ namespace {
 
 constexpr std::array<CellOffset, kDirectionCount> kSteps{{{0, 1}, {0, -1}, {1, 0}, {-1, 0}}};
 
-// A bitmap with more free cells than the first is split into fields with as many cells as the
-// second.
-constexpr int kMaxBitmapWidth = 48;
-constexpr std::size_t kSplitBitmapWidth = 21;
-
-// Above this many pieces, a sorted list costs more per successor than a bitmap.
-constexpr std::size_t kMaxFastListLength = 4;
-
 CellOffset add_offsets(CellOffset left, CellOffset right) {
   return {left.row + right.row, left.column + right.column};
 }
 
 bool can_move(const PieceClass& piece_class, CellOffset step) {
   return step.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically;
-}
-
-int get_rank_width(std::size_t value_count) {
-  return static_cast<int>(std::bit_width(value_count - 1));
 }
 
 // Returns a small set T with `offsets` = T | (T + distance), or nothing if there is none.
@@ -84,8 +73,10 @@ class BoardPlanner {
     for (std::size_t index = 0; index < anchors.size(); ++index) {
       add_class(puzzle_.classes[index], anchors[index]);
     }
-    add_goals(order_classes());
-    assign_fields();
+    order_classes();
+    assign_key_fields(layout_, word_bit_limit_);
+    merge_distinct_pieces();
+    for (const Goal& goal : puzzle_.goals) add_goal(goal);
     return std::move(layout_);
   }
 
@@ -156,9 +147,11 @@ class BoardPlanner {
 
   void add_class(const PieceClass& piece_class, const std::vector<CellOffset>& anchors) {
     BoardClass& board_class = layout_.classes.emplace_back();
-    board_class.first_piece_index = layout_.piece_count;
-    board_class.piece_count = piece_class.pieces.size();
-    layout_.piece_count += board_class.piece_count;
+    board_class.piece_indices.resize(piece_class.pieces.size());
+    std::iota(board_class.piece_indices.begin(), board_class.piece_indices.end(),
+              layout_.piece_count);
+    first_piece_indices_.push_back(layout_.piece_count);
+    layout_.piece_count += piece_class.pieces.size();
     for (const CellOffset offset : piece_class.shape) {
       board_class.shape_offsets.push_back((offset.row * layout_.row_stride) + offset.column);
     }
@@ -190,140 +183,76 @@ class BoardPlanner {
     }
   }
 
-  // Sorts the classes by mobility. Returns the new index of each class of the puzzle.
-  std::vector<std::size_t> order_classes() {
-    std::vector<std::tuple<std::uint32_t, std::size_t, std::size_t>> sort_keys;
-    for (const BoardClass& board_class : layout_.classes) {
-      sort_keys.emplace_back(board_class.mobility, board_class.piece_count, sort_keys.size());
-    }
-    std::ranges::sort(sort_keys);
-    std::vector<BoardClass> classes;
-    classes.reserve(sort_keys.size());
-    std::vector<std::size_t> new_indices(sort_keys.size());
-    for (const auto& [mobility, piece_count, index] : sort_keys) {
-      new_indices[index] = classes.size();
-      classes.push_back(std::move(layout_.classes[index]));
-    }
-    layout_.classes = std::move(classes);
-    return new_indices;
+  void order_classes() {
+    std::ranges::sort(layout_.classes, {}, [](const BoardClass& board_class) {
+      return std::make_tuple(board_class.mobility, board_class.piece_indices.size(),
+                             std::cref(board_class.shape_offsets),
+                             board_class.piece_indices.front());
+    });
   }
 
-  void add_goals(const std::vector<std::size_t>& class_indices) {
-    const auto convert_cells = [&](const std::vector<CellIndex>& cells) {
-      Bitboard board;
-      for (const CellIndex cell : cells) {
-        const int bit = layout_.bit_by_cell[cell];
-        if (bit >= 0 && layout_.floor.has_bit(bit)) board.set_bit(bit);
-      }
-      return board;
+  // Joins adjacent one-piece classes that move alike, so that one pass generates all their moves.
+  void merge_distinct_pieces() {
+    const auto can_merge = [](const BoardClass& group, const BoardClass& next) {
+      return (group.are_pieces_distinct || group.piece_indices.size() == 1) &&
+             next.piece_indices.size() == 1 && group.shape_offsets == next.shape_offsets &&
+             group.anchors == next.anchors && group.step_destinations == next.step_destinations &&
+             group.rank_fields.back().word_index == next.rank_fields.back().word_index;
     };
-    for (const Goal& goal : puzzle_.goals) {
-      BoardGoal& board_goal = layout_.goals.emplace_back();
-      board_goal.empty_cells = convert_cells(goal.empty_cells);
-      for (const GoalPlacement& placement : goal.placements) {
-        board_goal.placements.push_back(
-            {class_indices[placement.class_index], convert_cells(placement.anchors)});
-      }
-    }
-  }
-
-  // Sets the cells of the class's bitmap fields and returns their widths.
-  static std::vector<int> plan_bitmap(BoardClass& board_class, int free_cell_count) {
-    // The other cells of a piece follow its anchor, so the last free cells are never anchors.
-    const int max_width = free_cell_count + 1 - static_cast<int>(board_class.shape_offsets.size());
-    const std::span<const int> bits = board_class.anchor_bits;
-    const std::size_t field_cell_count =
-        free_cell_count <= kMaxBitmapWidth ? bits.size() : kSplitBitmapWidth;
-    std::vector<int> widths;
-    for (std::size_t first = 0; first < bits.size(); first += field_cell_count) {
-      const auto field_bits = bits.subspan(first, std::min(field_cell_count, bits.size() - first));
-      BitmapField& bitmap = board_class.bitmap_fields.emplace_back();
-      for (const int bit : field_bits) bitmap.cells.set_bit(bit);
-      bitmap.first_board_word = field_bits.front() / 64;
-      bitmap.last_board_word = field_bits.back() / 64;
-      widths.push_back(std::min(max_width, static_cast<int>(field_bits.size())));
-    }
-    return widths;
-  }
-
-  static std::vector<int> plan_rank_list(const BoardClass& board_class) {
-    std::vector<int> widths(board_class.piece_count,
-                            get_rank_width(board_class.anchor_bits.size()));
-    return widths;
-  }
-
-  [[nodiscard]] KeyPacking pack_classes(const std::vector<std::vector<int>>& class_widths) const {
-    std::vector<int> widths;
-    for (const std::vector<int>& field_widths : class_widths) {
-      widths.insert(widths.end(), field_widths.begin(), field_widths.end());
-    }
-    return pack_fields(widths, word_bit_limit_);
-  }
-
-  // Chooses the shorter code for each class, and then the faster one where the key has spare bits.
-  // Returns the field widths of each class.
-  std::vector<std::vector<int>> choose_codes() {
-    int free_cell_count = 0;
-    for (const std::uint64_t word : layout_.floor.words) free_cell_count += std::popcount(word);
-    std::vector<std::vector<int>> widths;
-    for (BoardClass& board_class : layout_.classes) {
-      widths.push_back(plan_rank_list(board_class));
-      if (board_class.piece_count > 1) {
-        const std::vector<int> bitmap_widths = plan_bitmap(board_class, free_cell_count);
-        if (std::reduce(bitmap_widths.begin(), bitmap_widths.end()) <
-            std::reduce(widths.back().begin(), widths.back().end())) {
-          widths.back() = bitmap_widths;
-        } else {
-          board_class.bitmap_fields.clear();
-        }
-      }
-      free_cell_count -=
-          static_cast<int>(board_class.piece_count * board_class.shape_offsets.size());
-    }
-    // The last class keeps its shorter code, because dense low bits make the gaps in a run small.
-    const std::size_t word_count = pack_classes(widths).word_count;
-    for (std::size_t index = 0; index + 1 < widths.size(); ++index) {
-      BoardClass& board_class = layout_.classes[index];
-      if (board_class.bitmap_fields.empty() || board_class.piece_count > kMaxFastListLength) {
+    std::vector<BoardClass> classes;
+    for (BoardClass& next : layout_.classes) {
+      if (classes.empty() || !can_merge(classes.back(), next)) {
+        classes.push_back(std::move(next));
         continue;
       }
-      std::vector<int> bitmap_widths = std::exchange(widths[index], plan_rank_list(board_class));
-      if (pack_classes(widths).word_count == word_count) {
-        board_class.bitmap_fields.clear();
-      } else {
-        widths[index] = std::move(bitmap_widths);
-      }
+      classes.back().are_pieces_distinct = true;
+      classes.back().piece_indices.push_back(next.piece_indices.front());
+      classes.back().rank_fields.push_back(next.rank_fields.front());
     }
-    return widths;
+    layout_.classes = std::move(classes);
   }
 
-  // Adds the cells between the anchors if that takes no more bits: a shift then decodes a rank.
-  static void fill_anchor_gaps(BoardClass& board_class) {
-    std::vector<int>& bits = board_class.anchor_bits;
-    const std::size_t bit_count = bits.back() - bits.front() + 1;
-    if (get_rank_width(bit_count) > get_rank_width(bits.size())) return;
-    bits.resize(bit_count);
-    std::iota(bits.begin(), bits.end(), int{bits.front()});
-    for (const int bit : bits) board_class.anchors.set_bit(bit);
+  [[nodiscard]] Bitboard convert_cells(const std::vector<CellIndex>& cells) const {
+    Bitboard board;
+    for (const CellIndex cell : cells) {
+      const int bit = layout_.bit_by_cell[cell];
+      if (bit >= 0 && layout_.floor.has_bit(bit)) board.set_bit(bit);
+    }
+    return board;
   }
 
-  void assign_fields() {
-    const KeyPacking packing = pack_classes(choose_codes());
-    layout_.key_word_count = packing.word_count;
-    auto field = packing.fields.begin();
-    for (BoardClass& board_class : layout_.classes) {
-      for (BitmapField& bitmap : board_class.bitmap_fields) bitmap.field = *field++;
-      if (!board_class.bitmap_fields.empty()) continue;
-      fill_anchor_gaps(board_class);
-      while (board_class.rank_fields.size() < board_class.piece_count) {
-        board_class.rank_fields.push_back(*field++);
+  void add_goal(const Goal& goal) {
+    BoardGoal& board_goal = layout_.goals.emplace_back();
+    board_goal.empty_cells = convert_cells(goal.empty_cells);
+    for (const GoalPlacement& placement : goal.placements) {
+      const auto [class_index, index] = find_piece(first_piece_indices_[placement.class_index]);
+      const BoardClass& board_class = layout_.classes[class_index];
+      const Bitboard anchors = convert_cells(placement.anchors);
+      if (puzzle_.classes[placement.class_index].pieces.size() > 1) {
+        board_goal.placements.push_back({class_index, anchors});
+        continue;
       }
+      std::vector<KeyWord> ranks;
+      for (std::size_t rank = 0; rank < board_class.anchor_bits.size(); ++rank) {
+        if (anchors.has_bit(board_class.anchor_bits[rank])) ranks.push_back(rank);
+      }
+      board_goal.field_placements.push_back({board_class.rank_fields[index], std::move(ranks)});
+    }
+  }
+
+  // Returns the piece's class in the layout, and its index in that class.
+  [[nodiscard]] std::pair<std::size_t, std::size_t> find_piece(std::size_t piece_index) const {
+    for (std::size_t class_index = 0;; ++class_index) {
+      const std::vector<std::size_t>& indices = layout_.classes[class_index].piece_indices;
+      const auto element = std::ranges::find(indices, piece_index);
+      if (element != indices.end()) return {class_index, element - indices.begin()};
     }
   }
 
   const Puzzle& puzzle_;
   int word_bit_limit_;
   BoardLayout layout_;
+  std::vector<std::size_t> first_piece_indices_;  // By class of the puzzle.
 };
 
 }  // namespace

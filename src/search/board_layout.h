@@ -19,6 +19,7 @@ struct Bitboard {
 
   [[nodiscard]] bool has_bit(int bit) const { return ((words[bit / 64] >> (bit % 64)) & 1) != 0; }
   void set_bit(int bit) { words[bit / 64] |= std::uint64_t{1} << (bit % 64); }
+  bool operator==(const Bitboard&) const = default;
 };
 
 // A set of bit offsets, factored so that few shifts apply it: each element is one of `bases` plus
@@ -38,10 +39,12 @@ struct BitmapField {
   std::size_t last_board_word = 0;
 };
 
-// The geometry and the key fields of one class of identical pieces.
+// The geometry and the key fields of pieces that move alike: one class of identical pieces, or
+// several distinct pieces of one shape.
 struct BoardClass {
-  std::size_t first_piece_index = 0;  // In a Position.
-  std::size_t piece_count = 0;
+  std::vector<std::size_t> piece_indices;  // In a Position.
+  // If true, rank_fields[i] belongs to piece i, and the fields are adjacent in one key word.
+  bool are_pieces_distinct = false;
   std::vector<int> shape_offsets;  // Bits relative to the anchor, ascending from 0.
   OffsetSet shape;                 // The same offsets.
   // By direction: the offsets of the cells that a step covers anew.
@@ -55,7 +58,8 @@ struct BoardClass {
   std::vector<int> anchor_bits;
 
   // Exactly one of these two is not empty.
-  std::vector<KeyField> rank_fields;  // The ranks of the pieces' anchors, ascending.
+  std::vector<KeyField>
+      rank_fields;  // The anchors' ranks: ascending, unless the pieces are distinct.
   std::vector<BitmapField> bitmap_fields;
 
   [[nodiscard]] bool has_consecutive_anchors() const {
@@ -68,7 +72,13 @@ struct BoardGoal {
     std::size_t class_index = 0;  // In BoardLayout::classes.
     Bitboard anchors;
   };
+  // The placement of a piece that is identical to no other.
+  struct FieldPlacement {
+    KeyField field;
+    std::vector<KeyWord> ranks;
+  };
   std::vector<Placement> placements;
+  std::vector<FieldPlacement> field_placements;
   Bitboard empty_cells;
 };
 
@@ -91,6 +101,9 @@ struct BoardLayout {
 };
 
 BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit);
+
+// A step of plan_board_layout: sets key_word_count, and the fields of the classes in their order.
+void assign_key_fields(BoardLayout& layout, int word_bit_limit);
 
 // The generator must not outlive `layout`.
 std::unique_ptr<MoveGenerator> create_generator(const BoardLayout& layout);

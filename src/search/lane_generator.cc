@@ -122,8 +122,8 @@ class LaneGenerator final : public MoveGenerator {
     for (std::size_t index = layout_.groups.size(); index-- > 0;) {
       const KeyField field = layout_.groups[index].field;
       find_moves(index);
-      const std::size_t row_count = expand_set_rows<1>(
-          rows_, std::integral_constant<std::size_t, kRowColumnCount>{}, collect_moves(field));
+      const std::size_t row_count =
+          expand_set_rows<1>(rows_, kRowColumnCount, collect_moves(field));
       if (row_count == 0) continue;
       append_successors(field, row_count);
       // A field that is equal in all of the previous keys is above the block, so its moves leave

@@ -42,42 +42,93 @@ HWY_INLINE WordVector shift_right(WordVector vector, int bit_count) {
   return hn::ShiftRightSame(vector, bit_count);
 }
 
+// Copies the selected rows of kVectorCount consecutive vectors, one column at a time.
+template <std::size_t kVectorCount>
+class RowSelection {
+ public:
+  // `output_row` is the first row to write, and is advanced past the last.
+  HWY_INLINE RowSelection(const std::array<RowMask, kVectorCount>& masks, std::size_t& output_row)
+      : masks_(masks) {
+    HWY_UNROLL(4)
+    for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
+      output_rows_[vector] = output_row;
+      output_row += hn::CountTrue(kWordTag, masks[vector]);
+    }
+  }
+
+  HWY_INLINE void store_vector(std::size_t vector, WordVector words, KeyWord* column) const {
+    store_compressed(words, masks_[vector], column + output_rows_[vector]);
+  }
+
+  HWY_INLINE void copy_column(const KeyWord* first_input, KeyWord* column) const {
+    HWY_UNROLL(4)
+    for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
+      store_vector(vector, load_words(first_input + (vector * kWordLaneCount)), column);
+    }
+  }
+
+ private:
+  std::array<RowMask, kVectorCount> masks_;
+  std::array<std::size_t, kVectorCount> output_rows_;
+};
+
+// One step of expand_set_rows, for kVectorCount vectors of rows. If that is 1, some of them may be
+// beyond `row_count`.
+template <std::size_t kSetWordCount, std::size_t kVectorCount>
+HWY_INLINE void append_row_remainders(ColumnView rows, std::size_t column_count, std::size_t row,
+                                      std::size_t& row_count) {
+  std::array<std::array<WordVector, kSetWordCount>, kVectorCount> sets;
+  std::array<RowMask, kVectorCount> is_kept;
+  HWY_UNROLL(4)
+  for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
+    WordVector borrow = broadcast_word(1);
+    WordVector any_bits = hn::Zero(kWordTag);
+    for (std::size_t column = 0; column < kSetWordCount; ++column) {
+      const WordVector word = load_words(rows.get_column(column) + row + (vector * kWordLaneCount));
+      sets[vector][column] = word & (word - borrow);
+      borrow = hn::IfThenZeroElse(is_nonzero(word), borrow);
+      any_bits |= sets[vector][column];
+    }
+    is_kept[vector] = is_nonzero(any_bits);
+  }
+  if (kVectorCount == 1) {
+    is_kept[0] =
+        hn::And(is_kept[0], hn::FirstN(kWordTag, std::min(kWordLaneCount, row_count - row)));
+  }
+  const RowSelection<kVectorCount> selection(is_kept, row_count);
+  for (std::size_t column = kSetWordCount; column < column_count; ++column) {
+    selection.copy_column(rows.get_column(column) + row, rows.get_column(column));
+  }
+  HWY_UNROLL(4)
+  for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
+    for (std::size_t column = 0; column < kSetWordCount; ++column) {
+      selection.store_vector(vector, sets[vector][column], rows.get_column(column));
+    }
+  }
+}
+
 // Treats the first kSetWordCount columns of `rows` as a nonempty bit set, and replicates each row
 // once per further element: a copy lacks the lowest element of its source. Afterwards, the lowest
 // elements of the rows are all elements of all sets. Returns the new row count.
-template <std::size_t kSetWordCount, typename ColumnCount>
-std::size_t expand_set_rows(ColumnArray& rows, ColumnCount column_count, std::size_t row_count) {
-  std::size_t row = 0;
-  while (row < row_count) {
-    rows.reserve_rows(row_count + kWordLaneCount, row_count);
+template <std::size_t kSetWordCount>
+HWY_NOINLINE std::size_t expand_set_rows(ColumnArray& rows, std::size_t column_count,
+                                         std::size_t row_count) {
+  constexpr std::size_t kVectorCount = std::max<std::size_t>(2, 4 / kSetWordCount);
+  constexpr std::size_t kStepRowCount = kVectorCount * kWordLaneCount;
+  for (std::size_t row = 0; row < row_count;) {
+    rows.reserve_rows(row_count + kStepRowCount, row_count);
     const ColumnView view = rows.get_view();
-    const auto copy_rows = [&](RowMask is_valid) HWY_ATTR {
-      std::array<WordVector, kSetWordCount> set;
-      WordVector borrow = broadcast_word(1);
-      WordVector any_bits = hn::Zero(kWordTag);
-      for (std::size_t column = 0; column < kSetWordCount; ++column) {
-        const WordVector word = load_words(view.get_column(column) + row);
-        set[column] = word & (word - borrow);
-        borrow = hn::IfThenZeroElse(is_nonzero(word), borrow);
-        any_bits |= set[column];
-      }
-      const RowMask is_kept = hn::And(is_valid, is_nonzero(any_bits));
-      for (std::size_t column = kSetWordCount; column < column_count; ++column) {
-        KeyWord* words = view.get_column(column);
-        store_compressed(load_words(words + row), is_kept, words + row_count);
-      }
-      for (std::size_t column = 0; column < kSetWordCount; ++column) {
-        store_compressed(set[column], is_kept, view.get_column(column) + row_count);
-      }
-      row_count += hn::CountTrue(kWordTag, is_kept);
-    };
-    // Each pass reads only the rows that existed before it, so its loads do not wait for stores.
-    const std::size_t end_row = std::min(row_count, row + rows.get_row_capacity() - row_count);
-    for (; row + kWordLaneCount < end_row; row += kWordLaneCount) {
-      copy_rows(hn::FirstN(kWordTag, kWordLaneCount));
+    if (row + kStepRowCount > row_count) {
+      const std::size_t end_row = std::min(row + kWordLaneCount, row_count);
+      append_row_remainders<kSetWordCount, 1>(view, column_count, row, row_count);
+      row = end_row;
+      continue;
     }
-    copy_rows(hn::FirstN(kWordTag, end_row - row));
-    row = end_row;
+    // Reads only the rows that existed before this loop, so no load waits for a store.
+    const std::size_t end_row = std::min(row_count, row + rows.get_row_capacity() - row_count);
+    for (; row + kStepRowCount <= end_row; row += kStepRowCount) {
+      append_row_remainders<kSetWordCount, kVectorCount>(view, column_count, row, row_count);
+    }
   }
   return row_count;
 }
