@@ -38,6 +38,18 @@ function createLabel(puzzle, cell, text, className) {
   return createSvgElement("text", { ...center, class: className, "font-size": fontSize }, text);
 }
 
+// Returns arrowheads for a piece that is restricted to an axis that its shape does not imply.
+function createAxisMarks(puzzle, piece) {
+  const isImplied = puzzle.kind === "parking" && piece.cells.length > 1;
+  if (isImplied || piece.moves_horizontally === piece.moves_vertically) return [];
+  const { x, y } = getCellOrigin(puzzle, piece.cells[0]);
+  const angle = piece.moves_horizontally ? 0 : 90;
+  const transform = `translate(${x + CELL_SIZE / 2} ${y + CELL_SIZE / 2}) rotate(${angle})`;
+  return [
+    createSvgElement("path", { d: "M-12 -3l-3 3l3 3M12 -3l3 3l-3 3", transform, class: "axis" }),
+  ];
+}
+
 function createTerrain(puzzle) {
   return Array.from({ length: puzzle.row_count * puzzle.column_count }, (_, cell) => {
     const isWall = puzzle.walls.includes(cell);
@@ -86,7 +98,7 @@ export class Board {
   #pieceElements = new Map();
 
   constructor(puzzle, description) {
-    const denseGoal = puzzle.goals.find((goal) => isDenseGoal(puzzle, goal));
+    const labeledGoal = puzzle.goals.find((goal) => goal.placements.length > 1);
     const placements = puzzle.goals
       .filter((goal) => !isDenseGoal(puzzle, goal))
       .flatMap((goal) => goal.placements);
@@ -97,6 +109,7 @@ export class Board {
       const element = createSvgElement("g", attributes, [
         createSvgElement("path", { d: traceCells(puzzle, piece.cells) }),
         createLabel(puzzle, piece.cells[0], piece.label, "label"),
+        ...createAxisMarks(puzzle, piece),
       ]);
       this.#pieceElements.set(piece.label, element);
     }
@@ -117,7 +130,7 @@ export class Board {
       ...placements
         .flatMap((placement) => placement.alternatives)
         .map((cells) => createGoalOutline(puzzle, cells)),
-      ...(denseGoal ? createGoalLabels(puzzle, denseGoal) : []),
+      ...(labeledGoal ? createGoalLabels(puzzle, labeledGoal) : []),
     ]);
   }
 

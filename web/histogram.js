@@ -55,7 +55,7 @@ export class Histogram {
     const x = {
       title: { display: true, text: this.#axisTitle },
       grid: { display: false },
-      ticks: { maxRotation: 0, maxTicksLimit: 12 },
+      ticks: { maxRotation: 0, autoSkipPadding: 24 },
     };
     const y = { ticks: { maxTicksLimit: 7, precision: 0, callback: compactFormat.format } };
     return new Chart(this.#canvas, {

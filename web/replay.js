@@ -40,7 +40,7 @@ function updateControls() {
   list.querySelector("[aria-current]")?.removeAttribute("aria-current");
   const item = list.children[playedCount - 1];
   item?.setAttribute("aria-current", "step");
-  list.scrollTop = item ? item.offsetTop - list.clientHeight / 2 : 0;
+  list.scrollTop = item ? item.offsetTop - (list.clientHeight - item.offsetHeight) / 2 : 0;
 }
 
 // Shows the position after `count` moves. A change by one move is animated.

@@ -65,6 +65,15 @@ std::string draw_terrain(const Puzzle& puzzle) {
              puzzle.column_count * kCellSize, puzzle.row_count * kCellSize);
 }
 
+// Returns arrowheads for a class that is restricted to an axis that its shape does not imply.
+std::string draw_axis_marks(const Puzzle& puzzle, const PieceClass& piece_class) {
+  const bool is_implied = puzzle.kind == PuzzleKind::kParking && piece_class.shape.size() > 1;
+  if (is_implied || piece_class.moves_horizontally == piece_class.moves_vertically) return "";
+  return fmt::format(R"svg(<path d="M-12 -3l-3 3l3 3M12 -3l3 3l-3 3" fill="none" stroke="#222" )svg"
+                     R"svg(transform="translate({0} {0}) rotate({1})"/>)svg",
+                     kCellSize / 2, piece_class.moves_horizontally ? 0 : 90);
+}
+
 struct DrawnPiece {
   std::string_view label;
   std::size_t class_index = 0;
@@ -96,9 +105,9 @@ std::string draw_definitions(const Puzzle& puzzle) {
   for (std::size_t class_index = 0; class_index < puzzle.classes.size(); ++class_index) {
     markup += fmt::format(
         R"(<path id="shape{0}" d="{1}" stroke-linejoin="round"/>)"
-        R"(<use id="body{0}" href="#shape{0}" fill="{2}" stroke="{2}" stroke-width="7"/>)",
+        R"(<g id="body{0}"><use href="#shape{0}" fill="{2}" stroke="{2}" stroke-width="7"/>{3}</g>)",
         class_index, trace_shape(puzzle.classes[class_index].shape),
-        get_class_color(puzzle, class_index));
+        get_class_color(puzzle, class_index), draw_axis_marks(puzzle, puzzle.classes[class_index]));
   }
   return markup + "</defs>\n";
 }

@@ -73,6 +73,12 @@ TEST(StartSvgTest, OmitsAbsentGoal) {
   EXPECT_THAT(list_texts(render_start_svg(puzzle)), Not(Contains("Goal")));
 }
 
+TEST(StartSvgTest, MarksAxisOfRestrictedPiece) {
+  const Puzzle puzzle = parse_toml_puzzle("start = 'A.'\nvertical = ['A']").puzzle;
+  EXPECT_THAT(render_start_svg(puzzle), HasSubstr("rotate(90)"));
+  EXPECT_THAT(render_start_svg(make_puzzle()), Not(HasSubstr("rotate")));
+}
+
 TEST(StartSvgTest, EscapesName) {
   Puzzle puzzle = make_puzzle();
   puzzle.name = "</text><script>&amp;{}\x1b";

@@ -20,7 +20,7 @@ CHROMIUM_FLAGS = [
     "--disable-component-update",
     "--disable-sync",
     "--disable-dev-shm-usage",
-    "--window-size=1280,960",
+    "--window-size=1280,1000",
 ]
 
 

@@ -138,6 +138,17 @@ class PageTest(CommandTest):
         self.assertEqual(self.get_figures()["Reachable positions"], "14")
         self.assertEqual(self.get_figures()["Optimal moves"], "1")
 
+    def test_selected_row_of_pack_is_solved(self):
+        self.browser.paste_text(
+            "#puzzle-text",
+            "ooBoooooBoooAABooooooooooooooooooooo\nooooooooooooAAoooooooooooooooooooooo",
+        )
+        Select(self.browser.find_visible("#pack-entry")).select_by_index(1)
+        self.browser.wait_for_text("#preview-summary", "parking puzzle, 1 piece,")
+        self.browser.click_element("#submit-puzzle")
+        self.browser.wait_for_text("#job-state", "complete")
+        self.assertEqual(self.get_figures()["Reachable positions"], "5")
+
     def test_unsolvable_puzzle_has_no_replay(self):
         self.submit_text('start = "A#."\ngoal = "..A"')
         self.assertEqual(self.get_figures()["Optimal moves"], "unsolvable")
