@@ -89,10 +89,18 @@ std::vector<PuzzleEntry> parse_text(std::string_view text, const PuzzleOptions& 
     throw ApiError(ErrorCode::kTooLarge,
                    fmt::format("the text has more than {} lines; split it", kMaxForeignLineCount));
   }
-  // The stem of the path is the default name.
-  std::string file_name = options.name + ".txt";
-  std::ranges::replace(file_name, '/', '_');
-  return parse_puzzle_entries(text, file_name, options.read_options);
+  // The parser derives default names from the stem of a path, which cannot contain a slash.
+  std::string stem = options.name;
+  std::ranges::replace(stem, '/', '_');
+  std::vector<PuzzleEntry> entries =
+      parse_puzzle_entries(text, stem + ".txt", options.read_options);
+  for (PuzzleEntry& entry : entries) {
+    if (entry.parsed && entry.name.starts_with(stem)) {
+      entry.name.replace(0, stem.size(), options.name);
+      entry.parsed->puzzle.name = entry.parsed->definition.name = entry.name;
+    }
+  }
+  return entries;
 }
 
 Puzzle parse_single_puzzle(std::string_view text, const PuzzleOptions& options) {

@@ -1,0 +1,214 @@
+#include "api/http_server.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
+#include <deque>
+#include <future>
+
+#include "api/api_error.h"
+#include "net/certificate.h"
+#include "tests/support/loopback.h"
+#include "tests/support/test_directory.h"
+
+namespace neroli {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+
+constexpr std::size_t kBodyLimit = 1000;
+constexpr std::string_view kLastRequest = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+// Echoes each request, except that it refuses /refused and keeps /delayed waiting.
+class HttpServerTest : public ::testing::Test, public HttpHandler {
+ protected:
+  HttpServerTest() {
+    options_.address = port_.get_address();
+    options_.transfer_timeout = std::chrono::minutes(5);
+  }
+
+  std::size_t admit_request(const HttpRequest& request) override {
+    if (request.path == "/refused") throw ApiError(ErrorCode::kUnauthorized, "refused");
+    ++admitted_count_;
+    return kBodyLimit;
+  }
+
+  void handle_request(HttpRequest request, Responder respond) override {
+    if (request.path == "/delayed") {
+      delayed_responders_.push_back(std::move(respond));
+      return;
+    }
+    respond({.content_type = "text/plain",
+             .body = fmt::format("<{}|{}|{}|{}>", request.path, request.query["q"],
+                                 request.media_type, request.body)});
+  }
+
+  void start_server() {
+    server_ = create_http_server(io_context_, options_);
+    server_->start_serving(*this);
+  }
+
+  [[nodiscard]] bool wait_until(const auto& condition) {
+    return run_until([this] { run_handlers(io_context_); }, condition);
+  }
+
+  // Sends `bytes` and returns all that the server sends before it closes the connection.
+  std::string exchange_bytes(std::string_view bytes) {
+    RawClient client(port_);
+    EXPECT_TRUE(wait_until([&] {
+      bytes.remove_prefix(client.send_bytes(bytes));
+      return client.is_closed();
+    }));
+    return client.receive_bytes();
+  }
+
+  ReservedPort port_;
+  boost::asio::io_context io_context_;
+  HttpServerOptions options_;
+  std::unique_ptr<HttpServer> server_;
+  std::vector<Responder> delayed_responders_;
+  int admitted_count_ = 0;
+};
+
+TEST_F(HttpServerTest, ServesPipelinedRequestsWithDecodedTargets) {
+  start_server();
+  EXPECT_THAT(exchange_bytes("POST /a%20b?q=1%262+3 HTTP/1.1\r\nContent-Type: Text/Plain; x=y\r\n"
+                             "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n\r\n" +
+                             std::string(kLastRequest)),
+              AllOf(HasSubstr("</a b|1&2 3|text/plain|abc>"), EndsWith("</last|||>")));
+}
+
+TEST_F(HttpServerTest, AnswersHeadWithoutABody) {
+  start_server();
+  EXPECT_THAT(exchange_bytes("HEAD / HTTP/1.0\r\n\r\n"),
+              AllOf(HasSubstr("Content-Length: 6"), EndsWith("\r\n\r\n")));
+}
+
+TEST_F(HttpServerTest, SendsContinueOnlyForAnAdmittedRequest) {
+  start_server();
+  const std::string header = " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+  EXPECT_THAT(exchange_bytes("POST /refused" + header), StartsWith("HTTP/1.1 401"));
+  RawClient client(port_);
+  client.send_bytes("POST /" + header);
+  ASSERT_TRUE(wait_until([&] { return client.receive_bytes().starts_with("HTTP/1.1 100"); }));
+  client.send_bytes("ab");
+  EXPECT_TRUE(wait_until([&] { return client.receive_bytes().ends_with("|ab>"); }));
+}
+
+TEST_F(HttpServerTest, RejectsOversizedRequests) {
+  start_server();
+  const std::string filler(3'000'000, 'a');
+  const std::string chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const std::string chunk = "200\r\n" + std::string(0x200, 'a') + "\r\n";
+  const std::vector<std::string> requests = {
+      "POST / HTTP/1.1\r\nContent-Length: 1001\r\n\r\n",
+      "POST / HTTP/1.1\r\nContent-Length: 18446744073709551615\r\n\r\n" + filler,
+      chunked + chunk + chunk, chunked + "ffffffffffffffff\r\n", "GET / HTTP/1.1\r\nA: " + filler};
+  for (const std::string& request : requests) {
+    EXPECT_THAT(exchange_bytes(request), AllOf(StartsWith("HTTP/1.1 413"), HasSubstr("too_large")));
+  }
+  EXPECT_THAT(exchange_bytes(chunked + "1;" + filler), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(exchange_bytes(chunked + "0\r\nTrailer: " + filler), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(HttpServerTest, RejectsMalformedRequests) {
+  start_server();
+  for (const char* request :
+       {"\x16\x03\x01 garbage\r\n\r\n", "GET /%zz HTTP/1.0\r\n\r\n",
+        "GET /?q=1&q=2 HTTP/1.0\r\n\r\n", "POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+        "POST / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n"}) {
+    EXPECT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 400")) << request;
+  }
+}
+
+TEST_F(HttpServerTest, ClosesRequestsThatTrickleIn) {
+  options_.transfer_timeout = std::chrono::milliseconds(20);
+  start_server();
+  for (const char* prefix : {"GET /", "POST / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n"}) {
+    RawClient client(port_);
+    client.send_bytes(prefix);
+    ASSERT_TRUE(wait_until([&] {
+      client.send_bytes("a");
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      return client.is_closed();
+    }));
+    EXPECT_EQ(client.receive_bytes(), "");
+  }
+}
+
+TEST_F(HttpServerTest, EvictsIdleConnectionsButNotRequestsInProgress) {
+  options_.max_connection_count = 4;
+  start_server();
+  RawClient waiting_client(port_);
+  waiting_client.send_bytes("GET /delayed HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(wait_until([&] { return !delayed_responders_.empty(); }));
+  std::deque<RawClient> idle_clients;
+  for (int index = 0; index < 20; ++index) idle_clients.emplace_back(port_);
+  EXPECT_THAT(exchange_bytes(kLastRequest), StartsWith("HTTP/1.1 200"));
+  EXPECT_TRUE(wait_until([&] { return idle_clients.front().is_closed(); }));
+  EXPECT_LE(server_->get_counters().open_connection_count, 4);
+  delayed_responders_[0]({.body = std::string("late")});
+  EXPECT_TRUE(wait_until([&] { return waiting_client.receive_bytes().ends_with("late"); }));
+}
+
+TEST_F(HttpServerTest, BoundsTheTotalSizeOfBodiesUntilTheirConnectionsClose) {
+  options_.max_total_body_size = kBodyLimit;
+  start_server();
+  const std::string request = "POST / HTTP/1.0\r\nContent-Length: 1\r\n\r\na";
+  {
+    RawClient slow_client(port_);
+    slow_client.send_bytes("POST / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n");
+    ASSERT_TRUE(wait_until([&] { return admitted_count_ == 1; }));
+    EXPECT_THAT(exchange_bytes(request),
+                AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Retry-After")));
+  }
+  ASSERT_TRUE(wait_until([&] { return server_->get_counters().open_connection_count == 0; }));
+  EXPECT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, ServesTlsWithTheGeneratedCertificate) {
+  namespace ssl = boost::asio::ssl;
+  const TestDirectory directory;
+  const CertificateFiles files = create_self_signed_certificate({"127.0.0.1", "node.test"});
+  options_.certificate_file = directory.get_path() / "certificate";
+  options_.private_key_file = directory.get_path() / "key";
+  directory.write_file("certificate", files.certificate_pem);
+  directory.write_file("key", create_self_signed_certificate({"other.test"}).private_key_pem);
+  EXPECT_THROW(start_server(), InputError);
+  directory.write_file("key", files.private_key_pem);
+  start_server();
+  EXPECT_THAT(exchange_bytes(kLastRequest), ::testing::Not(HasSubstr("HTTP/1.1")));
+
+  const auto fetch_response = [&](const std::string& expected_host) {
+    auto future = std::async(std::launch::async, [&] {
+      boost::asio::io_context io_context;
+      ssl::context context(ssl::context::tls_client);
+      context.add_certificate_authority(boost::asio::buffer(files.certificate_pem));
+      ssl::stream<boost::asio::ip::tcp::socket> stream(io_context, context);
+      stream.set_verify_mode(ssl::verify_peer);
+      stream.set_verify_callback(ssl::host_name_verification(expected_host));
+      stream.next_layer().connect(port_.get_endpoint());
+      boost::system::error_code error;
+      if (stream.handshake(ssl::stream_base::client, error)) return error.message();
+      write(stream, boost::asio::buffer(kLastRequest));
+      std::string response;
+      read(stream, boost::asio::dynamic_buffer(response), error);
+      return response;
+    });
+    EXPECT_TRUE(wait_until(
+        [&] { return future.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }));
+    return future.get();
+  };
+  EXPECT_THAT(fetch_response("127.0.0.1"), EndsWith("</last|||>"));
+  EXPECT_THAT(fetch_response("node.test"), EndsWith("</last|||>"));
+  EXPECT_THAT(fetch_response("other.test"), HasSubstr("verify failed"));
+}
+
+}  // namespace
+}  // namespace neroli

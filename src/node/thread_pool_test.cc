@@ -1,0 +1,62 @@
+#include "node/thread_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "tests/support/loopback.h"
+
+namespace neroli {
+namespace {
+
+class ThreadPoolTest : public ::testing::Test {
+ protected:
+  [[nodiscard]] bool wait_for_completions(int expected_count) {
+    const auto work_guard = make_work_guard(io_context_);
+    return run_until([this] { run_handlers(io_context_); },
+                     [&] { return completion_count_ == expected_count; });
+  }
+
+  boost::asio::io_context io_context_;
+  int completion_count_ = 0;
+};
+
+TEST_F(ThreadPoolTest, OneThreadRunsWorkAndCompletionsInOrder) {
+  ThreadPool pool(io_context_, 1, ThreadPriority::kNormal, "test");
+  int work_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    pool.submit_work([&work_count, index] { EXPECT_EQ(work_count++, index); },
+                     [this, index] { EXPECT_EQ(completion_count_++, index); });
+  }
+  EXPECT_TRUE(wait_for_completions(1000));
+}
+
+TEST_F(ThreadPoolTest, RunsAsManyTasksAtOnceAsItHasThreads) {
+  std::latch latch(8);
+  ThreadPool pool(io_context_, 8, ThreadPriority::kLow, "test");
+  for (int index = 0; index < 8; ++index) {
+    pool.submit_work([&] { latch.arrive_and_wait(); }, [this] { ++completion_count_; });
+  }
+  EXPECT_TRUE(wait_for_completions(8));
+}
+
+TEST_F(ThreadPoolTest, DestroysWorkOnTheEventThread) {
+  ThreadPool pool(io_context_, 1, ThreadPriority::kNormal, "test");
+  std::thread::id destroying_thread;
+  const auto record_thread = [&](void*) { destroying_thread = std::this_thread::get_id(); };
+  pool.submit_work([capture = std::shared_ptr<void>(nullptr, record_thread)] {},
+                   [this] { ++completion_count_; });
+  ASSERT_TRUE(wait_for_completions(1));
+  EXPECT_EQ(destroying_thread, std::this_thread::get_id());
+}
+
+TEST_F(ThreadPoolTest, RunsNothingAfterTheStop) {
+  ThreadPool pool(io_context_, 1, ThreadPriority::kNormal, "test");
+  pool.stop_threads();
+  pool.submit_work([] { ADD_FAILURE(); }, [] { ADD_FAILURE(); });
+  pool.stop_threads();
+  EXPECT_EQ(io_context_.poll(), 0);
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,2 @@
+neroli_add_python_test(openapi_test openapi_test.py OpenApiTest)
+neroli_add_python_test(metrics_format_test openapi_test.py MetricsFormatTest)

@@ -1,0 +1,276 @@
+"""Checks the replies of a real cluster against docs/openapi.yaml."""
+
+import http.client
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+import urllib.parse
+from pathlib import Path
+from xml.etree import ElementTree
+
+import jsonschema
+import yaml
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = os.environ["NEROLI_BINARY"]
+SMALL_PUZZLE = {"start": "AB.\n...", "goal": "...\n..A"}
+PARKING_LINE = "IBBxooIooLDDJAALooJoKEEMFFKooMGGHHHM"
+LARGE_PUZZLE = (ROOT / "workloads/sliding-step-40g.toml").read_text()
+UNKNOWN_ID = "f" * 64
+JOB_PATH = "/v1/jobs/{id}"
+SKIP_EXIT_STATUS = 77
+
+
+def convert_to_json_schema(node, document):
+    """Inlines references, and replaces OpenAPI's `nullable` by a union type."""
+    if isinstance(node, list):
+        return [convert_to_json_schema(item, document) for item in node]
+    if not isinstance(node, dict):
+        return node
+    if "$ref" in node:
+        _, components, kind, name = node["$ref"].split("/")
+        return convert_to_json_schema(document[components][kind][name], document)
+    converted = {key: convert_to_json_schema(value, document) for key, value in node.items()}
+    if converted.pop("nullable", False):
+        converted["type"] = [converted["type"], "null"]
+    return converted
+
+
+DOCUMENT = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
+PATHS = convert_to_json_schema(DOCUMENT["paths"], DOCUMENT)
+OPERATIONS = [(method.upper(), path) for path, methods in PATHS.items() for method in methods]
+
+
+class ClusterTestCase(unittest.TestCase):
+    def start_cluster(self, node_count):
+        """Starts one process per node, waits until all are healthy, and directs requests to them."""
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        ports = [self.reserve_port() for _ in range(2 * node_count)]
+        self.http_ports = ports[1::2]
+        self.token = os.urandom(16).hex()
+        (directory / "token").write_text(self.token)
+        (directory / "secret").write_text(os.urandom(16).hex())
+        config = directory / "cluster.toml"
+        config.write_text(
+            "".join(
+                f"[[nodes]]\nid = {node}\nmachine = 'm{node}'\n"
+                f"peer_address = '127.0.0.1:{ports[2 * node]}'\n"
+                f"http_address = '127.0.0.1:{ports[2 * node + 1]}'\n"
+                for node in range(node_count)
+            )
+        )
+        self.processes = []
+        for node in range(node_count):
+            options = ["--id", str(node), "--data-dir", directory / str(node), "--threads", "1"]
+            process = subprocess.Popen([BINARY, "node", "--config", config, *options])
+            self.addCleanup(self.stop_node, process)
+            self.processes.append(process)
+        for node in range(node_count):
+            self.wait_until(lambda node=node: self.get_health_status(node) == 200)
+
+    def reserve_port(self):
+        reservation = self.enterContext(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        return reservation.getsockname()[1]
+
+    def stop_node(self, process):
+        process.terminate()
+        self.assertEqual(process.wait(60), 0)
+
+    def wait_until(self, condition):
+        deadline = time.monotonic() + 60
+        while not (value := condition()):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+        return value
+
+    def get_health_status(self, node):
+        try:
+            return self.send_request("GET", "/healthz", node=node)[0].status
+        except ConnectionError:
+            return None
+
+    def send_request(self, method, target, body=None, headers=None, node=0):
+        connection = http.client.HTTPConnection("127.0.0.1", self.http_ports[node], timeout=90)
+        try:
+            headers = {"Authorization": f"Bearer {self.token}"} | (headers or {})
+            connection.request(method, target, body, headers)
+            response = connection.getresponse()
+            return response, response.read()
+        finally:
+            connection.close()
+
+    def call_api(self, method, path, status, body=None, headers=None, node=0, **parameters):
+        """Checks the request's names and the whole reply against the document; returns the body."""
+        operation = PATHS[path][method.lower()]
+        locations = {item["name"]: item["in"] for item in operation.get("parameters", [])}
+        query = {name: value for name, value in parameters.items() if locations[name] == "query"}
+        headers = dict(headers or {})
+        if isinstance(body, dict):
+            body = json.dumps(body)
+            headers["Content-Type"] = "application/json"
+        target = f"{path.format(**parameters)}?{urllib.parse.urlencode(query)}"
+        response, content = self.send_request(method, target, body, headers, node)
+        self.assertEqual(response.status, status, content)
+        documented = operation["responses"][str(status)]
+        for header in documented.get("headers", {}):
+            self.assertIn(header, response.headers)
+        media_type = response.headers.get_content_type()
+        value = json.loads(content) if media_type == "application/json" else content.decode()
+        jsonschema.validate(value, documented["content"][media_type]["schema"])
+        return value
+
+    def submit_job(self, puzzle, **options):
+        return self.call_api("POST", "/v1/jobs", 202, puzzle, **options)
+
+
+class OpenApiTest(ClusterTestCase):
+    def setUp(self):
+        self.start_cluster(3)
+
+    def test_every_operation_but_healthz_needs_the_token(self):
+        for method, path in OPERATIONS:
+            status = 200 if path == "/healthz" else 401
+            parameters = {name: "start" for name in ("id", "picture") if f"{{{name}}}" in path}
+            for value in ("", self.token, f"Bearer {self.token[:-1]}x", f"Bearer {self.token}x"):
+                self.call_api(method, path, status, headers={"Authorization": value}, **parameters)
+        response, _ = self.send_request("GET", "/", headers={"Authorization": ""})
+        self.assertIn("default-src 'self'", response.headers["Content-Security-Policy"])
+
+    def test_complete_job(self):
+        puzzle = (ROOT / "workloads/small-huarong-dao-piece.toml").read_text()
+        headers = {"Content-Type": "application/toml", "Idempotency-Key": "key"}
+        accepted = self.submit_job(puzzle, headers=headers, hardest_start="true")
+        job = self.submit_job(puzzle, headers=headers, hardest_start="true", node=1, wait=60)
+        self.assertEqual(job["id"], accepted["id"])
+        self.assertEqual(job["result"]["optimal_moves"], 81)
+        self.assertEqual(job["hardest_start"]["optimal_moves"], 93)
+        self.assertEqual(len(job["card_notation"]), 81)
+        self.assertFalse(job["from_stored_result"])
+        self.assertEqual(self.call_api("GET", JOB_PATH, 200, id=job["id"], node=2), job)
+        self.assertEqual(self.call_api("POST", JOB_PATH + "/cancel", 200, id=job["id"]), job)
+        resolved = self.call_api("GET", JOB_PATH + "/puzzle", 200, id=job["id"])
+        self.assertEqual(len(resolved["pieces"]), 10)
+        for picture in ("start", "solution", "histogram"):
+            svg = self.call_api("GET", JOB_PATH + "/{picture}.svg", 200, id=job["id"], picture=picture)
+            self.assertTrue(ElementTree.fromstring(svg).tag.endswith("svg"))
+
+    def test_submission_options(self):
+        name = '<b> "é" + v1.2/3'
+        first = self.submit_job(PARKING_LINE, format="fogleman", name=name, wait=60)
+        self.assertEqual(first["result"]["optimal_moves"], 60)
+        repeated = self.submit_job(PARKING_LINE, wait=60)
+        self.assertEqual(repeated["source_job_id"], first["id"])
+        self.assertFalse(self.submit_job(PARKING_LINE, force=1, wait=60)["from_stored_result"])
+        stepwise = self.submit_job(SMALL_PUZZLE, metric="step", name=name, wait=60)
+        self.assertEqual((stepwise["metric"], stepwise["name"]), ("step", name))
+        failed = self.submit_job(LARGE_PUZZLE, max_positions=100, wait=60)
+        self.assertEqual(failed["state"], "failed")
+        self.assertIn("max_positions", failed["error"])
+
+    def test_running_job_has_progress_and_no_result(self):
+        job_id = self.submit_job(LARGE_PUZZLE)["id"]
+        self.wait_until(lambda: "progress" in self.call_api("GET", JOB_PATH, 200, id=job_id))
+        self.assertNotIn("result", self.call_api("GET", JOB_PATH, 200, id=job_id, wait=0.1, node=1))
+        self.call_api("GET", JOB_PATH + "/{picture}.svg", 409, id=job_id, picture="histogram")
+        cancelled = self.call_api("POST", JOB_PATH + "/cancel", 200, id=job_id, node=2)
+        self.assertEqual(cancelled["state"], "cancelled")
+
+    def test_bad_requests(self):
+        error = self.call_api("POST", "/v1/jobs", 400, {"start": "AB\nA?"})["error"]
+        self.assertEqual((error["key"], error["row"], error["column"]), ("start", 2, 2))
+        for body in ("", "{", b"\xff\xfe", "[" * 100_000, f"{PARKING_LINE}\n{PARKING_LINE}"):
+            self.call_api("POST", "/v1/jobs", 400, body)
+        for name, value in (("max_positions", -1), ("force", "yes"), ("wait", "nan"), ("metric", "x")):
+            error = self.call_api("POST", "/v1/jobs", 400, SMALL_PUZZLE, **{name: value})["error"]
+            self.assertIn(name, error["message"])
+        self.call_api("POST", "/v1/jobs", 400, SMALL_PUZZLE, headers={"Idempotency-Key": ""})
+        self.call_api("POST", "/v1/jobs", 413, " " * (2**20 + 1))
+        self.call_api("POST", "/v1/check", 413, "x\n" * 500_000)
+        self.call_api("POST", "/v1/batch/submit", 413, {"entries": [{}] * 500_000})
+        self.call_api("POST", "/v1/batch/get", 413, {"ids": [UNKNOWN_ID] * 1001})
+        self.call_api("POST", "/v1/batch/get", 400, {"ids": [1]})
+        self.call_api("POST", "/v1/records", 400, {"records": ["garbage"]})
+        self.call_api("GET", "/v1/jobs", 400, cursor="garbage")
+        for job_id in (UNKNOWN_ID, "malformed"):
+            self.call_api("GET", JOB_PATH, 404, id=job_id, wait=60)
+        self.assertEqual(self.send_request("GET", "/v1/jobs?limt=1")[0].status, 400)
+        self.assertEqual(self.send_request("GET", "/v1/unknown")[0].status, 404)
+        self.assertEqual(self.send_request("DELETE", "/v1/jobs")[0].headers["Allow"], "POST, GET")
+        self.assertEqual(self.call_api("GET", "/v1/jobs", 200)["jobs"], [])
+
+    def test_bad_batch_entry_does_not_affect_the_others(self):
+        entries = [
+            {"puzzle": SMALL_PUZZLE, "name": "first"},
+            {"puzzle": {"start": "?"}},
+            {"puzzle": SMALL_PUZZLE, "max_positions": -1},
+            7,
+            {"text": PARKING_LINE, "idempotency_key": "key"},
+        ]
+        reply = self.call_api("POST", "/v1/batch/submit", 200, {"entries": entries})["entries"]
+        self.assertEqual([entry["status"] for entry in reply], [202, 400, 400, 400, 202])
+        ids = [reply[4]["job"]["id"], UNKNOWN_ID, reply[0]["job"]["id"]]
+        reply = self.call_api("POST", "/v1/batch/get", 200, {"ids": ids}, wait=60, node=1)["entries"]
+        self.assertEqual([entry["status"] for entry in reply], [200, 404, 200])
+        self.assertEqual(reply[0]["job"]["result"]["optimal_moves"], 60)
+        self.assertEqual(reply[2]["job"]["name"], "first")
+        self.assertEqual(self.call_api("POST", "/v1/batch/get", 200, {"ids": []})["entries"], [])
+
+    def test_check_reads_a_pack_and_submits_nothing(self):
+        pack = f"{PARKING_LINE}\n{PARKING_LINE[1:]}\n"
+        valid, invalid = self.call_api("POST", "/v1/check", 200, pack, format="fogleman")["entries"]
+        self.assertEqual((invalid["line"], invalid["error"]["code"]), (2, "invalid_puzzle"))
+        self.assertEqual(valid["puzzle"]["walls"], [3])
+        self.assertEqual(self.call_api("GET", "/v1/jobs", 200)["jobs"], [])
+        job = self.submit_job(valid["puzzle"]["native"], wait=60)
+        self.assertEqual(job["result"]["optimal_moves"], 60)
+
+    def test_exported_jobs_are_listed_by_another_cluster(self):
+        jobs = [self.submit_job(SMALL_PUZZLE, wait=60) for _ in range(3)]
+        records = self.call_api("GET", "/v1/records", 200)["records"]
+        self.start_cluster(1)
+        reply = self.call_api("POST", "/v1/records", 200, {"records": records})
+        self.assertEqual(reply["imported_count"], 3)
+        first_page = self.call_api("GET", "/v1/jobs", 200, limit=2)
+        last_page = self.call_api("GET", "/v1/jobs", 200, cursor=first_page["next_cursor"])
+        self.assertIsNone(last_page["next_cursor"])
+        self.assertEqual(
+            [(job["id"], job["result"]) for job in first_page["jobs"] + last_page["jobs"]],
+            [(job["id"], job["result"]) for job in reversed(jobs)],
+        )
+
+    def test_minority_accepts_nothing(self):
+        self.assertEqual(len(self.call_api("GET", "/v1/cluster", 200)["nodes"]), 3)
+        for process in self.processes[1:]:
+            self.stop_node(process)
+        self.wait_until(lambda: self.get_health_status(0) == 503)
+        self.call_api("GET", "/healthz", 503)
+        self.call_api("POST", "/v1/jobs", 503, SMALL_PUZZLE)
+        self.call_api("GET", JOB_PATH, 503, id=UNKNOWN_ID)
+        self.assertFalse(self.call_api("GET", "/v1/cluster", 200)["is_healthy"])
+        self.assertIn("\nneroli_healthy 0\n", self.call_api("GET", "/metrics", 200))
+
+
+class MetricsFormatTest(ClusterTestCase):
+    def test_metrics_pass_promtool_and_are_documented(self):
+        self.start_cluster(1)
+        text = self.call_api("GET", "/metrics", 200)
+        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
+        manual = (ROOT / "docs/monitoring.md").read_text()
+        for line in text.splitlines():
+            if line.startswith("# TYPE"):
+                self.assertIn(f"`{line.split()[2]}`", manual)
+
+
+if __name__ == "__main__":
+    if sys.argv[1:] == ["MetricsFormatTest"] and not shutil.which("promtool"):
+        print("promtool is absent: install the Debian package prometheus")
+        sys.exit(SKIP_EXIT_STATUS)
+    unittest.main()
