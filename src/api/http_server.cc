@@ -54,10 +54,11 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void close_session() {
     if (!stream_.get_socket().is_open()) return;
-    stream_.get_socket() = TcpSocket(stream_.get_executor());
+    error_code error;
+    std::ignore = stream_.get_socket().close(error);
     timer_.cancel();
     set_evictable(false);
-    release_body();
+    set_reserved_body_size(0);
     --server_.counters.open_connection_count;
   }
 
@@ -89,7 +90,9 @@ class Session : public std::enable_shared_from_this<Session> {
     });
   }
 
-  void release_body() { server_.reserved_body_size -= std::exchange(reserved_body_size_, 0); }
+  void set_reserved_body_size(std::size_t size) {
+    server_.reserved_body_size += size - std::exchange(reserved_body_size_, size);
+  }
 
   void read_header() {
     set_evictable(true);
@@ -122,8 +125,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (server_.reserved_body_size + size > server_.options.max_total_body_size) {
       throw ApiError(ErrorCode::kUnavailable, "this node is receiving too many large requests");
     }
-    reserved_body_size_ = size;
-    server_.reserved_body_size += size;
+    set_reserved_body_size(size);
     parser_->body_limit(max_body_size_);
   }
 
@@ -163,6 +165,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void dispatch_request() {
     timer_.expires_at(std::chrono::steady_clock::time_point::max());
     request_.body = std::move(parser_->get().body());
+    set_reserved_body_size(request_.body.size());
     server_.handler->handle_request(std::move(request_),
                                     [self = shared_from_this()](HttpResponse response) {
                                       self->send_response(std::move(response));
@@ -188,7 +191,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void send_response(HttpResponse response) {
     if (!stream_.get_socket().is_open()) return;
-    release_body();
+    set_reserved_body_size(0);
     // Anyone can request an error or a public response, and then not read it.
     set_evictable(response.status >= 400 || response.is_public);
     ++server_.counters.response_counts[response.status];
@@ -203,7 +206,8 @@ class Session : public std::enable_shared_from_this<Session> {
     for (const auto& [name, value] : response_.headers) message_.set(name, value);
     message_.content_length(body.size());
     if (parser_->get().method() != http::verb::head) message_.body() = {body.data(), body.size()};
-    message_.keep_alive(parser_->is_done() && parser_->keep_alive());
+    message_.keep_alive(parser_->is_done() && parser_->keep_alive() &&
+                        parser_->get().version() == message_.version());
     set_timeout(server_.options.transfer_timeout);
     http::async_write(stream_, message_, bind_step(&Session::finish_response));
   }

@@ -213,7 +213,8 @@ void Connection::flush_queue() {
 
 void Connection::close_socket() {
   is_closed_ = true;
-  socket_ = TcpSocket(context_.io_context);
+  error_code error;
+  std::ignore = socket_.close(error);
   resolver_.cancel();
   handshake_timer_.cancel();
   send_queue_ = {};

@@ -38,6 +38,7 @@ void ThreadPool::stop_threads() {
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
   tasks_.clear();
+  finished_tasks_.clear();
 }
 
 void ThreadPool::run_tasks() {
@@ -52,13 +53,24 @@ void ThreadPool::run_tasks() {
     ++running_task_count_;
     lock.unlock();
     task.work();
-    // The count falls before the completion runs, so that a chain of tasks needs only one thread.
-    --running_task_count_;
-    post(io_context_, [task = std::move(task)]() mutable {
-      task.work = nullptr;
-      if (task.completion) task.completion();
-    });
     lock.lock();
+    --running_task_count_;
+    finished_tasks_.push_back(std::move(task));
+    if (finished_tasks_.size() == 1) {
+      lock.unlock();
+      post(io_context_, [this] { run_completions(); });
+      lock.lock();
+    }
+  }
+}
+
+void ThreadPool::run_completions() {
+  std::unique_lock lock(mutex_);
+  std::vector<Task> tasks = std::exchange(finished_tasks_, {});
+  lock.unlock();
+  for (Task& task : tasks) {
+    task.work = nullptr;
+    if (task.completion) std::exchange(task.completion, nullptr)();
   }
 }
 

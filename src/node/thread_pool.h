@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <cstddef>
 #include <cstdint>
@@ -35,7 +34,8 @@ class ThreadPool final : public Executor {
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
   [[nodiscard]] std::size_t get_thread_count() const override { return thread_count_; }
 
-  // Waits for the work that has started. No other work runs afterwards.
+  // Waits for the work that has started, and destroys every task without its completion. Call it,
+  // or the destructor, after the event loop has stopped.
   void stop_threads();
 
  private:
@@ -45,17 +45,19 @@ class ThreadPool final : public Executor {
   };
 
   void run_tasks();
+  void run_completions();
 
   boost::asio::io_context& io_context_;
   std::size_t thread_count_;
   ThreadPriority priority_;
   std::string thread_name_;
   std::vector<std::thread> threads_;
-  std::atomic<std::size_t> running_task_count_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;
   std::deque<Task> tasks_;
+  std::vector<Task> finished_tasks_;  // If not empty, a call of run_completions is posted.
+  std::size_t running_task_count_ = 0;
   bool is_stopping_ = false;
 };
 

@@ -159,7 +159,9 @@ class OpenApiTest(ClusterTestCase):
         resolved = self.call_api("GET", JOB_PATH + "/puzzle", 200, id=job["id"])
         self.assertEqual(len(resolved["pieces"]), 10)
         for picture in ("start", "solution", "histogram"):
-            svg = self.call_api("GET", JOB_PATH + "/{picture}.svg", 200, id=job["id"], picture=picture)
+            svg = self.call_api(
+                "GET", JOB_PATH + "/{picture}.svg", 200, id=job["id"], picture=picture
+            )
             self.assertTrue(ElementTree.fromstring(svg).tag.endswith("svg"))
 
     def test_submission_options(self):
@@ -188,7 +190,12 @@ class OpenApiTest(ClusterTestCase):
         self.assertEqual((error["key"], error["row"], error["column"]), ("start", 2, 2))
         for body in ("", "{", b"\xff\xfe", "[" * 100_000, f"{PARKING_LINE}\n{PARKING_LINE}"):
             self.call_api("POST", "/v1/jobs", 400, body)
-        for name, value in (("max_positions", -1), ("force", "yes"), ("wait", "nan"), ("metric", "x")):
+        for name, value in (
+            ("max_positions", -1),
+            ("force", "yes"),
+            ("wait", "nan"),
+            ("metric", "x"),
+        ):
             error = self.call_api("POST", "/v1/jobs", 400, SMALL_PUZZLE, **{name: value})["error"]
             self.assertIn(name, error["message"])
         self.call_api("POST", "/v1/jobs", 400, SMALL_PUZZLE, headers={"Idempotency-Key": ""})
@@ -217,7 +224,9 @@ class OpenApiTest(ClusterTestCase):
         reply = self.call_api("POST", "/v1/batch/submit", 200, {"entries": entries})["entries"]
         self.assertEqual([entry["status"] for entry in reply], [202, 400, 400, 400, 202])
         ids = [reply[4]["job"]["id"], UNKNOWN_ID, reply[0]["job"]["id"]]
-        reply = self.call_api("POST", "/v1/batch/get", 200, {"ids": ids}, wait=60, node=1)["entries"]
+        reply = self.call_api("POST", "/v1/batch/get", 200, {"ids": ids}, wait=60, node=1)[
+            "entries"
+        ]
         self.assertEqual([entry["status"] for entry in reply], [200, 404, 200])
         self.assertEqual(reply[0]["job"]["result"]["optimal_moves"], 60)
         self.assertEqual(reply[2]["job"]["name"], "first")
