@@ -59,7 +59,7 @@ class SshLauncher final : public NodeLauncher {
     archive_.emplace(check_system_call(memfd_create("archive", MFD_CLOEXEC), "memfd_create"));
     std::vector<std::filesystem::path> binaries = list_bundled_libraries();
     binaries.push_back(get_executable_path());
-    std::vector<std::string> arguments = {"tar", "-I", "gzip -1", "-chf", get_archive_path()};
+    std::vector<std::string> arguments = {"tar", "-czhf", get_archive_path()};
     for (const std::filesystem::path& path : binaries) {
       arguments.insert(arguments.end(), {"-C", path.parent_path(), "." / path.filename()});
     }

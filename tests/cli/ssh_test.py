@@ -56,9 +56,7 @@ class SshTest(CommandTest):
             """,
         )
         if os.geteuid() == 0:
-            Path("/run/sshd").mkdir(
-                mode=0o755, exist_ok=True
-            )  # For privilege separation.
+            Path("/run/sshd").mkdir(mode=0o755, exist_ok=True)  # For privilege separation.
         server = subprocess.Popen([SSHD, "-D", "-f", config, "-E", self.directory / "sshd.log"])
         self.addCleanup(server.wait)
         self.addCleanup(server.terminate)
