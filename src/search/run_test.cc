@@ -206,6 +206,14 @@ TEST(RunTest, DecodesSliceFromMiddleOfRun) {
   EXPECT_EQ(slice_words, Words(words.begin() + 256, words.begin() + 768));
 }
 
+// The example of docs/run-format.md. Checkpoints depend on these bytes.
+TEST(RunTest, HasDocumentedFormat) {
+  const std::string bytes = serialize_keys({5, 6, 306, 308}, 1);
+  EXPECT_THAT(std::vector<std::uint8_t>(bytes.begin(), bytes.end()),
+              testing::ElementsAre(0x25, 0xA8, 0xBD, 0x72, 0xDF, 0x2D, 0x70, 0x45, 0x01, 0x05, 0xAF,
+                                   0x02, 0x04, 0x06, 0x02, 0x01, 0x2C, 0x02, 0x00, 0x01));
+}
+
 TEST(RunTest, RejectsEveryTruncation) {
   const std::string bytes = serialize_keys(create_squares(600), 1);
   for (std::size_t size = 0; size < bytes.size(); ++size) {

@@ -60,7 +60,10 @@ void RunWriter::append_keys(std::span<const KeyWord> keys) {
 void RunWriter::finish_runs() {
   for (auto& [owner, open_run] : open_runs_) {
     append_chunks(open_run.pending_keys, key_word_count_, limits_.prefix_gap, open_run.run);
-    if (!open_run.run.chunks.empty()) emit_run(owner, open_run.run);
+    if (open_run.run.chunks.empty()) continue;
+    open_run.run.chunks.shrink_to_fit();
+    open_run.run.payload.shrink_to_fit();
+    output_.push_back({.owner = owner, .run = std::move(open_run.run)});
   }
   open_runs_.clear();
 }
@@ -85,10 +88,7 @@ void RunWriter::append_owned_keys(std::uint32_t owner, std::span<const KeyWord> 
 
 void RunWriter::write_chunk(std::uint32_t owner, std::span<const KeyWord> keys, Run& run) {
   append_chunks(keys, key_word_count_, limits_.prefix_gap, run);
-  if (run.payload.size() >= limits_.payload_size) emit_run(owner, run);
-}
-
-void RunWriter::emit_run(std::uint32_t owner, Run& run) {
+  if (run.payload.size() < limits_.payload_size) return;
   // The copy has no spare capacity, and `run` keeps its capacity for the owner's next run.
   output_.push_back({.owner = owner, .run = run});
   run.digest = {};

@@ -49,7 +49,6 @@ class RunWriter {
 
   void append_owned_keys(std::uint32_t owner, std::span<const KeyWord> keys);
   void write_chunk(std::uint32_t owner, std::span<const KeyWord> keys, Run& run);
-  void emit_run(std::uint32_t owner, Run& run);
 
   std::size_t key_word_count_;
   RunLimits limits_;

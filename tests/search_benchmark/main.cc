@@ -92,9 +92,10 @@ bool run_benchmark(std::filesystem::path path, int word_bit_limit) {
              is_wrong ? "WRONG" : (is_checked ? "correct" : "not checked"));
   fmt::print(
       "  per position: {:.1f} ns generator, {:.1f} ns step; {:.2f} successors, {:.2f} cross-block "
-      "candidates, {:.2f} admitted\n  bytes per key: {:.2f} stored, {:.2f} candidate\n",
+      "candidates ({:.1f}%), {:.2f} admitted\n  bytes per key: {:.2f} stored, {:.2f} candidate\n",
       generator_time, (duration.count() / position_count) - generator_time,
       successor_count / position_count, candidate_totals.key_count / position_count,
+      100 * candidate_totals.key_count / std::max(1.0, successor_count),
       admitted_totals.key_count / position_count,
       table_totals.byte_count / std::max(1.0, table_totals.key_count),
       candidate_totals.byte_count / std::max(1.0, candidate_totals.key_count));
