@@ -1,0 +1,1 @@
+neroli_add_python_test(faults_checker checker_test.py)

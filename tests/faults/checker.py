@@ -1,0 +1,317 @@
+#!/usr/bin/env python3
+"""Checks a recorded history against the promises. Exits with status 1 on a violation.
+
+Request A precedes request B only if A's reply arrived before B was sent. A request without a reply
+may take effect at any later time, or never. Jobs that the history did not submit are ignored.
+"""
+
+import argparse
+import bisect
+import collections
+import dataclasses
+import math
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+from history import Record, read_records
+from oracle import DEFAULT_BINARY, Oracle
+from promises import Promise, Violation
+
+STATE_RANKS = {"queued": 0, "running": 0, "failed": 1, "cancelled": 2, "complete": 3}
+DOCUMENTED_STATUSES = {
+    "submit": (202, 429, 503),
+    "get": (200, 404, 503),
+    "cancel": (200, 404, 503),
+    "list": (200, 503),
+    "health": (200, 503),
+}
+# Heartbeats detect a partition within 2.4 s; /healthz may lag by this much.
+HEALTH_DETECTION_SECONDS = 5.0
+
+
+@dataclasses.dataclass(frozen=True)
+class Observation:
+    """One job as one reply showed it."""
+
+    request: Record
+    job: Record
+
+    def __str__(self) -> str:
+        job = self.job
+        return f"{format_request(self.request)} shows {job['name']} ({job['id']}) {job['state']}"
+
+
+def format_request(request: Record) -> str:
+    return "{operation} on node {node_id} at {start:.3f}..{end:.3f} ({status})".format(**request)
+
+
+class History:
+    """The records, indexed for the checks."""
+
+    def __init__(self, records: list[Record], oracle: Oracle) -> None:
+        self.oracle = oracle
+        self.records: dict[str, list[Record]] = collections.defaultdict(list)
+        for record in records:
+            self.records[record["type"]].append(record)
+        self.puzzles = {record["name"]: record for record in self.records["puzzle"]}
+        self.submissions = {record["name"]: record for record in self.records["submission"]}
+        self.results = {record["digest"]: record["result"] for record in self.records["result"]}
+        self.requests = sorted(self.records["request"], key=lambda request: request["end"])
+        # By job ID, in the order in which the replies arrived.
+        self.observations: dict[str, list[Observation]] = {}
+        for request in self.requests:
+            for job in request["jobs"]:
+                if job["name"] in self.submissions or request["operation"] != "list":
+                    self.observations.setdefault(job["id"], []).append(Observation(request, job))
+        self._expected_results: dict[str, Record] = {}
+
+    def iterate_observations(self) -> Iterator[tuple[Observation, Record]]:
+        """Yields each observation of a submitted job, with its submission."""
+        for observations in self.observations.values():
+            for observation in observations:
+                if submission := self.submissions.get(observation.job["name"]):
+                    yield observation, submission
+
+    def get_expected_result(self, puzzle_name: str) -> Record:
+        if puzzle_name not in self._expected_results:
+            result = self.oracle.get_expected_result(self.puzzles[puzzle_name])
+            self._expected_results[puzzle_name] = result
+        return self._expected_results[puzzle_name]
+
+
+def check_durability(history: History) -> Iterator[Violation]:
+    first_observations = {job_id: items[0] for job_id, items in history.observations.items()}
+    for request in history.requests:
+        missing_ids: set[str] = set()
+        if request["status"] == 404:
+            missing_ids = {request.get("job_id")} & first_observations.keys()
+        elif request.get("is_exhaustive"):
+            missing_ids = first_observations.keys() - {job["id"] for job in request["jobs"]}
+        for job_id in sorted(missing_ids):
+            first = first_observations[job_id]
+            if first.request["end"] < request["start"]:
+                message = f"{first}, but {format_request(request)} does not have it"
+                yield Violation(Promise.DURABILITY, message)
+
+
+def check_results(history: History) -> Iterator[Violation]:
+    digests_by_puzzle: dict[str, set[str]] = collections.defaultdict(set)
+    for observation, submission in history.iterate_observations():
+        digest, puzzle_name = observation.job.get("result_digest"), submission["puzzle"]
+        if digest is None or digest in digests_by_puzzle[puzzle_name]:
+            continue
+        digests_by_puzzle[puzzle_name].add(digest)
+        result, expected = history.results[digest], history.get_expected_result(puzzle_name)
+        for promise, fields in (
+            (Promise.EXACT_RESULT, ("reachable_positions", "depth_histogram", "goal_positions")),
+            (Promise.OPTIMAL_SOLUTION, ("solvable", "optimal_moves", "solution")),
+        ):
+            for field in fields:
+                if field in expected and result.get(field) != expected[field]:
+                    difference = f"{field}={result.get(field)}, expected {expected[field]}"
+                    yield Violation(promise, f"{observation} of {puzzle_name} with {difference}")
+        if error := history.oracle.find_replay_error(history.puzzles[puzzle_name], result):
+            yield Violation(Promise.OPTIMAL_SOLUTION, f"{observation}, but verify says: {error}")
+    for puzzle_name, digests in digests_by_puzzle.items():
+        if len(digests) > 1:
+            message = f"puzzle {puzzle_name} has different results: {sorted(digests)}"
+            yield Violation(Promise.FINAL_RESULT, message)
+
+
+def check_job_fields(history: History) -> Iterator[Violation]:
+    for observation, _ in history.iterate_observations():
+        job = observation.job
+        for field in ("result_digest", "statistics"):
+            if (field in job) != (job["state"] == "complete"):
+                message = f"{observation} {'with' if field in job else 'without'} {field}"
+                yield Violation(Promise.FINAL_RESULT, message)
+        for field, state in (("progress", "running"), ("error", "failed")):
+            if field in job and job["state"] != state:
+                yield Violation(Promise.DOCUMENTED_REPLY, f"{observation} with {field}")
+
+
+def check_state_order(history: History) -> Iterator[Violation]:
+    def get_rank(observation: Observation) -> int:
+        return STATE_RANKS[observation.job["state"]]
+
+    for observations in history.observations.values():
+        ends = [observation.request["end"] for observation in observations]
+        highest: list[Observation] = []  # highest[i] has the highest state of observations[:i + 1]
+        for observation in observations:
+            preceding_count = bisect.bisect_left(ends, observation.request["start"])
+            if preceding_count and get_rank(highest[preceding_count - 1]) > get_rank(observation):
+                earlier = highest[preceding_count - 1]
+                was_final = earlier.job["state"] == "complete"
+                promise = Promise.FINAL_RESULT if was_final else Promise.MONOTONIC_STATE
+                yield Violation(promise, f"{earlier}, but later {observation}")
+            highest.append(max([*highest[-1:], observation], key=get_rank))
+
+
+def check_expansions(history: History) -> Iterator[Violation]:
+    is_fault_free = any(header["is_fault_free"] for header in history.records["header"])
+    checked = set()
+    for observation, submission in history.iterate_observations():
+        statistics = observation.job.get("statistics")
+        if not statistics:
+            continue
+        expanded, recoveries = statistics["positions_expanded"], statistics["recoveries"]
+        if (observation.job["id"], expanded, recoveries) in checked:
+            continue
+        checked.add((observation.job["id"], expanded, recoveries))
+        reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
+        is_bounded = reachable <= expanded <= reachable * (recoveries + 1)
+        if not is_bounded or (is_fault_free and recoveries):
+            figures = f"{expanded=}, {reachable=}, {recoveries=}, {is_fault_free=}"
+            yield Violation(Promise.SINGLE_EXPANSION, f"{observation} with {figures}")
+
+
+def check_idempotency(history: History) -> Iterator[Violation]:
+    ids_by_name: dict[str, set[str]] = collections.defaultdict(set)
+    for job_id, observations in history.observations.items():
+        names = {observation.job["name"] for observation in observations}
+        names |= {item.request["name"] for item in observations if "name" in item.request}
+        if len(names) > 1:
+            yield Violation(Promise.IDEMPOTENCY, f"job {job_id} serves submissions {sorted(names)}")
+        for name in names:
+            ids_by_name[name].add(job_id)
+        for observation in observations:
+            if observation.request.get("job_id", job_id) != job_id:
+                message = f"{observation}, but requested {observation.request['job_id']}"
+                yield Violation(Promise.IDEMPOTENCY, message)
+    for name, job_ids in ids_by_name.items():
+        if len(job_ids) > 1:
+            yield Violation(Promise.IDEMPOTENCY, f"submission {name} has jobs {sorted(job_ids)}")
+
+
+def check_state_causes(history: History) -> Iterator[Violation]:
+    cancel_starts: dict[str, float] = collections.defaultdict(lambda: math.inf)
+    for request in history.requests:
+        if request["operation"] == "cancel":
+            job_id = request["job_id"]
+            cancel_starts[job_id] = min(cancel_starts[job_id], request["start"])
+    for observation, submission in history.iterate_observations():
+        job, request, state = observation.job, observation.request, observation.job["state"]
+        if state == "cancelled" and cancel_starts[job["id"]] > request["end"]:
+            yield Violation(Promise.JUSTIFIED_STATE, f"{observation} without a cancel request")
+        if request["operation"] == "cancel" and state in ("queued", "running"):
+            yield Violation(Promise.JUSTIFIED_STATE, f"{observation}, expected an ended job")
+        if state in ("failed", "complete"):
+            limit = submission["max_positions"]
+            reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
+            if (state == "failed") != (0 < limit < reachable):
+                figures = f"max_positions={limit}, {reachable=}, error={job.get('error')!r}"
+                yield Violation(Promise.JUSTIFIED_STATE, f"{observation} with {figures}")
+
+
+def check_minority(history: History) -> Iterator[Violation]:
+    for isolation in history.records["isolation"]:
+        # The jobs that may have been committed before the isolation began.
+        earlier_names = {
+            request["name"]
+            for request in history.requests
+            if request["operation"] == "submit" and request["start"] < isolation["start"]
+        }
+        for request in history.requests:
+            if (
+                request["node_id"] not in isolation["node_ids"]
+                or not isolation["start"] < request["start"] <= request["end"] < isolation["end"]
+                or request["status"] in (None, 429, 503)
+            ):
+                continue
+            if request["operation"] == "health":
+                is_permitted = request["start"] < isolation["start"] + HEALTH_DETECTION_SECONDS
+            else:
+                is_permitted = request["operation"] != "list" and any(
+                    job["state"] == "complete" and job["name"] in earlier_names
+                    for job in request["jobs"]
+                )
+            if not is_permitted:
+                message = f"{format_request(request)}, isolated since {isolation['start']:.3f}"
+                yield Violation(Promise.MINORITY_REFUSAL, message)
+
+
+def check_liveness(history: History) -> Iterator[Violation]:
+    if not history.records["settlement"]:
+        yield Violation(Promise.LIVENESS, "the history has no final reads")
+        return
+    settlement = history.records["settlement"][-1]
+    if not settlement["has_majority"]:
+        yield Violation(Promise.LIVENESS, f"only nodes {settlement['node_ids']} became healthy")
+    if not any("result_digest" in item.job for item, _ in history.iterate_observations()):
+        yield Violation(Promise.LIVENESS, "no job completed")
+    for request in history.requests:
+        if request["start"] > settlement["start"] and request["status"] in (None, 429, 503):
+            message = f"final {format_request(request)} failed: {request['error']}"
+            yield Violation(Promise.LIVENESS, message)
+    for observations in history.observations.values():
+        if all(STATE_RANKS[observation.job["state"]] == 0 for observation in observations):
+            yield Violation(Promise.LIVENESS, f"{observations[-1]}: {observations[-1].job}")
+
+
+def check_statuses(history: History) -> Iterator[Violation]:
+    for request in history.requests:
+        status = request["status"]
+        if status not in (None, *DOCUMENTED_STATUSES[request["operation"]]):
+            message = f"{format_request(request)}: {request['error']}"
+            yield Violation(Promise.DOCUMENTED_REPLY, message)
+        if status in (429, 503) and not request["has_retry_after"]:
+            message = f"{format_request(request)} has no Retry-After"
+            yield Violation(Promise.DOCUMENTED_REPLY, message)
+        if len({job["id"] for job in request["jobs"]}) < len(request["jobs"]):
+            yield Violation(Promise.DOCUMENTED_REPLY, f"{format_request(request)} repeats a job")
+
+
+def check_driver_findings(history: History) -> Iterator[Violation]:
+    for record in history.records["violation"]:
+        yield Violation(Promise[record["promise"]], record["message"])
+
+
+CHECKS = (
+    check_durability,
+    check_results,
+    check_job_fields,
+    check_state_order,
+    check_expansions,
+    check_idempotency,
+    check_state_causes,
+    check_minority,
+    check_liveness,
+    check_statuses,
+    check_driver_findings,
+)
+
+
+def find_violations(history: History) -> list[Violation]:
+    return [violation for check in CHECKS for violation in check(history)]
+
+
+def print_report(history: History, violations: list[Violation]) -> None:
+    statuses = collections.Counter(str(request["status"]) for request in history.requests)
+    jobs = [observations[-1].job for observations in history.observations.values()]
+    states = collections.Counter(job["state"] for job in jobs)
+    recovered_count = sum(job.get("statistics", {}).get("recoveries", 0) > 0 for job in jobs)
+    print(f"{len(history.requests)} requests by status: {dict(sorted(statuses.items()))}")
+    print(f"{len(jobs)} jobs: {dict(sorted(states.items()))}; {recovered_count} with recoveries")
+    print(f"{len(history.records['fault'])} fault events, {len(violations)} violations")
+    for promise in Promise:
+        matching = [violation for violation in violations if violation.promise == promise]
+        if matching:
+            print(f"VIOLATED {len(matching)} times: {promise.value}")
+        for violation in matching[:5]:
+            print(f"  {str(violation)[:700]}")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", type=Path, nargs="+", help="a history, and any isolation records")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    arguments = parser.parse_args()
+    history = History(read_records(arguments.files), Oracle(arguments.binary))
+    violations = find_violations(history)
+    print_report(history, violations)
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

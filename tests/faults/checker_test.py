@@ -1,0 +1,252 @@
+"""Shows that the checker accepts a correct history and rejects each kind of incorrect one."""
+
+import unittest
+
+import puzzles
+from checker import History, find_violations
+from oracle import DEFAULT_BINARY, Oracle
+from promises import Promise
+
+# The piece moves from the left end of a row of three cells to the right end.
+DEFINITION = {"metric": "step", "start": "A..", "goal": "..A"}
+RESULT = {
+    "reachable_positions": 3,
+    "goal_positions": 1,
+    "depth_histogram": [1, 1, 1],
+    "solvable": True,
+    "optimal_moves": 2,
+    "solution": [{"piece": "A", "path": "R"}, {"piece": "A", "path": "R"}],
+}
+
+
+def create_job(state, name="a", expanded=3, recoveries=0, **fields):
+    job = {"id": f"id-{name}", "name": name, "state": state}
+    if state == "complete":
+        statistics = {"positions_expanded": expanded, "recoveries": recoveries}
+        job |= {"result_digest": "correct", "statistics": statistics}
+    return job | fields
+
+
+def create_request(operation, start, status, job=None, **fields):
+    """Returns a request to node 0 that lasts one second, by default about job `a`."""
+    name = job["name"] if job else "a"
+    arguments = {
+        "submit": {"name": name},
+        "get": {"job_id": f"id-{name}"},
+        "cancel": {"job_id": f"id-{name}"},
+    }
+    return {
+        "type": "request",
+        "operation": operation,
+        "node_id": 0,
+        "start": start,
+        "end": start + 1,
+        "status": status,
+        "has_retry_after": True,
+        "error": None,
+        "jobs": [job] if job else [],
+        **arguments.get(operation, {}),
+        **fields,
+    }
+
+
+def create_submission(name, max_positions=0):
+    return {"type": "submission", "name": name, "puzzle": "row", "max_positions": max_positions}
+
+
+def create_base_records():
+    """Job `a` is accepted during 10..11 and read as complete during 50..51."""
+    return [
+        {"type": "puzzle", "name": "row", "definition": DEFINITION, "expected": None},
+        {"type": "result", "digest": "correct", "result": RESULT},
+        create_submission("a"),
+        create_submission("b"),
+        create_submission("limited", max_positions=2),
+        create_request("submit", 10, 202, create_job("running")),
+        create_request("get", 50, 200, create_job("complete")),
+        {"type": "settlement", "start": 100, "node_ids": [0, 1, 2], "has_majority": True},
+    ]
+
+
+def create_result_records(**changes):
+    return [
+        {"type": "result", "digest": "other", "result": RESULT | changes},
+        create_request("get", 60, 200, create_job("complete", result_digest="other")),
+    ]
+
+
+def get_violated_promises(records):
+    history = History(records, Oracle(DEFAULT_BINARY, thread_count=1))
+    return {violation.promise for violation in find_violations(history)}
+
+
+ISOLATION = {"type": "isolation", "node_ids": [0], "start": 20, "end": 70}
+
+
+class CheckerTest(unittest.TestCase):
+    def assert_violations(self, records, *expected_promises):
+        actual = get_violated_promises(create_base_records() + records)
+        self.assertEqual(actual, set(expected_promises))
+
+    def test_accepts_correct_history(self):
+        self.assert_violations([])
+
+    def test_accepts_any_order_of_concurrent_requests(self):
+        self.assert_violations(
+            [
+                create_request("get", 10.5, 404),
+                create_request("list", 10.5, 200, is_exhaustive=True),
+                create_request("get", 50.5, 200, create_job("running")),
+            ]
+        )
+
+    def test_accepts_unanswered_submission_that_appears_late(self):
+        self.assert_violations(
+            [
+                create_request("submit", 10, None, name="b"),
+                create_request("get", 20, 404, job_id="id-b"),
+                create_request("get", 30, 200, create_job("complete", "b")),
+            ]
+        )
+
+    def test_accepts_completion_after_cancellation(self):
+        self.assert_violations([create_request("cancel", 20, 200, create_job("cancelled"))])
+
+    def test_rejects_lost_job(self):
+        for request in (
+            create_request("get", 12, 404),
+            create_request("cancel", 12, 404),
+            create_request("list", 12, 200, is_exhaustive=True),
+        ):
+            with self.subTest(operation=request["operation"]):
+                self.assert_violations([request], Promise.DURABILITY)
+
+    def test_rejects_wrong_result_fields(self):
+        for changes, promise in (
+            ({"reachable_positions": 4}, Promise.EXACT_RESULT),
+            ({"depth_histogram": [1, 2]}, Promise.EXACT_RESULT),
+            ({"goal_positions": 2}, Promise.EXACT_RESULT),
+            ({"optimal_moves": 1}, Promise.OPTIMAL_SOLUTION),
+            ({"solvable": False}, Promise.OPTIMAL_SOLUTION),
+        ):
+            with self.subTest(changes=changes):
+                records = create_base_records() + create_result_records(**changes)
+                self.assertLessEqual(
+                    {promise, Promise.FINAL_RESULT}, get_violated_promises(records)
+                )
+
+    def test_rejects_illegal_solution_without_reference_solution(self):
+        class WorkloadOracle(Oracle):
+            def get_expected_result(self, puzzle):
+                return {key: value for key, value in RESULT.items() if key != "solution"}
+
+        records = create_base_records()
+        records[1]["result"] = RESULT | {"solution": [{"piece": "A", "path": "L"}] * 2}
+        violations = find_violations(History(records, WorkloadOracle(DEFAULT_BINARY)))
+        self.assertEqual([item.promise for item in violations], [Promise.OPTIMAL_SOLUTION])
+
+    def test_rejects_retracted_result(self):
+        request = create_request("get", 52, 200, create_job("running"))
+        self.assert_violations([request], Promise.FINAL_RESULT)
+
+    def test_rejects_result_of_running_job(self):
+        request = create_request("get", 20, 200, create_job("running", result_digest="correct"))
+        self.assert_violations([request], Promise.FINAL_RESULT)
+
+    def test_rejects_retracted_cancellation(self):
+        records = [
+            create_request("cancel", 20, 200, create_job("cancelled")),
+            create_request("get", 22, 200, create_job("queued")),
+        ]
+        self.assert_violations(records, Promise.MONOTONIC_STATE)
+
+    def test_bounds_expansions_by_recoveries(self):
+        for expanded, recoveries, is_valid in (
+            (4, 0, False),
+            (2, 1, False),
+            (7, 1, False),
+            (6, 1, True),
+        ):
+            with self.subTest(expanded=expanded, recoveries=recoveries):
+                job = create_job("complete", expanded=expanded, recoveries=recoveries)
+                expected = [] if is_valid else [Promise.SINGLE_EXPANSION]
+                self.assert_violations([create_request("get", 60, 200, job)], *expected)
+
+    def test_rejects_recovery_without_fault(self):
+        records = [
+            {"type": "header", "is_fault_free": True},
+            create_request("get", 60, 200, create_job("complete", recoveries=1)),
+        ]
+        self.assert_violations(records, Promise.SINGLE_EXPANSION)
+
+    def test_rejects_two_jobs_for_one_key(self):
+        request = create_request("submit", 20, 202, create_job("complete", id="duplicate"))
+        self.assert_violations([request], Promise.IDEMPOTENCY)
+
+    def test_rejects_one_job_for_two_keys(self):
+        request = create_request("submit", 20, 202, create_job("running"), name="b")
+        self.assert_violations([request], Promise.IDEMPOTENCY)
+
+    def test_rejects_unjustified_states(self):
+        for request in (
+            create_request("get", 20, 200, create_job("cancelled")),
+            create_request("get", 20, 200, create_job("failed")),
+            create_request("cancel", 20, 200, create_job("running")),
+            create_request("get", 20, 200, create_job("complete", "limited")),
+        ):
+            with self.subTest(request=request):
+                self.assert_violations([request], Promise.JUSTIFIED_STATE)
+
+    def test_accepts_failure_over_max_positions(self):
+        self.assert_violations([create_request("get", 20, 200, create_job("failed", "limited"))])
+
+    def test_accepts_committed_result_and_refusal_from_minority(self):
+        self.assert_violations([ISOLATION, create_request("submit", 30, 503, name="b")])
+
+    def test_rejects_other_answers_from_minority(self):
+        for request in (
+            create_request("submit", 30, 202, create_job("complete", "b")),
+            create_request("get", 30, 200, create_job("running")),
+            create_request("get", 30, 404, job_id="unknown"),
+            create_request("list", 30, 200),
+            create_request("health", 30, 200),
+        ):
+            with self.subTest(request=request):
+                self.assert_violations([ISOLATION, request], Promise.MINORITY_REFUSAL)
+
+    def test_rejects_missing_progress(self):
+        for record in (
+            create_request("submit", 20, 202, create_job("queued", "b")),
+            create_request("get", 101, 503),
+            {"type": "settlement", "start": 100, "node_ids": [0], "has_majority": False},
+        ):
+            with self.subTest(record=record):
+                self.assert_violations([record], Promise.LIVENESS)
+
+    def test_rejects_empty_history(self):
+        self.assertEqual(get_violated_promises([]), {Promise.LIVENESS})
+
+    def test_rejects_undocumented_replies(self):
+        for request in (
+            create_request("get", 20, 500),
+            create_request("get", 20, 503, has_retry_after=False),
+            create_request("list", 20, 200, jobs=[create_job("running")] * 2),
+        ):
+            with self.subTest(request=request):
+                self.assert_violations([request], Promise.DOCUMENTED_REPLY)
+
+    def test_reports_driver_findings(self):
+        record = {"type": "violation", "promise": "NO_CRASH", "message": "node 0 aborted"}
+        self.assert_violations([record], Promise.NO_CRASH)
+
+
+class PuzzleGeneratorTest(unittest.TestCase):
+    def test_counts_huarong_dao_packings(self):
+        square, wide, tall = ((0, 0), (0, 1), (1, 0), (1, 1)), ((0, 0), (0, 1)), ((0, 0), (1, 0))
+        shapes = [square, wide, *[tall] * 4, *[((0, 0),)] * 4]
+        size = puzzles.SizeClass(5, 4, 2, range(0))
+        self.assertEqual(puzzles.count_packings(size, shapes), 65_880)
+
+
+if __name__ == "__main__":
+    unittest.main()

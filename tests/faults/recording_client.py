@@ -1,0 +1,163 @@
+"""An HTTP client of the nodes in one cluster.toml that records each request and its reply."""
+
+import dataclasses
+import http.client
+import ipaddress
+import json
+import ssl
+import tomllib
+import urllib.parse
+from pathlib import Path
+from typing import Any
+
+from history import HistoryWriter, Record, get_time
+from puzzles import Puzzle
+
+# A node answers 503 after 3 s without a majority, so only a paused or cut-off node is this slow.
+REQUEST_TIMEOUT_SECONDS = 6.0
+
+
+@dataclasses.dataclass(frozen=True)
+class Submission:
+    name: str
+    key: str
+    puzzle: Puzzle
+    force: bool = True
+    max_positions: int = 0
+
+
+@dataclasses.dataclass(frozen=True)
+class Reply:
+    status: int | None  # None if no reply arrived
+    body: Record
+    has_retry_after: bool = False
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+class RecordingClient:
+    """Thread-safe. Each request uses its own connection and is sent once."""
+
+    def __init__(self, config_path: Path, history: HistoryWriter) -> None:
+        config = tomllib.loads(config_path.read_text())
+        self.history = history
+        self._addresses = {
+            node["id"]: urllib.parse.urlsplit("//" + node["http_address"])
+            for node in config["nodes"]
+        }
+        self.node_ids = sorted(self._addresses)
+        self._token = (config_path.parent / "token").read_text().strip()
+        self._tls_context = None
+        if not all(is_loopback_host(address.hostname) for address in self._addresses.values()):
+            ca_path = config_path.parent / config.get("http_ca_file", "http.crt")
+            self._tls_context = ssl.create_default_context(cafile=ca_path)
+
+    def send_request(
+        self,
+        node_id: int,
+        method: str,
+        target: str,
+        body: Record | None = None,
+        key: str | None = None,
+        timeout: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> Reply:
+        """Sends a request without recording it."""
+        address = self._addresses[node_id]
+        if is_loopback_host(address.hostname):
+            connection = http.client.HTTPConnection(address.netloc, timeout=timeout)
+        else:
+            connection = http.client.HTTPSConnection(
+                address.netloc, timeout=timeout, context=self._tls_context
+            )
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
+        if key:
+            headers["Idempotency-Key"] = key
+        try:
+            connection.request(method, target, body and json.dumps(body), headers)
+            response = connection.getresponse()
+            text = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            return Reply(None, {"error": repr(error)})
+        finally:
+            connection.close()
+        return Reply(response.status, json.loads(text), "Retry-After" in response.headers)
+
+    def declare_submission(self, submission: Submission) -> None:
+        """Must precede the first submit_job of `submission`."""
+        fields = vars(submission) | {"puzzle": submission.puzzle.name}
+        self.history.append_record("submission", **fields)
+
+    def submit_job(self, node_id: int, submission: Submission, wait_seconds: float = 0) -> Reply:
+        query = {
+            "force": str(submission.force).lower(),
+            "max_positions": submission.max_positions,
+            "wait": wait_seconds,
+        }
+        start = get_time()
+        reply = self.send_request(
+            node_id,
+            "POST",
+            "/v1/jobs?" + urllib.parse.urlencode(query),
+            submission.puzzle.definition | {"name": submission.name},
+            submission.key,
+            REQUEST_TIMEOUT_SECONDS + wait_seconds,
+        )
+        return self._record_reply("submit", node_id, start, reply, name=submission.name)
+
+    def get_job(self, node_id: int, job_id: str, wait_seconds: float = 0) -> Reply:
+        start = get_time()
+        target = f"/v1/jobs/{job_id}?wait={wait_seconds}"
+        timeout = REQUEST_TIMEOUT_SECONDS + wait_seconds
+        reply = self.send_request(node_id, "GET", target, timeout=timeout)
+        return self._record_reply("get", node_id, start, reply, job_id=job_id)
+
+    def cancel_job(self, node_id: int, job_id: str) -> Reply:
+        start = get_time()
+        reply = self.send_request(node_id, "POST", f"/v1/jobs/{job_id}/cancel")
+        return self._record_reply("cancel", node_id, start, reply, job_id=job_id)
+
+    def list_jobs(self, node_id: int, page_size: int, max_page_count: int) -> Reply:
+        """Records the pages as one request, with `is_exhaustive` if they include the last."""
+        start = get_time()
+        query: Record = {"limit": page_size}
+        jobs = []
+        for _ in range(max_page_count):
+            reply = self.send_request(node_id, "GET", "/v1/jobs?" + urllib.parse.urlencode(query))
+            if reply.status != 200:
+                return self._record_reply("list", node_id, start, reply, is_exhaustive=False)
+            jobs += reply.body["jobs"]
+            query["cursor"] = reply.body["next_cursor"]
+            if query["cursor"] is None:
+                break
+        reply = Reply(200, {"jobs": jobs})
+        is_exhaustive = query["cursor"] is None
+        return self._record_reply("list", node_id, start, reply, is_exhaustive=is_exhaustive)
+
+    def is_healthy(self, node_id: int) -> bool:
+        start = get_time()
+        reply = self.send_request(node_id, "GET", "/healthz", timeout=2)
+        return self._record_reply("health", node_id, start, reply).status == 200
+
+    def _record_reply(
+        self, operation: str, node_id: int, start: float, reply: Reply, **arguments: Any
+    ) -> Reply:
+        end = get_time()
+        jobs = [reply.body] if "id" in reply.body else reply.body.get("jobs", [])
+        self.history.append_record(
+            "request",
+            operation=operation,
+            node_id=node_id,
+            start=start,
+            end=end,
+            status=reply.status,
+            has_retry_after=reply.has_retry_after,
+            error=None if jobs else reply.body.get("error"),
+            jobs=[self.history.compact_job(job) for job in jobs],
+            **arguments,
+        )
+        return reply
