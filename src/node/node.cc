@@ -11,6 +11,8 @@
 namespace neroli {
 namespace {
 
+constexpr Duration kIdleCheckInterval = std::chrono::seconds(2);
+
 std::mt19937_64 create_random_generator() {
   const std::string entropy = generate_random_hex(32);
   std::seed_seq seed(entropy.begin(), entropy.end());
@@ -75,6 +77,16 @@ void Node::start_protocols() {
                format_network_address(config.http_address), options_.thread_count,
                options_.memory_limit_bytes >> 20);
   job_service_ = create_job_service(environment_, *record_store_);
+  release_memory_when_idle(0, /*was_busy=*/false);
+}
+
+void Node::release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy) {
+  const std::uint64_t task_count = compute_executor_.get_submitted_count();
+  const bool is_busy = task_count != previous_task_count;
+  if (was_busy && !is_busy) file_executor_.submit_work(release_free_memory, nullptr);
+  idle_timer_ = clock_->start_timer(kIdleCheckInterval, [this, task_count, is_busy] {
+    release_memory_when_idle(task_count, is_busy);
+  });
 }
 
 }  // namespace neroli

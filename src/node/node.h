@@ -33,6 +33,10 @@ class Node {
   }
 
  private:
+  // Releases free memory once after each period of searching, and schedules its next call.
+  // `previous_task_count` is the compute executor's submitted count at the previous call.
+  void release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy);
+
   NodeOptions options_;
   DataDirectory data_directory_;
   std::mt19937_64 random_generator_;
@@ -45,6 +49,7 @@ class Node {
   ThreadPool file_executor_;
   ThreadPool record_executor_;
   std::unique_ptr<JobService> job_service_;
+  std::unique_ptr<Timer> idle_timer_;
 };
 
 }  // namespace neroli

@@ -62,6 +62,8 @@ void configure_process() {
   });
 }
 
+void release_free_memory() { malloc_trim(0); }
+
 void lower_thread_priority() { set_thread_scheduling(SCHED_BATCH, 5, 0); }
 
 void request_low_thread_latency() { set_thread_scheduling(SCHED_OTHER, 0, 300'000); }

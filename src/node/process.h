@@ -8,6 +8,9 @@ namespace neroli {
 // Idempotent.
 void configure_process();
 
+// Returns the allocator's free pages to the system. It can take long.
+void release_free_memory();
+
 // Makes the calling thread yield the core to the event thread whenever that wakes up.
 void lower_thread_priority();
 

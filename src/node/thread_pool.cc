@@ -18,6 +18,7 @@ ThreadPool::ThreadPool(boost::asio::io_context& io_context, std::size_t thread_c
       thread_name_(std::move(thread_name)) {}
 
 void ThreadPool::submit_work(std::function<void()> work, std::function<void()> completion) {
+  ++submitted_count_;
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
   tasks_.push_back({.work = std::move(work), .completion = std::move(completion)});

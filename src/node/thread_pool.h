@@ -34,6 +34,8 @@ class ThreadPool final : public Executor {
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
   [[nodiscard]] std::size_t get_thread_count() const override { return thread_count_; }
 
+  [[nodiscard]] std::uint64_t get_submitted_count() const { return submitted_count_; }
+
   // Waits for the work that has started, and destroys every task without its completion. Call it,
   // or the destructor, after the event loop has stopped.
   void stop_threads();
@@ -52,6 +54,7 @@ class ThreadPool final : public Executor {
   ThreadPriority priority_;
   std::string thread_name_;
   std::vector<std::thread> threads_;
+  std::uint64_t submitted_count_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;
