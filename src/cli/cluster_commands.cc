@@ -210,7 +210,11 @@ ExitStatus run_cluster_status(const Options& options) {
   } else {
     print_cluster_status(cluster);
   }
-  return healthy_count > 0 ? ExitStatus::kSuccess : ExitStatus::kUnavailable;
+  // A node reports itself healthy until its failure detector notices a lost majority.
+  const std::size_t unreachable_count =
+      std::ranges::count(statuses, NodeState::kUnreachable, &NodeStatus::state);
+  const bool is_available = healthy_count > 0 && 2 * unreachable_count < statuses.size();
+  return is_available ? ExitStatus::kSuccess : ExitStatus::kUnavailable;
 }
 
 }  // namespace neroli::cli
