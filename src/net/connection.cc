@@ -17,6 +17,8 @@ using boost::system::error_code;
 // process and once in the kernel's unsent data.
 constexpr std::size_t kBatchSize = kMaxFramePayloadSize;
 constexpr std::size_t kReceiveBufferSize = kBatchSize + (std::size_t{16} << 10);
+// For name resolution and TCP. It is short, because the interval between SYN packets doubles.
+constexpr Duration kConnectTimeout = std::chrono::seconds(10);
 constexpr int kKeepAliveIdleSeconds = 12;
 constexpr int kKeepAliveIntervalSeconds = 1;
 constexpr int kUnacknowledgedTimeoutMilliseconds = 17'000;
@@ -51,7 +53,7 @@ Connection::Connection(ConnectionContext& context)
 
 void Connection::dial_address(const NetworkAddress& address) {
   remote_address_ = format_network_address(address);
-  start_handshake_timer();
+  set_deadline(kConnectTimeout);
   if (is_ip_literal(address.host)) {
     const ip::tcp::endpoint endpoint(ip::make_address(address.host), address.port);
     post(context_.io_context,
@@ -99,19 +101,23 @@ void Connection::adopt_socket(TcpSocket socket) {
   error_code error;
   remote_address_ = socket_.remote_endpoint(error).address().to_string();
   configure_socket(socket_);
-  start_handshake_timer();
   start_session(TlsRole::kServer);
 }
 
-void Connection::start_handshake_timer() {
-  handshake_timer_.expires_after(context_.handshake_timeout);
+void Connection::set_deadline(Duration timeout) {
+  handshake_timer_.expires_after(timeout);
   handshake_timer_.async_wait([self = shared_from_this()](error_code /*error*/) {
-    if (!self->is_confirmed_) self->fail_connection("the handshake timed out");
+    // The deadline may have moved since this wait began.
+    if (!self->is_confirmed_ &&
+        self->handshake_timer_.expiry() <= std::chrono::steady_clock::now()) {
+      self->fail_connection("the handshake timed out");
+    }
   });
 }
 
 void Connection::start_session(TlsRole role) {
   if (is_closed_) return;
+  set_deadline(context_.handshake_timeout);
   tls_session_.emplace(context_.tls_context, role);
   if (role == TlsRole::kClient) process_ciphertext({});
   wait_until_readable();

@@ -50,7 +50,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   explicit Connection(ConnectionContext& context);
 
   // Call one of these two, once. The connection fails unless confirm_handshake follows within the
-  // context's handshake_timeout.
+  // context's handshake_timeout after TCP has connected.
   void dial_address(const NetworkAddress& address);
   void adopt_socket(TcpSocket socket);
 
@@ -70,7 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<NodeId> peer_id;  // Set by the observer.
 
  private:
-  void start_handshake_timer();
+  void set_deadline(Duration timeout);
   void connect_endpoint(std::vector<boost::asio::ip::tcp::endpoint> endpoints);
   void start_session(TlsRole role);
   void wait_until_readable();

@@ -49,6 +49,7 @@ void Listener::start_accepting(std::function<void(TcpSocket)> on_connection) {
 
 void Listener::accept_connection() {
   acceptor_.async_accept([this](boost::system::error_code error, TcpSocket socket) {
+    if (error == boost::asio::error::operation_aborted) return;
     if (error) {
       // Typically the descriptor limit. The connection stays pending, so retrying at once spins.
       spdlog::warn("cannot accept a connection: {}", error.message());

@@ -26,7 +26,8 @@ struct TcpNetworkOptions {
   std::optional<int> listener_descriptor;
   // A connection fails when a message is added to a queue that already holds more than this.
   std::size_t max_queued_bytes = kMaxMessageSize;
-  Duration handshake_timeout = std::chrono::seconds(10);
+  // For TLS and the hello. It is long, because a retry adds load to a peer that is merely slow.
+  Duration handshake_timeout = std::chrono::seconds(30);
 };
 
 // Totals since the start, except for connected_peer_count. Bytes include TLS.
