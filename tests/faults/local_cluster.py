@@ -1,0 +1,232 @@
+"""Real node processes on this machine, and the primitive faults. Each fault is recorded."""
+
+import contextlib
+import random
+import re
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from history import HistoryWriter, get_time
+from network import Link, Network, get_node_host
+from promises import Promise
+from recording_client import RecordingClient
+
+MEBIBYTE = 1 << 20
+FILE_REMOVAL_TIMEOUT_SECONDS = 60
+
+
+def wait_until(predicate: Callable[[], object], timeout: float, interval: float = 0.1) -> bool:
+    deadline = get_time() + timeout
+    while not predicate():
+        if get_time() > deadline:
+            return False
+        time.sleep(interval)
+    return True
+
+
+def damage_file(path: Path, generator: random.Random) -> None:
+    """Deletes or truncates `path`, or inverts one of its bytes, unless it is already gone."""
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        size = file.seek(0, 2)
+        offset = file.seek(generator.randrange(max(size, 1)))
+        action = generator.choice(["delete", "truncate", "invert", "invert"])
+        if action == "delete":
+            path.unlink()
+        elif action == "truncate":
+            file.truncate()
+        else:
+            inverted = bytes(byte ^ 0xFF for byte in file.read(1))
+            file.seek(offset)
+            file.write(inverted)
+
+
+class LocalCluster:
+    """Only the main thread may start nodes: a node is killed when its parent thread ends."""
+
+    def __init__(
+        self,
+        binary: Path,
+        directory: Path,
+        history: HistoryWriter,
+        node_count: int,
+        thread_count: int,
+        memory_mebibytes: int,
+    ) -> None:
+        self.node_ids = list(range(node_count))
+        self.max_faulty_count = (node_count - 1) // 2
+        self.peak_rss_bytes = 0
+        self._binary = binary
+        self._directory = directory
+        self._history = history
+        self._memory_bytes = memory_mebibytes * MEBIBYTE
+        self._options = ["--threads", str(thread_count), "--memory", f"{memory_mebibytes}MiB"]
+        self._network = Network(node_count)
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        hosts_path = directory / "hosts.txt"
+        hosts_path.write_text("".join(f"{get_node_host(i)}\n" for i in self.node_ids))
+        self._config_path = directory / "cluster" / "cluster.toml"
+        subprocess.run(
+            [binary, "cluster", "init", "--dir", self._config_path.parent, "--hosts", hosts_path],
+            check=True,
+            capture_output=True,
+        )
+        self.client = RecordingClient(self._config_path, history)
+
+    def get_running_ids(self) -> list[int]:
+        return sorted(self._processes)
+
+    def get_data_directory(self, node_id: int) -> Path:
+        return self._directory / "cluster" / f"node-{node_id}"
+
+    def get_position_files(self, node_id: int) -> list[Path]:
+        directory = self.get_data_directory(node_id) / "positions"
+        return sorted(path for path in directory.rglob("*") if path.is_file())
+
+    def get_coordinator_id(self) -> int | None:
+        """Returns the running coordinator that a running node names."""
+        for node_id in self.get_running_ids():
+            reply = self.client.send_request(node_id, "GET", "/v1/cluster", timeout=0.5)
+            if reply.body.get("coordinator_id") in self._processes:
+                return reply.body["coordinator_id"]
+        return None
+
+    def report_violation(self, promise: Promise, message: str) -> None:
+        self._history.append_record("violation", promise=promise.name, message=message)
+
+    def start_nodes(self, node_ids: Iterable[int]) -> None:
+        for node_id in node_ids:
+            command = [*self._network.get_command_prefix(node_id), "setpriv", "--pdeathsig=KILL"]
+            command += [self._binary, "node", "--config", self._config_path, "--id", str(node_id)]
+            command += ["--data-dir", self.get_data_directory(node_id), *self._options]
+            with (self._directory / f"node-{node_id}.log").open("ab") as log:
+                self._processes[node_id] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def wait_until_healthy(self, node_ids: Iterable[int]) -> None:
+        for node_id in node_ids:
+            if not wait_until(lambda i=node_id: self.client.is_healthy(i), timeout=60):
+                self.report_violation(Promise.LIVENESS, f"node {node_id} is unhealthy after 60 s")
+                return
+
+    def kill_nodes(self, node_ids: list[int], signal_number: int = signal.SIGKILL) -> None:
+        for node_id in node_ids:
+            self._check_process(node_id)
+        self._send_signal(node_ids, signal_number)
+        for node_id in node_ids:
+            process = self._processes.pop(node_id)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(15)
+            if signal_number == signal.SIGTERM and process.returncode != 0:
+                message = f"node {node_id} has returncode={process.returncode} after SIGTERM"
+                self.report_violation(Promise.NO_CRASH, message)
+            process.kill()
+            process.wait()
+
+    def pause_nodes(self, node_ids: list[int]) -> None:
+        self._send_signal(node_ids, signal.SIGSTOP)
+
+    def resume_nodes(self, node_ids: list[int]) -> None:
+        self._send_signal(node_ids, signal.SIGCONT)
+
+    def wipe_disks(self, node_ids: list[int]) -> None:
+        """Precondition: the nodes are not running."""
+        self._record_fault("wipe disk", node_ids)
+        for node_id in node_ids:
+            shutil.rmtree(self.get_data_directory(node_id))
+
+    def copy_disk(self, node_id: int) -> None:
+        """Saves the copy that the first swap_disks restores."""
+        directory = self.get_data_directory(node_id)
+        self.pause_nodes([node_id])
+        # A system call that is in progress may still remove a file.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(directory, directory.with_suffix(".old"))
+        self.resume_nodes([node_id])
+
+    def swap_disks(self, node_ids: list[int]) -> None:
+        """Exchanges each stopped node's disk with its older copy."""
+        self._record_fault("restore old disk", node_ids)
+        for directory in map(self.get_data_directory, node_ids):
+            temporary = directory.rename(directory.with_suffix(".new"))
+            directory.with_suffix(".old").rename(directory)
+            temporary.rename(directory.with_suffix(".old"))
+
+    def damage_position_files(self, node_ids: list[int], generator: random.Random) -> None:
+        paths = [path for node_id in node_ids for path in self.get_position_files(node_id)]
+        self._record_fault(f"damage {len(paths)} position files", node_ids)
+        for path in paths:
+            damage_file(path, generator)
+
+    def damage_job_stores(self, node_ids: list[int], generator: random.Random) -> None:
+        """Precondition: the nodes are not running."""
+        self._record_fault("damage job store", node_ids)
+        for directory in map(self.get_data_directory, node_ids):
+            damage_file(directory / generator.choice(["jobs.db", "jobs.db-wal"]), generator)
+
+    def cut_links(self, description: str, node_ids: list[int], links: list[Link]) -> Callable:
+        """Returns the function that restores `links`."""
+        self._network.cut_links(links)
+        self._record_fault(description, node_ids)
+
+        def restore_links() -> None:
+            self._record_fault(f"end {description}", node_ids)
+            self._network.restore_links(links)
+
+        return restore_links
+
+    def get_outgoing_links(self, node_ids: list[int]) -> list[Link]:
+        return [(a, b) for a in node_ids for b in self.node_ids if b not in node_ids]
+
+    def isolate_nodes(self, node_ids: list[int]) -> Callable:
+        """Cuts a minority off in both directions. Returns the function that reconnects it."""
+        links = self.get_outgoing_links(node_ids)
+        restore_links = self.cut_links("partition", node_ids, links + [(b, a) for a, b in links])
+        start = get_time()
+
+        def reconnect_nodes() -> None:
+            self._history.append_record("isolation", node_ids=node_ids, start=start, end=get_time())
+            restore_links()
+
+        return reconnect_nodes
+
+    def check_file_removal(self) -> None:
+        """Precondition: every job has ended."""
+
+        def get_files() -> list[Path]:
+            return [path for i in self.get_running_ids() for path in self.get_position_files(i)]
+
+        if not wait_until(lambda: not get_files(), FILE_REMOVAL_TIMEOUT_SECONDS):
+            paths = get_files()
+            self.report_violation(Promise.FILE_REMOVAL, f"{len(paths)} remain, such as {paths[:3]}")
+
+    def stop_cluster(self) -> None:
+        for node_id, process in self._processes.items():
+            self._check_process(node_id)
+            process.kill()
+        while self._processes:
+            self._processes.popitem()[1].wait()
+
+    def _check_process(self, node_id: int) -> None:
+        process = self._processes[node_id]
+        status = Path(f"/proc/{process.pid}/status").read_text() if process.poll() is None else ""
+        match = re.search(r"VmHWM:\s*(\d+) kB", status)
+        if not match:
+            message = f"node {node_id} ended by itself with returncode={process.wait()}"
+            self.report_violation(Promise.NO_CRASH, message)
+            return
+        rss_bytes = int(match[1]) * 1024
+        self.peak_rss_bytes = max(self.peak_rss_bytes, rss_bytes)
+        if rss_bytes > self._memory_bytes:
+            message = f"node {node_id} has peak {rss_bytes=}, over {self._memory_bytes}"
+            self.report_violation(Promise.MEMORY_LIMIT, message)
+
+    def _send_signal(self, node_ids: list[int], signal_number: int) -> None:
+        for node_id in node_ids:
+            self._processes[node_id].send_signal(signal_number)
+        self._record_fault(signal.Signals(signal_number).name, node_ids)
+
+    def _record_fault(self, action: str, node_ids: list[int]) -> None:
+        self._history.append_record("fault", time=get_time(), action=action, node_ids=node_ids)

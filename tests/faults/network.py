@@ -1,0 +1,96 @@
+"""A private network with one namespace per node, in which any link can be cut in one direction.
+
+The calling process moves into a new user and network namespace and is the router. It needs no
+privilege, changes nothing outside these namespaces, and reaches every node during a partition.
+"""
+
+import ctypes
+import os
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+
+CLONE_NEWUSER = 0x10000000
+CLONE_NEWNET = 0x40000000
+
+Link = tuple[int, int]  # (source node ID, destination node ID)
+
+
+class NamespaceUnavailableError(Exception):
+    """The system does not permit unprivileged namespaces."""
+
+
+def get_node_host(node_id: int) -> str:
+    return f"10.77.{node_id}.2"
+
+
+def run_ip_commands(commands: Iterable[str], prefix: Iterable[str] = ()) -> None:
+    text = "".join(f"{command}\n" for command in commands)
+    subprocess.run([*prefix, "ip", "-batch", "-"], input=text, text=True, check=True)
+
+
+def enter_router_namespace() -> None:
+    user_id, group_id = os.geteuid(), os.getegid()
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0:
+        raise NamespaceUnavailableError(f"unshare failed: {os.strerror(ctypes.get_errno())}")
+    try:
+        Path("/proc/self/setgroups").write_text("deny")
+        Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
+        Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # A reverse path filter would turn a one-way cut into a two-way cut.
+        for interface in ("all", "default"):
+            Path(f"/proc/sys/net/ipv4/conf/{interface}/rp_filter").write_text("0")
+    except OSError as error:
+        raise NamespaceUnavailableError(f"cannot configure the namespace: {error}") from error
+
+
+class Network:
+    """Precondition: the process has one thread, and has created no other Network."""
+
+    def __init__(self, node_count: int) -> None:
+        enter_router_namespace()
+        # Each `cat` holds a namespace until this process exits and thereby closes its input.
+        self._holders = [
+            subprocess.Popen(
+                ["unshare", "--net", "sh", "-c", "echo; exec cat"],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+            )
+            for _ in range(node_count)
+        ]
+        for node_id, holder in enumerate(self._holders):
+            holder.stdout.readline()
+            router_host = f"10.77.{node_id}.1"
+            run_ip_commands(
+                [
+                    f"link add name node{node_id} type veth peer name eth0 netns {holder.pid}",
+                    f"address add {router_host}/24 dev node{node_id}",
+                    f"link set node{node_id} up",
+                ]
+            )
+            run_ip_commands(
+                [
+                    f"address add {get_node_host(node_id)}/24 dev eth0",
+                    "link set lo up",
+                    "link set eth0 up",
+                    f"route add default via {router_host}",
+                ],
+                self.get_command_prefix(node_id),
+            )
+
+    def get_command_prefix(self, node_id: int) -> list[str]:
+        return ["nsenter", f"--target={self._holders[node_id].pid}", "--net"]
+
+    def cut_links(self, links: list[Link]) -> None:
+        """Drops the packets of `links` silently. Cuts of one link nest."""
+        self._change_rules("add", links)
+
+    def restore_links(self, links: list[Link]) -> None:
+        self._change_rules("delete", links)
+
+    def _change_rules(self, verb: str, links: list[Link]) -> None:
+        run_ip_commands(
+            f"rule {verb} from {get_node_host(source)} to {get_node_host(destination)} blackhole"
+            for source, destination in links
+        )

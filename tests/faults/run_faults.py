@@ -1,0 +1,138 @@
+#!/usr/bin/env python3
+"""Runs a local cluster under load, injects faults and checks the history against the promises.
+
+Exit status: 0 if every promise holds, 1 otherwise, 77 if the system refuses network namespaces.
+"""
+
+import argparse
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import checker
+import puzzles
+from history import HistoryWriter, read_records
+from load import Load, LoadOptions
+from local_cluster import MEBIBYTE, LocalCluster
+from network import NamespaceUnavailableError
+from oracle import DEFAULT_BINARY, Oracle
+from promises import Promise
+from random_faults import RandomFaults
+from scenarios import SCENARIOS, LargeJob, ScenarioError
+
+SKIPPED_STATUS = 77
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=["random", *SCENARIOS])
+    parser.add_argument("--seed", type=int, required=True)
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--output", type=Path, help="a new directory for the history and the logs")
+    parser.add_argument("--nodes", type=int, default=9)
+    parser.add_argument("--threads", type=int, default=1, help="per node")
+    parser.add_argument("--memory", type=int, default=2048, help="MiB per node")
+    parser.add_argument("--workload", default="sliding-step-2g", help="the large job")
+    parser.add_argument("--clients", type=int, default=4)
+    parser.add_argument("--delay", type=float, default=0.1, help="mean seconds between operations")
+    parser.add_argument("--small", type=int, default=10, help="count of new small puzzles")
+    parser.add_argument("--timeout", type=float, default=300, help="seconds for the jobs to end")
+    group = parser.add_argument_group("random scenario")
+    group.add_argument("--medium", type=int, default=2, help="count of new medium puzzles")
+    group.add_argument("--rounds", type=int, default=3, help="each has every kind of fault")
+    group.add_argument("--fault-seconds", type=float, default=6, help="the longest fault")
+    return parser.parse_args()
+
+
+def print_large_job(large: LargeJob, history: HistoryWriter) -> None:
+    job = history.compact_job(large.job)
+    if statistics := job.get("statistics"):
+        repeated = statistics["positions_expanded"] / large.expected["reachable_positions"] - 1
+        print(
+            f"large job: {large.end_time - large.start_time:.1f} s, "
+            f"{statistics['recoveries']} recoveries, {repeated:.1%} expanded again, "
+            f"{statistics.get('spilled_bytes', 0) // MEBIBYTE} MiB spilled, "
+            f"result {job['result_digest']}"
+        )
+
+
+def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
+    generator = random.Random(arguments.seed)
+    history = cluster.client.history
+    is_random = arguments.scenario == "random"
+    options = LoadOptions(
+        seed=arguments.seed,
+        client_count=arguments.clients,
+        mean_delay_seconds=arguments.delay,
+        small_puzzle_count=arguments.small,
+        medium_puzzle_count=arguments.medium if is_random else 0,
+        large_workloads=(arguments.workload,) if is_random else (),
+    )
+    load = Load(cluster.client, options)
+    cluster.start_nodes(cluster.node_ids)
+    cluster.wait_until_healthy(cluster.node_ids)
+    load.start_clients()
+    try:
+        if is_random:
+            faults = RandomFaults(cluster, generator)
+            faults.inject_faults(arguments.rounds, arguments.fault_seconds)
+        else:
+            puzzle = puzzles.load_workload(arguments.workload)
+            history.append_record("puzzle", **vars(puzzle))
+            large = LargeJob(cluster, load, puzzle, generator, arguments.timeout)
+            SCENARIOS[arguments.scenario](large)
+            large.wait_for_end()
+            print_large_job(large, history)
+    except ScenarioError as error:
+        cluster.report_violation(Promise.LIVENESS, str(error))
+        return
+    finally:
+        load.stop_clients()
+    cluster.wait_until_healthy(cluster.get_running_ids())
+    load.read_final_state(arguments.timeout)
+    cluster.check_file_removal()
+
+
+def record_history(arguments: argparse.Namespace, directory: Path) -> Path:
+    history_path = directory / "history.jsonl"
+    history = HistoryWriter(history_path)
+    is_fault_free = arguments.scenario == "no-fault"
+    history.append_record("header", seed=arguments.seed, is_fault_free=is_fault_free)
+    cluster = LocalCluster(
+        arguments.binary, directory, history, arguments.nodes, arguments.threads, arguments.memory
+    )
+    try:
+        run_scenario(arguments, cluster)
+    finally:
+        cluster.stop_cluster()
+        history.close()
+        shutil.rmtree(directory / "cluster")
+    print(f"peak RSS of a node: {cluster.peak_rss_bytes // MEBIBYTE} MiB")
+    return history_path
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.output:
+        arguments.output.mkdir(parents=True)
+    directory = arguments.output or Path(tempfile.mkdtemp(prefix="neroli-faults-"))
+    try:
+        history_path = record_history(arguments, directory)
+    except NamespaceUnavailableError as error:
+        print(f"skipped: {error}")
+        shutil.rmtree(directory)
+        return SKIPPED_STATUS
+    history = checker.History(read_records([history_path]), Oracle(arguments.binary))
+    violations = checker.find_violations(history)
+    checker.print_report(history, violations)
+    if violations or arguments.output:
+        print(f"The history and the logs are in {directory}")
+    else:
+        shutil.rmtree(directory)
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,245 @@
+"""Faults at chosen moments of one large job, while the load of small jobs continues."""
+
+import functools
+import random
+import signal
+import time
+from collections.abc import Callable
+
+from history import Record, get_time
+from load import ENDED_STATES, Load
+from local_cluster import LocalCluster, wait_until
+from puzzles import Puzzle
+
+
+class ScenarioError(Exception):
+    """The job did not reach the moment of the fault, or ended before it."""
+
+
+class LargeJob:
+    """Submits `puzzle` and follows its job. `job` is the last job object that a node returned."""
+
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        load: Load,
+        puzzle: Puzzle,
+        generator: random.Random,
+        timeout_seconds: float,
+    ) -> None:
+        self.cluster = cluster
+        self.load = load
+        self.generator = generator
+        self.expected = puzzle.expected
+        histogram = self.expected["depth_histogram"]
+        self.widest_depth = histogram.index(max(histogram))
+        self.start_time = get_time()
+        self.end_time: float | None = None
+        self._deadline = self.start_time + timeout_seconds
+        # The accepting node is not the coordinator, so that each role can fail by itself.
+        wait_until(lambda: cluster.get_coordinator_id() is not None, timeout=30)
+        node_id = generator.choice(sorted({*cluster.node_ids} - {cluster.get_coordinator_id()}))
+        reply = cluster.client.submit_job(node_id, load.create_submission(puzzle))
+        if reply.status != 202:
+            raise ScenarioError(f"the submission was not accepted: {reply}")
+        self.job: Record = reply.body
+        self._driver_id = self._polled_id = self.job.get("driver_id", node_id)
+
+    def has_ended(self) -> bool:
+        """Reads the job from the last node that answered."""
+        if get_time() > self._deadline:
+            raise ScenarioError(f"the job did not end in time: {str(self.job)[:500]}")
+        reply = self.cluster.client.get_job(self._polled_id, self.job["id"])
+        if reply.status == 200:
+            self.job = reply.body
+            self._driver_id = self.job.get("driver_id", self._driver_id)
+        else:
+            self._polled_id = self.generator.choice(self.cluster.get_running_ids())
+        if self.job["state"] in ENDED_STATES:
+            self.end_time = self.end_time or get_time()
+        return self.end_time is not None
+
+    def wait_for_progress(self, field: str, minimum: float) -> None:
+        while not self.has_ended():
+            if self.job.get("progress", {}).get(field, 0) >= minimum:
+                print(f"{get_time():.3f}: {field}={self.job['progress'][field]}", flush=True)
+                return
+            time.sleep(0.01)
+        raise ScenarioError(f"the job ended before {field} reached {minimum}")
+
+    def wait_for_fraction(self, fraction: float) -> None:
+        self.wait_for_progress("positions_so_far", fraction * self.expected["reachable_positions"])
+
+    def wait_for_end(self, timeout: float = float("inf")) -> bool:
+        return wait_until(self.has_ended, timeout, interval=0.05)
+
+    def get_role_id(self, role: str) -> int:
+        if role == "driver":
+            return self._driver_id
+        if role == "worker":
+            excluded_ids = {self._driver_id, self.get_role_id("coordinator")}
+            return self.generator.choice(sorted({*self.cluster.get_running_ids()} - excluded_ids))
+        while (coordinator_id := self.cluster.get_coordinator_id()) is None:
+            self.has_ended()
+        return coordinator_id
+
+    def choose_largest_minority(self) -> list[int]:
+        """Returns nodes that include the driver and the coordinator."""
+        role_ids = {self.get_role_id("driver"), self.get_role_id("coordinator")}
+        node_ids = self.generator.sample(self.cluster.node_ids, len(self.cluster.node_ids))
+        node_ids.sort(key=lambda node_id: node_id not in role_ids)
+        return node_ids[: self.cluster.max_faulty_count]
+
+    def destroy_nodes(self, node_ids: list[int]) -> None:
+        self.cluster.kill_nodes(node_ids)
+        self.cluster.wipe_disks(node_ids)
+
+
+def lose_node(large: LargeJob, role: str) -> None:
+    large.wait_for_progress("depth", large.widest_depth)
+    large.destroy_nodes([large.get_role_id(role)])
+
+
+def lose_minority(large: LargeJob) -> None:
+    large.wait_for_progress("depth", large.widest_depth)
+    large.destroy_nodes(large.choose_largest_minority())
+
+
+def kill_periodically(large: LargeJob) -> None:
+    """Kills a random node every 5 s, and starts it again 2 s later."""
+    while not large.wait_for_end(timeout=3):
+        node_ids = [large.generator.choice(large.cluster.node_ids)]
+        large.cluster.kill_nodes(node_ids)
+        time.sleep(2)
+        large.cluster.start_nodes(node_ids)
+
+
+def lose_node_before_commit(large: LargeJob, role: str) -> None:
+    node_id = large.get_role_id(role)
+    large.wait_for_fraction(0.999)
+    large.destroy_nodes([node_id])
+
+
+def lose_node_during_commit(large: LargeJob, role: str) -> None:
+    """Stops the load, so that the next write to another node's job store is the result."""
+    cluster = large.cluster
+    large.wait_for_fraction(0.3)
+    large.load.stop_clients()
+    large.wait_for_fraction(0.99)
+    node_id, driver_id = large.get_role_id(role), large.get_role_id("driver")
+    directories = [cluster.get_data_directory(i) for i in cluster.node_ids if i != driver_id]
+
+    def get_write_times() -> list[int]:
+        return [(directory / "jobs.db-wal").stat().st_mtime_ns for directory in directories]
+
+    write_times = get_write_times()
+    if not wait_until(lambda: get_write_times() != write_times, timeout=120, interval=0):
+        raise ScenarioError("no job store was written within 120 s of the end of the search")
+    large.destroy_nodes([node_id])
+
+
+def lose_nodes_after_commit(large: LargeJob) -> None:
+    node_ids = large.choose_largest_minority()
+    while not large.has_ended():
+        large.cluster.client.get_job(large.get_role_id("driver"), large.job["id"], wait_seconds=1)
+    large.destroy_nodes(node_ids)
+
+
+def kill_all_nodes(large: LargeJob) -> None:
+    large.wait_for_progress("depth", large.widest_depth)
+    large.cluster.kill_nodes(large.cluster.node_ids)
+    time.sleep(1)
+    large.cluster.start_nodes(large.cluster.node_ids)
+
+
+def isolate_minority(large: LargeJob) -> None:
+    """The majority must finish the job while the driver and the coordinator are cut off."""
+    large.wait_for_progress("depth", large.widest_depth)
+    reconnect_nodes = large.cluster.isolate_nodes(large.choose_largest_minority())
+    large.wait_for_end()
+    time.sleep(5)
+    reconnect_nodes()
+
+
+def cut_links_until_end(large: LargeJob, kind: str) -> None:
+    cluster = large.cluster
+    large.wait_for_fraction(0.2)
+    node_id = large.get_role_id("worker")
+    if kind == "link":
+        driver_id = large.get_role_id("driver")
+        links = [(node_id, driver_id), (driver_id, node_id)]
+    else:
+        # One node cannot send, and another cannot receive.
+        other_id = large.get_role_id("coordinator")
+        links = cluster.get_outgoing_links([node_id])
+        links += [(b, a) for a, b in cluster.get_outgoing_links([other_id]) if b != node_id]
+    restore_links = cluster.cut_links(f"{kind} cut", [node_id], links)
+    large.wait_for_end()
+    restore_links()
+
+
+def pause_node(large: LargeJob, role: str) -> None:
+    large.wait_for_progress("depth", large.widest_depth)
+    node_ids = [large.get_role_id(role)]
+    large.cluster.pause_nodes(node_ids)
+    time.sleep(6)
+    large.cluster.resume_nodes(node_ids)
+
+
+def damage_spill_files(large: LargeJob) -> None:
+    large.wait_for_fraction(0.3)
+    large.cluster.damage_position_files([large.get_role_id("worker")], large.generator)
+    large.wait_for_fraction(0.6)
+    large.destroy_nodes([large.get_role_id("worker")])
+
+
+def interrupt_trace(large: LargeJob, fault: str) -> None:
+    """The solution is traced as soon as the first goal depth is complete."""
+    goal_depth = large.expected["optimal_moves"]
+    node_ids = [large.get_role_id("worker"), large.get_role_id("driver")]
+    if fault == "damage":
+        large.wait_for_progress("depth", goal_depth - 2)
+        large.cluster.damage_position_files(node_ids, large.generator)
+    else:
+        large.wait_for_progress("depth", goal_depth)
+        large.destroy_nodes(node_ids[:1])
+
+
+def interrupt_layout_change(large: LargeJob) -> None:
+    node_id = large.get_role_id("worker")
+    large.wait_for_progress("node_count", len(large.cluster.node_ids) // 2 + 1)
+    large.destroy_nodes([node_id])
+
+
+def restart_each_node(large: LargeJob) -> None:
+    large.wait_for_fraction(0.1)
+    for node_id in large.cluster.node_ids:
+        large.cluster.kill_nodes([node_id], signal.SIGTERM)
+        large.cluster.start_nodes([node_id])
+        large.cluster.wait_until_healthy([node_id])
+        large.wait_for_end(timeout=1)
+
+
+SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
+    "no-fault": lambda large: None,
+    "lose-worker": functools.partial(lose_node, role="worker"),
+    "lose-driver": functools.partial(lose_node, role="driver"),
+    "lose-minority": lose_minority,
+    "kill-periodically": kill_periodically,
+    "coordinator-before-commit": functools.partial(lose_node_before_commit, role="coordinator"),
+    "driver-before-commit": functools.partial(lose_node_before_commit, role="driver"),
+    "coordinator-during-commit": functools.partial(lose_node_during_commit, role="coordinator"),
+    "driver-during-commit": functools.partial(lose_node_during_commit, role="driver"),
+    "minority-after-commit": lose_nodes_after_commit,
+    "kill-all": kill_all_nodes,
+    "partition": isolate_minority,
+    "cut-link": functools.partial(cut_links_until_end, kind="link"),
+    "cut-one-way": functools.partial(cut_links_until_end, kind="one-way"),
+    "pause-coordinator": functools.partial(pause_node, role="coordinator"),
+    "pause-driver": functools.partial(pause_node, role="driver"),
+    "damage-spill": damage_spill_files,
+    "damage-trace": functools.partial(interrupt_trace, fault="damage"),
+    "kill-trace": functools.partial(interrupt_trace, fault="kill"),
+    "layout-change": interrupt_layout_change,
+    "rolling-restart": restart_each_node,
+}
