@@ -92,9 +92,8 @@ std::size_t Clients::create_job() {
 }
 
 template <typename Value>
-ServiceCallback<Value> Clients::start_request(
-    NodeId node_id, const JobIndices& indices,
-    std::function<const Job*(const Value&, std::size_t position)> find_job) {
+ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& indices,
+                                              const JobFinder<Value>& find_job) {
   std::vector<RecordState> states_at_request;
   for (const std::size_t index : indices) states_at_request.push_back(jobs_[index].reported_state);
   const std::uint64_t request_id = next_request_id_++;

@@ -33,6 +33,9 @@ class Clients {
 
  private:
   using JobIndices = std::vector<std::size_t>;
+  // Returns a reply's description of the job at one position of the request, or null.
+  template <typename Value>
+  using JobFinder = std::function<const Job*(const Value&, std::size_t position)>;
 
   void schedule_request();
   void send_random_request(NodeId node_id);
@@ -43,12 +46,10 @@ class Clients {
   void cancel_job(NodeId node_id, std::size_t index);
   [[nodiscard]] JobIndices list_job_indices() const;
 
-  // Returns the callback of a request about `indices`. `find_job` returns the reply's description
-  // of the job at one position of `indices`, or null.
+  // Returns the callback of a request about `indices`.
   template <typename Value>
-  ServiceCallback<Value> start_request(
-      NodeId node_id, const JobIndices& indices,
-      std::function<const Job*(const Value&, std::size_t position)> find_job);
+  ServiceCallback<Value> start_request(NodeId node_id, const JobIndices& indices,
+                                       const JobFinder<Value>& find_job);
 
   Cluster& cluster_;
   const Scenario& scenario_;

@@ -49,10 +49,15 @@ def run_seeds(program: Path, seeds: range, stops_at_failure: bool = False) -> Su
     return summary
 
 
+def split_seeds(seeds: range, process_count: int) -> list[range]:
+    """Returns consecutive ranges, at least one per process if there are enough seeds."""
+    chunk_size = min(MAX_CHUNK_SIZE, -(-len(seeds) // process_count))
+    return [seeds[index : index + chunk_size] for index in range(0, len(seeds), chunk_size)]
+
+
 def run_seeds_in_parallel(program: Path, seeds: range, process_count: int) -> Summary:
     """Prints the failures of each chunk when it ends."""
-    chunk_size = min(MAX_CHUNK_SIZE, -(-len(seeds) // process_count))
-    chunks = [seeds[index : index + chunk_size] for index in range(0, len(seeds), chunk_size)]
+    chunks = split_seeds(seeds, process_count)
     total = Summary()
     with ThreadPoolExecutor(process_count) as pool:
         for summary in pool.map(lambda chunk: run_seeds(program, chunk), chunks):
