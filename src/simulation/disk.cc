@@ -52,6 +52,19 @@ class Disk::MemoryFile final : public File {
     contents_ = std::move(contents);
   }
 
+  void damage_contents(Random& random) {
+    if (contents_.empty()) return;
+    std::string contents = contents_;
+    const std::size_t offset = random.draw_integer(0, contents.size() - 1);
+    if (random.draw_boolean(0.4)) {
+      contents[offset] = static_cast<char>(contents[offset] ^ (1 << random.draw_integer(0, 7)));
+    } else {
+      contents.resize(offset);
+      if (random.draw_boolean(0.5)) contents.resize(contents_.size(), '\0');
+    }
+    set_contents(std::move(contents));
+  }
+
  private:
   Disk& disk_;
   std::string contents_;
@@ -68,7 +81,9 @@ class Disk::Mount final : public FileSystem {
 
   std::shared_ptr<File> create_temporary_file() override {
     disk_.throw_if_faulty();
-    return std::make_shared<MemoryFile>(disk_);
+    auto file = std::make_shared<MemoryFile>(disk_);
+    disk_.temporary_files_.push_back(file);
+    return file;
   }
 
   std::shared_ptr<File> open_file(const std::string& name) override {
@@ -115,6 +130,9 @@ void Disk::restore_snapshot(const DiskSnapshot& snapshot) {
 
 void Disk::damage_random_file(Random& random) {
   if (!files_.empty()) damage_file(random.draw_element(files_).first, random);
+  std::erase_if(temporary_files_, [](const auto& file) { return file.expired(); });
+  if (!temporary_files_.empty())
+    random.draw_element(temporary_files_).lock()->damage_contents(random);
 }
 
 void Disk::lose_unsynced_writes(Random& random) {
@@ -124,20 +142,11 @@ void Disk::lose_unsynced_writes(Random& random) {
 }
 
 void Disk::damage_file(const std::string& name, Random& random) {
-  std::string contents = files_.at(name)->get_contents();
-  if (contents.empty() || random.draw_boolean(0.25)) {
+  if (random.draw_boolean(0.25)) {
     files_.erase(name);
-    return;
-  }
-  const std::size_t size = contents.size();
-  const std::size_t offset = random.draw_integer(0, size - 1);
-  if (random.draw_boolean(0.4)) {
-    contents[offset] = static_cast<char>(contents[offset] ^ (1 << random.draw_integer(0, 7)));
   } else {
-    contents.resize(offset);
-    if (random.draw_boolean(0.5)) contents.resize(size, '\0');
+    files_.at(name)->damage_contents(random);
   }
-  files_.at(name)->set_contents(std::move(contents));
 }
 
 void Disk::throw_if_faulty() const {

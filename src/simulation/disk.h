@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "runtime/file_system.h"
 #include "simulation/random.h"
@@ -41,6 +42,7 @@ class Disk {
   void set_faulty(bool is_faulty) { is_faulty_ = is_faulty; }
 
   // Flips one bit of, truncates, zeroes a suffix of, or removes one random named file, if any.
+  // Does the same, short of removal, to one random temporary file.
   void damage_random_file(Random& random);
   // Damages each named file with probability 1/2, as a power loss can: no position file is synced.
   void lose_unsynced_writes(Random& random);
@@ -57,6 +59,7 @@ class Disk {
   std::uint64_t mount_generation_ = 0;
   bool is_faulty_ = false;
   std::map<std::string, std::shared_ptr<MemoryFile>> files_;
+  std::vector<std::weak_ptr<MemoryFile>> temporary_files_;
 };
 
 }  // namespace neroli::simulation

@@ -42,7 +42,9 @@ bool Clients::has_pending_request() {
 void Clients::schedule_request() {
   cluster_.simulator.schedule_action(draw_log_uniform(random_, 200us, 2s), [this] {
     if (!is_running_) return;
-    const NodeId node_id = random_.draw_integer(0, cluster_.get_node_count() - 1);
+    NodeId node_id = random_.draw_integer(0, cluster_.get_node_count() - 1);
+    if (scenario_.fault_trigger == FaultTrigger::kSlowWrite && random_.draw_boolean(0.4))
+      node_id = 0;
     if (cluster_.is_responsive(node_id)) send_random_request(node_id);
     schedule_request();
   });

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -33,14 +35,18 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario)
       scenario_(scenario),
       simulator_(cluster.simulator),
       random_(simulator_.get_random()),
-      fault_end_times_(cluster.get_node_count()) {
+      fault_end_times_(cluster.get_node_count()),
+      slow_write_delays_(cluster.get_node_count()) {
   if (scenario.fault_kinds.empty()) return;
   draw_next_trigger();
-  if (!scenario.targets_searches) schedule_timed_fault();
-  simulator_.get_network().set_message_hook([this](const Message& message) {
-    observe_message(message);
-    return MessageAction{};
-  });
+  if (scenario.fault_trigger == FaultTrigger::kAnyTime) schedule_timed_fault();
+  if (scenario.fault_trigger == FaultTrigger::kSlowWrite) {
+    for (Duration& delay : std::span(slow_write_delays_).subspan(1)) {
+      if (random_.draw_boolean(0.7)) delay = random_.draw_duration(20ms, 250ms);
+    }
+  }
+  simulator_.get_network().set_message_hook(
+      [this](const Message& message) { return intercept_message(message); });
 }
 
 void FaultInjector::stop_injection() {
@@ -81,19 +87,39 @@ void FaultInjector::schedule_timed_fault() {
   });
 }
 
+MessageAction FaultInjector::intercept_message(const Message& message) {
+  count_message(message);
+  MessageAction action;
+  if (message.sender == 0) action.extra_delay = slow_write_delays_[message.receiver];
+  if (message.channel == Channel::kSearchData) {
+    action.copy_count = std::exchange(next_frame_copy_count_, std::nullopt).value_or(1);
+  }
+  return action;
+}
+
 void FaultInjector::draw_next_trigger() {
+  if (scenario_.fault_trigger == FaultTrigger::kSlowWrite) {
+    messages_until_fault_ = random_.draw_integer(0, 8);
+    return;
+  }
   messages_until_fault_ = draw_log_uniform(random_, 1, 100 * cluster_.get_node_count());
   messages_until_fault_ += random_.draw_integer(0, 5 * cluster_.get_node_count());
 }
 
 // Most simulated time is idle. Counting messages puts the faults inside the protocols' steps.
-void FaultInjector::observe_message(const Message& message) {
-  if (scenario_.targets_searches && message.channel != Channel::kSearchData) return;
+void FaultInjector::count_message(const Message& message) {
+  const FaultTrigger trigger = scenario_.fault_trigger;
+  if (trigger == FaultTrigger::kSearchMessage && message.channel != Channel::kSearchData) return;
+  if (trigger == FaultTrigger::kSlowWrite &&
+      (message.channel != Channel::kGather || message.receiver != 0 || message.sender == 0)) {
+    return;
+  }
   if (messages_until_fault_-- > 0) return;
   draw_next_trigger();
   NodeId node_id = message.sender;
   NodeId peer_id = message.receiver;
-  if (random_.draw_boolean(0.5)) std::swap(node_id, peer_id);
+  if (random_.draw_boolean(trigger == FaultTrigger::kSlowWrite ? 0.1 : 0.5))
+    std::swap(node_id, peer_id);
   simulator_.schedule_action(random_.draw_duration({}, scenario_.options.message_latency.max),
                              [=, this] { inject_fault(node_id, peer_id); });
 }
@@ -111,7 +137,8 @@ void FaultInjector::inject_fault(NodeId node_id, NodeId peer_id) {
       cluster_.stale_nodes.empty() && !loses_records(kind);
   if (nodes.empty() || (!may_exceed_minority && !is_minority_with(nodes))) return;
 
-  const Duration duration = draw_log_uniform(random_, 100us, 30s);
+  const bool is_short = scenario_.fault_trigger == FaultTrigger::kSlowWrite && loses_records(kind);
+  const Duration duration = draw_log_uniform(random_, 100us, is_short ? 20ms : 30s);
   record_probe(get_fault_name(kind));
   spdlog::info("FAULT {}: {} on nodes [{}] for {}", next_fault_id_, get_fault_name(kind),
                fmt::join(nodes, " "), std::chrono::floor<std::chrono::milliseconds>(duration));
@@ -173,6 +200,9 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
     case FaultKind::kClockJump:
       simulator_.jump_clock(
           node_id, draw_log_uniform(random_, 10ms, 100h) * (random_.draw_boolean(0.5) ? 1 : -1));
+      return [] {};
+    case FaultKind::kFrameLoss:
+      next_frame_copy_count_ = random_.draw_boolean(0.5) ? 0 : 2;
       return [] {};
     case FaultKind::kFileDamage:
       for (std::size_t count = draw_log_uniform(random_, 1, 20); count > 0; --count) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -40,7 +41,8 @@ class FaultInjector {
 
   void schedule_timed_fault();
   void draw_next_trigger();
-  void observe_message(const Message& message);
+  MessageAction intercept_message(const Message& message);
+  void count_message(const Message& message);
   void inject_fault(NodeId node_id, NodeId peer_id);
   // Returns the action that ends the fault.
   std::function<void()> start_node_fault(FaultKind kind, NodeId node_id);
@@ -64,7 +66,9 @@ class FaultInjector {
   std::map<std::uint64_t, ActiveFault> active_faults_;
   std::set<NodeId> affected_nodes_;
   std::size_t failed_disk_count_ = 0;
-  std::vector<Duration> fault_end_times_;  // By node.
+  std::vector<Duration> fault_end_times_;    // By node.
+  std::vector<Duration> slow_write_delays_;  // By receiver.
+  std::optional<std::size_t> next_frame_copy_count_;
   std::map<NodeId, Backup> backups_;
 };
 

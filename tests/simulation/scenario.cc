@@ -10,6 +10,9 @@
 namespace neroli::simulation {
 namespace {
 
+// In a larger cluster, the delays of several relays add up to a timeout.
+constexpr std::size_t kMaxSlowWriteNodeCount = 9;
+
 // The cost of a run grows with the square of the node count.
 std::size_t draw_node_count(Random& random) {
   if (random.draw_boolean(0.0003)) return random.draw_integer(131, 600);
@@ -47,11 +50,22 @@ SearchTuning draw_tuning(Random& random) {
 }  // namespace
 
 const char* get_fault_name(FaultKind kind) {
-  constexpr std::array<const char*, kFaultKindCount> kNames = {
-      "fault.crash",     "fault.power_off",        "fault.empty_disk",          "fault.old_disk",
-      "fault.pause",     "fault.slow_node",        "fault.clock_jump",          "fault.file_damage",
-      "fault.full_disk", "fault.faulty_disk",      "fault.faulty_record_store", "fault.partition",
-      "fault.link_cut",  "fault.connection_reset", "fault.total_power_loss"};
+  constexpr std::array<const char*, kFaultKindCount> kNames = {"fault.crash",
+                                                               "fault.power_off",
+                                                               "fault.empty_disk",
+                                                               "fault.old_disk",
+                                                               "fault.pause",
+                                                               "fault.slow_node",
+                                                               "fault.clock_jump",
+                                                               "fault.file_damage",
+                                                               "fault.full_disk",
+                                                               "fault.faulty_disk",
+                                                               "fault.faulty_record_store",
+                                                               "fault.partition",
+                                                               "fault.link_cut",
+                                                               "fault.connection_reset",
+                                                               "fault.frame_loss",
+                                                               "fault.total_power_loss"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -79,7 +93,12 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
         static_cast<FaultKind>(random.draw_integer(0, kFaultKindCount - 1)));
   }
   scenario.max_fault_count = draw_log_uniform(random, 2, 40);
-  scenario.targets_searches = random.draw_boolean(0.6);
+  if (random.draw_boolean(0.55)) {
+    scenario.fault_trigger = FaultTrigger::kSearchMessage;
+  } else if (random.draw_boolean(0.4) && options.node_count <= kMaxSlowWriteNodeCount) {
+    scenario.fault_trigger = FaultTrigger::kSlowWrite;
+    scenario.fault_kinds.resize(scenario.fault_kinds.size() + 2, FaultKind::kEmptyDisk);
+  }
   scenario.allows_majority_faults = random.draw_boolean(0.4);
   scenario.keeps_minority_faults = random.draw_boolean(0.5);
   return scenario;
@@ -91,13 +110,13 @@ std::string format_scenario(const Scenario& scenario) {
   const SearchTuning& tuning = scenario.tuning;
   return fmt::format(
       "node_count={} nodes_per_machine={} max_latency={} max_work_duration={} "
-      "positions_per_thread={} max_frame_size={} max_mesh_size={} spills={} "
+      "positions_per_thread={} max_frame_size={} max_mesh_size={} spills={} fault_trigger={} "
       "allows_majority_faults={} keeps_minority_faults={} fault_kinds=[{}]",
       scenario.options.node_count, scenario.options.nodes_per_machine,
       scenario.options.message_latency.max, scenario.options.work_duration.max,
       tuning.positions_per_thread, tuning.max_frame_size, tuning.max_mesh_size,
-      tuning.run_memory_bytes.has_value(), scenario.allows_majority_faults,
-      scenario.keeps_minority_faults, fmt::join(fault_names, " "));
+      tuning.run_memory_bytes.has_value(), static_cast<int>(scenario.fault_trigger),
+      scenario.allows_majority_faults, scenario.keeps_minority_faults, fmt::join(fault_names, " "));
 }
 
 std::uint64_t draw_log_uniform(Random& random, std::uint64_t min, std::uint64_t max) {

@@ -26,11 +26,21 @@ enum class FaultKind : std::uint8_t {
   kPartition,
   kLinkCut,
   kConnectionReset,
+  kFrameLoss,  // Drops or duplicates one search message, which a working network never does.
   kTotalPowerLoss,
 };
-inline constexpr std::size_t kFaultKindCount = 15;
+inline constexpr std::size_t kFaultKindCount = 16;
 
 const char* get_fault_name(FaultKind kind);
+
+// When faults start.
+enum class FaultTrigger : std::uint8_t {
+  kAnyTime,        // At random times, and after random messages.
+  kSearchMessage,  // After random messages of searches.
+  // After replies to node 0, whose messages reach some nodes late. Its writes then stay on a
+  // minority for long enough that a node can restart and catch up. Lost disks return quickly.
+  kSlowWrite,
+};
 
 // Everything that one seed decides before its run starts.
 struct Scenario {
@@ -43,8 +53,7 @@ struct Scenario {
   // Empty in a fault-free run. A few kinds at a time reach deeper states than all at once.
   std::vector<FaultKind> fault_kinds;
   std::size_t max_fault_count = 0;
-  // Faults follow the messages of searches, instead of all messages and random times.
-  bool targets_searches = false;
+  FaultTrigger fault_trigger = FaultTrigger::kAnyTime;
   // Faults may affect a majority, as long as no disk is empty or old.
   bool allows_majority_faults = false;
   // Jobs must finish before the faults of a minority end.
