@@ -49,7 +49,7 @@ void BoardLayout::write_key(const Position& position, std::span<KeyWord> key) co
         }
       });
     }
-    cover_cells(board_class, bits, covered_cells);
+    if (!is_board_large()) cover_cells(board_class, bits, covered_cells);
   }
 }
 
@@ -71,7 +71,7 @@ Position BoardLayout::read_position(std::span<const KeyWord> key) const {
     for (std::size_t index = 0; index < bits.size(); ++index) {
       position[board_class.piece_indices[index]] = cell_by_bit[bits[index]];
     }
-    cover_cells(board_class, bits, covered_cells);
+    if (!is_board_large()) cover_cells(board_class, bits, covered_cells);
   }
   return position;
 }

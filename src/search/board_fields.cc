@@ -15,6 +15,9 @@ namespace {
 constexpr int kMaxBitmapWidth = 48;
 constexpr std::size_t kSplitBitmapWidth = 21;
 
+// The bitmaps of a large board have a bit for every anchor, whatever the free cell count.
+constexpr int kUnboundedCellCount = 1 << 20;
+
 // Above this many pieces, a sorted list costs more per successor than a bitmap.
 constexpr std::size_t kMaxFastListLength = 4;
 
@@ -64,7 +67,8 @@ std::vector<std::vector<int>> choose_codes(BoardLayout& layout, int word_bit_lim
   for (BoardClass& board_class : layout.classes) {
     widths.push_back(plan_rank_list(board_class));
     if (board_class.piece_indices.size() > 1) {
-      const std::vector<int> bitmap_widths = plan_bitmap(board_class, free_cell_count);
+      const std::vector<int> bitmap_widths =
+          plan_bitmap(board_class, layout.is_board_large() ? kUnboundedCellCount : free_cell_count);
       if (std::reduce(bitmap_widths.begin(), bitmap_widths.end()) <
           std::reduce(widths.back().begin(), widths.back().end())) {
         widths.back() = bitmap_widths;

@@ -1,6 +1,6 @@
-// The move generator for BoardLayout. It works on one class at a time, in passes over the whole
-// batch, and compacts the rows between passes so that every vector lane does useful work:
-// positions -> (position, movable piece) -> (position, piece, destination) -> keys.
+// The move generator for a BoardLayout of at most 256 cells. It works on one class at a time, in
+// passes over the whole batch, and compacts the rows between passes so that every vector lane does
+// useful work: positions -> (position, movable piece) -> (position, piece, destination) -> keys.
 
 #define HWY_WANT_AVX3_DL
 
@@ -60,7 +60,7 @@ class BoardGenerator final : public MoveGenerator {
   using Encoder = MoveEncoder<kWordCount>;
   using DirectionBlocks = std::array<Block, kDirectionCount>;
 
-  static constexpr std::size_t kMaxBatchSize = std::max<std::size_t>(128, 512 / kWordCount);
+  static constexpr std::size_t kMaxBatchSize = 512 / kWordCount;
 
   [[nodiscard]] std::vector<Encoder> create_encoders() const {
     std::vector<Encoder> encoders;
@@ -178,10 +178,8 @@ std::unique_ptr<MoveGenerator> create_board_generator(const BoardLayout& layout)
       return std::make_unique<BoardGenerator<1>>(layout);
     case 2:
       return std::make_unique<BoardGenerator<2>>(layout);
-    case 4:
-      return std::make_unique<BoardGenerator<4>>(layout);
     default:
-      return std::make_unique<BoardGenerator<Bitboard::kMaxWordCount>>(layout);
+      return std::make_unique<BoardGenerator<4>>(layout);
   }
 }
 
@@ -194,6 +192,7 @@ namespace neroli {
 HWY_EXPORT(create_board_generator);
 
 std::unique_ptr<MoveGenerator> create_generator(const BoardLayout& layout) {
+  if (layout.is_board_large()) return create_piece_generator(layout);
   return HWY_DYNAMIC_DISPATCH(create_board_generator)(layout);
 }
 

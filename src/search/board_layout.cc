@@ -141,8 +141,7 @@ class BoardPlanner {
         layout_.cell_by_bit.push_back(static_cast<CellIndex>(cell));
       }
     }
-    const std::size_t word_count = std::bit_ceil((layout_.cell_by_bit.size() + 63) / 64);
-    layout_.board_word_count = word_count <= 4 ? word_count : Bitboard::kMaxWordCount;
+    layout_.board_word_count = std::bit_ceil((layout_.cell_by_bit.size() + 63) / 64);
   }
 
   void add_class(const PieceClass& piece_class, const std::vector<CellOffset>& anchors) {

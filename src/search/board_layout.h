@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -17,8 +18,10 @@ struct Bitboard {
   static constexpr std::size_t kMaxWordCount = 16;
   std::array<std::uint64_t, kMaxWordCount> words{};
 
-  [[nodiscard]] bool has_bit(int bit) const { return ((words[bit / 64] >> (bit % 64)) & 1) != 0; }
-  void set_bit(int bit) { words[bit / 64] |= std::uint64_t{1} << (bit % 64); }
+  [[nodiscard]] bool has_bit(std::size_t bit) const {
+    return ((words[bit / 64] >> (bit % 64)) & 1) != 0;
+  }
+  void set_bit(std::size_t bit) { words[bit / 64] |= std::uint64_t{1} << (bit % 64); }
   bool operator==(const Bitboard&) const = default;
 };
 
@@ -86,7 +89,7 @@ struct BoardGoal {
 struct BoardLayout {
   Metric metric = Metric::kStep;
   int row_stride = 0;
-  std::size_t board_word_count = 1;  // 1, 2, 4 or 16.
+  std::size_t board_word_count = 1;  // A power of two.
   std::size_t key_word_count = 1;
   std::size_t piece_count = 0;
   std::vector<int> bit_by_cell;  // -1 outside the cropped board.
@@ -94,6 +97,9 @@ struct BoardLayout {
   Bitboard floor;                   // The cells that some piece can cover.
   std::vector<BoardClass> classes;  // In key order: the most significant first.
   std::vector<BoardGoal> goals;
+
+  // A large board has a scalar generator, and its bitmaps have a bit for covered cells too.
+  [[nodiscard]] bool is_board_large() const { return board_word_count > 4; }
 
   // These two use keys without the prefix hash. Precondition: `key` is 0 before write_key.
   void write_key(const Position& position, std::span<KeyWord> key) const;
@@ -105,7 +111,8 @@ BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit);
 // A step of plan_board_layout: sets key_word_count, and the fields of the classes in their order.
 void assign_key_fields(BoardLayout& layout, int word_bit_limit);
 
-// The generator must not outlive `layout`.
+// The generator must not outlive `layout`. The first function calls the second for a large board.
 std::unique_ptr<MoveGenerator> create_generator(const BoardLayout& layout);
+std::unique_ptr<MoveGenerator> create_piece_generator(const BoardLayout& layout);
 
 }  // namespace neroli

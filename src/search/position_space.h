@@ -68,7 +68,7 @@ class PositionSpace {
 };
 
 // Changes whenever the key of any position changes. Checkpoints of another version are ignored.
-inline constexpr std::uint32_t kKeyEncodingVersion = 3;
+inline constexpr std::uint32_t kKeyEncodingVersion = 4;
 
 // The top bit of every key word is 0.
 inline constexpr int kMaxWordBitCount = 63;

@@ -16,7 +16,7 @@ class UnboundedGenerator {
   explicit UnboundedGenerator(std::uint64_t seed) : random_(seed) {}
 
   Puzzle generate_puzzle() && {
-    constexpr std::array kMaxSides{4, 6, 6, 8, 8, 8, 11, 11, 16};
+    constexpr std::array kMaxSides{4, 6, 6, 8, 8, 8, 11, 11, 16, 18};
     const int max_side = draw_chance(3) ? 32 : kMaxSides[random_() % kMaxSides.size()];
     puzzle_.row_count = draw_chance(50) ? max_side : draw_integer(1, max_side);
     puzzle_.column_count = draw_chance(50) ? max_side : draw_integer(2, max_side);
