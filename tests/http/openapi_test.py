@@ -49,7 +49,7 @@ OPERATIONS = [(method.upper(), path) for path, methods in PATHS.items() for meth
 
 class ClusterTestCase(unittest.TestCase):
     def start_cluster(self, node_count):
-        """Starts one process per node, waits until all are healthy, and directs requests to them."""
+        """Starts one process per node and waits for their health. Later requests go to them."""
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         ports = [self.reserve_port() for _ in range(2 * node_count)]
         self.http_ports = ports[1::2]

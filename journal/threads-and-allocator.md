@@ -1,0 +1,46 @@
+# Thread priorities and the allocator
+
+All figures are from a 32-core virtual machine with a load average of 30 to 160 from other work, so
+page faults and peak memory are more reliable than times.
+
+## Priorities
+
+A one-core node must answer heartbeats and relay data while its compute thread is busy.
+`transport_benchmark` sends a message every 2 ms between two event threads that share one core with a
+spinning thread. The event threads ask for a 0.3 ms time slice in both cases.
+
+| busy thread | mean round trip, ms | 99th percentile, ms |
+| --- | --- | --- |
+| normal | 0.22, 0.34, 0.54, 0.72 | 3.4, 3.6, 10.3, 9.0 |
+| `SCHED_BATCH`, nice +5 | 0.16, 0.30, 0.18, 0.45 | 0.26, 3.4, 1.4, 9.3 |
+
+The mean improves in each of the four pairs. The tail is noisy, because other programs used the same
+core. The three settings were not measured separately. `SCHED_IDLE` and nice 19 were not tried: any
+other program on the machine would then starve the search.
+
+A task's round trip through a `ThreadPool` costs 6 to 8 µs on one core, and took 156 µs across cores of
+the loaded machine. Workers do not spin, because spinning takes the only core from the event thread.
+
+## Allocator
+
+Runs are strings of 1 to 256 KiB that one thread allocates and another frees. One run each of
+`sliding-piece-150m` with `--nodes 2 --threads 4 --memory 128MiB`, the allocators preloaded with their
+default settings:
+
+| allocator | page faults | peak resident MiB | user + system CPU, s |
+| --- | --- | --- | --- |
+| glibc, default | 46,769 | 61 | 17.2 |
+| glibc, `mallopt`: mmap from 2 MiB, trim from 8 MiB, 1 MiB top pad | 24,297 | 62 | 17.2 |
+| the same with one arena | 21,158 | 55 | 18.2 |
+| mimalloc 2.0 | 83,833 | 84 | 16.5 |
+| jemalloc 5.3 | 30,921 | 74 | 17.5 |
+
+The expected storm of page faults does not occur at this size, and CPU time differs by no more than
+the noise. `mallopt` halves the faults at no cost in memory and adds no dependency, so it is used.
+
+One arena saves a tenth of the memory, also on `sliding-step-2g` with 4 nodes of 2 threads (76 against
+85 MiB). That run took 106 s against 54 s, though at another machine load. One lock for 32 threads is
+a risk, and both peaks are under the limit, so the arenas stay per thread.
+
+After `parking-slide-70m`, an idle node kept its peak of 49 MiB. Calling `malloc_trim` once the compute
+threads have been idle for 2 s brings a peak of 54 MiB down to 31 MiB; a new node has 15 MiB.
