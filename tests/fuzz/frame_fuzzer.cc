@@ -1,7 +1,7 @@
 // Checks that the frame decoder survives any bytes, that its output does not depend on how they are
 // split, and that messages pass through the send queue and the decoder unchanged.
 
-#include <algorithm>
+#include <map>
 
 #include "base/check.h"
 #include "base/errors.h"
@@ -63,6 +63,13 @@ std::string build_frames(std::string_view input) {
   return bytes;
 }
 
+std::map<std::size_t, std::vector<std::string>> group_by_stream(
+    const std::vector<DecodedMessage>& messages) {
+  std::map<std::size_t, std::vector<std::string>> groups;
+  for (const DecodedMessage& message : messages) groups[message.stream].push_back(message.payload);
+  return groups;
+}
+
 void check_round_trip(std::string_view input) {
   SendQueue queue;
   std::vector<DecodedMessage> expected_messages;
@@ -77,11 +84,10 @@ void check_round_trip(std::string_view input) {
     queue.pop_frames(kClusterId, 1 + take_byte(input), batch);
     bytes += batch;
   }
-  Decoding decoding = decode_chunks(bytes, 11);
-  std::ranges::stable_sort(decoding.messages, {}, &DecodedMessage::stream);
-  std::ranges::stable_sort(expected_messages, {}, &DecodedMessage::stream);
-  CHECK(decoding.error.empty() && decoding.messages == expected_messages, "round trip failed: {}",
-        decoding.error);
+  const Decoding decoding = decode_chunks(bytes, 11);
+  CHECK(decoding.error.empty() &&
+            group_by_stream(decoding.messages) == group_by_stream(expected_messages),
+        "round trip failed: {}", decoding.error);
 }
 
 }  // namespace
