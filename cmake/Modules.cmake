@@ -1,5 +1,7 @@
 # Everything that clang-tidy needs before it can parse the sources.
 add_custom_target(generated_sources)
+# Every GoogleTest executable.
+add_custom_target(unit_tests)
 
 # neroli_add_module(NAME [DEPENDS targets...] [TEST_DEPENDS targets...]
 #                   [GENERATED_SOURCES files...])
@@ -45,6 +47,7 @@ function(neroli_add_module name)
     target_compile_definitions(${name}_test PRIVATE NEROLI_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
     target_link_libraries(${name}_test PRIVATE neroli_${name} ${module_TEST_DEPENDS}
                                                GTest::gmock_main)
+    add_dependencies(unit_tests ${name}_test)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                          PROPERTIES LABELS gtest)
   endif()

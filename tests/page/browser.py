@@ -8,6 +8,7 @@ from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.utils import is_connectable
 from selenium.webdriver.support.ui import WebDriverWait
 
 TIMEOUT_SECONDS = 60
@@ -20,8 +21,20 @@ CHROMIUM_FLAGS = [
     "--disable-component-update",
     "--disable-sync",
     "--disable-dev-shm-usage",
+    "--remote-debugging-pipe",
     "--window-size=1280,1000",
 ]
+
+
+class LoopbackService(Service):
+    """Reaches ChromeDriver by address: a root file system from debootstrap has no /etc/hosts."""
+
+    @property
+    def service_url(self):
+        return f"http://127.0.0.1:{self.port}"
+
+    def is_connectable(self):
+        return is_connectable(self.port, "127.0.0.1")
 
 
 class Browser:
@@ -37,7 +50,7 @@ class Browser:
         )
         options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
         self.driver = webdriver.Chrome(
-            service=Service(shutil.which("chromedriver")), options=options
+            service=LoopbackService(shutil.which("chromedriver")), options=options
         )
         self.screenshot_directory = screenshot_directory
         screenshot_directory.mkdir(exist_ok=True)

@@ -1,0 +1,52 @@
+# Linking, lint and the cost of CI
+
+Times are from a shared 32-core machine with a load average of 10 to 110, one run each. They rank the
+stages and overstate their cost on an idle machine.
+
+## A binary that can be copied
+
+`cluster up --hosts` copies the program to machines that have none of its libraries. Debian ships
+archives of OpenSSL, SQLite and Protocol Buffers, and fmt, spdlog and toml++ have header-only modes. The
+release preset uses those; other builds link shared libraries, which compiles faster. Highway's dispatch
+code and ISA-L have neither.
+
+| option for those two | outcome |
+| --- | --- |
+| Build them from Debian's source packages | Not built: it needs `deb-src` entries on each user's machine. |
+| Reimplement CPU detection and CRC32C | Not built: it replaces tested library code. |
+| A `$ORIGIN` run path | Not built: a binary in `/tmp` would load libraries from a world-writable directory. |
+| The launcher copies them and sets `LD_LIBRARY_PATH` | Chosen. The two files have 39 KB and 331 KB. |
+
+## clang-tidy
+
+It costs about 10 s per file, and no check dominates: the slowest takes about 1 s. Checks removed after
+a run on the code:
+
+- `modernize-loop-convert` asked for a range-based loop over a worklist that grows inside the loop.
+  Following it would have invalidated the iterators.
+- `performance-inefficient-vector-operation`, `performance-inefficient-string-concatenation`,
+  `bugprone-suspicious-missing-comma`, `bugprone-suspicious-stringview-data-usage` and
+  `cppcoreguidelines-virtual-class-destructor` produced seven findings together, judged to be noise.
+- `bugprone-standalone-empty`, `bugprone-stringview-nullptr` and `modernize-use-using` took about 2 s of
+  a 16 to 19 s file together, and found nothing.
+
+## CI
+
+With about 205 source files:
+
+| stage | build, job-minutes | tests, job-minutes |
+| --- | --- | --- |
+| release | about 30 | 3, without the page test |
+| ASan and UBSan | 31 | 5 |
+| TSan | 25 | 16 |
+
+The source is compiled up to six times, so compilation dominates. Three changes remove repeats: the
+clone test takes its object files from ccache (8 s instead of a 24 CPU-minute build), a fuzzer links only
+the modules that it includes, and the sanitizer presets build only the test executables. The last two
+were not timed separately.
+
+## A fresh root file system
+
+Both README commands ran in a `debootstrap --variant=minbase` tree as a user with sudo. The page test
+failed there at first: Selenium reaches ChromeDriver through the name `localhost`, and the tree has no
+`/etc/hosts`. The first guess, Chromium's sandbox, was wrong. The test now connects by address.
