@@ -70,3 +70,6 @@ apart by calculation.
 A wrong guess: one 10 s deadline for TCP, TLS and the hello. Starting 600 processes on eight contended
 cores took 58 s and logged about 3,800 lost connections, most likely from dialers that gave up on slow
 acceptors. The handshake now has 30 s of its own.
+A later start of 600 processes on the same eight cores took 5.4 s and lost no connection. No handshake
+reached even 10 s in that run, so it does not show what the longer timeout gains: the machine's load
+and the rest of the program had changed too.
