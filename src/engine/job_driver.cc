@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/probe.h"
@@ -254,7 +255,8 @@ bool JobDriver::is_checkpoint_due() const {
   const Duration interval =
       state_.members_size() == 1
           ? tuning_.solo_checkpoint_interval
-          : tuning_.min_checkpoint_interval + tuning_.checkpoint_interval_per_member * width_;
+          : tuning_.min_checkpoint_interval +
+                tuning_.checkpoint_interval_per_member * std::lround(std::sqrt(width_));
   return !state_.has_pending_checkpoint() &&
          growth * 100 >= state_.progress() * tuning_.checkpoint_growth_percent &&
          environment_.clock->get_time() - attempt_->checkpoint_time >= interval;

@@ -129,17 +129,26 @@ std::uint32_t choose_width(std::uint32_t width, const LayoutInput& input,
   return round_down_width(std::min(new_width, input.member_count), input.node_count, tuning);
 }
 
-// A capacity of zero is not yet measured, and counts as the mean of the others.
+// A member that has not yet reported counts as one like the driver, at the median speed.
 std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
                                                  const wire::RoundSummary& summary,
-                                                 bool is_driver_diskless) {
-  std::vector<std::uint64_t> capacities(summary.capacities().begin(), summary.capacities().end());
-  const auto measured_count = capacities.size() - std::ranges::count(capacities, 0U);
-  const std::uint64_t mean =
-      measured_count == 0 ? 1 : std::reduce(capacities.begin(), capacities.end()) / measured_count;
-  capacities.resize(width);
-  std::ranges::replace(capacities, 0U, mean);
-  if (is_driver_diskless && width > 1) capacities[0] = 0;
+                                                 const LayoutInput& input,
+                                                 const SearchTuning& tuning) {
+  std::vector<std::uint64_t> speeds(summary.worker_speeds().begin(), summary.worker_speeds().end());
+  std::erase(speeds, 0);
+  if (speeds.empty()) speeds.push_back(1);
+  const auto median = speeds.begin() + std::ssize(speeds) / 2;
+  std::ranges::nth_element(speeds, median);
+
+  std::vector<std::uint64_t> capacities(width, *median * input.thread_count);
+  for (int slot = 0; slot < std::min(summary.worker_speeds_size(), static_cast<int>(width));
+       ++slot) {
+    const std::uint64_t speed =
+        summary.worker_speeds(slot) == 0 ? *median : summary.worker_speeds(slot);
+    capacities[slot] =
+        std::min(speed, *median * tuning.max_speed_percent / 100) * summary.worker_counts(slot);
+  }
+  if (input.is_driver_diskless && width > 1) capacities[0] = 0;
 
   const std::uint64_t total = std::reduce(capacities.begin(), capacities.end());
   std::vector<std::uint32_t> shares(width);
@@ -160,8 +169,8 @@ Layout advance_layout(const Layout& layout, const wire::RoundSummary& summary,
   next.input_width = layout.output_width;
   next.output_width = static_cast<std::uint32_t>(layout.target_shares.size());
   assign_offers(layout, summary, next);
-  next.target_shares = compute_target_shares(choose_width(next.output_width, input, tuning),
-                                             summary, input.is_driver_diskless);
+  next.target_shares =
+      compute_target_shares(choose_width(next.output_width, input, tuning), summary, input, tuning);
   next.grid = choose_exchange_grid(std::max(next.input_width, next.output_width),
                                    input.bytes_per_member, input.node_count, tuning);
   return next;

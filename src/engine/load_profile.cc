@@ -12,10 +12,11 @@ std::uint64_t compute_total_load(const SumList& digests) {
   return load;
 }
 
-LoadProfile::LoadProfile(const RunTable& runs, std::size_t max_sample_count) {
+LoadProfile::LoadProfile(const RunTable& runs, const RoleLoads& role_loads,
+                         std::size_t max_sample_count) {
   std::uint64_t total_load = 0;
   for (const RunRole role : kRunRoles) {
-    for (const auto& run : runs[role]) total_load += kRoleLoads[role] * run->get_digest().count;
+    for (const auto& run : runs[role]) total_load += role_loads[role] * run->get_digest().count;
   }
   // Systematic sampling: each sample stands for `step` of load, and takes the prefix of the chunk
   // end that is nearest to it.
@@ -23,7 +24,7 @@ LoadProfile::LoadProfile(const RunTable& runs, std::size_t max_sample_count) {
   std::uint64_t offset = step / 2;
   for (const RunRole role : kRunRoles) {
     for (const auto& run : runs[role]) {
-      const std::uint64_t run_load = kRoleLoads[role] * run->get_digest().count;
+      const std::uint64_t run_load = role_loads[role] * run->get_digest().count;
       if (offset < run_load) {
         const std::shared_ptr<const Run> index = run->get_index();
         for (; offset < run_load; offset += step) {

@@ -11,7 +11,8 @@
 namespace neroli {
 
 // The relative time that a round spends on one input key, by RunRole.
-inline constexpr std::array<std::uint64_t, kRunRoles.size()> kRoleLoads{1, 1, 8, 3, 0};
+using RoleLoads = std::array<std::uint64_t, kRunRoles.size()>;
+inline constexpr RoleLoads kRoleLoads{1, 1, 8, 3, 0};
 
 // Returns the load of all members' input, from a SearchState's expected_digests.
 std::uint64_t compute_total_load(const SumList& digests);
@@ -19,7 +20,7 @@ std::uint64_t compute_total_load(const SumList& digests);
 // The distribution of a member's load over the prefixes, estimated from its runs' chunk indices.
 class LoadProfile {
  public:
-  LoadProfile(const RunTable& runs, std::size_t max_sample_count);
+  LoadProfile(const RunTable& runs, const RoleLoads& role_loads, std::size_t max_sample_count);
 
   [[nodiscard]] std::uint64_t get_load(const PrefixInterval& interval) const;
 

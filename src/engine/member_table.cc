@@ -82,8 +82,13 @@ void MemberTable::plan_step(RoundPlan& plan) {
   plan_migration(plan, kPreviousRole, kOlderRole, lost_intervals);
   plan_migration(plan, kAcceptedRole, kPreviousRole, lost_intervals);
   plan_migration(plan, kGoalRole, kGoalRole, lost_intervals);
+  const auto add_step_tasks = [&](std::vector<std::vector<PrefixInterval>> interval_lists) {
+    for (StepTask& task : create_step_tasks(plan.input->runs, std::move(interval_lists))) {
+      plan.tasks.emplace_back(std::move(task));
+    }
+  };
   if (is_thin_round()) {
-    plan.tasks.emplace_back(StepTask{intervals});
+    add_step_tasks({intervals});
     return;
   }
 
@@ -93,13 +98,13 @@ void MemberTable::plan_step(RoundPlan& plan) {
       layout_.target_shares.size() * node.tuning.ranges_per_member / layout_.input_width;
   const std::uint64_t part_count =
       total_load / layout_.input_width / max_load + 6 * node.memory.worker_count + range_count;
-  const LoadProfile profile(plan.input->runs, 1024 + 32 * part_count);
+  const LoadProfile profile(plan.input->runs, kRoleLoads, 1024 + 32 * part_count);
   plan.load = profile.get_load({});
-  for (auto& task : divide_intervals(profile, intervals, node.memory.worker_count,
-                                     node.tuning.min_task_key_count * kLoadPerKey, max_load)) {
-    plan.tasks.emplace_back(StepTask{std::move(task)});
-  }
-  offer_ranges(layout_, slot_, intersect_intervals(intervals, next_intervals), profile, total_load,
+  add_step_tasks(divide_intervals(profile, intervals, node.memory.worker_count,
+                                  node.tuning.min_task_key_count * kLoadPerKey, max_load));
+  if (layout_.grid.get_width() == 1 && layout_.target_shares.size() == 1) return;
+  const LoadForecast forecast(profile, plan.input->runs, state_.expected_digests(), node.tuning);
+  offer_ranges(layout_, slot_, intersect_intervals(intervals, next_intervals), forecast,
                node.tuning, report_);
 }
 

@@ -39,8 +39,10 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   add_sums(*summary.mutable_written_digests(), later.written_digests());
   summary.set_peak_memory_bytes(std::max(summary.peak_memory_bytes(), later.peak_memory_bytes()));
   summary.mutable_retained_shares()->MergeFrom(later.retained_shares());
-  summary.mutable_capacities()->MergeFrom(later.capacities());
+  summary.mutable_worker_speeds()->MergeFrom(later.worker_speeds());
+  summary.mutable_worker_counts()->MergeFrom(later.worker_counts());
   summary.mutable_busy_microseconds()->MergeFrom(later.busy_microseconds());
+  summary.mutable_expanded_counts()->MergeFrom(later.expanded_counts());
   if (later.has_offers()) summary.mutable_offers()->MergeFrom(later.offers());
   if (later.has_claims()) summary.mutable_claims()->MergeFrom(later.claims());
   summary.mutable_selected_keys()->MergeFrom(later.selected_keys());

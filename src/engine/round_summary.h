@@ -21,8 +21,8 @@ enum Counter : std::uint8_t {
   kGoalCounter,
   kPendingSaveCounter,
   kSaveMicrosecondCounter,
-  kMaxBusyMicrosecondCounter,
-  kMeanBusyMicrosecondCounter,
+  kMaxExpansionCounter,
+  kMeanExpansionCounter,
   kRecoveryCounter,
   kLateExpansionCounter,  // By tasks that ended after their attempt.
 };

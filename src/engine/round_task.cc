@@ -37,8 +37,7 @@ StepOutput run_step(const RoundInput& input, const StepTask& task) {
   std::vector<StoredRun::LoadedSlice> loaded_slices;
   const auto load_slices = [&](RunRole role) {
     std::vector<RunSlice> slices;
-    for (const auto& run : input.runs[role]) {
-      if (run->get_bounds().last < bounds.first || run->get_bounds().first > bounds.last) continue;
+    for (const StoredRun* run : task.runs[role]) {
       StoredRun::LoadedSlice loaded = run->load_slice(bounds);
       if (loaded.slice.chunks.empty()) continue;
       slices.push_back(loaded.slice);
@@ -114,6 +113,31 @@ void execute(const RoundInput& input, const LoadTask& task, TaskResult& result) 
 }
 
 }  // namespace
+
+std::vector<StepTask> create_step_tasks(const RunTable& runs,
+                                        std::vector<std::vector<PrefixInterval>> interval_lists) {
+  std::vector<StepTask> tasks;
+  std::vector<KeyWord> last_prefixes;
+  for (std::vector<PrefixInterval>& intervals : interval_lists) {
+    last_prefixes.push_back(intervals.back().last);
+    tasks.push_back({std::move(intervals), {}});
+  }
+  // The bounds of a candidate run cover most tasks, but its chunks touch few of them.
+  for (const RunRole role : {kOlderRole, kPreviousRole, kAcceptedRole, kCandidateRole}) {
+    for (const auto& run : runs[role]) {
+      const std::shared_ptr<const Run> index = run->get_index();
+      auto last_prefix = last_prefixes.begin();
+      for (auto chunk = index->chunks.begin(); chunk != index->chunks.end(); ++last_prefix) {
+        last_prefix = std::lower_bound(last_prefix, last_prefixes.end(), chunk->first_prefix);
+        if (last_prefix == last_prefixes.end()) break;
+        tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run.get());
+        chunk = std::ranges::upper_bound(chunk, index->chunks.end(), *last_prefix, {},
+                                         &Chunk::last_prefix);
+      }
+    }
+  }
+  return tasks;
+}
 
 TaskResult execute_task(const RoundInput& input, const RoundTask& task) {
   TaskResult result;

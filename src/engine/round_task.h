@@ -39,6 +39,8 @@ struct RoundInput {
 // Completes and expands the depth inside `intervals`.
 struct StepTask {
   std::vector<PrefixInterval> intervals;
+  // By RunRole: the runs of the RoundInput that have a chunk between the intervals' ends.
+  std::array<std::vector<const StoredRun*>, kGoalRole> runs;
 };
 // Sends the keys of `runs` to their new owners, who read them in `role`.
 struct MigrationTask {
@@ -60,6 +62,10 @@ struct TaskResult {
   std::map<Slot, std::string> parcels;  // By destination.
   wire::RoundSummary summary;
 };
+
+// Returns one task per list of intervals. Precondition: the lists are ascending and disjoint.
+std::vector<StepTask> create_step_tasks(const RunTable& runs,
+                                        std::vector<std::vector<PrefixInterval>> interval_lists);
 
 // Thread-safe and blocking. Throws CorruptDataError or StorageError.
 TaskResult execute_task(const RoundInput& input, const RoundTask& task);

@@ -46,7 +46,7 @@ struct SearchStatistics {
   std::uint64_t spilled_bytes = 0;
   std::uint64_t recoveries = 0;
   std::uint64_t peak_node_memory_bytes = 0;
-  double load_imbalance = 1;          // Busiest node's search time over the mean, weighted by work.
+  double load_imbalance = 1;          // Busiest node's positions over the mean, weighted by work.
   std::vector<DepthTiming> timeline;  // Only depths that ran on several nodes; at most 1,000.
 };
 

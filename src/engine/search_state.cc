@@ -28,11 +28,11 @@ void accumulate_statistics(wire::SearchState& state, const wire::RoundSummary& s
   SumList& counters = *state.mutable_counters();
   add_sums(counters, summary.counters());
   state.set_peak_memory_bytes(std::max(state.peak_memory_bytes(), summary.peak_memory_bytes()));
-  const auto& times = summary.busy_microseconds();
-  if (times.size() < 2) return;
-  add_sum(counters, kMaxBusyMicrosecondCounter, *std::ranges::max_element(times));
-  add_sum(counters, kMeanBusyMicrosecondCounter,
-          std::accumulate(times.begin(), times.end(), std::uint64_t{0}) / times.size());
+  const auto& counts = summary.expanded_counts();
+  if (counts.size() < 2) return;
+  add_sum(counters, kMaxExpansionCounter, *std::ranges::max_element(counts));
+  add_sum(counters, kMeanExpansionCounter,
+          std::accumulate(counts.begin(), counts.end(), std::uint64_t{0}) / counts.size());
 }
 
 void select_smallest_key(const wire::RoundSummary& summary, const PositionSpace& space,

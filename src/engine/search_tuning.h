@@ -21,7 +21,12 @@ struct SearchTuning {
   std::uint64_t max_task_key_count = 2'000'000;
 
   // A member gives up ranges when its load exceeds its target by this much.
-  std::uint32_t imbalance_tolerance_percent = 6;
+  std::uint32_t imbalance_tolerance_percent = 4;
+  // Offers take effect two depths later, so they add this much of the last depth's change in load.
+  std::uint32_t trend_percent = 200;
+  // A worker's speed counts only up to this multiple of the median, because a lead over the others
+  // on a shared host ends without notice.
+  std::uint32_t max_speed_percent = 110;
   // A range that changes its owner holds at most 1 / ranges_per_member of a member's load.
   std::uint32_t ranges_per_member = 8;
   // A member with more ranges than this merges its lightest ones into their neighbors.
@@ -37,10 +42,10 @@ struct SearchTuning {
   std::size_t max_frame_size = std::size_t{512} << 10;
 
   // A checkpoint needs this growth of the position count since the last one, and an interval of
-  // min_checkpoint_interval + member count * checkpoint_interval_per_member.
+  // min_checkpoint_interval + checkpoint_interval_per_member * sqrt(member count).
   std::uint32_t checkpoint_growth_percent = 7;
-  Duration min_checkpoint_interval = std::chrono::milliseconds(200);
-  Duration checkpoint_interval_per_member = std::chrono::milliseconds(3);
+  Duration min_checkpoint_interval = std::chrono::milliseconds(50);
+  Duration checkpoint_interval_per_member = std::chrono::milliseconds(100);
   // The interval while the driver is the only member, which no loss of another node can set back.
   Duration solo_checkpoint_interval = std::chrono::seconds(20);
   // At most this many depths lie between two that are retained for the solution trace.
