@@ -12,8 +12,10 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Each further driver writes its own batches of results to every node.
+// Each further driver writes its own batches of results to every node, so its share of the jobs
+// must grow with the cluster.
 constexpr std::size_t kMinJobsPerDriver = 16;
+constexpr std::size_t kNodesPerJobOfDriver = 2;
 constexpr Duration kDriverChoiceTimeout = milliseconds(200);
 constexpr Duration kOrphanCheckTimeout = milliseconds(500);
 
@@ -51,10 +53,15 @@ void Assignments::choose_drivers(std::size_t job_count,
   const ProcessId self{environment.node_id, environment.boot_id};
   std::vector<ProcessId> drivers;
   if (context_.replica.is_ready()) drivers.push_back(self);
-  const std::size_t driver_count = std::max<std::size_t>(job_count / kMinJobsPerDriver, 1);
+  const std::size_t jobs_per_driver =
+      std::max(kMinJobsPerDriver, environment.get_node_count() / kNodesPerJobOfDriver);
+  const std::size_t driver_count = std::max<std::size_t>(job_count / jobs_per_driver, 1);
+  const std::vector<NodeId> neighbors =
+      list_grid_neighbors(self.node_id, environment.get_node_count());
   std::vector<NodeId> candidates;
-  for (const NodeId node : list_grid_neighbors(self.node_id, environment.get_node_count())) {
+  for (std::size_t count = 0; count < neighbors.size(); ++count) {
     if (drivers.size() + candidates.size() == driver_count) break;
+    const NodeId node = neighbors[next_neighbor_index_++ % neighbors.size()];
     if (membership_.get_state(node) == NodeState::kReady) candidates.push_back(node);
   }
   if (candidates.empty()) return callback({self});

@@ -54,6 +54,7 @@ class Assignments {
   std::map<JobId, Assignment> assignments_;
   std::map<ProcessId, std::set<JobId>> jobs_by_driver_;
   std::size_t byte_count_ = 0;
+  std::size_t next_neighbor_index_ = 0;  // Successive batches go to different neighbors.
   bool is_reassigning_ = false;
 };
 

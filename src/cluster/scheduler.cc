@@ -19,8 +19,9 @@ constexpr std::size_t kMinSearchCount = 4;
 // others.
 constexpr std::size_t kMaxExemptSearchCount = 64;
 constexpr Duration kCommitRetryDelay = milliseconds(250);
-// While more jobs are queued here, an outcome waits this long for theirs.
-constexpr Duration kOutcomeBatchDelay = milliseconds(100);
+// While this node works through a backlog, an outcome waits this long for the others.
+constexpr Duration kOutcomeBatchDelay = milliseconds(500);
+constexpr std::size_t kMinBacklogSize = 8;
 constexpr Duration kProgressTimeout = milliseconds(500);
 
 void apply_progress(Job& job, SearchProgress progress) {
@@ -121,6 +122,7 @@ void Scheduler::start_searches() {
                            .find_hardest_start = fields.find_hardest_start(),
                            .is_resumed = fields.generation() > 0});
   }
+  has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;
   context_.metrics.running_search_count = running_ids_.size();
 }
 
@@ -176,8 +178,11 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
                           : clock.get_wall_time().time_since_epoch() -
                                 std::chrono::microseconds(fields.submitted_at_us());
   fields.set_elapsed_seconds(std::max(elapsed.count(), 0.0));
+  if (queue_.empty() && running_ids_.size() <= cluster_lock_.get_request_count()) {
+    has_backlog_ = false;
+  }
   commit_outcome(encode_record(std::move(fields), state),
-                 queue_.empty() ? Duration::zero() : kOutcomeBatchDelay);
+                 has_backlog_ ? kOutcomeBatchDelay : Duration::zero());
   schedule_starts();
 }
 

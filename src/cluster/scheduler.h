@@ -61,6 +61,7 @@ class Scheduler final : public SearchHost {
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
   std::set<ListKey> queue_;
   std::set<JobId> running_ids_;
+  bool has_backlog_ = false;  // From a long queue until only large jobs remain.
   std::unique_ptr<Timer> start_timer_;
   std::unique_ptr<SearchService> search_;
 };
