@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "base/probe.h"
@@ -18,16 +17,10 @@ constexpr Duration kExchangeInterval = milliseconds(1000);
 constexpr std::size_t kMaxSkippedExchanges = 2;
 // How long a majority waits for the other nodes when too few nodes have caught up.
 constexpr Duration kAbsentNodeTimeout = milliseconds(3000);
-constexpr Duration kSummaryTimeout = milliseconds(2000);
+constexpr Duration kSurveyTransferTimeout = milliseconds(1000);
 constexpr Duration kCatchUpRetryDelay = milliseconds(50);
-// Spreads the attempts of a large cluster that starts at once: each involves every node.
-constexpr Duration kCatchUpSpreadPerNode = milliseconds(1);
-
-wire::RecordRequest create_summary_request() {
-  wire::RecordRequest request;
-  request.mutable_summary();
-  return request;
-}
+// Spreads the survey requests of a large cluster that starts at once.
+constexpr Duration kCatchUpSpreadPerNode = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -70,11 +63,6 @@ void AntiEntropy::exchange_with_neighbor() {
       });
 }
 
-// Any such number of other nodes includes one of every majority that this node belonged to.
-std::size_t AntiEntropy::get_required_ready_count() const {
-  return (context_.environment.get_node_count() + 1) / 2;
-}
-
 bool AntiEntropy::has_waited_for_absent_nodes() const {
   return majority_time_ &&
          context_.environment.clock->get_time() - *majority_time_ >= kAbsentNodeTimeout;
@@ -86,9 +74,10 @@ void AntiEntropy::attempt_catch_up() {
   const std::size_t live_count = membership_.list_nodes(NodeState::kLive).size();
   if (live_count < get_majority_size(environment)) return majority_time_.reset();
   if (!majority_time_) majority_time_ = environment.clock->get_time();
-  const bool can_succeed =
-      live_count == environment.get_node_count() || has_waited_for_absent_nodes() ||
-      membership_.list_nodes(NodeState::kReady).size() >= get_required_ready_count();
+  const bool can_succeed = live_count == environment.get_node_count() ||
+                           has_waited_for_absent_nodes() ||
+                           membership_.list_nodes(NodeState::kReady).size() >=
+                               get_catch_up_quorum_size(context_.environment);
   if (!can_succeed || std::exchange(is_busy_, true)) return;
   Duration delay{};
   if (!is_full_mesh(environment)) {
@@ -99,39 +88,45 @@ void AntiEntropy::attempt_catch_up() {
 }
 
 void AntiEntropy::request_summaries() {
-  const auto groups = std::make_shared<std::map<std::uint64_t, Group>>();
-  const auto ready_count = std::make_shared<std::size_t>(0);
-  std::vector<NodeId> peers = list_all_nodes(context_.environment);
-  std::erase(peers, context_.environment.node_id);
+  const NodeId self = context_.environment.node_id;
+  wire::RecordRequest request;
+  request.mutable_survey();
   context_.gatherer.gather_replies(
-      {.service = GatherService::kRecords,
-       .targets = std::move(peers),
-       .payload = create_summary_request().SerializeAsString(),
-       .timeout = kSummaryTimeout,
-       .is_sufficient =
-           [this, ready_count](const GatherReplies&) {
-             return *ready_count >= get_required_ready_count();
-           },
-       .on_reply =
-           [groups, ready_count](NodeId node, const GatherReply& reply) {
-             const auto message = parse_message<wire::RecordReply>(reply.payload);
-             Group& group = (*groups)[message.root_digest()];
-             group.root_digest = message.root_digest();
-             group.members.emplace_back(node, reply.boot_id);
-             if (!message.is_ready()) return;
-             ++group.ready_count;
-             ++*ready_count;
-           }},
-      [this, groups](const GatherReplies&) {
+      {GatherService::kRecords,
+       {membership_.get_coordinator_id().value_or(self)},
+       request.SerializeAsString(),
+       kMaxSurveyDuration + kSurveyTransferTimeout},
+      [this](const GatherReplies& replies) {
         const auto attempt = std::make_shared<Attempt>();
-        for (auto& [digest, group] : *groups) attempt->groups.push_back(std::move(group));
-        std::ranges::stable_sort(attempt->groups, {}, &Group::ready_count);
+        if (!replies.empty()) {
+          attempt->groups =
+              list_groups(parse_message<wire::RecordReply>(replies.begin()->second.payload));
+        }
         merge_next_group(attempt);
       });
 }
 
+std::vector<AntiEntropy::Group> AntiEntropy::list_groups(const wire::RecordReply& survey) const {
+  const Environment& environment = context_.environment;
+  std::vector<Group> groups;
+  for (const wire::SummaryGroup& encoded : survey.groups()) {
+    Group group{encoded.root_digest(), {}, 0};
+    for (int index = 0; index < std::min(encoded.node_ids_size(), encoded.boot_ids_size());
+         ++index) {
+      const NodeId node = encoded.node_ids(index);
+      if (node == environment.node_id || node >= environment.get_node_count()) continue;
+      group.members.emplace_back(node, encoded.boot_ids(index));
+    }
+    if (encoded.is_ready()) group.ready_count = group.members.size();
+    if (!group.members.empty()) groups.push_back(std::move(group));
+  }
+  std::ranges::stable_sort(groups, {}, &Group::ready_count);
+  return groups;
+}
+
 void AntiEntropy::merge_next_group(const std::shared_ptr<Attempt>& attempt) {
-  if (attempt->groups.empty() || attempt->merged_ready_count >= get_required_ready_count()) {
+  if (attempt->groups.empty() ||
+      attempt->merged_ready_count >= get_catch_up_quorum_size(context_.environment)) {
     return finish_attempt(*attempt);
   }
   const auto finish_group = [this, attempt](bool is_merged) {
@@ -153,7 +148,7 @@ void AntiEntropy::merge_next_group(const std::shared_ptr<Attempt>& attempt) {
 
 void AntiEntropy::finish_attempt(const Attempt& attempt) {
   const std::size_t merged_count = attempt.merged_count + 1;  // With this node.
-  if (attempt.merged_ready_count >= get_required_ready_count()) {
+  if (attempt.merged_ready_count >= get_catch_up_quorum_size(context_.environment)) {
     record_probe("catch_up_from_ready_nodes");
   } else if (merged_count == context_.environment.get_node_count()) {
     record_probe("catch_up_from_all_nodes");

@@ -39,12 +39,12 @@ class AntiEntropy {
   void run_periodic_exchange();
   void exchange_with_neighbor();
   void request_summaries();
+  [[nodiscard]] std::vector<Group> list_groups(const wire::RecordReply& survey) const;
   void merge_next_group(const std::shared_ptr<Attempt>& attempt);
   void finish_attempt(const Attempt& attempt);
   // Passes true once every record that the process held at the call is merged.
   void pull_records(NodeId peer, BootId boot_id, std::uint32_t first_bucket,
                     const std::function<void(bool)>& callback);
-  [[nodiscard]] std::size_t get_required_ready_count() const;
   [[nodiscard]] bool has_waited_for_absent_nodes() const;
 
   RecordContext context_;

@@ -62,12 +62,13 @@ class ReplicatedJobService final : public JobService {
         context_{environment, *gatherer_, timers_, replica_, metrics_},
         membership_(environment, *gatherer_, metrics_,
                     {[this] { return replica_.is_ready(); }, [this] { handle_view_update(); }}),
+        survey_(environment, *gatherer_),
         anti_entropy_(context_, membership_),
         replicator_(context_),
         assignments_(context_, membership_, replicator_),
         scheduler_(context_, membership_, replicator_, assignments_, create_search),
         admission_(context_, replicator_, assignments_, scheduler_) {
-    serve_record_requests(*gatherer_, replica_);
+    serve_record_requests(*gatherer_, replica_, survey_);
   }
 
   void submit_jobs(std::vector<JobSubmission> submissions,
@@ -278,6 +279,7 @@ class ReplicatedJobService final : public JobService {
   Replica replica_;
   RecordContext context_;
   Membership membership_;
+  ReplicaSurvey survey_;
   AntiEntropy anti_entropy_;
   Replicator replicator_;
   Assignments assignments_;

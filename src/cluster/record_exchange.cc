@@ -145,14 +145,15 @@ void continue_fetch(Gatherer& gatherer, const std::shared_ptr<Fetch>& fetch) {
 
 }  // namespace
 
-void serve_record_requests(Gatherer& gatherer, Replica& replica) {
-  gatherer.set_handler(
-      GatherService::kRecords, [&replica](NodeId /*origin*/, const std::string& payload,
-                                          std::function<void(std::string)> reply) {
-        replica.run_when_loaded(
-            [&replica, request = parse_message<wire::RecordRequest>(payload),
-             reply = std::move(reply)] { answer_request(replica, request, reply); });
-      });
+void serve_record_requests(Gatherer& gatherer, Replica& replica, ReplicaSurvey& survey) {
+  gatherer.set_handler(GatherService::kRecords, [&](NodeId /*origin*/, const std::string& payload,
+                                                    std::function<void(std::string)> reply) {
+    auto request = parse_message<wire::RecordRequest>(payload);
+    if (request.has_survey()) return survey.request_survey(std::move(reply));
+    replica.run_when_loaded([&replica, request = std::move(request), reply = std::move(reply)] {
+      answer_request(replica, request, reply);
+    });
+  });
 }
 
 void send_record_request(Gatherer& gatherer, NodeId peer, const wire::RecordRequest& request,

@@ -6,6 +6,7 @@
 
 #include "cluster/messaging.h"
 #include "cluster/replica.h"
+#include "cluster/replica_survey.h"
 #include "runtime/gatherer.h"
 
 namespace neroli {
@@ -15,8 +16,8 @@ namespace neroli {
 // Upper bound on the record bytes in one message, unless a single record is larger.
 inline constexpr std::size_t kMaxRecordBytesPerMessage = std::size_t{1} << 20;
 
-// Answers the record requests of all nodes from `replica`.
-void serve_record_requests(Gatherer& gatherer, Replica& replica);
+// Answers the record requests of all nodes from `replica` and `survey`.
+void serve_record_requests(Gatherer& gatherer, Replica& replica, ReplicaSurvey& survey);
 
 struct PeerReply {
   BootId boot_id = 0;

@@ -80,11 +80,14 @@ void Replica::load_index() {
     Contents contents{store.list_versions(), {}};
     std::ranges::sort(contents.versions);
     for (auto& [id, version] : contents.versions) {
-      if (version.state != RecordState::kSubmitted) continue;
-      if (Record record = verify_row(store.read_record(id))) {
-        contents.unfinished_records.push_back(std::move(record));
-      } else {
+      // The index must not vouch for a record that the store cannot supply.
+      Record record = verify_row(store.read_record(id));
+      if (get_version(record) != version) {
+        record_probe("records_corrupt_row");
+        spdlog::error("the stored record of job {} is corrupt and is ignored", format_job_id(id));
         version = {};
+      } else if (version.state == RecordState::kSubmitted) {
+        contents.unfinished_records.push_back(std::move(record));
       }
     }
     return contents;

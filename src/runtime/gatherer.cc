@@ -67,6 +67,10 @@ struct Call {
   std::unique_ptr<Timer> flush_timer;
 };
 
+// Only heartbeats spend extra connections to find dead nodes quickly. If every call did, an
+// overloaded cluster would answer its delays with more load.
+bool is_heartbeat(const Call& call) { return call.request.service == GatherService::kMembership; }
+
 class TreeGatherer final : public Gatherer {
  public:
   explicit TreeGatherer(Environment& environment)
@@ -186,11 +190,11 @@ class TreeGatherer final : public Gatherer {
     // The branches share this node's bandwidth, which is taken to carry ten of them.
     const Duration transfer_time =
         kTransferTimePerByte * static_cast<std::int64_t>(10 * call.request.payload.size());
-    const bool is_heartbeat = call.request.service == GatherService::kMembership;
     const TimePoint silence_deadline =
         receiver == environment_.node_id
             ? TimePoint::max()
-            : now + transfer_time + (is_heartbeat ? kHeartbeatSilenceTimeout : kSilenceTimeout);
+            : now + transfer_time +
+                  (is_heartbeat(call) ? kHeartbeatSilenceTimeout : kSilenceTimeout);
     call.branches.push_back(
         {std::move(route), detour_cause, is_suspected(receiver, now), silence_deadline});
   }
@@ -255,7 +259,7 @@ class TreeGatherer final : public Gatherer {
       }
       if (!rerouted_targets.empty()) record_probe("gather_relay_replaced");
       dispatch_targets(call, {rerouted_targets.begin(), rerouted_targets.end()},
-                       failure == Failure::kSilence);
+                       failure == Failure::kSilence && is_heartbeat(call));
     }
     for (auto& [relay, targets] : detours) send_branch(call, {relay, std::move(targets)}, failure);
     start_silence_timer(call);
@@ -263,8 +267,7 @@ class TreeGatherer final : public Gatherer {
   }
 
   [[nodiscard]] std::optional<NodeId> find_detour(const Call& call, NodeId target) const {
-    const bool is_heartbeat = call.request.service == GatherService::kMembership;
-    if (call.is_detour || (!is_live_[target] && !is_heartbeat)) return std::nullopt;
+    if (call.is_detour || (!is_live_[target] && !is_heartbeat(call))) return std::nullopt;
     return choose_detour(get_routing_context(call, false), target);
   }
 

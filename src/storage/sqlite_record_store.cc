@@ -129,7 +129,7 @@ Database open_database(const std::filesystem::path& path) {
     throw StorageError(
         fmt::format("format version {} is not the supported version {}", version, kFormatVersion));
   }
-  if (const std::string report = query_value(handle, "PRAGMA quick_check(1)"); report != "ok") {
+  if (const std::string report = query_value(handle, "PRAGMA integrity_check(1)"); report != "ok") {
     throw CorruptDataError(report);
   }
   // A crash can leave a transaction that is readable but not synced. A checkpoint syncs the log.

@@ -178,6 +178,28 @@ TEST(ReplicationTest, FailingStoreDoesNotCountAndRecovers) {
   EXPECT_EQ(cluster.count_holders(id, RecordState::kComplete), 3);
 }
 
+TEST(ReplicationTest, RepairsARecordThatWasDamagedWhileTheNodeWasDown) {
+  TestCluster cluster(3);
+  const JobId id = parse_job_id(cluster.solve_job(0, "small").id).value();
+  cluster.simulator.run_for(100ms);
+  const StoredRecord intact_row = cluster.get_store(0).read_record(id).value();
+  StoredRecord damaged_row = intact_row;
+  damaged_row.bytes.back() ^= 1;
+  for (NodeId node = 0; node < 3; ++node) {
+    cluster.simulator.crash_node(node);
+    cluster.get_store(node).write_records({damaged_row});
+    cluster.simulator.start_node(node);
+    cluster.wait_until_healthy();
+    EXPECT_EQ(cluster.get_store(node).read_record(id), intact_row) << "node=" << node;
+  }
+}
+
+TEST(ReplicationTest, StartOfALargeClusterCostsFewMessagesPerNode) {
+  TestCluster cluster(400);
+  const auto traffic = cluster.simulator.get_network().get_channel_traffic(Channel::kGather);
+  EXPECT_LT(traffic.message_count, 400 * 200);
+}
+
 TEST(ReplicationTest, CorruptRecordIsNeverReportedAndIsFetchedAgain) {
   TestCluster cluster(3);
   const Job job = cluster.solve_job(0, "small");
