@@ -121,6 +121,7 @@ class LaneGenerator final : public MoveGenerator {
     for (std::size_t row = 0; row < batch_.get_key_count(); row += kBlockKeyCount) find_goals(row);
     for (std::size_t index = layout_.groups.size(); index-- > 0;) {
       const KeyField field = layout_.groups[index].field;
+      if (field.value_mask == 0) continue;
       find_moves(index);
       const std::size_t row_count =
           expand_set_rows<1>(rows_, kRowColumnCount, collect_moves(field));

@@ -53,6 +53,7 @@ class PositionSpace {
   virtual ~PositionSpace() = default;
 
   [[nodiscard]] virtual std::size_t get_key_word_count() const = 0;
+  // Precondition: `position` is reachable from the start.
   [[nodiscard]] virtual Key encode_position(const Position& position) const = 0;
   [[nodiscard]] virtual Position decode_key(std::span<const KeyWord> key) const = 0;
   [[nodiscard]] virtual Key get_start_key() const = 0;
@@ -68,7 +69,7 @@ class PositionSpace {
 };
 
 // Changes whenever the key of any position changes. Checkpoints of another version are ignored.
-inline constexpr std::uint32_t kKeyEncodingVersion = 4;
+inline constexpr std::uint32_t kKeyEncodingVersion = 5;
 
 // The top bit of every key word is 0.
 inline constexpr int kMaxWordBitCount = 63;

@@ -26,6 +26,10 @@ TEST(PositionSpaceTest, FitsEachLargeWorkloadInOneWord) {
   }
 }
 
+TEST(PositionSpaceTest, SpendsNoBitsOnGridlockedCars) {
+  EXPECT_EQ(create_position_space(read_workload("untuned-parking-12x12"))->get_key_word_count(), 1);
+}
+
 TEST(PositionSpaceTest, GivesWideKeysDistinctPrefixesWhileTheTopPieceStays) {
   const Puzzle puzzle = parse_toml_puzzle("start = '''\nAA...\nAABB.\n.....\n....C'''").puzzle;
   const auto space = create_position_space(puzzle, /*word_bit_limit=*/1);
