@@ -9,3 +9,4 @@ target_link_libraries(simulate_cluster PRIVATE neroli_cluster_simulation CLI11::
 
 neroli_add_python_test(simulation_seeds run_seeds.py $<TARGET_FILE:simulate_cluster> 1 600
                        --require-probes)
+add_test(NAME simulation_600_nodes COMMAND simulate_cluster 2 --nodes 600)
