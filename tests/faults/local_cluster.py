@@ -3,6 +3,7 @@
 import contextlib
 import random
 import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -100,6 +101,7 @@ class LocalCluster:
     def start_nodes(self, node_ids: Iterable[int]) -> None:
         for node_id in node_ids:
             command = [*self._network.get_command_prefix(node_id), "setpriv", "--pdeathsig=KILL"]
+            command += ["env", "--ignore-signal=XFSZ"]  # for fail_writes
             command += [self._binary, "node", "--config", self._config_path, "--id", str(node_id)]
             command += ["--data-dir", self.get_data_directory(node_id), *self._options]
             with (self._directory / f"node-{node_id}.log").open("ab") as log:
@@ -165,6 +167,18 @@ class LocalCluster:
         self._record_fault("damage job store", node_ids)
         for directory in map(self.get_data_directory, node_ids):
             damage_file(directory / generator.choice(["jobs.db", "jobs.db-wal"]), generator)
+
+    def fail_writes(self, node_ids: list[int]) -> Callable:
+        """Makes every file write fail, as on a full disk. Returns the function that ends this."""
+
+        def set_file_size_limit(limit: int) -> None:
+            self._record_fault(f"set RLIMIT_FSIZE={limit}", node_ids)
+            for node_id in node_ids:
+                limits = (limit, resource.RLIM_INFINITY)
+                resource.prlimit(self._processes[node_id].pid, resource.RLIMIT_FSIZE, limits)
+
+        set_file_size_limit(0)
+        return lambda: set_file_size_limit(resource.RLIM_INFINITY)
 
     def cut_links(self, description: str, node_ids: list[int], links: list[Link]) -> Callable:
         """Returns the function that restores `links`."""

@@ -23,6 +23,7 @@ FAULT_KINDS = (
     "old_disk",
     "damage_positions",
     "damage_job_store",
+    "fail_writes",
     "partition",
     "cut_outgoing",
     "cut_incoming",
@@ -88,6 +89,8 @@ class RandomFaults:
                 damage = functools.partial(cluster.damage_position_files, node_ids, self._generator)
                 damage()
                 return damage
+            case "fail_writes":
+                return cluster.fail_writes(node_ids)
             case "partition":
                 return cluster.isolate_nodes(node_ids)
             case "cut_outgoing":

@@ -62,7 +62,6 @@ class LargeJob:
     def wait_for_progress(self, field: str, minimum: float) -> None:
         while not self.has_ended():
             if self.job.get("progress", {}).get(field, 0) >= minimum:
-                print(f"{get_time():.3f}: {field}={self.job['progress'][field]}", flush=True)
                 return
             time.sleep(0.01)
         raise ScenarioError(f"the job ended before {field} reached {minimum}")
@@ -187,22 +186,35 @@ def pause_node(large: LargeJob, role: str) -> None:
 
 
 def damage_spill_files(large: LargeJob) -> None:
-    large.wait_for_fraction(0.3)
-    large.cluster.damage_position_files([large.get_role_id("worker")], large.generator)
+    """Repeats the damage, because most files are checkpoints that nobody reads."""
+    node_ids = [large.get_role_id("worker")]
+    for percentage in range(30, 50):
+        large.wait_for_fraction(percentage / 100)
+        large.cluster.damage_position_files(node_ids, large.generator)
     large.wait_for_fraction(0.6)
     large.destroy_nodes([large.get_role_id("worker")])
+
+
+def fail_writes_until_end(large: LargeJob) -> None:
+    large.wait_for_fraction(0.3)
+    node_ids = [large.get_role_id("worker"), large.get_role_id("driver")]
+    restore_writes = large.cluster.fail_writes(node_ids)
+    large.wait_for_end()
+    restore_writes()
 
 
 def interrupt_trace(large: LargeJob, fault: str) -> None:
     """The solution is traced as soon as the first goal depth is complete."""
     goal_depth = large.expected["optimal_moves"]
-    node_ids = [large.get_role_id("worker"), large.get_role_id("driver")]
     if fault == "damage":
-        large.wait_for_progress("depth", goal_depth - 2)
-        large.cluster.damage_position_files(node_ids, large.generator)
+        node_ids = large.choose_largest_minority()
+        for depth in range(goal_depth - 3, goal_depth + 1):
+            large.wait_for_progress("depth", depth)
+            large.cluster.damage_position_files(node_ids, large.generator)
     else:
+        node_ids = [large.get_role_id("worker")]
         large.wait_for_progress("depth", goal_depth)
-        large.destroy_nodes(node_ids[:1])
+        large.destroy_nodes(node_ids)
 
 
 def interrupt_layout_change(large: LargeJob) -> None:
@@ -238,6 +250,7 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "pause-coordinator": functools.partial(pause_node, role="coordinator"),
     "pause-driver": functools.partial(pause_node, role="driver"),
     "damage-spill": damage_spill_files,
+    "fail-writes": fail_writes_until_end,
     "damage-trace": functools.partial(interrupt_trace, fault="damage"),
     "kill-trace": functools.partial(interrupt_trace, fault="kill"),
     "layout-change": interrupt_layout_change,
