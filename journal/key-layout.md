@@ -1,0 +1,60 @@
+# Key layout
+
+**Problem.** Ownership, cache blocks and compression follow the sorted key order. A key should be one
+word, keep most successors near their parent, and have dense low bits. One anchor field per piece takes
+75 bits for `sliding-step-40g` and 78 for `parking-slide-2g`. `docs/keys.md` describes the result.
+
+## Bits
+
+Bitmaps over the cells that are still free, and one field per group of cars, bring every large workload
+into one word. In real depths, the largest keys had 58 bits for `sliding-step-40g`, 62 for
+`sliding-piece-2g`, 57 for `parking-slide-2g` and 52 for `tiles-2x7-44g`.
+
+A bitmap is denser than a list, but each move of an earlier class has to recompute it:
+
+| a list is used, if it fits, for up to | generator time | stored bytes per key |
+| --- | --- | --- |
+| 1 piece | ×1.04 to ×1.16 | 1.91 on `sliding-piece-150m` |
+| 4 pieces (kept) | ×1 | 2.05 there; 1.70 on `sliding-step-100m` |
+| 7 pieces | ×1.03 to ×1.12 | 1.93 on `sliding-step-100m` |
+
+**Gridlock.** A prototype bounded each piece's anchors by a fixpoint: a step is impossible if another
+piece blocks it from all of its own anchors. It saved nothing on seven sliding designs and at most 10% on
+three, but took the 12×12 lot from 188 bits of anchor fields to 80. So only lanes use it (d3f4aad). That
+lot went from two words to one, and from 9.3 s to 4.1 s.
+
+## Order
+
+Classes are ordered by a shape heuristic. It leaves 3 to 5% of the successors outside their block on the
+sliding workloads, and 10% on `sliding-skewed`.
+
+For lanes I expected to need a sample. These are estimates of the successors per position that leave a
+block of 8,192 keys, at a depth of about 3.5 million positions, with no successor omitted:
+
+| order of the lanes | `parking-slide-70m` | `parking-slide-2g` |
+| --- | ---: | ---: |
+| rows, then columns (kept) | 4.79 | 4.53 |
+| central lanes first | 4.98 | 5.26 |
+| moves per bit of entropy, from a beam search of 128 × 128 positions | 5.48 | 5.06 |
+| moves per bit of entropy, from belief propagation | 4.97 | 4.32 |
+| fewest moves first, with hindsight | 5.04 | 4.39 |
+| greedy by moves per conditional bit, with hindsight | 4.44 | 4.00 |
+
+Parallel lanes do not block each other, so their entropies add, while a lane that rarely moves often has
+little entropy to give. The simplest order is within 13% of hindsight, and sampling near the start is
+worse than no sampling.
+
+## The prefix of a wide key
+
+The slowest pieces can leave the top word nearly constant, and a prefix cannot be split between owners.
+So a hash of the lower words is mixed into it. The first version hashed all of them (8ecd1ba), which gave
+almost every key its own random prefix.
+
+| stored bytes per key / successors that leave the block | hash of all lower bits | no hash | hash without the lowest 24 bits (kept) |
+| --- | --- | --- | --- |
+| `untuned-parking-12x12`, then two words | 5.16 / 0.44 | 1.89 / 0.19 | 1.93 / 0.19 |
+| `untuned-sliding-locked` | 4.39 / 0.51 | 3.01 / 0.51 | 3.01 / 0.51 |
+| `untuned-sliding-14x14` | 9.11 / 3.93 | 3.78 / 1.79 | 4.60 / 2.96 |
+
+Not tried: a Lehmer code for tiles. It would make their low bits dense, but a move would change every
+later field.
