@@ -32,8 +32,9 @@ struct SearchTuning {
   // A member with more ranges than this merges its lightest ones into their neighbors.
   std::uint32_t max_ranges_per_member = 40;
 
-  // The cost model that chooses the number of exchange stages, in nanoseconds.
-  std::uint64_t message_cost = 200'000;
+  // The cost model that chooses the number of exchange stages, in nanoseconds. A message
+  // costs about 0.2 ms of CPU; the rest is the risk that its link stalls the whole round.
+  std::uint64_t message_cost = 1'000'000;
   std::uint64_t stage_cost = 1'000'000;
   std::uint64_t byte_cost = 7;
   // Larger clusters exchange data only along the rows and columns of their grid.
