@@ -55,7 +55,7 @@ compress-stores back to the same count.
 
 ## Boards of over 256 cells
 
-Sixteen-word bitboards (until 15ff9a4) took 519 ns per position on `untuned-sliding-32x32`, for three
+Sixteen-word bitboards (until 74f6be3) took 519 ns per position on `untuned-sliding-32x32`, for three
 pieces, and their instantiation made the file the slowest to compile. A scalar generator that touches
 only the words under a piece takes 206 to 251 (best 95 to 118).
 
