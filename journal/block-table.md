@@ -92,8 +92,8 @@ Pruning parking successors belongs to the move generator. It took the step of
 ## Wide keys
 
 Two-word keys share the buckets, four to a line. Forced onto `sliding-slide-30m`
-(`--word-bits 40`), the step takes 1.7 to 2.2 times as long. Wider keys use the general set.
+(`--word-bits 40`), the step takes 1.7 to 2.6 times as long. Wider keys use the general set.
 
 What hurts is a prefix with few varying bits, because its hash bits then decide the block. With
-`--word-bits 20` (four words), 88% of the successors cross blocks, and the step takes 10 times as
+`--word-bits 20` (four words), 51% of the successors cross blocks, and the step takes 9 times as
 long as with one word.
