@@ -59,7 +59,16 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = Path(temporary_directory) / "neroli"
         shutil.copytree(REPOSITORY_ROOT, directory, ignore=shutil.ignore_patterns(".git", "build*"))
-        configure_command = ["cmake", "-S", ".", "-B", "build", "-G", "Ninja", "-DCMAKE_CXX_FLAGS=-w"]
+        configure_command = [
+            "cmake",
+            "-S",
+            ".",
+            "-B",
+            "build",
+            "-G",
+            "Ninja",
+            "-DCMAKE_CXX_FLAGS=-w",
+        ]
         subprocess.run(configure_command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
         results = [
             detect_bug(directory, name, arguments.max_seed, arguments.processes)
