@@ -285,7 +285,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
   if (!checkpoints.empty() && checkpoints.rbegin()->id() != swept_checkpoint_id_) {
     swept_checkpoint_id_ = checkpoints.rbegin()->id();
     for (const auto& shard : shard_store_.list_shards(job_id_)) {
-      if (is_shard_set_obsolete(shard->footer.description().set(), state)) {
+      if (is_shard_set_obsolete(shard->footer.description().set(), state, invite_.attempt_id())) {
         shard_store_.remove_shard(*shard);
       }
     }

@@ -364,20 +364,17 @@ void JobDriver::handle_disk_failure(const wire::Failure& failure) {
       "{} of {} nodes cannot store the positions that exceed their memory (node {}: {})",
       diskless_node_ids_.size(), environment_.get_node_count(), failure.reporter_id(),
       failure.detail());
-  if (diskless_node_ids_.size() == environment_.get_node_count()) {
-    // The disks have failed one after another, and some may work again.
-    if (!std::exchange(have_all_disks_failed_, true)) {
-      diskless_node_ids_.clear();
-      schedule_recovery({});
-      return;
-    }
+  // Several disks fail one after another, and some may work again: they get one later retry.
+  const std::size_t node_count = environment_.get_node_count();
+  if (diskless_node_ids_.size() == node_count &&
+      (node_count == 1 || std::exchange(have_all_disks_failed_, true))) {
     attempt_->has_failed = true;
     timer_ = environment_.clock->start_timer(
         {}, [this, cause] { fail_job(cause + "; add disk space, memory or nodes"); });
     return;
   }
   record_probe("engine.wait_for_capacity");
-  waiting_reason_ = cause + "; waiting for the other nodes";
+  waiting_reason_ = cause + "; waiting for disk space or other nodes";
   diskless_node_ids_.clear();
   if (std::exchange(turn_, Turn::kNone) != Turn::kNone) host_.release_cluster(request_.job_id);
   schedule_recovery(kCapacityRetryDelay);

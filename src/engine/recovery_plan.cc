@@ -37,7 +37,10 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters) {
   const auto get_expanded_count = [](const SumList& counters) {
     return get_sum(counters, kExpandedCounter);
   };
+  // The totals with the most expansions can be an earlier driver's, which has fewer recoveries.
+  std::uint64_t recovery_count = get_sum(known_counters, kRecoveryCounter);
   const auto keep_newer = [&](const SumList& counters) {
+    recovery_count = std::max(recovery_count, get_sum(counters, kRecoveryCounter));
     if (get_expanded_count(counters) > get_expanded_count(known_counters))
       known_counters = counters;
   };
@@ -48,6 +51,8 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters) {
       keep_newer(shard.manifest().counters());
     }
   }
+  add_sum(known_counters, kRecoveryCounter,
+          recovery_count - get_sum(known_counters, kRecoveryCounter));
   // The report of a node with older totals is already part of the newest ones.
   const std::uint64_t expanded_count = get_expanded_count(known_counters);
   for (const auto& [node_id, reply] : replies) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/round_summary.h"
 #include "runtime/grid.h"
 
 namespace neroli {
@@ -24,7 +25,10 @@ std::optional<NodeId> choose_replica_node(const wire::SearchState& state, Slot s
   return get_node_id((slot + 1) % member_count);
 }
 
-bool is_shard_set_obsolete(const wire::ShardSet& set, const wire::SearchState& state) {
+bool is_shard_set_obsolete(const wire::ShardSet& set, const wire::SearchState& state,
+                           std::uint64_t attempt_id) {
+  const bool is_own_set = (set.id() - attempt_id) / 2 <= state.round();
+  if (!is_own_set && get_sum(state.counters(), kRecoveryCounter) == 0) return false;
   const auto& checkpoints = state.confirmed_checkpoints();
   const auto is_same_set = [&](const wire::ShardSet& other) { return other.id() == set.id(); };
   return !checkpoints.empty() && set.progress() < checkpoints.rbegin()->progress() &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,7 +16,9 @@ std::optional<NodeId> choose_replica_node(const wire::SearchState& state, Slot s
                                           const std::vector<std::string>& machines);
 
 // Returns true if `set` is older than the newest confirmed checkpoint, and neither the confirmed
-// checkpoint before it nor a retained depth of this search.
-bool is_shard_set_obsolete(const wire::ShardSet& set, const wire::SearchState& state);
+// checkpoint before it nor a retained depth of this search. A first attempt keeps the sets of other
+// attempts: they belong to the driver of a concurrent submission, which may be the one that stays.
+bool is_shard_set_obsolete(const wire::ShardSet& set, const wire::SearchState& state,
+                           std::uint64_t attempt_id);
 
 }  // namespace neroli
