@@ -75,9 +75,20 @@ void Assignments::choose_drivers(std::size_t job_count,
                          });
 }
 
+// A coordinator that cannot store records can hold the only copy of a job's result, and would take
+// that job for ended.
+bool Assignments::is_responsible_for_orphans() const {
+  const std::optional<NodeId> coordinator_id = membership_.get_coordinator_id();
+  if (!coordinator_id || !context_.replica.is_ready()) return false;
+  if (membership_.is_coordinator()) return true;
+  if (membership_.get_state(*coordinator_id) != NodeState::kLive) return false;
+  const std::vector<NodeId> ready_nodes = membership_.list_nodes(NodeState::kReady);
+  return !ready_nodes.empty() && ready_nodes.front() == context_.environment.node_id;
+}
+
 // The view can lag behind a node that has just started, so each suspect gets a ping of its own.
 void Assignments::reassign_orphaned_jobs() {
-  if (is_reassigning_ || !membership_.is_coordinator() || !context_.replica.is_caught_up()) return;
+  if (is_reassigning_ || !is_responsible_for_orphans()) return;
   std::vector<ProcessId> suspects;
   std::vector<NodeId> suspect_nodes;
   for (const auto& [driver, ids] : jobs_by_driver_) {
@@ -109,7 +120,7 @@ void Assignments::reassign_jobs(std::vector<JobId> ids) {
     std::vector<Record> records;
     for (const JobId& id : ids) {
       const Assignment* assignment = find_assignment(id);
-      if (assignment == nullptr || !membership_.is_coordinator()) continue;
+      if (assignment == nullptr || !is_responsible_for_orphans()) continue;
       const ProcessId& driver = drivers[records.size() % drivers.size()];
       stored::JobRecord fields = parse_fields(*assignment->record);
       fields.set_generation(fields.generation() + 1);

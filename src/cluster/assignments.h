@@ -42,10 +42,12 @@ class Assignments {
   // jobs are many or this node cannot store records. The callback may run inside the call.
   void choose_drivers(std::size_t job_count, std::function<void(std::vector<ProcessId>)> callback);
 
-  // Does nothing unless this node is the coordinator.
+  // Does nothing unless this node is the coordinator or, while that is not ready, the first ready
+  // node.
   void reassign_orphaned_jobs();
 
  private:
+  [[nodiscard]] bool is_responsible_for_orphans() const;
   void reassign_jobs(std::vector<JobId> ids);
 
   RecordContext context_;

@@ -219,13 +219,22 @@ void Replica::finish_write(const std::vector<Record>& received,
   } else {
     record_probe("records_write_failed");
     is_faulty_ = true;
-    retry_timer_ = environment_.clock->start_timer(
-        kRetryDelay, [this, received] { merge_records(received, [](bool /*is_synced*/) {}); });
+    // No record may be dropped: unsynced_ended_ids_ would name its job for good.
+    for (const Record& record : received) {
+      unwritten_records_[record->id] = merge_record_pair(unwritten_records_[record->id], record);
+    }
+    retry_timer_ = environment_.clock->start_timer(kRetryDelay, [this] { retry_failed_writes(); });
   }
   for (const Record& record : received) {
     if (record->version.state > RecordState::kSubmitted) listener_.on_job_ended(record->id);
   }
   if (is_faulty_ != was_faulty) listener_.on_readiness_changed();
+}
+
+void Replica::retry_failed_writes() {
+  std::vector<Record> records;
+  for (const auto& [id, record] : std::exchange(unwritten_records_, {})) records.push_back(record);
+  merge_records(std::move(records), [](bool /*is_synced*/) {});
 }
 
 void Replica::read_records(const std::vector<JobId>& ids, RecordsCallback callback) {

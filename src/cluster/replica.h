@@ -84,6 +84,7 @@ class Replica {
   void start_write();
   void finish_write(const std::vector<Record>& received,
                     const std::optional<std::vector<StoredRecord>>& written);
+  void retry_failed_writes();
   void set_stored_version(const JobId& id, const RecordVersion& version);
   void forget_corrupt_record(const JobId& id);
 
@@ -104,6 +105,7 @@ class Replica {
   std::uint64_t root_digest_ = 0;
 
   bool is_writing_ = false;
+  std::map<JobId, Record> unwritten_records_;
   std::vector<Record> queued_records_;
   std::vector<std::function<void(bool)>> queued_callbacks_;
 };

@@ -88,7 +88,28 @@ TEST(SchedulerTest, CoordinatorWithAFailingStoreGivesItsJobAwayOnce) {
   cluster.submit_job(coordinator_id, "held");
   cluster.simulator.run_for(10s);
   EXPECT_NE(cluster.searches.back().node_id, coordinator_id);
-  EXPECT_EQ(cluster.get_service(coordinator_id).get_metrics().jobs_reassigned, 1);
+  std::uint64_t reassignment_count = 0;
+  for (const NodeId node : cluster.list_running_nodes()) {
+    reassignment_count += cluster.get_service(node).get_metrics().jobs_reassigned;
+  }
+  EXPECT_EQ(reassignment_count, 1);
+}
+
+TEST(SchedulerTest, ResultSurvivesSeveralFailedWritesAndItsDriver) {
+  TestCluster cluster(3);
+  const NodeId coordinator_id = cluster.get_coordinator_id();
+  const NodeId driver_id = (coordinator_id + 1) % 3;
+  const std::string id = cluster.submit_job(driver_id, "held").id;
+  for (NodeId node = 0; node < 3; ++node) cluster.get_store(node).set_faulty(true);
+  cluster.get_search(driver_id).complete_search(id);
+  cluster.simulator.run_for(100ms);
+  cluster.simulator.restart_node(driver_id);
+  EXPECT_EQ(get_error(cluster.submit_jobs(coordinator_id, create_pack("other", 1))),
+            ServiceErrorCode::kUnavailable);
+
+  for (NodeId node = 0; node < 3; ++node) cluster.get_store(node).set_faulty(false);
+  cluster.simulator.run_for(10s);
+  EXPECT_EQ(get_value(cluster.get_job(driver_id, id)).state, JobState::kComplete);
 }
 
 class ClusterLockTest : public testing::Test {
