@@ -52,7 +52,6 @@ MemberTable::RoundPlan MemberTable::plan_round() {
   input->context = context_;
   input->steppers = steppers_;
   input->slot = slot_;
-  input->runs = std::exchange(runs_, {});
   input->output_map = layout_.output_map;
   const bool counts_goals = !state_.is_measuring_distance() && !state_.is_recount();
   input->has_single_source = !state_.is_measuring_distance();
@@ -63,27 +62,28 @@ MemberTable::RoundPlan MemberTable::plan_round() {
   RoundPlan plan;
   plan.input = input;
   report_.Clear();
+  const RunTable runs = std::exchange(runs_, {});
   if (state_.action() == wire::ROUND_ACTION_STEP) {
-    plan_step(plan);
+    plan_step(plan, runs);
   } else if (state_.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
-    for (const auto& run : input->runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
+    for (const auto& run : runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
   }
   return plan;
 }
 
-void MemberTable::plan_step(RoundPlan& plan) {
+void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs) {
   const NodeResources& node = context_->node;
   const std::vector<PrefixInterval> intervals = list_owned_intervals(*layout_.input_map, slot_);
   const std::vector<PrefixInterval> next_intervals =
       list_owned_intervals(*layout_.output_map, slot_);
-  plan_shards(plan, intervals);
+  plan_shards(plan, runs, intervals);
 
   const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, next_intervals);
-  plan_migration(plan, kPreviousRole, kOlderRole, lost_intervals);
-  plan_migration(plan, kAcceptedRole, kPreviousRole, lost_intervals);
-  plan_migration(plan, kGoalRole, kGoalRole, lost_intervals);
+  plan_migration(plan, runs[kPreviousRole], kOlderRole, lost_intervals);
+  plan_migration(plan, runs[kAcceptedRole], kPreviousRole, lost_intervals);
+  plan_migration(plan, runs[kGoalRole], kGoalRole, lost_intervals);
   const auto add_step_tasks = [&](std::vector<std::vector<PrefixInterval>> interval_lists) {
-    for (StepTask& task : create_step_tasks(plan.input->runs, std::move(interval_lists))) {
+    for (StepTask& task : create_step_tasks(runs, std::move(interval_lists))) {
       plan.tasks.emplace_back(std::move(task));
     }
   };
@@ -98,21 +98,21 @@ void MemberTable::plan_step(RoundPlan& plan) {
       layout_.target_shares.size() * node.tuning.ranges_per_member / layout_.input_width;
   const std::uint64_t part_count =
       total_load / layout_.input_width / max_load + 6 * node.memory.worker_count + range_count;
-  const LoadProfile profile(plan.input->runs, kRoleLoads, 1024 + 32 * part_count);
+  const LoadProfile profile(runs, kRoleLoads, 1024 + 32 * part_count);
   plan.load = profile.get_load({});
   add_step_tasks(divide_intervals(profile, intervals, node.memory.worker_count,
                                   node.tuning.min_task_key_count * kLoadPerKey, max_load));
   if (layout_.grid.get_width() == 1 && layout_.target_shares.size() == 1) return;
-  const LoadForecast forecast(profile, plan.input->runs, state_.expected_digests(), node.tuning);
+  const LoadForecast forecast(profile, runs, state_.expected_digests(), node.tuning);
   offer_ranges(layout_, slot_, intersect_intervals(intervals, next_intervals), forecast,
                node.tuning, report_);
 }
 
-void MemberTable::plan_migration(RoundPlan& plan, RunRole role, RunRole next_role,
+void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
                                  std::span<const PrefixInterval> lost_intervals) {
   const std::uint64_t max_key_count = context_->node.memory.task_key_count / 2;
   std::uint64_t key_count = max_key_count;
-  for (const auto& run : plan.input->runs[role]) {
+  for (const auto& run : runs) {
     if (!overlaps_any(run->get_bounds(), lost_intervals)) {
       add_run(next_role, run);
       continue;
@@ -126,9 +126,9 @@ void MemberTable::plan_migration(RoundPlan& plan, RunRole role, RunRole next_rol
   }
 }
 
-void MemberTable::plan_shards(RoundPlan& plan, std::span<const PrefixInterval> intervals) const {
+void MemberTable::plan_shards(RoundPlan& plan, const RunTable& runs,
+                              std::span<const PrefixInterval> intervals) const {
   if (slot_ >= layout_.input_width) return;
-  const RunTable& runs = plan.input->runs;
   const auto add_shard = [&](const wire::ShardSet& set) -> Shard& {
     Shard& shard = plan.shards.emplace_back();
     shard.footer.set_format_version(kShardFormatVersion);

@@ -49,10 +49,11 @@ class MemberTable {
   void release_steppers() { steppers_ = std::make_shared<StepperPool>(); }
 
  private:
-  void plan_step(RoundPlan& plan);
-  void plan_migration(RoundPlan& plan, RunRole role, RunRole next_role,
+  void plan_step(RoundPlan& plan, const RunTable& runs);
+  void plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
                       std::span<const PrefixInterval> lost_intervals);
-  void plan_shards(RoundPlan& plan, std::span<const PrefixInterval> intervals) const;
+  void plan_shards(RoundPlan& plan, const RunTable& runs,
+                   std::span<const PrefixInterval> intervals) const;
 
   std::shared_ptr<const AttemptContext> context_;
   std::shared_ptr<StepperPool> steppers_ = std::make_shared<StepperPool>();

@@ -37,7 +37,7 @@ StepOutput run_step(const RoundInput& input, const StepTask& task) {
   std::vector<StoredRun::LoadedSlice> loaded_slices;
   const auto load_slices = [&](RunRole role) {
     std::vector<RunSlice> slices;
-    for (const StoredRun* run : task.runs[role]) {
+    for (const auto& run : task.runs[role]) {
       StoredRun::LoadedSlice loaded = run->load_slice(bounds);
       if (loaded.slice.chunks.empty()) continue;
       slices.push_back(loaded.slice);
@@ -58,8 +58,9 @@ StepOutput run_step(const RoundInput& input, const StepTask& task) {
   return input.steppers->run_step(*input.context, step);
 }
 
-void execute(const RoundInput& input, const StepTask& task, TaskResult& result) {
+void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
   StepOutput output = run_step(input, task);
+  task.runs = {};
   SumList& counters = *result.summary.mutable_counters();
   add_sum(counters, kGoalCounter, output.goal_count);
   add_sum(counters, kSuccessorCounter, output.successor_count);
@@ -125,12 +126,17 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
   // The bounds of a candidate run cover most tasks, but its chunks touch few of them.
   for (const RunRole role : {kOlderRole, kPreviousRole, kAcceptedRole, kCandidateRole}) {
     for (const auto& run : runs[role]) {
+      auto last_prefix = std::ranges::lower_bound(last_prefixes, run->get_bounds().first);
+      // Most other runs lie inside one task, and reading their indices would miss the cache.
+      if (last_prefix != last_prefixes.end() && run->get_bounds().last <= *last_prefix) {
+        tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run);
+        continue;
+      }
       const std::shared_ptr<const Run> index = run->get_index();
-      auto last_prefix = last_prefixes.begin();
       for (auto chunk = index->chunks.begin(); chunk != index->chunks.end(); ++last_prefix) {
         last_prefix = std::lower_bound(last_prefix, last_prefixes.end(), chunk->first_prefix);
         if (last_prefix == last_prefixes.end()) break;
-        tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run.get());
+        tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run);
         chunk = std::ranges::upper_bound(chunk, index->chunks.end(), *last_prefix, {},
                                          &Chunk::last_prefix);
       }
@@ -139,9 +145,9 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
   return tasks;
 }
 
-TaskResult execute_task(const RoundInput& input, const RoundTask& task) {
+TaskResult execute_task(const RoundInput& input, RoundTask& task) {
   TaskResult result;
-  std::visit([&](const auto& alternative) { execute(input, alternative, result); }, task);
+  std::visit([&](auto& alternative) { execute(input, alternative, result); }, task);
   return result;
 }
 

@@ -28,7 +28,6 @@ struct RoundInput {
   std::shared_ptr<const AttemptContext> context;
   std::shared_ptr<StepperPool> steppers;
   Slot slot = 0;
-  RunTable runs;
   std::shared_ptr<const PartitionMap> output_map;
   bool has_single_source = false;
   bool finds_smallest_goal = false;
@@ -39,8 +38,8 @@ struct RoundInput {
 // Completes and expands the depth inside `intervals`.
 struct StepTask {
   std::vector<PrefixInterval> intervals;
-  // By RunRole: the runs of the RoundInput that have a chunk between the intervals' ends.
-  std::array<std::vector<const StoredRun*>, kGoalRole> runs;
+  // The runs that have a chunk between the intervals' ends. The last task to read one frees it.
+  RunTable runs;
 };
 // Sends the keys of `runs` to their new owners, who read them in `role`.
 struct MigrationTask {
@@ -67,7 +66,8 @@ struct TaskResult {
 std::vector<StepTask> create_step_tasks(const RunTable& runs,
                                         std::vector<std::vector<PrefixInterval>> interval_lists);
 
-// Thread-safe and blocking. Throws CorruptDataError or StorageError.
-TaskResult execute_task(const RoundInput& input, const RoundTask& task);
+// Releases the runs of a StepTask. Thread-safe and blocking. Throws CorruptDataError or
+// StorageError.
+TaskResult execute_task(const RoundInput& input, RoundTask& task);
 
 }  // namespace neroli

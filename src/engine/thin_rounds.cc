@@ -16,7 +16,7 @@ void run_thin_rounds(MemberTable& table, wire::RoundSummary additions, std::vect
     MemberTable::RoundPlan plan = table.plan_round();
     max_position_count = 8 * plan.input->context->node.tuning.min_task_key_count;
     for (Shard& shard : plan.shards) shards.push_back(std::move(shard));
-    for (const RoundTask& task : plan.tasks) {
+    for (RoundTask& task : plan.tasks) {
       TaskResult result = execute_task(*plan.input, task);
       table.add_result(result);
     }
