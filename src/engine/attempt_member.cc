@@ -10,12 +10,13 @@
 namespace neroli {
 
 AttemptMember::AttemptMember(Environment& environment, const NodeResources& node,
-                             ShardStore& shard_store, std::string job_id, wire::Invite invite,
-                             std::shared_ptr<JobCounters> counters)
+                             ShardStore& shard_store, std::string job_id, NodeId driver_id,
+                             wire::Invite invite, std::shared_ptr<JobCounters> counters)
     : environment_(environment),
       node_(node),
       shard_store_(shard_store),
       job_id_(std::move(job_id)),
+      driver_id_(driver_id),
       invite_(std::move(invite)),
       counters_(std::move(counters)),
       links_(environment, node, invite_.attempt_id(), counters_) {}
@@ -207,8 +208,8 @@ void AttemptMember::finish_task(TaskRun& run) {
     fail_attempt(*run.failure);
   }
   if (failure_) {
-    add_sum(counters_->pending, kLateExpansionCounter,
-            get_sum(run.result.summary.counters(), kExpandedCounter));
+    counters_->late_expansion_counts[driver_id_] +=
+        get_sum(run.result.summary.counters(), kExpandedCounter);
   }
   run_and_advance([&] {
     ++round_->finished_task_count;
@@ -260,6 +261,8 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   wire::RoundSummary report =
       observer_ != nullptr ? observer_->take_directives() : wire::RoundSummary();
   report.mutable_counters()->Swap(&counters_->pending);
+  add_sum(*report.mutable_counters(), kLateExpansionCounter,
+          std::exchange(counters_->late_expansion_counts[driver_id_], 0));
   add_sum(*report.mutable_counters(), kPendingSaveCounter,
           shard_store_.count_pending_saves(job_id_));
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());

@@ -34,7 +34,8 @@ class AttemptObserver {
 class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
  public:
   AttemptMember(Environment& environment, const NodeResources& node, ShardStore& shard_store,
-                std::string job_id, wire::Invite invite, std::shared_ptr<JobCounters> counters);
+                std::string job_id, NodeId driver_id, wire::Invite invite,
+                std::shared_ptr<JobCounters> counters);
 
   // Throws InputError if the invitation's puzzle is invalid.
   std::shared_ptr<const AttemptContext> get_context();
@@ -91,6 +92,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   const NodeResources& node_;
   ShardStore& shard_store_;
   std::string job_id_;
+  NodeId driver_id_;
   wire::Invite invite_;
   std::shared_ptr<JobCounters> counters_;
   AttemptObserver* observer_ = nullptr;

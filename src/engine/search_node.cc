@@ -49,7 +49,7 @@ std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_
   if (!members_.contains(invite.attempt_id())) {
     end_attempt(std::exchange(jobs_[job_id].attempt_ids[driver_id], invite.attempt_id()));
     members_[invite.attempt_id()] = std::make_shared<AttemptMember>(
-        environment_, resources_, shard_store_, job_id, invite, get_counters(job_id));
+        environment_, resources_, shard_store_, job_id, driver_id, invite, get_counters(job_id));
   }
   return members_.at(invite.attempt_id());
 }

@@ -17,10 +17,8 @@ double convert_to_seconds(std::uint64_t microseconds) {
 SearchStatistics build_statistics(const wire::SearchState& state) {
   const auto get_counter = [&](Counter counter) { return get_sum(state.counters(), counter); };
   SearchStatistics statistics;
-  // Without a recovery, late expansions are those of a driver that lost a concurrent submission.
   statistics.positions_expanded =
-      get_counter(kExpandedCounter) +
-      (get_counter(kRecoveryCounter) > 0 ? get_counter(kLateExpansionCounter) : 0);
+      get_counter(kExpandedCounter) + get_counter(kLateExpansionCounter);
   statistics.successors_generated = get_counter(kSuccessorCounter);
   statistics.successors_sent = get_counter(kSentSuccessorCounter);
   statistics.messages_sent = get_counter(kMessageCounter);
