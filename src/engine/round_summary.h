@@ -21,8 +21,8 @@ enum Counter : std::uint8_t {
   kGoalCounter,
   kPendingSaveCounter,
   kSaveMicrosecondCounter,
-  kMaxExpansionCounter,
-  kMeanExpansionCounter,
+  kSharedExpansionCounter,  // In rounds of several members.
+  kPaddedExpansionCounter,  // The same, had every member expanded as much as the busiest.
   kRecoveryCounter,
   kLateExpansionCounter,  // By tasks that ended after their attempt.
 };

@@ -27,9 +27,9 @@ SearchStatistics build_statistics(const wire::SearchState& state) {
   statistics.spilled_bytes = get_counter(kSpilledByteCounter);
   statistics.recoveries = get_counter(kRecoveryCounter);
   statistics.peak_node_memory_bytes = state.peak_memory_bytes();
-  if (get_counter(kMeanExpansionCounter) > 0) {
-    statistics.load_imbalance = static_cast<double>(get_counter(kMaxExpansionCounter)) /
-                                static_cast<double>(get_counter(kMeanExpansionCounter));
+  if (get_counter(kSharedExpansionCounter) > 0) {
+    statistics.load_imbalance = static_cast<double>(get_counter(kPaddedExpansionCounter)) /
+                                static_cast<double>(get_counter(kSharedExpansionCounter));
   }
   return statistics;
 }

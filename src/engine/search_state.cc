@@ -30,9 +30,9 @@ void accumulate_statistics(wire::SearchState& state, const wire::RoundSummary& s
   state.set_peak_memory_bytes(std::max(state.peak_memory_bytes(), summary.peak_memory_bytes()));
   const auto& counts = summary.expanded_counts();
   if (counts.size() < 2) return;
-  add_sum(counters, kMaxExpansionCounter, *std::ranges::max_element(counts));
-  add_sum(counters, kMeanExpansionCounter,
-          std::accumulate(counts.begin(), counts.end(), std::uint64_t{0}) / counts.size());
+  add_sum(counters, kPaddedExpansionCounter, *std::ranges::max_element(counts) * counts.size());
+  add_sum(counters, kSharedExpansionCounter,
+          std::accumulate(counts.begin(), counts.end(), std::uint64_t{0}));
 }
 
 void select_smallest_key(const wire::RoundSummary& summary, const PositionSpace& space,
