@@ -51,12 +51,13 @@ std::span<const KeyWord> SolutionTrace::prepare_query() {
 
 void SolutionTrace::apply_query_result(std::vector<KeyWord> found_keys) {
   const std::size_t radius = spheres_.size() - 1;
-  spheres_[radius] = intersect_keys(sort_unique_keys(found_keys, key_word_count_), spheres_[radius],
-                                    key_word_count_);
-  if (spheres_[radius].empty()) {
+  found_keys = intersect_keys(sort_unique_keys(found_keys, key_word_count_), spheres_[radius],
+                              key_word_count_);
+  if (found_keys.empty()) {
     throw CorruptDataError(
         fmt::format("no path from depth={} to depth={}", depth_, depth_ - radius));
   }
+  spheres_[radius] = std::move(found_keys);
   for (std::size_t distance = radius; distance > 1; --distance) {
     spheres_[distance - 1] =
         intersect_keys(list_neighbors(spheres_[distance]), spheres_[distance - 1], key_word_count_);

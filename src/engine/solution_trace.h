@@ -25,7 +25,8 @@ class SolutionTrace {
   [[nodiscard]] const wire::ShardSet* get_next_layer() const;
   // Returns the ascending keys to look up in that depth.
   std::span<const KeyWord> prepare_query();
-  // Takes those of them that the depth contains, in any order. Throws CorruptDataError if none.
+  // Takes those of them that the depth contains, in any order. Throws CorruptDataError if none;
+  // the span from prepare_query then stays valid.
   void apply_query_result(std::vector<KeyWord> found_keys);
 
   // Returns the solution's keys, from the start to the goal. Throws CorruptDataError.
