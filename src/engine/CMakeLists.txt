@@ -1,2 +1,2 @@
 neroli_add_module(engine DEPENDS neroli_search neroli_runtime neroli_puzzle
-                  TEST_DEPENDS neroli_simulation neroli_reference)
+                  TEST_DEPENDS neroli_simulation neroli_puzzle_generator)

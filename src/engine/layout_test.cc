@@ -1,0 +1,108 @@
+#include "engine/layout.h"
+
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+#include "engine/round_summary.h"
+
+namespace neroli {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr KeyWord kLastPrefix = PrefixInterval().last;
+constexpr SearchTuning kTuning = [] {
+  SearchTuning tuning;
+  tuning.positions_per_thread = 100;
+  tuning.max_speed_percent = 200;
+  tuning.max_mesh_size = 64;
+  return tuning;
+}();
+
+class LayoutTest : public ::testing::Test {
+ protected:
+  LayoutTest() {
+    layout.output_map = std::make_shared<PartitionMap>(PartitionMap{{0, 100, 200}, {0, 1, 2}});
+  }
+
+  [[nodiscard]] Layout compute_next_layout() const {
+    return advance_layout(layout, summary, input, kTuning);
+  }
+
+  Layout layout = create_load_layout(3, 3, kTuning);
+  wire::RoundSummary summary;
+  LayoutInput input{.frontier_size = 300, .member_count = 3, .node_count = 3};
+};
+
+TEST_F(LayoutTest, ListsOwnedIntervals) {
+  const PartitionMap map{{0, 10, 20}, {1, 0, 1}};
+  EXPECT_THAT(list_owned_intervals(map, 1),
+              ElementsAre(PrefixInterval{0, 9}, PrefixInterval{20, kLastPrefix}));
+  EXPECT_THAT(list_owned_intervals(map, 2), ElementsAre());
+}
+
+TEST_F(LayoutTest, OfferGoesToSlotFurthestBelowTarget) {
+  for (const std::uint32_t share : {kWholeShare / 3, kWholeShare / 4, kWholeShare / 8}) {
+    summary.add_retained_shares(share);
+  }
+  append_interval(*summary.mutable_offers(), {10, 19}, 1000);
+  const Layout next = compute_next_layout();
+  EXPECT_EQ(*next.input_map, *layout.output_map);
+  EXPECT_EQ(*next.output_map, (PartitionMap{{0, 10, 20, 100, 200}, {0, 2, 0, 1, 2}}));
+  EXPECT_THAT(next.incoming_shares, ElementsAre(0, 0, 1000));
+}
+
+TEST_F(LayoutTest, OfferWithoutShareMergesIntoPredecessor) {
+  append_interval(*summary.mutable_offers(), {100, 199}, 0);
+  EXPECT_EQ(*compute_next_layout().output_map, (PartitionMap{{0, 200}, {0, 2}}));
+}
+
+TEST_F(LayoutTest, NarrowingLeavesNoOwnerBeyondWidth) {
+  layout.target_shares.assign(2, kWholeShare / 2);
+  const Layout next = compute_next_layout();
+  EXPECT_EQ(*next.output_map, (PartitionMap{{0, 100}, {0, 1}}));
+  EXPECT_EQ(next.grid.get_width(), 3) << "slot 2 must still send its runs";
+}
+
+TEST_F(LayoutTest, WidthFollowsFrontierSize) {
+  layout = {};
+  input.frontier_size = 99;
+  EXPECT_EQ(compute_next_layout().target_shares.size(), 1);
+  input.frontier_size = 1'000'000;
+  EXPECT_EQ(compute_next_layout().target_shares.size(), input.member_count);
+}
+
+TEST_F(LayoutTest, TargetsAreProportionalToSpeedAndWorkerCount) {
+  for (const std::uint32_t speed : {100, 100, 50}) summary.add_worker_speeds(speed);
+  for (const std::uint32_t count : {2, 1, 2}) summary.add_worker_counts(count);
+  EXPECT_THAT(compute_next_layout().target_shares,
+              ElementsAre(kWholeShare / 2, kWholeShare / 4, kWholeShare / 4));
+}
+
+TEST_F(LayoutTest, DisklessDriverHasNoTarget) {
+  input.is_driver_diskless = true;
+  EXPECT_THAT(compute_next_layout().target_shares,
+              ElementsAre(0, kWholeShare / 2, kWholeShare / 2));
+}
+
+TEST_F(LayoutTest, ClaimsMustCoverAllPrefixes) {
+  append_interval(*summary.mutable_claims(), {50, kLastPrefix}, 1);
+  EXPECT_THROW(std::ignore = compute_next_layout(), CorruptDataError);
+  append_interval(*summary.mutable_claims(), {0, 49}, 2);
+  EXPECT_EQ(*compute_next_layout().input_map, (PartitionMap{{0, 50}, {2, 1}}));
+}
+
+TEST_F(LayoutTest, RecordPreservesEverythingButInputMap) {
+  layout.input_width = 2;
+  layout.incoming_shares = {1, 2, 3};
+  const Layout decoded = decode_layout(encode_layout(layout));
+  EXPECT_EQ(*decoded.output_map, *layout.output_map);
+  EXPECT_EQ(decoded.input_width, 2);
+  EXPECT_EQ(decoded.output_width, 3);
+  EXPECT_EQ(decoded.target_shares, layout.target_shares);
+  EXPECT_EQ(decoded.incoming_shares, layout.incoming_shares);
+  EXPECT_EQ(decoded.grid.get_radices(), layout.grid.get_radices());
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,68 @@
+#include "engine/run_store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+#include "engine/test_helpers.h"
+
+namespace neroli {
+namespace {
+
+using ::testing::IsSubsetOf;
+
+// The run's payload has about 40 KB, which is 10 spill pages and exceeds the store's limit.
+class RunStoreTest : public ::testing::Test {
+ protected:
+  TestRunStore test_store{10'000};
+  RunStore& store = test_store.store;
+  std::vector<KeyWord> keys = create_keys(5, 20'000, 1000);
+  std::shared_ptr<StoredRun> run = test_store.add_keys(keys);
+};
+
+TEST_F(RunStoreTest, ReleasedRunFreesItsMemory) {
+  EXPECT_TRUE(store.is_over_limit());
+  run = test_store.add_keys({1, 2, 3});
+  EXPECT_FALSE(store.is_over_limit());
+  EXPECT_EQ(store.spill_if_over_limit(*run), 0);
+}
+
+TEST_F(RunStoreTest, SpilledRunKeepsItsKeysAndFreesDiskWhenReleased) {
+  const std::string payload = run->load_run()->payload;
+  EXPECT_EQ(store.spill_if_over_limit(*run), payload.size());
+  EXPECT_FALSE(store.is_over_limit());
+  EXPECT_EQ(run->load_run()->payload, payload);
+  EXPECT_EQ(decode_keys(run->load_slice({}).slice), keys);
+  run = nullptr;
+  EXPECT_EQ(test_store.disk.get_used_bytes(), 0);
+}
+
+TEST_F(RunStoreTest, SliceIsEqualBeforeAndAfterSpill) {
+  const PrefixInterval interval{keys[7000], keys[7099]};
+  const StoredRun::LoadedSlice resident = run->load_slice(interval);
+  store.spill_if_over_limit(*run);
+  const std::vector<KeyWord> slice_keys = decode_keys(run->load_slice(interval).slice);
+  EXPECT_EQ(slice_keys, decode_keys(resident.slice));
+  EXPECT_THAT(create_keys(interval.first, 100, 1000), IsSubsetOf(slice_keys));
+  EXPECT_LT(slice_keys.size(), 1000);
+  EXPECT_TRUE(run->load_slice({0, 4}).slice.chunks.empty());
+}
+
+TEST_F(RunStoreTest, FailedSpillLeavesRunInMemory) {
+  test_store.disk.set_capacity(100);
+  EXPECT_THROW(store.spill_if_over_limit(*run), DiskFullError);
+  EXPECT_EQ(decode_keys(run->load_slice({}).slice), keys);
+}
+
+TEST_F(RunStoreTest, DetectsDamagedSpillFile) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    run = nullptr;
+    run = test_store.add_keys(keys);
+    store.spill_if_over_limit(*run);
+    simulation::Random random(seed);
+    test_store.disk.damage_random_file(random);
+    EXPECT_THROW(std::ignore = run->load_run(), CorruptDataError) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace neroli

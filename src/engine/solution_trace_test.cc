@@ -1,0 +1,97 @@
+#include "engine/solution_trace.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "engine/key_set.h"
+#include "puzzle_generator/random_puzzle.h"
+#include "reference/solver.h"
+#include "search/run.h"
+#include "search/solution_moves.h"
+
+namespace neroli {
+namespace {
+
+// A random puzzle's depths up to its first goal position, and the state that the search has then.
+struct SearchedPuzzle {
+  SearchedPuzzle(std::uint64_t seed, std::uint64_t retention_interval)
+      : puzzle(generate_random_puzzle(seed)), space(create_position_space(puzzle)) {
+    const std::unique_ptr<MoveGenerator> generator = space->create_move_generator();
+    const std::size_t word_count = space->get_key_word_count();
+    depths = {space->get_start_key()};
+    for (std::size_t depth = 0; !depths[depth].empty(); ++depth) {
+      std::vector<KeyWord> successors;
+      std::vector<KeyWord> goals;
+      for (std::size_t index = 0; index < depths[depth].size(); index += word_count) {
+        const auto expansion =
+            generator->expand_keys(std::span(depths[depth]).subspan(index, word_count));
+        std::ranges::copy(expansion.successors, std::back_inserter(successors));
+        std::ranges::copy(expansion.goal_keys, std::back_inserter(goals));
+      }
+      if (!goals.empty()) {
+        const Key goal_key = space->find_smallest_position(goals);
+        state.mutable_goal_key()->Assign(goal_key.begin(), goal_key.end());
+        state.set_goal_depth(depth);
+        return;
+      }
+      if (depth > 0 && depth % retention_interval == 0) state.add_trace_layers()->set_depth(depth);
+      successors.resize(sort_unique_keys(successors, word_count).size());
+      for (const auto& known : depths) successors = subtract_keys(successors, known, word_count);
+      depths.push_back(std::move(successors));
+    }
+  }
+
+  [[nodiscard]] bool is_solvable() const { return !state.goal_key().empty(); }
+
+  Puzzle puzzle;
+  std::shared_ptr<const PositionSpace> space;
+  std::vector<std::vector<KeyWord>> depths;
+  wire::SearchState state;
+};
+
+std::vector<Position> trace_positions(const SearchedPuzzle& searched) {
+  const std::size_t word_count = searched.space->get_key_word_count();
+  SolutionTrace trace(searched.space, searched.state);
+  while (const wire::ShardSet* layer = trace.get_next_layer()) {
+    trace.apply_query_result(
+        intersect_keys(trace.prepare_query(), searched.depths[layer->depth()], word_count));
+  }
+  const std::vector<KeyWord> keys = trace.finish_trace();
+  std::vector<Position> positions;
+  for (std::size_t index = 0; index < keys.size(); index += word_count) {
+    positions.push_back(searched.space->decode_key(std::span(keys).subspan(index, word_count)));
+  }
+  return positions;
+}
+
+TEST(SolutionTraceTest, FindsReferenceSolutionForAnyRetentionInterval) {
+  int traced_layer_count = 0;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    for (const std::uint64_t interval : {1, 3, 1000}) {
+      const SearchedPuzzle searched(seed, interval);
+      if (!searched.is_solvable()) break;
+      traced_layer_count += searched.state.trace_layers_size();
+      EXPECT_EQ(derive_solution_moves(searched.puzzle, trace_positions(searched)),
+                solve_reference(searched.puzzle).solution)
+          << "seed=" << seed << " interval=" << interval;
+    }
+  }
+  EXPECT_GT(traced_layer_count, 50);
+}
+
+TEST(SolutionTraceTest, EmptyQueryResultThrowsAndKeepsQuery) {
+  std::uint64_t seed = 0;
+  while (SearchedPuzzle(seed, 1).state.goal_depth() < 2) ++seed;
+  const SearchedPuzzle searched(seed, 1);
+  SolutionTrace trace(searched.space, searched.state);
+  const std::span<const KeyWord> query = trace.prepare_query();
+  const std::vector<KeyWord> expected_query(query.begin(), query.end());
+  EXPECT_THROW(trace.apply_query_result({}), CorruptDataError);
+  EXPECT_THAT(query, ::testing::ElementsAreArray(expected_query));
+  EXPECT_NO_THROW(trace.apply_query_result(searched.depths[searched.state.goal_depth() - 1]));
+}
+
+}  // namespace
+}  // namespace neroli
