@@ -251,7 +251,9 @@ void JobDriver::invite_missing_nodes() {
 }
 
 bool JobDriver::is_checkpoint_due() const {
-  const std::uint64_t growth = state_.progress() - attempt_->checkpoint_progress;
+  // The checkpoint would include the current depth, which is about as wide as the last one.
+  const std::uint64_t growth =
+      state_.progress() + get_frontier_size(state_) - attempt_->checkpoint_progress;
   const Duration interval =
       state_.members_size() == 1
           ? tuning_.solo_checkpoint_interval

@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
 // Code, connections, the job store and the HTTP server.
-constexpr std::uint64_t kProcessBytes = 32 * kMebibyte;
+constexpr std::uint64_t kProcessBytes = 40 * kMebibyte;
 // A task's loaded input, its output and the serialized copy, for a parking puzzle.
 constexpr std::uint64_t kTaskBytesPerKey = 16;
 

@@ -9,7 +9,7 @@
 
 namespace neroli {
 
-inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{32} << 20;
+inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
 inline constexpr std::size_t kMaxThreadCount = 1024;
 
 struct NodeOptions {
