@@ -58,7 +58,7 @@ std::size_t transfer_bytes(std::string_view& source, std::size_t max_size,
 
 }  // namespace
 
-void append_frame(const Frame& frame, std::string& output) {
+void append_frame(const TransportFrame& frame, std::string& output) {
   WireHeader header{};
   header.version = kProtocolVersion;
   header.stream = static_cast<std::uint16_t>(frame.stream);

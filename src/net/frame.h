@@ -24,14 +24,14 @@ inline constexpr std::size_t kFrameHeaderSize = 24;
 inline constexpr std::size_t kMaxFramePayloadSize = std::size_t{256} << 10;
 inline constexpr std::size_t kHelloStream = kChannelCount;
 
-struct Frame {
+struct TransportFrame {
   std::uint64_t cluster_id = 0;
   std::size_t stream = 0;
   std::size_t message_size = 0;
   std::string_view payload;
 };
 
-void append_frame(const Frame& frame, std::string& output);
+void append_frame(const TransportFrame& frame, std::string& output);
 
 struct DecodedMessage {
   std::size_t stream = 0;
