@@ -1,8 +1,6 @@
 #include "cli/files.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <iterator>
@@ -10,6 +8,7 @@
 
 #include "base/errors.h"
 #include "cli/process.h"
+#include "storage/file_descriptor.h"
 
 namespace neroli::cli {
 
@@ -24,22 +23,16 @@ std::string read_file(const std::filesystem::path& path) {
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view contents) {
-  if (std::filesystem::exists(path) && !std::filesystem::is_regular_file(path)) {
+  const std::filesystem::file_status status = std::filesystem::status(path);
+  if (exists(status) && !is_regular_file(status)) {
     throw InputError(fmt::format("cannot write {}: it is not a regular file", path.string()));
   }
-  const std::filesystem::path final_path =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(path));
-  const std::filesystem::path temporary_path =
-      fmt::format("{}.{}.tmp", final_path.string(), getpid());
+  constexpr mode_t kNewFileMode = 0666;
   try {
-    std::ofstream file(temporary_path, std::ios::binary);
-    check_system_call(file << contents << std::flush ? 0 : -1, "write");
-    check_system_call(fsync(FileDescriptor(temporary_path, O_RDONLY).get()), "fsync");
-    std::filesystem::rename(temporary_path, final_path);
-    check_system_call(fsync(FileDescriptor(final_path.parent_path(), O_RDONLY).get()), "fsync");
-  } catch (const std::system_error& error) {
-    unlink(temporary_path.c_str());
-    throw InputError(fmt::format("cannot write {}: {}", path.string(), error.code().message()));
+    write_file_durably(std::filesystem::weakly_canonical(std::filesystem::absolute(path)), contents,
+                       exists(status) ? static_cast<mode_t>(status.permissions()) : kNewFileMode);
+  } catch (const StorageError& error) {
+    throw InputError(fmt::format("cannot write {}: {}", path.string(), error.what()));
   }
 }
 

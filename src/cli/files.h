@@ -10,6 +10,7 @@ namespace neroli::cli {
 std::string read_file(const std::filesystem::path& path);
 
 // Replaces `path` atomically and durably: after a crash it has the old or the new `contents`.
+// Follows a symbolic link, and never widens the mode of an existing file.
 // Throws InputError that names `path` and the cause.
 void replace_file(const std::filesystem::path& path, std::string_view contents);
 

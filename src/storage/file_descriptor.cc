@@ -94,14 +94,19 @@ void throw_storage_error(std::string_view operation, const std::filesystem::path
 }
 
 void write_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
-  const std::filesystem::path temporary_path = path.string() + ".tmp";
+  const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), ::getpid());
   // A leftover file could have a wider mode, or be a symbolic link.
   ::unlink(temporary_path.c_str());
-  const FileDescriptor file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
-  file.write_bytes(0, contents);
-  file.sync_file();
-  if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    throw_storage_error("rename", temporary_path, errno);
+  try {
+    const FileDescriptor file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
+    file.write_bytes(0, contents);
+    file.sync_file();
+    if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
+      throw_storage_error("rename", temporary_path, errno);
+    }
+  } catch (const StorageError&) {
+    ::unlink(temporary_path.c_str());
+    throw;
   }
   sync_parent_directory(path);
 }
