@@ -79,13 +79,13 @@ class LocalLauncher final : public NodeLauncher {
     const std::filesystem::path path = get_path(node_id, ".pid");
     pid_t process_id = 0;
     if (!(std::ifstream(path) >> process_id) || process_id <= 0) return std::nullopt;
-    if (flock(FileDescriptor(path, O_RDONLY).get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
+    if (flock(open_descriptor(path, O_RDONLY).get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
     return process_id;
   }
 
   // Returns false if the node is running already.
   bool spawn_node(NodeId node_id) {
-    const FileDescriptor pid_file(get_path(node_id, ".pid"), O_RDWR | O_CREAT);
+    const UniqueDescriptor pid_file = open_descriptor(get_path(node_id, ".pid"), O_RDWR | O_CREAT);
     if (flock(pid_file.get(), LOCK_EX | LOCK_NB) != 0) return false;
     check_system_call(ftruncate(pid_file.get(), 0), "ftruncate");
 
@@ -98,8 +98,9 @@ class LocalLauncher final : public NodeLauncher {
                                           "--data-dir",
                                           get_path(node_id, "")};
     append_resource_arguments(cluster_.settings.resources, arguments);
-    const FileDescriptor input("/dev/null", O_RDONLY);
-    const FileDescriptor log_file(get_path(node_id, ".log"), O_WRONLY | O_CREAT | O_APPEND);
+    const UniqueDescriptor input = open_descriptor("/dev/null", O_RDONLY);
+    const UniqueDescriptor log_file =
+        open_descriptor(get_path(node_id, ".log"), O_WRONLY | O_CREAT | O_APPEND);
     const pid_t process_id = spawn_process({.arguments = std::move(arguments),
                                             .input_descriptor = input.get(),
                                             .output_descriptor = log_file.get(),

@@ -12,7 +12,7 @@
 namespace neroli::cli {
 
 LoopbackListener listen_on_loopback(std::uint16_t port) {
-  FileDescriptor listener(
+  UniqueDescriptor listener(
       check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   const int reuses_address = port != 0 ? 1 : 0;
   check_system_call(

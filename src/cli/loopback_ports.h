@@ -8,7 +8,7 @@
 namespace neroli::cli {
 
 struct LoopbackListener {
-  FileDescriptor socket;
+  UniqueDescriptor socket;
   std::uint16_t port = 0;
 };
 

@@ -1,5 +1,3 @@
-#include <sys/resource.h>
-
 #include <cstdio>
 #include <exception>
 
@@ -7,23 +5,16 @@
 #include "cli/command_line.h"
 #include "cli/process.h"
 #include "cli/terminal.h"
+#include "node/process.h"
 
 namespace neroli::cli {
 namespace {
-
-// A temporary cluster holds two listening sockets per node.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
-}
 
 ExitStatus run_program(int argument_count, const char* const* arguments) {
   try {
     const std::optional<Invocation> invocation = parse_command_line(argument_count, arguments);
     if (!invocation) return ExitStatus::kSuccess;
-    raise_descriptor_limit();
+    raise_descriptor_limit();  // A temporary cluster holds two listening sockets per node.
     const ExitStatus exit_status = invocation->command(invocation->options);
     check_system_call(std::fflush(stdout) == 0 && std::ferror(stdout) == 0 ? 0 : -1,
                       "cannot write to standard output");

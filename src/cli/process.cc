@@ -22,12 +22,9 @@ int check_system_call(int result, std::string_view operation) {
   return result;
 }
 
-FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags)
-    : descriptor_(check_system_call(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR),
-                                    path.native())) {}
-
-FileDescriptor::~FileDescriptor() {
-  if (descriptor_ >= 0) close(descriptor_);
+UniqueDescriptor open_descriptor(const std::filesystem::path& path, int flags) {
+  return UniqueDescriptor(
+      check_system_call(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), path.native()));
 }
 
 pid_t spawn_process(const ProcessOptions& options) {
@@ -66,9 +63,9 @@ pid_t spawn_process(const ProcessOptions& options) {
 
 ProcessResult run_process(std::vector<std::string> arguments,
                           const std::filesystem::path& input_file) {
-  const FileDescriptor input(input_file, O_RDONLY);
+  const UniqueDescriptor input = open_descriptor(input_file, O_RDONLY);
   // A file, unlike a pipe, does not wait for descendants such as ssh's connection multiplexer.
-  const FileDescriptor output(
+  const UniqueDescriptor output(
       check_system_call(memfd_create("output", MFD_CLOEXEC), "memfd_create"));
   const pid_t process_id = spawn_process({.arguments = std::move(arguments),
                                           .input_descriptor = input.get(),

@@ -6,30 +6,17 @@
 #include <functional>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
+
+#include "base/unique_descriptor.h"
 
 namespace neroli::cli {
 
 // Returns `result`, or throws std::system_error with errno and `operation` if it is negative.
 int check_system_call(int result, std::string_view operation);
 
-// Owns a file descriptor.
-class FileDescriptor {
- public:
-  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
-  // Opens `path` with `flags`, O_CLOEXEC and mode 0600. Throws std::system_error.
-  FileDescriptor(const std::filesystem::path& path, int flags);
-  FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
-  FileDescriptor& operator=(FileDescriptor&&) = delete;
-  ~FileDescriptor();
-
-  [[nodiscard]] int get() const { return descriptor_; }
-  int release() { return std::exchange(descriptor_, -1); }
-
- private:
-  int descriptor_;
-};
+// Opens `path` with `flags`, O_CLOEXEC and mode 0600. Throws std::system_error.
+UniqueDescriptor open_descriptor(const std::filesystem::path& path, int flags);
 
 struct ProcessOptions {
   std::vector<std::string> arguments;  // The first is the program; a bare name is found on PATH.

@@ -125,7 +125,7 @@ class SshLauncher final : public NodeLauncher {
   }
 
   ManagedCluster cluster_;
-  std::optional<FileDescriptor> archive_;
+  std::optional<UniqueDescriptor> archive_;
 };
 
 }  // namespace

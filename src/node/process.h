@@ -4,6 +4,9 @@
 
 namespace neroli {
 
+// Raises the soft limit on open descriptors to the hard limit.
+void raise_descriptor_limit();
+
 // Raises the descriptor limit, ignores SIGPIPE and SIGXFSZ, and configures the allocator.
 // Idempotent.
 void configure_process();

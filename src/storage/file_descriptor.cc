@@ -32,15 +32,13 @@ void create_directory_durably(const std::filesystem::path& directory, mode_t mod
 
 FileDescriptor::FileDescriptor(std::filesystem::path path, int flags, mode_t mode)
     : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, mode)) {
-  if (descriptor_ < 0) throw_storage_error("open", path_, errno);
+  if (descriptor_.get() < 0) throw_storage_error("open", path_, errno);
 }
-
-FileDescriptor::~FileDescriptor() { ::close(descriptor_); }
 
 void FileDescriptor::write_bytes(std::uint64_t offset, std::string_view bytes) const {
   while (!bytes.empty()) {
     const ssize_t written_size = TEMP_FAILURE_RETRY(
-        ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+        ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
     if (written_size < 0) throw_storage_error("write", path_, errno);
     bytes.remove_prefix(static_cast<std::size_t>(written_size));
     offset += static_cast<std::uint64_t>(written_size);
@@ -54,8 +52,8 @@ std::string FileDescriptor::read_bytes(std::uint64_t offset, std::size_t size) c
   std::size_t filled_size = 0;
   while (filled_size < bytes.size()) {
     const ssize_t read_size =
-        TEMP_FAILURE_RETRY(::pread(descriptor_, bytes.data() + filled_size, size - filled_size,
-                                   static_cast<off_t>(offset + filled_size)));
+        TEMP_FAILURE_RETRY(::pread(descriptor_.get(), bytes.data() + filled_size,
+                                   size - filled_size, static_cast<off_t>(offset + filled_size)));
     if (read_size < 0) throw_storage_error("read", path_, errno);
     if (read_size == 0) break;
     filled_size += static_cast<std::size_t>(read_size);
@@ -69,16 +67,16 @@ std::string FileDescriptor::read_bytes(std::uint64_t offset, std::size_t size) c
 
 std::uint64_t FileDescriptor::get_size() const {
   struct stat status{};
-  if (::fstat(descriptor_, &status) != 0) throw_storage_error("stat", path_, errno);
+  if (::fstat(descriptor_.get(), &status) != 0) throw_storage_error("stat", path_, errno);
   return static_cast<std::uint64_t>(status.st_size);
 }
 
 void FileDescriptor::sync_file() const {
-  if (::fsync(descriptor_) != 0) throw_storage_error("sync", path_, errno);
+  if (::fsync(descriptor_.get()) != 0) throw_storage_error("sync", path_, errno);
 }
 
 bool FileDescriptor::try_lock() const {
-  if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return true;
+  if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
   if (errno != EWOULDBLOCK) throw_storage_error("lock", path_, errno);
   return false;
 }

@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/unique_descriptor.h"
+
 namespace neroli {
 
 // Owns one open file. Every method throws StorageError or DiskFullError, with the file's path.
@@ -14,9 +16,6 @@ class FileDescriptor {
  public:
   // `flags` and `mode` are those of open(2); O_CLOEXEC is added.
   FileDescriptor(std::filesystem::path path, int flags, mode_t mode = 0600);
-  ~FileDescriptor();
-  FileDescriptor(const FileDescriptor&) = delete;
-  FileDescriptor& operator=(const FileDescriptor&) = delete;
 
   void write_bytes(std::uint64_t offset, std::string_view bytes) const;
   // Throws CorruptDataError if the file ends before offset + size.
@@ -28,7 +27,7 @@ class FileDescriptor {
 
  private:
   std::filesystem::path path_;
-  int descriptor_;
+  UniqueDescriptor descriptor_;
 };
 
 // Throws DiskFullError or StorageError for the errno value `error_number`.
