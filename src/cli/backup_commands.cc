@@ -1,4 +1,4 @@
-// A backup is one JSON object: {"neroli_backup": 1, "records": [BASE64, ...]}. A truncated file is
+// A backup is one JSON object: {"neroli_backup": 1, "records": [RECORD, ...]}. A truncated file is
 // not valid JSON, so it is never imported in part.
 
 #include <fmt/core.h>

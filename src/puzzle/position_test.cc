@@ -59,7 +59,8 @@ TEST(SolutionTest, ListsUnmovedPiecesInStartOrder) {
 }
 
 TEST(SolutionTest, FormatsCardNotation) {
-  EXPECT_EQ(format_card_solution(std::vector<Move>{{"X", "RRR"}, {"B", "DDL"}}), "XR3 BD2L1");
+  EXPECT_EQ(format_card_move({"X", "RRR"}), "XR3");
+  EXPECT_EQ(format_card_move({"B", "DDL"}), "BD2L1");
 }
 
 }  // namespace

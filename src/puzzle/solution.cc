@@ -30,13 +30,4 @@ std::string format_card_move(const Move& move) {
   return text;
 }
 
-std::string format_card_solution(std::span<const Move> moves) {
-  std::string text;
-  for (const Move& move : moves) {
-    if (!text.empty()) text += ' ';
-    text += format_card_move(move);
-  }
-  return text;
-}
-
 }  // namespace neroli

@@ -16,7 +16,4 @@ std::vector<std::string> find_unmoved_pieces(const Puzzle& puzzle, std::span<con
 // each straight segment. {"X", "RRR"} is "XR3" and {"B", "DDL"} is "BD2L1".
 std::string format_card_move(const Move& move);
 
-// Returns format_card_move of each move, separated by spaces.
-std::string format_card_solution(std::span<const Move> moves);
-
 }  // namespace neroli
