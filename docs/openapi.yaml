@@ -101,19 +101,19 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
-  /v1/jobs/{id}/{picture}.svg:
+  /v1/jobs/{id}/{image}.svg:
     get:
       summary: Draw a job
       description: "`solution` and `histogram` need a complete job, and `solution` a solvable one."
       parameters:
         - $ref: "#/components/parameters/id"
-        - name: picture
+        - name: image
           in: path
           required: true
           schema: {type: string, enum: [start, solution, histogram]}
       responses:
         "200":
-          description: The picture.
+          description: The image.
           content:
             image/svg+xml:
               schema: {type: string}

@@ -8,8 +8,8 @@
  * stands for all others: it raises any replica to any version at any time.
  */
 
-#ifndef NODE_COUNT
-#define NODE_COUNT 3
+#ifndef REPLICA_COUNT
+#define REPLICA_COUNT 3
 #endif
 #ifndef MAX_VERSION
 #define MAX_VERSION 2 /* 0 is "no record". */
@@ -18,9 +18,9 @@
 #define MAX_RESTART_COUNT 3 /* A power loss of all nodes counts once. */
 #endif
 
-#define MAJORITY (NODE_COUNT / 2 + 1)
-#define MAX_FAULTY_COUNT (NODE_COUNT - MAJORITY)
-#define ALL_NODES ((1 << NODE_COUNT) - 1)
+#define MAJORITY (REPLICA_COUNT / 2 + 1)
+#define MAX_FAULTY_COUNT (REPLICA_COUNT - MAJORITY)
+#define ALL_NODES ((1 << REPLICA_COUNT) - 1)
 #define BIT(node) (1 << (node))
 #define HAS(set, node) (((set) >> (node)) & 1)
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
@@ -32,8 +32,8 @@
   :: d_step { condition(0) -> statement(0) }                       \
   :: d_step { condition(1) -> statement(1) }                       \
   :: d_step { condition(2) -> statement(2) }                       \
-  :: d_step { NODE_COUNT > 3 && condition(3) -> statement(3) }     \
-  :: d_step { NODE_COUNT > 4 && condition(4) -> statement(4) }     \
+  :: d_step { REPLICA_COUNT > 3 && condition(3) -> statement(3) }     \
+  :: d_step { REPLICA_COUNT > 4 && condition(4) -> statement(4) }     \
   fi
 
 byte versions[5];
@@ -158,14 +158,14 @@ inline merge_replica(peer) {
  * absent and the stale nodes together are a minority.
  */
 #define HAS_CAUGHT_UP                                                                   \
-  ((!has_unready_source[self] && SIZE(merged_nodes[self]) >= (NODE_COUNT + 1) / 2) ||   \
+  ((!has_unready_source[self] && SIZE(merged_nodes[self]) >= (REPLICA_COUNT + 1) / 2) ||   \
    SIZE(ALL_NODES & ~merged_nodes[self] & ~(BIT(self) & ~stale_nodes)) <= MAX_FAULTY_COUNT)
 #endif
 
 /* Nodes are symmetric, so they may be numbered in the order of their first restart. */
 #define CAN_RESTART (restart_count < MAX_RESTART_COUNT && self <= restart_count)
 
-active [NODE_COUNT] proctype Node() {
+active [REPLICA_COUNT] proctype Node() {
   byte self = _pid - 2;
 end:
   do
@@ -195,7 +195,7 @@ end:
   :: d_step {
       restart_count < MAX_RESTART_COUNT ->
       restart_count++;
-      for (node : 0 .. NODE_COUNT - 1) { restart_node(node) }
+      for (node : 0 .. REPLICA_COUNT - 1) { restart_node(node) }
       node = 0
     }
   od

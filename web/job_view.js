@@ -91,18 +91,18 @@ function showHardestStart(hardestStart, puzzle) {
   distanceHistogram.showCounts(hardestStart.distance_histogram, { isFinal: true });
 }
 
-async function downloadPicture(jobId, picture) {
-  const response = await sendRequest(`${getJobPath(jobId)}/${picture}.svg`);
+async function downloadImage(jobId, image) {
+  const response = await sendRequest(`${getJobPath(jobId)}/${image}.svg`);
   const url = URL.createObjectURL(await response.blob());
-  createElement("a", { href: url, download: `${jobId}-${picture}.svg` }).click();
+  createElement("a", { href: url, download: `${jobId}-${image}.svg` }).click();
   URL.revokeObjectURL(url);
 }
 
 function showDownloads({ id, result }) {
-  const pictures = ["start", result?.solvable && "solution", result && "histogram"];
-  const buttons = pictures.filter(Boolean).map((picture) => {
-    const button = createElement("button", { type: "button" }, `${picture}.svg`);
-    button.addEventListener("click", () => downloadPicture(id, picture).catch(showError));
+  const images = ["start", result?.solvable && "solution", result && "histogram"];
+  const buttons = images.filter(Boolean).map((image) => {
+    const button = createElement("button", { type: "button" }, `${image}.svg`);
+    button.addEventListener("click", () => downloadImage(id, image).catch(showError));
     return button;
   });
   getElement("job-downloads").replaceChildren(...buttons);

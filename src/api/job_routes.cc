@@ -166,7 +166,7 @@ void read_batch(const ApiCallPointer& call, std::vector<std::string> job_ids, Du
   });
 }
 
-void serve_picture(const ApiCallPointer& call, std::string (*render)(const Job&)) {
+void serve_image(const ApiCallPointer& call, std::string (*render)(const Job&)) {
   call->service.get_job(call->job_id, {}, bind_response<Job>(call, [render](const Job& job) {
                           return HttpResponse{.content_type = "image/svg+xml", .body = render(job)};
                         }));
@@ -218,20 +218,20 @@ void serve_job_puzzle(const ApiCallPointer& call) {
                         }));
 }
 
-void serve_start_picture(const ApiCallPointer& call) {
-  serve_picture(call, [](const Job& job) { return render_start_svg(get_job_puzzle(job)); });
+void serve_start_image(const ApiCallPointer& call) {
+  serve_image(call, [](const Job& job) { return render_start_svg(get_job_puzzle(job)); });
 }
 
-void serve_solution_picture(const ApiCallPointer& call) {
-  serve_picture(call, [](const Job& job) {
+void serve_solution_image(const ApiCallPointer& call) {
+  serve_image(call, [](const Job& job) {
     const std::optional<std::vector<Move>>& solution = get_result(job).solution;
     if (!solution) throw ApiError(ErrorCode::kNoResult, "the puzzle has no solution");
     return render_solution_svg(get_job_puzzle(job), *solution);
   });
 }
 
-void serve_histogram_picture(const ApiCallPointer& call) {
-  serve_picture(call, [](const Job& job) {
+void serve_histogram_image(const ApiCallPointer& call) {
+  serve_image(call, [](const Job& job) {
     return render_histogram_svg(get_job_puzzle(job), get_result(job));
   });
 }

@@ -121,21 +121,21 @@ ExitStatus run_verify(const Options& options) {
 ExitStatus run_render(const Options& options) {
   const ParsedPuzzle parsed = read_puzzle(options);
   const Puzzle& puzzle = parsed.puzzle;
-  std::vector<std::pair<std::string, std::string>> pictures = {{"start", render_start_svg(puzzle)}};
+  std::vector<std::pair<std::string, std::string>> images = {{"start", render_start_svg(puzzle)}};
   if (!options.draws_start_only) {
     const auto result = options.result_path.empty()
                             ? solve_puzzle(parsed, options)
                             : read_verified_result(puzzle, options.result_path);
     if (!result) return ExitStatus::kFailure;
     if (result->solution) {
-      pictures.emplace_back("solution", render_solution_svg(puzzle, *result->solution));
+      images.emplace_back("solution", render_solution_svg(puzzle, *result->solution));
     }
-    pictures.emplace_back("histogram", render_histogram_svg(puzzle, *result));
+    images.emplace_back("histogram", render_histogram_svg(puzzle, *result));
   }
   const std::filesystem::path output_directory = options.output_path;
   if (!output_directory.empty()) std::filesystem::create_directories(output_directory);
   const std::string stem = std::filesystem::path(options.path).stem();
-  for (const auto& [name, svg] : pictures) {
+  for (const auto& [name, svg] : images) {
     const std::filesystem::path path = output_directory / fmt::format("{}-{}.svg", stem, name);
     replace_file(path, svg);
     fmt::print("{}\n", escape_for_terminal(path.string()));

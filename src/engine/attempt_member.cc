@@ -93,7 +93,7 @@ bool AttemptMember::advance_once() {
     install_join(*std::exchange(pending_join_, nullptr));
     return true;
   }
-  if (is_table_lent_ || is_paused_) return false;
+  if (is_table_in_use_ || is_paused_) return false;
   if (!round_) {
     begin_round();
     return true;
@@ -151,7 +151,7 @@ void AttemptMember::start_thin_rounds() {
     std::optional<wire::Failure> failure;
   };
   const auto outcome = std::make_shared<Outcome>();
-  is_table_lent_ = true;
+  is_table_in_use_ = true;
   environment_.compute_executor->submit_work(
       [outcome, table = table_, additions = collect_node_report(), node_id = node_.node_id] {
         outcome->failure =
@@ -160,7 +160,7 @@ void AttemptMember::start_thin_rounds() {
       [this, outcome, self = shared_from_this()] {
         if (outcome->failure) fail_attempt(*outcome->failure);
         run_and_advance([&] {
-          is_table_lent_ = false;
+          is_table_in_use_ = false;
           save_shards(std::move(outcome->shards));
           publish_round_end({}, {});
         });

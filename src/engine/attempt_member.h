@@ -106,7 +106,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::vector<RoundTask> load_tasks_;
   std::unique_ptr<Round> round_;
   std::deque<std::pair<NodeId, Frame>> unread_frames_;  // Of this round or a later one.
-  bool is_table_lent_ = false;                          // A worker runs thin rounds on table_.
+  bool is_table_in_use_ = false;                        // A worker runs thin rounds on table_.
   bool is_paused_ = false;
   std::uint64_t unspilled_bytes_ = 0;
   std::uint64_t swept_checkpoint_id_ = 0;

@@ -21,20 +21,20 @@ ExclusionList::Suspicion& ExclusionList::add_suspicion(NodeId node_id, TimePoint
 }
 
 void ExclusionList::record_failure(const wire::Failure& failure, TimePoint now) {
-  NodeId culprit_id = failure.suspect_id();
-  Suspicion* suspicion = &add_suspicion(culprit_id, now);
-  if (failure.reporter_id() != culprit_id) {
+  NodeId faulty_id = failure.suspect_id();
+  Suspicion* suspicion = &add_suspicion(faulty_id, now);
+  if (failure.reporter_id() != faulty_id) {
     // Either end of a link can be at fault: a node that keeps reporting others is the likelier one.
     Suspicion& reporter = add_suspicion(failure.reporter_id(), now);
     const bool is_reporter_likelier = reporter.count > suspicion->count + 1;
-    if (culprit_id == driver_id_ || (is_reporter_likelier && failure.reporter_id() != driver_id_)) {
-      culprit_id = failure.reporter_id();
+    if (faulty_id == driver_id_ || (is_reporter_likelier && failure.reporter_id() != driver_id_)) {
+      faulty_id = failure.reporter_id();
       suspicion = &reporter;
     }
   }
   // A node that has restarted or has found corrupt data once still holds shards, and can work.
   const bool is_tolerated = failure.cause() != wire::FAILURE_CAUSE_LINK && suspicion->count == 1;
-  if (culprit_id == driver_id_ || is_tolerated) return;
+  if (faulty_id == driver_id_ || is_tolerated) return;
   suspicion->excluded_until =
       now + min_exclusion_ * (1 << std::min(suspicion->count - 1, kMaxDoublingCount));
 }

@@ -283,7 +283,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   }
   if (state.progress() > max_progress_) {
     max_progress_ = state.progress();
-    fruitless_attempt_count_ = 0;
+    failed_attempt_count_ = 0;
     have_all_disks_failed_ = false;
   }
   if (state.saves_checkpoint()) {
@@ -345,10 +345,10 @@ void JobDriver::handle_failure(const wire::Failure& failure) {
   }
   exclusions_.record_failure(failure, environment_.clock->get_time());
   // A corrupt shard is removed when it is read, so a second failure means that all copies are bad.
-  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && fruitless_attempt_count_ > 1) {
+  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failed_attempt_count_ > 1) {
     rejected_checkpoint_ids_.insert(attempt_->checkpoint_id);
   }
-  const std::uint32_t backoff_factor = std::min(fruitless_attempt_count_++, 20U);
+  const std::uint32_t backoff_factor = std::min(failed_attempt_count_++, 20U);
   schedule_recovery(tuning_.tick_interval * backoff_factor / 4);
 }
 

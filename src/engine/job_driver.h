@@ -93,7 +93,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::string waiting_reason_;
   std::set<std::uint64_t> rejected_checkpoint_ids_;
   std::set<NodeId> diskless_node_ids_;
-  std::uint32_t fruitless_attempt_count_ = 0;  // Since the search last passed max_progress_.
+  std::uint32_t failed_attempt_count_ = 0;  // Since the search last passed max_progress_.
   std::uint64_t max_progress_ = 0;
   bool have_all_disks_failed_ = false;  // Since the search last passed max_progress_.
   std::unique_ptr<Timer> timer_;

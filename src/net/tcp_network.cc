@@ -136,7 +136,8 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
 
   void accept_socket(TcpSocket socket) {
     if (inbound_connections_.size() >= peers_.size() + kSpareInboundCount) {
-      // Evicting the oldest lets a peer complete its handshake among idle strangers.
+      // Evicting the oldest lets a peer complete its handshake among idle unauthenticated
+      // connections.
       ++counters_.rejected_connection_count;
       take_inbound_connection(*inbound_connections_.front())->close_socket();
     }

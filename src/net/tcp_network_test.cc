@@ -240,10 +240,11 @@ TEST_F(TcpNetworkTest, RejectsAnotherSecretOrCluster) {
     } else {
       options.secret = "another secret";
     }
-    const TestNode& stranger = start_node(options);
-    stranger.send_message(0, "message");
+    const TestNode& rejected_node = start_node(options);
+    rejected_node.send_message(0, "message");
     ASSERT_TRUE(wait_until([&] {
-      return !stranger.disconnects.empty() && node.get_counters().rejected_connection_count > 0;
+      return !rejected_node.disconnects.empty() &&
+             node.get_counters().rejected_connection_count > 0;
     }));
     EXPECT_THAT(node.messages, IsEmpty());
     EXPECT_EQ(node.get_counters().connected_peer_count, 0);

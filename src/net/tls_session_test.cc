@@ -96,8 +96,8 @@ TEST(TlsKeyUpdateTest, ContinuesUnderANewKey) {
 }
 
 TEST_F(TlsSessionTest, RejectsAnotherSecret) {
-  Endpoint stranger("other", TlsRole::kClient);
-  EXPECT_THROW(perform_handshake(stranger, server_), CorruptDataError);
+  Endpoint mismatched_client("other", TlsRole::kClient);
+  EXPECT_THROW(perform_handshake(mismatched_client, server_), CorruptDataError);
   EXPECT_FALSE(server_.session.is_established());
 }
 

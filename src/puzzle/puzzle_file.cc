@@ -34,7 +34,7 @@ std::string read_file(const fs::path& path) {
   return text;
 }
 
-// A directory of puzzles also holds documentation, pictures and results. Any other file is read,
+// A directory of puzzles also holds documentation, images and results. Any other file is read,
 // so that no puzzle is skipped because of its extension.
 bool is_puzzle_file(const fs::path& path) {
   constexpr std::array<std::string_view, 8> kSkippedExtensions{".md",  ".html", ".pdf",  ".svg",

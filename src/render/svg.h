@@ -6,7 +6,7 @@
 #include "puzzle/puzzle.h"
 #include "puzzle/result.h"
 
-// Pictures for print. Each function returns a complete SVG document in which the puzzle's name and
+// Images for print. Each function returns a complete SVG document in which the puzzle's name and
 // labels are escaped text.
 namespace neroli {
 

@@ -64,11 +64,11 @@ class OfflineCommandTest(CommandTest):
             path = self.write_file("document.json", json.dumps(document))
             self.run_neroli("verify", PARKING, path, expected_status=expected_status)
 
-    def test_render_writes_three_pictures(self):
+    def test_render_writes_three_images(self):
         result = self.write_file("r.json", self.run_neroli("reference", PARKING, "--json").stdout)
-        paths = self.run_neroli("render", PARKING, result, "-o", "pictures").stdout.split()
+        paths = self.run_neroli("render", PARKING, result, "-o", "images").stdout.split()
         names = ("start", "solution", "histogram")
-        self.assertEqual(paths, [f"pictures/small-parking-{name}.svg" for name in names])
+        self.assertEqual(paths, [f"images/small-parking-{name}.svg" for name in names])
         for path in paths:
             self.assertTrue(ElementTree.parse(self.directory / path).getroot().tag.endswith("svg"))
 

@@ -21,7 +21,7 @@ class NamespaceUnavailableError(Exception):
 
 
 def get_node_host(node_id: int) -> str:
-    return f"10.77.{node_id}.2"
+    return f"10.0.{node_id}.2"
 
 
 def run_ip_commands(commands: Iterable[str], prefix: Iterable[str] = ()) -> None:
@@ -61,7 +61,7 @@ class Network:
         ]
         for node_id, holder in enumerate(self._holders):
             holder.stdout.readline()
-            router_host = f"10.77.{node_id}.1"
+            router_host = f"10.0.{node_id}.1"
             run_ip_commands(
                 [
                     f"link add name node{node_id} type veth peer name eth0 netns {holder.pid}",

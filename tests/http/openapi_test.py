@@ -138,7 +138,7 @@ class OpenApiTest(ClusterTestCase):
     def test_every_operation_but_healthz_needs_the_token(self):
         for method, path in OPERATIONS:
             status = 200 if path == "/healthz" else 401
-            parameters = {name: "start" for name in ("id", "picture") if f"{{{name}}}" in path}
+            parameters = {name: "start" for name in ("id", "image") if f"{{{name}}}" in path}
             for value in ("", self.token, f"Bearer {self.token[:-1]}x", f"Bearer {self.token}x"):
                 self.call_api(method, path, status, headers={"Authorization": value}, **parameters)
         response, _ = self.send_request("GET", "/", headers={"Authorization": ""})
@@ -158,9 +158,9 @@ class OpenApiTest(ClusterTestCase):
         self.assertEqual(self.call_api("POST", JOB_PATH + "/cancel", 200, id=job["id"]), job)
         resolved = self.call_api("GET", JOB_PATH + "/puzzle", 200, id=job["id"])
         self.assertEqual(len(resolved["pieces"]), 10)
-        for picture in ("start", "solution", "histogram"):
+        for image in ("start", "solution", "histogram"):
             svg = self.call_api(
-                "GET", JOB_PATH + "/{picture}.svg", 200, id=job["id"], picture=picture
+                "GET", JOB_PATH + "/{image}.svg", 200, id=job["id"], image=image
             )
             self.assertTrue(ElementTree.fromstring(svg).tag.endswith("svg"))
 
@@ -181,7 +181,7 @@ class OpenApiTest(ClusterTestCase):
         job_id = self.submit_job(LARGE_PUZZLE)["id"]
         self.wait_until(lambda: "progress" in self.call_api("GET", JOB_PATH, 200, id=job_id))
         self.assertNotIn("result", self.call_api("GET", JOB_PATH, 200, id=job_id, wait=0.1, node=1))
-        self.call_api("GET", JOB_PATH + "/{picture}.svg", 409, id=job_id, picture="histogram")
+        self.call_api("GET", JOB_PATH + "/{image}.svg", 409, id=job_id, image="histogram")
         cancelled = self.call_api("POST", JOB_PATH + "/cancel", 200, id=job_id, node=2)
         self.assertEqual(cancelled["state"], "cancelled")
 

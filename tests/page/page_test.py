@@ -178,10 +178,10 @@ class PageTest(CommandTest):
         self.assertEqual(self.browser.find_all("main img, main b"), [])
 
         self.browser.click_element("#job-downloads button:nth-child(2)")
-        [picture] = self.browser.wait_until(
+        [image] = self.browser.wait_until(
             lambda: list(self.directory.glob("*-solution.svg")), "the download"
         )
-        self.assertEqual(ElementTree.parse(picture).findtext("{*}title"), name)
+        self.assertEqual(ElementTree.parse(image).findtext("{*}title"), name)
 
     def test_link_has_no_token_and_opens_on_another_node(self):
         self.submit_text('name = "Shared"\nstart = "A..."')
