@@ -32,8 +32,8 @@
   :: d_step { condition(0) -> statement(0) }                       \
   :: d_step { condition(1) -> statement(1) }                       \
   :: d_step { condition(2) -> statement(2) }                       \
-  :: d_step { REPLICA_COUNT > 3 && condition(3) -> statement(3) }     \
-  :: d_step { REPLICA_COUNT > 4 && condition(4) -> statement(4) }     \
+  :: d_step { REPLICA_COUNT > 3 && condition(3) -> statement(3) }  \
+  :: d_step { REPLICA_COUNT > 4 && condition(4) -> statement(4) }  \
   fi
 
 byte versions[5];

@@ -156,6 +156,7 @@ class TlsTest(CommandTest):
         if subprocess.run([*namespace, "true"], capture_output=True).returncode != 0:
             self.skipTest("cannot create a network namespace")
         self.write_file("hosts", "192.0.2.1\n")
+        self.write_file("second_hosts", "192.0.2.2\n")
         script = """
             ip link set lo up && ip address add 192.0.2.1/32 dev lo
             "$0" cluster init --dir main --hosts hosts
@@ -170,6 +171,19 @@ class TlsTest(CommandTest):
             *namespace, "sh", "-ec", script, BINARY, PARKING, expected_status=3
         )
         self.assertRegex(process.stdout, r"Optimal moves +25\n")
+        self.assertIn("certificate verify failed", process.stderr)
+
+        # The certificate is trusted, but names 192.0.2.1 only.
+        script = """
+            ip link set lo up && ip address add 192.0.2.2/32 dev lo
+            "$0" cluster init --dir second --hosts second_hosts
+            cp main/http.crt main/http.key second
+            "$0" node --config second/cluster.toml --id 0 --data-dir data --threads 1 &
+            trap "kill $!" EXIT
+            until ss -Hltn 'sport = 7401' | grep -q .; do kill -0 $!; sleep 0.05; done
+            "$0" jobs --config second/cluster.toml --timeout 0
+        """
+        process = self.run_program(*namespace, "sh", "-ec", script, BINARY, expected_status=3)
         self.assertIn("certificate verify failed", process.stderr)
 
 

@@ -80,6 +80,13 @@ class OfflineCommandTest(CommandTest):
         output = self.run_neroli("render", PARKING, "--start-only").stdout
         self.assertEqual(output, "small-parking-start.svg\n")
 
+    def test_replaced_file_stays_private(self):
+        path = self.directory / "small-parking-start.svg"
+        path.touch(mode=0o600)
+        self.run_neroli("render", PARKING, "--start-only")
+        self.assertIn("<svg", path.read_text())
+        self.assertEqual(path.stat().st_mode & 0o777, 0o600)
+
 
 if __name__ == "__main__":
     run_tests()
