@@ -159,9 +159,7 @@ class OpenApiTest(ClusterTestCase):
         resolved = self.call_api("GET", JOB_PATH + "/puzzle", 200, id=job["id"])
         self.assertEqual(len(resolved["pieces"]), 10)
         for image in ("start", "solution", "histogram"):
-            svg = self.call_api(
-                "GET", JOB_PATH + "/{image}.svg", 200, id=job["id"], image=image
-            )
+            svg = self.call_api("GET", JOB_PATH + "/{image}.svg", 200, id=job["id"], image=image)
             self.assertTrue(ElementTree.fromstring(svg).tag.endswith("svg"))
 
     def test_submission_options(self):
