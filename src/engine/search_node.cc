@@ -174,7 +174,8 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
     if (shard->footer.description().set().id() != call.find_keys().set_id()) continue;
     lookup->shards.push_back(std::move(shard));
   }
-  environment_.file_executor->submit_work(
+  // On the file thread, the lookup would wait behind every queued shard of a slow disk.
+  environment_.compute_executor->submit_work(
       [lookup, query = call.find_keys()] {
         for (const auto& shard : lookup->shards) {
           const auto failure = capture_failure(0, [&] {
