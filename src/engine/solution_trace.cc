@@ -25,15 +25,21 @@ const wire::ShardSet* SolutionTrace::get_next_layer() const {
 }
 
 std::vector<KeyWord> SolutionTrace::list_neighbors(std::span<const KeyWord> keys) {
+  // Most successors are duplicates, so they are removed whenever the array has doubled.
+  constexpr std::size_t kMinUnsortedWordCount = 32 << 10;
   std::vector<KeyWord> neighbors;
+  std::size_t unique_word_count = 0;
   while (!keys.empty()) {
     const std::size_t size =
         std::min(keys.size(), generator_->get_max_batch_size() * key_word_count_);
     const std::span<KeyWord> successors = generator_->expand_keys(keys.first(size)).successors;
     neighbors.insert(neighbors.end(), successors.begin(), successors.end());
     keys = keys.subspan(size);
+    if (keys.empty() || neighbors.size() >= 2 * unique_word_count + kMinUnsortedWordCount) {
+      unique_word_count = sort_unique_keys(neighbors, key_word_count_).size();
+      neighbors.resize(unique_word_count);
+    }
   }
-  neighbors.resize(sort_unique_keys(neighbors, key_word_count_).size());
   return neighbors;
 }
 
