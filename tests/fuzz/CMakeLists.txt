@@ -19,7 +19,7 @@ foreach(source IN LISTS fuzzer_sources)
       list(APPEND corpus_directories ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
     endif()
     add_test(NAME ${name} COMMAND ${name} -max_total_time=${NEROLI_FUZZ_SECONDS} -timeout=20
-                                  -verbosity=0 -print_final_stats=1 ${corpus_directories})
+                                  -seed=1 -verbosity=0 -print_final_stats=1 ${corpus_directories})
     set_tests_properties(${name} PROPERTIES LABELS fuzz)
   else()
     add_library(${name} OBJECT ${source})
