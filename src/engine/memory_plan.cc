@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
 // Code, connections, the job store and the HTTP server.
 constexpr std::uint64_t kProcessBytes = 40 * kMebibyte;
+// The part of that which a node can do without, to avoid failing a job.
+constexpr std::uint64_t kProcessSlackBytes = 8 * kMebibyte;
 // A task's loaded input, its output and the serialized copy, for a parking puzzle.
 constexpr std::uint64_t kTaskBytesPerKey = 16;
 
@@ -32,6 +34,7 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
       plan.worker_count * (plan.scratch_bytes + plan.task_key_count * kTaskBytesPerKey) +
       peer_count * (plan.link_window_bytes + 2 * plan.frame_size) + 2 * plan.queue_bytes;
   plan.run_bytes = tuning.run_memory_bytes.value_or((available - buffer_bytes) * 2 / 3);
+  plan.max_run_bytes = available - buffer_bytes + kProcessSlackBytes;
   return plan;
 }
 

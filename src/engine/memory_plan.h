@@ -13,6 +13,7 @@ struct MemoryPlan {
   std::size_t scratch_bytes = 0;     // Per worker.
   std::uint64_t task_key_count = 0;  // Input keys per task, which bounds its output.
   std::uint64_t run_bytes = 0;       // All jobs' runs; the excess spills to disk.
+  std::uint64_t max_run_bytes = 0;   // Including the indices of spilled runs.
   std::size_t frame_size = 0;
   std::uint64_t link_window_bytes = 0;  // Unprocessed bytes that one peer may have sent.
   std::uint64_t queue_bytes = 0;        // Bytes that wait for credit, and bytes that wait to spill.

@@ -91,9 +91,10 @@ StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) con
   return loaded;
 }
 
-RunStore::RunStore(FileSystem& file_system, std::uint64_t byte_limit)
+RunStore::RunStore(FileSystem& file_system, std::uint64_t byte_limit, std::uint64_t hard_byte_limit)
     : file_system_(file_system),
       byte_limit_(byte_limit),
+      hard_byte_limit_(hard_byte_limit),
       used_bytes_(std::make_shared<std::atomic<std::uint64_t>>(0)) {}
 
 std::shared_ptr<StoredRun> RunStore::add_run(Run run) {
@@ -102,6 +103,11 @@ std::shared_ptr<StoredRun> RunStore::add_run(Run run) {
 
 std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
   if (!is_over_limit()) return 0;
+  if (*used_bytes_ > hard_byte_limit_) {
+    throw StorageError(fmt::format(
+        "the index of the spilled positions needs more than the {} MiB that --memory leaves for it",
+        hard_byte_limit_ >> 20));
+  }
   const std::shared_ptr<const Run> resident = run.get_index();
   const std::string_view payload = resident->payload;
   if (payload.empty()) return 0;

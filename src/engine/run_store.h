@@ -63,13 +63,16 @@ using RunTable = std::array<RunList, kRunRoles.size()>;
 // Accounts for the memory of a node's runs, and spills the excess. Thread-safe.
 class RunStore {
  public:
-  RunStore(FileSystem& file_system, std::uint64_t byte_limit);
+  // Indices do not spill, so the use can grow past `byte_limit`, up to `hard_byte_limit`.
+  RunStore(FileSystem& file_system, std::uint64_t byte_limit,
+           std::uint64_t hard_byte_limit = ~std::uint64_t{0});
 
   std::shared_ptr<StoredRun> add_run(Run run);
   [[nodiscard]] bool is_over_limit() const { return *used_bytes_ > byte_limit_; }
 
   // Moves the payload of `run` to disk if the store is over its limit. Returns the bytes written.
-  // Blocks, and throws StorageError. Only one thread may call it for a run.
+  // Blocks, and throws StorageError, also past the hard limit. Only one thread may call it for a
+  // run.
   std::uint64_t spill_if_over_limit(StoredRun& run);
 
  private:
@@ -77,6 +80,7 @@ class RunStore {
 
   FileSystem& file_system_;
   std::uint64_t byte_limit_;
+  std::uint64_t hard_byte_limit_;
   std::shared_ptr<std::atomic<std::uint64_t>> used_bytes_;
   std::mutex mutex_;
   std::weak_ptr<File> spill_file_;

@@ -36,6 +36,12 @@ TEST_F(RunStoreTest, SpilledRunKeepsItsKeysAndFreesDiskWhenReleased) {
   EXPECT_EQ(test_store.disk.get_used_bytes(), 0);
 }
 
+TEST_F(RunStoreTest, RefusesToSpillPastHardLimit) {
+  RunStore strict_store(test_store.disk, 1000, 10'000);
+  const std::shared_ptr<StoredRun> large_run = strict_store.add_run(*run->load_run());
+  EXPECT_THROW(strict_store.spill_if_over_limit(*large_run), StorageError);
+}
+
 TEST_F(RunStoreTest, SliceIsEqualBeforeAndAfterSpill) {
   const PrefixInterval interval{keys[7000], keys[7099]};
   const StoredRun::LoadedSlice resident = run->load_slice(interval);

@@ -100,10 +100,15 @@ bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
 // The trace searches backward from one position to the nearest retained depth. Returns the
 // greatest distance at which that search is estimated to be small, and smaller than a depth.
 std::uint64_t choose_trace_interval(const wire::SearchState& state,
-                                    const wire::RoundSummary& summary, const SearchTuning& tuning) {
+                                    const wire::RoundSummary& summary,
+                                    const AttemptContext& context) {
+  const SearchTuning& tuning = context.node.tuning;
   constexpr std::uint64_t kMaxTraceSize = 20'000;
   const std::uint64_t frontier_size = get_frontier_size(state);
-  const std::uint64_t branching = get_sum(summary.counters(), kSuccessorCounter) / frontier_size;
+  // The search generates about one in five of a parking position's neighbors; the trace all.
+  const std::uint64_t neighbor_factor = context.puzzle.kind == PuzzleKind::kParking ? 5 : 1;
+  const std::uint64_t branching =
+      neighbor_factor * get_sum(summary.counters(), kSuccessorCounter) / frontier_size;
   const std::uint64_t size_limit = std::clamp<std::uint64_t>(frontier_size, 100, kMaxTraceSize);
   std::uint64_t interval = 1;
   // The estimate is the number of multisets of `interval` moves.
@@ -125,7 +130,7 @@ void schedule_saves(wire::SearchState& state, const wire::RoundSummary& summary,
   if (!context.puzzle.goals.empty() && state.goal_count() == 0) {
     const auto& layers = state.trace_layers();
     const std::uint64_t retained_depth = layers.empty() ? 0 : layers.rbegin()->depth();
-    const std::uint64_t interval = choose_trace_interval(state, summary, context.node.tuning);
+    const std::uint64_t interval = choose_trace_interval(state, summary, context);
     state.set_saves_trace_layer(state.depth() > retained_depth + interval);
     if (state.saves_trace_layer()) describe_set(*state.add_trace_layers(), 0);
   }
