@@ -130,7 +130,7 @@ class ReplicatedJobService final : public JobService {
     read_page(cursor, std::clamp<std::size_t>(page_size, 1, kMaxPageSize),
               forward_errors<Page>(callback, [this, callback](const Page& page) {
                 scheduler_.add_progress(
-                    convert_to_jobs(page.records),
+                    convert_to_jobs(page.list_records_in_range()),
                     [callback, cursor = page.next_cursor](std::vector<Job> jobs) {
                       callback(JobPage{std::move(jobs), cursor});
                     });
@@ -200,6 +200,19 @@ class ReplicatedJobService final : public JobService {
   struct Page {
     std::vector<Record> records;
     std::string next_cursor;
+    ListKey bound;                    // Exclusive upper bound.
+    std::optional<ListKey> last_key;  // Inclusive lower bound; absent on the last page.
+
+    // Omits a record that only a node's stale submission time has placed on this page.
+    [[nodiscard]] std::vector<Record> list_records_in_range() const {
+      std::vector<Record> selected = records;
+      std::erase_if(selected, [this](const Record& record) {
+        if (!record) return true;
+        const ListKey key{record->submitted_at_us, record->id};
+        return key >= bound || key < last_key;
+      });
+      return selected;
+    }
   };
 
   void handle_readiness_change() {
@@ -251,12 +264,14 @@ class ReplicatedJobService final : public JobService {
     if (!bound) return reject_argument(callback, "cursor is not the next_cursor of a page");
     replicator_.list_keys_before(
         *bound, page_size + 1,
-        [this, page_size, callback](std::optional<std::vector<ListKey>> keys) {
+        [this, page_size, callback, bound = *bound](std::optional<std::vector<ListKey>> keys) {
           if (!keys) return callback(create_unavailable_error(context_));
-          std::string next_cursor;
+          Page page;
+          page.bound = bound;
           if (keys->size() > page_size) {
             keys->pop_back();
-            next_cursor = format_cursor(keys->back());
+            page.last_key = keys->back();
+            page.next_cursor = format_cursor(keys->back());
           }
           // Nodes can hold concurrent submissions of one job, with different times.
           std::vector<JobId> ids;
@@ -264,10 +279,11 @@ class ReplicatedJobService final : public JobService {
             if (std::ranges::find(ids, key.id) == ids.end()) ids.push_back(key.id);
           }
           replicator_.read_records(
-              ids, require_majority(callback,
-                                    [callback, next_cursor](const std::vector<Record>& records) {
-                                      callback(Page{records, next_cursor});
-                                    }));
+              ids, require_majority(callback, [callback, page](const std::vector<Record>& records) {
+                Page result = page;
+                result.records = records;
+                callback(std::move(result));
+              }));
         });
   }
 

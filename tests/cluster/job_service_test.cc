@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster/job_record.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace neroli {
@@ -151,6 +152,28 @@ TEST(JobServiceTest, ListsEveryAcceptedJobNewestFirstOnANodeThatMissedThem) {
   EXPECT_EQ(cursor, "");
   EXPECT_EQ(get_error(cluster.call_service<JobPage>(2, &JobService::list_jobs, "1.zz", 2)),
             ServiceErrorCode::kInvalidArgument);
+}
+
+TEST(JobServiceTest, ListsAJobOnceWhileANodeHoldsAnotherSubmissionTime) {
+  for (const std::int64_t offset_us : {-1'000'000'000, 1'000'000'000}) {
+    TestCluster cluster(3);
+    const Job older = cluster.solve_job(0, "first");
+    const Job newer = cluster.solve_job(0, "second");
+    cluster.simulator.run_for(2s);
+    cluster.simulator.get_network().partition_nodes({1}, LinkState::kReset);
+    StoredRecord stale = cluster.get_store(2).read_record(parse_job_id(older.id).value()).value();
+    stale.submitted_at_us += offset_us;
+    cluster.get_store(2).write_records({stale});
+
+    std::vector<std::string> listed_ids;
+    JobPage page;
+    do {
+      page =
+          get_value(cluster.call_service<JobPage>(0, &JobService::list_jobs, page.next_cursor, 1));
+      for (const Job& job : page.jobs) listed_ids.push_back(job.id);
+    } while (!page.next_cursor.empty());
+    EXPECT_THAT(listed_ids, testing::ElementsAre(newer.id, older.id)) << "offset_us=" << offset_us;
+  }
 }
 
 TEST(JobServiceTest, ImportsAnExportIntoASmallerCluster) {
