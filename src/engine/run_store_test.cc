@@ -37,7 +37,7 @@ TEST_F(RunStoreTest, SpilledRunKeepsItsKeysAndFreesDiskWhenReleased) {
 }
 
 TEST_F(RunStoreTest, RefusesToSpillPastHardLimit) {
-  RunStore strict_store(test_store.disk, 1000, 10'000);
+  RunStore strict_store(*test_store.file_system, 1000, 10'000);
   const std::shared_ptr<StoredRun> large_run = strict_store.add_run(*run->load_run());
   EXPECT_THROW(strict_store.spill_if_over_limit(*large_run), StorageError);
 }
