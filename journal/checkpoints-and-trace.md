@@ -39,7 +39,23 @@ there, about the time that it takes to notice a silent machine.
 One machine of 600 destroyed at depth 135, near the widest: noticed by a ping, resumed at depth 132
 after another 33 ms, 8.7% of the positions expanded again, 30.8 s against 22.5 to 27.2 s.
 
+Three later runs repeated 8.2, 8.7 and 20.3%. The last is about two checkpoint intervals; it was not
+diagnosed. The time rule, not the 7% rule, decides at that width.
+
+On nine local nodes a loss repeated 10.8 to 13.2%, because the decision ignored the depth in progress
+and so came every third depth. It now counts that depth; `promise-check.md` has the later figures.
+
 With 299 of 600 gone, some shard has lost both copies almost surely, and the search restarts at
 depth 0: 50.8 s, of which 13 s before the cut, about 7 s to elect and restart, and 30 s on 300
 machines. Erasure codes that survive half of the nodes would cost every fault-free run more than
 that.
+
+## Memory that cannot spill
+
+`parking-slide-2g` on three nodes of 64 MiB peaked at 66 MiB, because the indices of spilled runs stay
+in memory. A node past a hard limit now reports a lack of capacity, and that job fails with its cause.
+On four nodes of 128 MiB it completes at 92 MiB.
+
+The trace interval came from the successor counter, which for parking omits four in five neighbors, so
+the trace reached 291,000 positions instead of 20,000. The estimate now multiplies by five for parking.
+That retains more depths; its cost was not measured by itself.

@@ -64,6 +64,16 @@ Search is about a quarter of it. The rest is the barrier: the slowest of 600 sha
 takes about twice the mean at each depth, and any link's stall stops everyone. Removing that needs
 members that run a depth ahead on ranges whose inputs are complete, which this design does not do.
 
+## The width is too large for medium depths
+
+Later runs of `sliding-step-40g` with four stages took 24.6 to 27.1 s on other machines, with 9.3 to
+12.2 s of exchange, so the 22.5 s above was a good run, and the gain of four stages is not established.
+
+`sliding-step-2g` takes 11.5 s on 600 machines and 8.0 s on 64: search falls from 3.3 to 0.8 s, but
+exchange rises from about 2 to 8.5 s. The width rule (40,000 positions per thread, widening fourfold)
+ignores the stalls. A rule that uses the measured round time is the next thing to try; it should also
+shorten the roughly 100 medium depths of the 40-billion job.
+
 ## Thin depths
 
 A thread switch costs more than a depth of 100 positions, so one worker runs consecutive thin depths

@@ -83,7 +83,9 @@ was the slowest at one sampled depth, just after it joined. Its real slowdown wa
 
 Those figures weight a depth by its mean per node, so the few depths in which the search widens from
 1 to 8 nodes count as much as wide ones. The reported statistic now weights a depth by its
-positions, which gives lower figures for the same run; they are not comparable with this page.
+positions. The guess that this would lower it was wrong: `sliding-skewed` on 64 machines gave 1.44
+to 1.52 before that change and the finer ranges, and 1.40 to 1.48 after both. The excess is in the
+wide depths, and its cause is not isolated.
 
 Not tried: work stealing inside a depth. A block's input is about 5 bytes per position, which costs
 as much CPU to send and receive on these machines as to search.
