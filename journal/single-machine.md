@@ -1,0 +1,71 @@
+# The engine's overhead on one machine
+
+**Problem.** `sliding-step-2g` took 11 s on 32 cores, against a target of 7 s, and 32 cores gave only 17
+times the rate of one. `docs/performance.md` describes the idle and the busy machine.
+
+## Where the time goes
+
+Wrong guess: I expected the loss in task hand-off, page faults and the allocator. A system-wide profile on
+the idle machine (db20d2b) shows the compute threads running for 94 to 95% of the job. In a profile of
+`parking-slide-2g` on the busy one, the event thread has 0.7% of the CPU time and the workers' system
+time 3.6%.
+
+Most of the loss is the machine's. With 32 independent one-core processes, each ran at 68% and 72% of the
+rate of one alone, in two sessions.
+
+On one core, the product took 1.02 times the CPU time of `search_benchmark` on `sliding-step-100m` and 1.07
+times on `parking-slide-70m` (medians of five alternating pairs on the busy machine; single pairs range
+from 0.92 to 1.58). Parking has 0.1 to 0.2 s more system time.
+
+## Serial work between depths
+
+CPU seconds of the event thread while no task runs, for `sliding-step-2g` with 32 threads on the busy
+machine. One run each; the changes are cumulative.
+
+| change | tasks | planning | freeing runs | peak MiB |
+| --- | ---: | ---: | ---: | ---: |
+| before (8af589f) | 29,450 | 0.49 | 0.27 | 1,083 |
+| a task owns its input runs, and frees them on its worker (d97717a) | 29,457 | 0.52 | 0.00 | 996 |
+| the smallest task is 1/40 of a worker's load; tasks take 3/4, not 1/2, of a worker's remaining share (673ccb1) | 19,035 | 0.40 | 0.00 | 979 |
+| a run inside one task is assigned by its bounds (d97717a) | 19,065 | 0.38 | 0.00 | |
+
+That halves the serial work, but **the wall time on the idle machine did not change beyond the noise**:
+
+| three alternating runs, s | `sliding-step-2g` | `parking-slide-2g` |
+| --- | --- | --- |
+| before | 9.31 to 9.47 | 6.25 to 6.40 |
+| task sizes alone | 9.29 to 9.54 | 6.25 to 6.54 |
+| all three | 9.15 to 9.41 | 6.29 to 6.57 |
+| all three, compiled with clang 19 | 8.87 to 9.08 | 5.70 to 6.18 |
+
+The gain is memory: 980 to 891 MiB and 1,496 to 1,296 MiB. clang is 3 to 4% faster in the median. It was
+not adopted, because the release build and the cluster measurements use g++.
+
+## Constants that were not changed
+
+One run each, in this order, on the idle machine at e3edde2. The host's contention fell during the
+series, so the last rows are flattered: the 3/4 share above came from here and gained nothing.
+
+| setting | `sliding-step-2g`, s | `parking-slide-2g`, s |
+| --- | ---: | ---: |
+| defaults | 10.98 | 7.63 |
+| blocks of 16 Ki words, not 32 Ki, for the 512 KiB L2 | 11.70 | 7.53 |
+| blocks of 8 Ki words | 11.22 | 7.21 |
+| 64 Ki cross-block successors per sort, not 256 Ki | 11.45 | 7.40 |
+| tasks of at least 100,000 keys, not 24,000 | 10.61 | 7.39 |
+| tasks take 4/5 of the remaining share | 10.65 | 7.00 |
+| tasks of at most 8 M keys, not 2 M | 10.25 | 6.85 |
+
+The last one deserves an alternating test. It was left out because a task's successors are sent when it
+ends, and the effect of that on a cluster is not measured.
+
+## Memory limits
+
+No run exceeded `--memory` (one run each, 5e011d2):
+
+| workload | nodes × threads | limit, MiB | peak, MiB |
+| --- | --- | ---: | ---: |
+| `parking-slide-2g` | 4 × 2 | 128 | 96 |
+| `parking-slide-2g` | 1 × 16 | 512 | 361 |
+| `sliding-step-2g` | 1 × 8 | 128 | 103 |
+| `untuned-sliding-wide-key` | 2 × 4 | 64 | 43 |
