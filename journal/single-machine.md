@@ -11,7 +11,7 @@ the idle machine (db20d2b) shows the compute threads running for 94 to 95% of th
 time 3.6%.
 
 Most of the loss is the machine's. With 32 independent one-core processes, each ran at 68% and 72% of the
-rate of one alone, in two sessions.
+rate of one alone, in two benchmarks.
 
 On one core, the product took 1.02 times the CPU time of `search_benchmark` on `sliding-step-100m` and 1.07
 times on `parking-slide-70m` (medians of five alternating pairs on the busy machine; single pairs range
