@@ -50,6 +50,31 @@ and `sliding-step-2g`, beside 4 clients with small jobs. Nothing was repeated un
 has 32 cores and was shared, so the times do not compare; "Load" is its load average at the start. For
 `random`, "Recoveries" counts the jobs that had one.
 
+### Final check, with new seeds
+
+The damage in `damage-trace` caused no recovery this time, so only seed 202 exercises that rollback.
+The scenarios that are absent here ran only on earlier commits.
+
+| Commit | Scenario | Seed | Load | Time | Recoveries | Expanded again | Peak RSS | Requests | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10788c2 | `lose-minority` | 901 | 32 | 49.1 s | 1 | 55.8% | 148 MiB | 2,876 | 0 |
+| 10788c2 | `random --workload sliding-step-100m --memory 128 --rounds 2 --fault-seconds 3 --clients 8 --delay 0.05 --medium 1` | 902 | 26 |  | 10 jobs |  | 60 MiB | 4,623 | 0 |
+| 10788c2 | `partition` | 903 | 20 | 39.2 s | 1 | 55.8% | 165 MiB | 1,154 | 0 |
+| 10788c2 | `kill-periodically` | 904 | 20 | 88.2 s | 14 | 79.0% | 248 MiB | 3,991 | 0 |
+| 10788c2 | `kill-all` | 905 | 684 | 18.4 s | 1 | 2.7% | 113 MiB | 1,255 | 0 |
+| 10788c2 | `lose-worker` | 906 | 427 | 21.1 s | 1 | 9.1% | 144 MiB | 1,433 | 0 |
+| 10788c2 | `driver-during-commit` | 907 | 249 | 16.4 s | 0 | 0.0% | 101 MiB | 787 | 0 |
+| 10788c2 | `damage-spill --memory 128` | 908 | 187 | 22.5 s | 3 | 13.2% | 89 MiB | 1,586 | 0 |
+| 10788c2 | `damage-trace --workload parking-slide-2g --memory 256` | 909 | 115 | 14.6 s | 0 | 0.0% | 131 MiB | 862 | 0 |
+| 10788c2 | `pause-coordinator` | 910 | 87 | 20.1 s | 1 | 7.8% | 149 MiB | 1,092 | 0 |
+| 10788c2 | `coordinator-during-commit` | 911 | 55 | 15.6 s | 0 | 0.0% | 105 MiB | 769 | 0 |
+| 10788c2 | `minority-after-commit` | 912 | 41 | 21.9 s | 0 | 0.0% | 106 MiB | 989 | 0 |
+| 10788c2 | `rolling-restart` | 913 | 36 | 29.0 s | 9 | 49.5% | 137 MiB | 1,837 | 0 |
+| 10788c2 | `driver-before-commit` | 914 | 21 | 17.2 s | 1 | 6.1% | 103 MiB | 1,281 | 0 |
+| 10788c2 | `coordinator-before-commit` | 915 | 20 | 29.4 s | 1 | 6.0% | 113 MiB | 1,970 | 0 |
+
+### Earlier commits
+
 | Commit | Scenario | Seed | Load | Time | Recoveries | Expanded again | Peak RSS | Requests | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | f0a0a10 | `no-fault` | 101 | 236 | 39.6 s | 0 | 0.0% | 127 MiB | 1,878 | 0 |
