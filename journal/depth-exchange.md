@@ -78,3 +78,8 @@ shorten the roughly 100 medium depths of the 40-billion job.
 
 A thread switch costs more than a depth of 100 positions, so one worker runs consecutive thin depths
 in a loop. `parking-deep` (3,115 depths) takes 0.16 to 0.2 s on any cluster size.
+
+## 1,000 processes
+
+On an idle 32-core machine, `sliding-step-2g` on 1,000 node processes took 48 s and 8.5 bytes per position.
+An earlier run, on 20 cores shared with builds, was cancelled at its 90 s timeout with 98.8% counted.
