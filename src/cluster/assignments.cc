@@ -21,6 +21,14 @@ constexpr Duration kOrphanCheckTimeout = milliseconds(500);
 
 }  // namespace
 
+Record change_driver(const StoredRecord& record, const ProcessId& driver) {
+  stored::JobRecord fields = parse_fields(record);
+  fields.set_generation(fields.generation() + 1);
+  fields.set_driver_id(driver.node_id);
+  fields.set_driver_boot_id(driver.boot_id);
+  return encode_record(std::move(fields), RecordState::kSubmitted);
+}
+
 void Assignments::observe_record(const Record& record) {
   if (const auto found = assignments_.find(record->id); found != assignments_.end()) {
     const Assignment& previous = found->second;
@@ -107,7 +115,10 @@ void Assignments::reassign_orphaned_jobs() {
                            for (const ProcessId& suspect : suspects) {
                              const auto jobs = jobs_by_driver_.find(suspect);
                              if (jobs == jobs_by_driver_.end()) continue;
-                             if (boot_ids[suspect.node_id] == suspect.boot_id) continue;
+                             if (boot_ids[suspect.node_id] == suspect.boot_id ||
+                                 membership_.is_process_ready(suspect.node_id, suspect.boot_id)) {
+                               continue;
+                             }
                              ids.insert(ids.end(), jobs->second.begin(), jobs->second.end());
                            }
                            reassign_jobs(std::move(ids));
@@ -122,11 +133,7 @@ void Assignments::reassign_jobs(std::vector<JobId> ids) {
       const Assignment* assignment = find_assignment(id);
       if (assignment == nullptr || !is_responsible_for_orphans()) continue;
       const ProcessId& driver = drivers[records.size() % drivers.size()];
-      stored::JobRecord fields = parse_fields(*assignment->record);
-      fields.set_generation(fields.generation() + 1);
-      fields.set_driver_id(driver.node_id);
-      fields.set_driver_boot_id(driver.boot_id);
-      records.push_back(encode_record(std::move(fields), RecordState::kSubmitted));
+      records.push_back(change_driver(*assignment->record, driver));
     }
     if (!records.empty()) {
       record_probe("scheduler_jobs_reassigned");

@@ -19,6 +19,9 @@ struct ProcessId {
   auto operator<=>(const ProcessId&) const = default;
 };
 
+// Returns the next generation of a submitted `record`, which names `driver`.
+Record change_driver(const StoredRecord& record, const ProcessId& driver);
+
 // The unfinished jobs of the whole cluster, each with the driver that its record names. On the
 // coordinator, it gives the jobs of a driver that is gone to other nodes.
 class Assignments {

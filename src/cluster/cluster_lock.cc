@@ -16,7 +16,17 @@ constexpr Duration kHandoverPeriod = milliseconds(500);
 }  // namespace
 
 void ClusterLock::request_lock(const JobId& job_id, std::function<void()> on_granted) {
-  tickets_[job_id] = {++sequence_, environment_.clock->get_time(), std::move(on_granted)};
+  if (const auto found = tickets_.find(job_id);
+      found != tickets_.end() && !found->second.on_granted) {
+    found->second.grant_timer = environment_.clock->start_timer({}, std::move(on_granted));
+    return;
+  }
+  tickets_[job_id] = {++sequence_, environment_.clock->get_time(), std::move(on_granted), nullptr};
+  send_tickets();
+}
+
+void ClusterLock::inherit_lock(const JobId& job_id) {
+  tickets_[job_id] = {++sequence_, environment_.clock->get_time(), nullptr, nullptr};
   send_tickets();
 }
 

@@ -21,8 +21,10 @@ class ClusterLock {
   ClusterLock(Environment& environment, Gatherer& gatherer, const Membership& membership)
       : environment_(environment), gatherer_(gatherer), membership_(membership) {}
 
-  // Replaces an earlier request of the job. `on_granted` never runs inside the call.
+  // Replaces an ungranted request of the job. `on_granted` never runs inside the call.
   void request_lock(const JobId& job_id, std::function<void()> on_granted);
+  // Takes the grant of the job's previous driver, without waiting for a coordinator.
+  void inherit_lock(const JobId& job_id);
   // Also withdraws a request that is not granted. Does nothing if the job has none.
   void release_lock(const JobId& job_id);
   // Returns the number of this node's jobs that hold the lock or wait for it.
@@ -36,7 +38,8 @@ class ClusterLock {
   struct Ticket {
     std::uint64_t number = 0;
     TimePoint request_time;
-    std::function<void()> on_granted;  // Empty once granted.
+    std::function<void()> on_granted;    // Empty once granted.
+    std::unique_ptr<Timer> grant_timer;  // Answers a request for an inherited grant.
   };
   struct QueuedTicket {
     TimePoint request_time;

@@ -278,6 +278,9 @@ void Membership::finish_campaign(const GatherReplies& replies, bool is_won) {
   coordinator_ = std::make_shared<Coordinator>(environment_, gatherer_, ballot, states,
                                                [this] { step_down(); });
   coordinator_->request_heartbeat();
+  // The first heartbeat carries no states, and a job that resumes here must not wait for the lost
+  // coordinator.
+  set_view(std::move(states));
 }
 
 void Membership::step_down() {

@@ -62,6 +62,8 @@ Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& 
       replicator_(replicator),
       assignments_(assignments),
       cluster_lock_(context.environment, context.gatherer, membership),
+      handover_(context, membership, replicator, assignments,
+                std::bind_front(&Scheduler::take_over_job, this)),
       search_(create_search(context.environment, context.gatherer, *this)) {
   context.gatherer.set_handler(
       GatherService::kScheduler,
@@ -78,18 +80,27 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   const auto found = jobs_.find(id);
   if (assignment != nullptr && assignment->driver == self) {
     if (found != jobs_.end()) return;
-    jobs_.emplace(id, DrivenJob{assignment->record, submission_time});
+    jobs_.emplace(id, DrivenJob{assignment->record, submission_time, std::nullopt});
     queue_.insert({assignment->record->submitted_at_us, id});
     return schedule_starts();
   }
   if (found == jobs_.end()) return;
   queue_.erase({found->second.record->submitted_at_us, id});
   jobs_.erase(found);
+  cluster_lock_.release_lock(id);
   if (running_ids_.erase(id) == 0) return;
   record_probe("scheduler_search_stopped");
-  cluster_lock_.release_lock(id);
   search_->stop_search(format_job_id(id));
   schedule_starts();
+}
+
+void Scheduler::take_over_job(const Record& record, NodeId lost_driver_id) {
+  observe_record(record, std::nullopt);
+  const auto found = jobs_.find(record->id);
+  if (found == jobs_.end()) return;
+  found->second.lost_driver_id = lost_driver_id;
+  cluster_lock_.inherit_lock(record->id);
+  commit_record(record, {});
 }
 
 void Scheduler::handle_view_update() {
@@ -113,14 +124,16 @@ void Scheduler::start_searches() {
          running_ids_.size() <
              slot_count + std::min(cluster_lock_.get_request_count(), kMaxExemptSearchCount)) {
     const JobId id = queue_.extract(queue_.begin()).value().id;
-    const stored::JobRecord fields = parse_fields(*jobs_.at(id).record);
+    const DrivenJob& job = jobs_.at(id);
+    const stored::JobRecord fields = parse_fields(*job.record);
     running_ids_.insert(id);
     ++context_.metrics.searches_started;
     search_->start_search({.job_id = format_job_id(id),
                            .canonical_puzzle = fields.canonical_puzzle(),
                            .max_positions = fields.max_positions(),
                            .find_hardest_start = fields.find_hardest_start(),
-                           .is_resumed = fields.generation() > 0});
+                           .is_resumed = fields.generation() > 0,
+                           .lost_driver_id = job.lost_driver_id});
   }
   has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;
   context_.metrics.running_search_count = running_ids_.size();
@@ -144,6 +157,13 @@ void Scheduler::request_cluster(const std::string& job_id, std::function<void()>
 
 void Scheduler::release_cluster(const std::string& job_id) {
   if (const std::optional<JobId> id = parse_job_id(job_id)) cluster_lock_.release_lock(*id);
+}
+
+void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,
+                               std::uint64_t attempt_id) {
+  if (const std::optional<JobId> id = parse_job_id(job_id)) {
+    handover_.request_handover(*id, driver_id, attempt_id);
+  }
 }
 
 bool Scheduler::is_job_ended(const std::string& job_id) {
@@ -181,16 +201,16 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
   if (queue_.empty() && running_ids_.size() <= cluster_lock_.get_request_count()) {
     has_backlog_ = false;
   }
-  commit_outcome(encode_record(std::move(fields), state),
-                 has_backlog_ ? kOutcomeBatchDelay : Duration::zero());
+  commit_record(encode_record(std::move(fields), state),
+                has_backlog_ ? kOutcomeBatchDelay : Duration::zero());
   schedule_starts();
 }
 
-void Scheduler::commit_outcome(const Record& record, Duration max_delay) {
+void Scheduler::commit_record(const Record& record, Duration max_delay) {
   replicator_.write_records({record}, max_delay, [this, record](const auto& committed) {
     if (committed) return;
     record_probe("scheduler_outcome_commit_retried");
-    context_.timers.run_after(kCommitRetryDelay, [this, record] { commit_outcome(record, {}); });
+    context_.timers.run_after(kCommitRetryDelay, [this, record] { commit_record(record, {}); });
   });
 }
 
@@ -199,6 +219,7 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
   const auto request = parse_message<wire::SchedulerRequest>(payload);
   if (request.has_lock_tickets()) cluster_lock_.handle_tickets(origin, request.lock_tickets());
   if (request.has_lock_grant()) cluster_lock_.handle_grant(request.lock_grant());
+  if (request.has_handover()) handover_.handle_request(origin, request.handover());
   if (!request.has_progress()) return reply({});
   wire::ProgressReply message;
   for (const JobId& id : running_ids_) {

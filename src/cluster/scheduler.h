@@ -10,6 +10,7 @@
 
 #include "cluster/assignments.h"
 #include "cluster/cluster_lock.h"
+#include "cluster/driver_handover.h"
 #include "cluster/job_service.h"
 #include "engine/search_service.h"
 
@@ -35,6 +36,8 @@ class Scheduler final : public SearchHost {
   std::vector<NodeId> list_live_nodes() override;
   void request_cluster(const std::string& job_id, std::function<void()> on_granted) override;
   void release_cluster(const std::string& job_id) override;
+  void replace_driver(const std::string& job_id, NodeId driver_id,
+                      std::uint64_t attempt_id) override;
   bool is_job_ended(const std::string& job_id) override;
   void complete_search(const std::string& job_id, SearchOutcome outcome) override;
   void fail_search(const std::string& job_id, std::string error) override;
@@ -43,21 +46,24 @@ class Scheduler final : public SearchHost {
   struct DrivenJob {
     Record record;
     std::optional<TimePoint> submission_time;
+    std::optional<NodeId> lost_driver_id;
   };
 
   void handle_request(NodeId origin, const std::string& payload,
                       const std::function<void(std::string)>& reply);
+  void take_over_job(const Record& record, NodeId lost_driver_id);
   void schedule_starts();
   void start_searches();
   void finish_search(const std::string& job_id, RecordState state,
                      const std::function<void(stored::JobRecord&)>& set_outcome);
-  void commit_outcome(const Record& record, Duration max_delay);
+  void commit_record(const Record& record, Duration max_delay);
 
   RecordContext context_;
   Membership& membership_;
   Replicator& replicator_;
   Assignments& assignments_;
   ClusterLock cluster_lock_;
+  DriverHandover handover_;
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
   std::set<ListKey> queue_;
   std::set<JobId> running_ids_;

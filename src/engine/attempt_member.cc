@@ -10,11 +10,13 @@
 namespace neroli {
 
 AttemptMember::AttemptMember(Environment& environment, const NodeResources& node,
-                             ShardStore& shard_store, std::string job_id, NodeId driver_id,
-                             wire::Invite invite, std::shared_ptr<JobCounters> counters)
+                             ShardStore& shard_store, SearchHost& host, std::string job_id,
+                             NodeId driver_id, wire::Invite invite,
+                             std::shared_ptr<JobCounters> counters)
     : environment_(environment),
       node_(node),
       shard_store_(shard_store),
+      host_(host),
       job_id_(std::move(job_id)),
       driver_id_(driver_id),
       invite_(std::move(invite)),
@@ -50,6 +52,10 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   table_ = nullptr;
   tick_timer_ = nullptr;
   unread_frames_.clear();
+  if (failure.cause() == wire::FAILURE_CAUSE_LINK && failure.reporter_id() == node_.node_id &&
+      failure.suspect_id() == driver_id_ && driver_id_ != node_.node_id) {
+    host_.replace_driver(job_id_, driver_id_, invite_.attempt_id());
+  }
   if (observer_ != nullptr) observer_->handle_failure(failure);
 }
 

@@ -11,6 +11,7 @@
 #include "engine/attempt_links.h"
 #include "engine/member_table.h"
 #include "engine/round_exchange.h"
+#include "engine/search_service.h"
 #include "engine/shard_store.h"
 #include "engine/speed_estimate.h"
 
@@ -34,7 +35,7 @@ class AttemptObserver {
 class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
  public:
   AttemptMember(Environment& environment, const NodeResources& node, ShardStore& shard_store,
-                std::string job_id, NodeId driver_id, wire::Invite invite,
+                SearchHost& host, std::string job_id, NodeId driver_id, wire::Invite invite,
                 std::shared_ptr<JobCounters> counters);
 
   // Throws InputError if the invitation's puzzle is invalid.
@@ -91,6 +92,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   Environment& environment_;
   const NodeResources& node_;
   ShardStore& shard_store_;
+  SearchHost& host_;
   std::string job_id_;
   NodeId driver_id_;
   wire::Invite invite_;

@@ -14,6 +14,7 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxTimelineSize = 1000;
+constexpr std::size_t kLostPeerCountToResign = 3;
 constexpr Duration kInviteInterval = std::chrono::seconds(1);
 constexpr Duration kCapacityRetryDelay = std::chrono::seconds(30);
 constexpr const char* kWaitingForTurn = "another large job is using the cluster";
@@ -284,6 +285,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   if (state.progress() > max_progress_) {
     max_progress_ = state.progress();
     failed_attempt_count_ = 0;
+    lost_peer_ids_.clear();
     have_all_disks_failed_ = false;
   }
   if (state.saves_checkpoint()) {
@@ -344,12 +346,24 @@ void JobDriver::handle_failure(const wire::Failure& failure) {
     return;
   }
   exclusions_.record_failure(failure, environment_.clock->get_time());
+  resign_if_faulty(failure);
   // A corrupt shard is removed when it is read, so a second failure means that all copies are bad.
   if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failed_attempt_count_ > 1) {
     rejected_checkpoint_ids_.insert(attempt_->checkpoint_id);
   }
   const std::uint32_t backoff_factor = std::min(failed_attempt_count_++, 20U);
   schedule_recovery(tuning_.tick_interval * backoff_factor / 4);
+}
+
+// When the links to several peers fail in turn, the likelier cause is their common end.
+void JobDriver::resign_if_faulty(const wire::Failure& failure) {
+  std::set<NodeId> link_ends{failure.reporter_id(), failure.suspect_id()};
+  if (failure.cause() != wire::FAILURE_CAUSE_LINK || link_ends.erase(environment_.node_id) == 0)
+    return;
+  lost_peer_ids_.merge(link_ends);
+  if (lost_peer_ids_.size() < kLostPeerCountToResign) return;
+  host_.replace_driver(request_.job_id, environment_.node_id,
+                       attempt_->invite_call.invite().attempt_id());
 }
 
 void JobDriver::handle_disk_failure(const wire::Failure& failure) {

@@ -70,6 +70,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
   [[nodiscard]] bool is_checkpoint_due() const;
   void start_trace();
+  void resign_if_faulty(const wire::Failure& failure);
   void handle_disk_failure(const wire::Failure& failure);
   void schedule_recovery(Duration delay);
   void complete_if_ready();
@@ -94,6 +95,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::set<std::uint64_t> rejected_checkpoint_ids_;
   std::set<NodeId> diskless_node_ids_;
   std::uint32_t failed_attempt_count_ = 0;  // Since the search last passed max_progress_.
+  std::set<NodeId> lost_peer_ids_;          // Since then, links between these and this node failed.
   std::uint64_t max_progress_ = 0;
   bool have_all_disks_failed_ = false;  // Since the search last passed max_progress_.
   std::unique_ptr<Timer> timer_;

@@ -18,9 +18,11 @@ NodeResources create_resources(const Environment& environment, const SearchTunin
 
 }  // namespace
 
-SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, const SearchTuning& tuning)
+SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, SearchHost& host,
+                       const SearchTuning& tuning)
     : environment_(environment),
       gatherer_(gatherer),
+      host_(host),
       resources_(create_resources(environment, tuning)),
       shard_store_(environment, resources_) {
   for (const Channel channel : {Channel::kSearchControl, Channel::kSearchData}) {
@@ -49,8 +51,9 @@ std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_
                                                          const wire::Invite& invite) {
   if (!members_.contains(invite.attempt_id())) {
     end_attempt(std::exchange(jobs_[job_id].attempt_ids[driver_id], invite.attempt_id()));
-    members_[invite.attempt_id()] = std::make_shared<AttemptMember>(
-        environment_, resources_, shard_store_, job_id, driver_id, invite, get_counters(job_id));
+    members_[invite.attempt_id()] =
+        std::make_shared<AttemptMember>(environment_, resources_, shard_store_, host_, job_id,
+                                        driver_id, invite, get_counters(job_id));
   }
   return members_.at(invite.attempt_id());
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/attempt_member.h"
+#include "engine/search_service.h"
 #include "engine/shard_store.h"
 #include "runtime/gatherer.h"
 
@@ -17,7 +18,8 @@ namespace neroli {
 // the shards, answers the drivers' calls and dispatches the members' frames.
 class SearchNode {
  public:
-  SearchNode(Environment& environment, Gatherer& gatherer, const SearchTuning& tuning);
+  SearchNode(Environment& environment, Gatherer& gatherer, SearchHost& host,
+             const SearchTuning& tuning);
 
   Environment& get_environment() { return environment_; }
   [[nodiscard]] const NodeResources& get_resources() const { return resources_; }
@@ -54,6 +56,7 @@ class SearchNode {
 
   Environment& environment_;
   Gatherer& gatherer_;
+  SearchHost& host_;
   NodeResources resources_;
   ShardStore shard_store_;
   std::map<std::string, Job> jobs_;

@@ -16,7 +16,7 @@ class NodeSearchService : public SearchService {
   NodeSearchService(Environment& environment, Gatherer& gatherer, SearchHost& host,
                     const SearchTuning& tuning)
       : host_(host),
-        node_(environment, gatherer, tuning),
+        node_(environment, gatherer, host, tuning),
         exclusions_(environment.node_id, tuning.min_exclusion) {
     schedule_sweep();
   }
@@ -24,6 +24,11 @@ class NodeSearchService : public SearchService {
   void start_search(SearchRequest request) override {
     const std::string job_id = request.job_id;
     if (drivers_.contains(job_id)) return;
+    if (const std::optional<NodeId> lost_id = request.lost_driver_id) {
+      exclusions_.record_failure(
+          create_failure(wire::FAILURE_CAUSE_LINK, *lost_id, *lost_id, "the driver was replaced"),
+          node_.get_environment().clock->get_time());
+    }
     const auto driver = std::make_shared<JobDriver>(node_, host_, exclusions_, std::move(request),
                                                     [this, job_id] { drivers_.erase(job_id); });
     drivers_[job_id] = driver;

@@ -21,6 +21,8 @@ struct SearchRequest {
   bool find_hardest_start = false;
   // True if a node may have driven this job before: the search then looks for its checkpoints.
   bool is_resumed = false;
+  // The previous driver, if it may still be listed as live. The search does not wait for it.
+  std::optional<NodeId> lost_driver_id = std::nullopt;
 };
 
 // How one depth spent its time. Durations are means over the nodes that took part.
@@ -74,6 +76,10 @@ class SearchHost {
   // speed depends on that. The turn ends with release_cluster, or with the search.
   virtual void request_cluster(const std::string& job_id, std::function<void()> on_granted) = 0;
   virtual void release_cluster(const std::string& job_id) = 0;
+  // Asks for another driver than `driver_id`: it is silent toward a member of `attempt_id` on this
+  // node, or it is this node and keeps losing its members. The request may have no effect.
+  virtual void replace_driver(const std::string& job_id, NodeId driver_id,
+                              std::uint64_t attempt_id) = 0;
   // Returns true if this node has a complete, cancelled or failed record of the job.
   virtual bool is_job_ended(const std::string& job_id) = 0;
   // Exactly one of these two ends each search that is not stopped.

@@ -41,13 +41,14 @@ const SolvedPuzzle& get_solved_puzzle(const std::string& name,
 
 }  // namespace
 
+const SolvedPuzzle& get_workload(const std::string& name) {
+  return get_solved_puzzle(name, [&] {
+    return read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+  });
+}
+
 const SolvedPuzzle& draw_puzzle(Random& random) {
-  if (random.draw_boolean(0.02)) {
-    const std::string name = random.draw_element(kWorkloadNames);
-    return get_solved_puzzle(name, [&] {
-      return read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
-    });
-  }
+  if (random.draw_boolean(0.02)) return get_workload(random.draw_element(kWorkloadNames));
   const std::uint64_t seed = random.draw_integer(1, kRandomPuzzleCount);
   return get_solved_puzzle(fmt::format("random-{}", seed),
                            [seed] { return generate_random_puzzle(seed); });

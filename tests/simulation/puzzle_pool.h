@@ -19,5 +19,7 @@ struct SolvedPuzzle {
 // Returns one of a fixed pool of random puzzles and small workloads. Each is solved at its first
 // use, and lives until the process ends. Not thread-safe.
 const SolvedPuzzle& draw_puzzle(Random& random);
+// Returns the puzzle of workloads/`name`.toml, in the same way.
+const SolvedPuzzle& get_workload(const std::string& name);
 
 }  // namespace neroli::simulation

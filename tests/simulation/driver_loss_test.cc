@@ -1,0 +1,93 @@
+// Durations are simulated time, so these tests do not depend on the machine's speed.
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+constexpr std::size_t kFaultDepth = 30;
+constexpr Duration kDetectionTime = 1s;
+
+// Members find a silent peer before the coordinator or an election does.
+Scenario create_fast_detection_scenario(std::size_t node_count) {
+  Scenario scenario = create_large_job_scenario(node_count, 1);
+  scenario.tuning.tick_interval = kDetectionTime / (scenario.tuning.max_silent_tick_count + 1);
+  return scenario;
+}
+
+const SolvedPuzzle& get_puzzle() { return get_workload("small-huarong-dao-piece"); }
+
+// Returns the time from now until any node sends the rounds of a new attempt.
+Duration measure_outage(Simulator& simulator) {
+  // Pings and their answers have only a trailer.
+  constexpr std::size_t kMinRoundMessageSize = 100;
+  constexpr Duration kDrainTime = 200ms;
+  const Duration start_time = simulator.get_time();
+  simulator.run_for(kDrainTime);
+  bool is_resumed = false;
+  simulator.get_network().set_message_hook([&](const Message& message) {
+    is_resumed |=
+        message.channel == Channel::kSearchData && message.payload.size() > kMinRoundMessageSize;
+    return MessageAction{};
+  });
+  simulator.run_until([&] { return is_resumed; }, 60s);
+  simulator.get_network().set_message_hook(nullptr);
+  return simulator.get_time() - start_time;
+}
+
+class DriverLossTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(DriverLossTest, ResumesSoonAfterTheMembersFindTheDriverSilent) {
+  for (const bool is_coordinator : {true, false}) {
+    SCOPED_TRACE(testing::Message() << "is_coordinator=" << is_coordinator);
+    const Scenario scenario = create_fast_detection_scenario(GetParam());
+    LargeJob job(scenario, get_puzzle());
+    const NodeId driver_id = (job.get_coordinator_id() + (is_coordinator ? 0 : 1)) % GetParam();
+    job.submit_job(driver_id);
+    job.wait_for_depth(driver_id, kFaultDepth);
+    job.cluster.simulator.power_off_node(driver_id);
+
+    const Duration outage = measure_outage(job.cluster.simulator);
+    EXPECT_LT(outage / 1ms, (kDetectionTime + 400ms) / 1ms);
+    const SearchOutcome outcome = job.wait_for_end((driver_id + 1) % GetParam()).outcome.value();
+    EXPECT_EQ(outcome.result, get_puzzle().result);
+    EXPECT_EQ(outcome.statistics.recoveries, 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(NodeCounts, DriverLossTest, testing::Values(3, 9, 64));
+
+TEST(DriverHandoverTest, CutOffMembersDoNotReplaceTheDriver) {
+  for (NodeId first_id = 1; first_id <= 5; ++first_id) {
+    LargeJob job(create_fast_detection_scenario(9), get_puzzle());
+    job.submit_job(0);
+    job.wait_for_depth(0, kFaultDepth);
+    job.cluster.simulator.get_network().partition_nodes(
+        {first_id, first_id + 1, first_id + 2, first_id + 3});
+    EXPECT_EQ(job.wait_for_end(0).outcome.value().result, get_puzzle().result);
+    job.cluster.simulator.run_for(10s);
+    for (NodeId node_id = 1; node_id < 9; ++node_id) {
+      EXPECT_EQ(job.cluster.get_service(node_id).get_metrics().searches_started, 0)
+          << "first_id=" << first_id << " node_id=" << node_id;
+    }
+  }
+}
+
+TEST(DriverHandoverTest, JobEndsAlthoughItsDriverAnswersOnlyHeartbeatsInTime) {
+  LargeJob job(create_large_job_scenario(40, 1), get_puzzle());
+  job.submit_job(0);
+  job.wait_for_depth(0, kFaultDepth);
+  job.cluster.simulator.get_network().set_message_hook([](const Message& message) {
+    const bool is_delayed =
+        message.channel == Channel::kSearchData && message.sender == 0 && message.receiver != 0;
+    return MessageAction{.extra_delay = is_delayed ? 10s : 0s};
+  });
+  const Duration start_time = job.cluster.simulator.get_time();
+  EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_puzzle().result);
+  EXPECT_LT((job.cluster.simulator.get_time() - start_time) / 1s, 30);
+}
+
+}  // namespace
+}  // namespace neroli::simulation

@@ -1,0 +1,82 @@
+#include "tests/simulation/large_job.h"
+
+#include <spdlog/spdlog.h>
+
+#include <memory>
+#include <optional>
+#include <stdexcept>
+
+namespace neroli::simulation {
+namespace {
+
+constexpr Duration kWaitTimeout = 10min;
+constexpr Duration kPollInterval = 10ms;
+
+// Runs the simulation until `call` has passed a result to its callback.
+template <typename Call>
+ServiceResult<Job> wait_for_result(Simulator& simulator, Call call) {
+  const auto result = std::make_shared<std::optional<ServiceResult<Job>>>();
+  call([result](ServiceResult<Job> value) { *result = std::move(value); });
+  simulator.run_until([&] { return result->has_value(); }, kWaitTimeout);
+  if (!*result) throw std::runtime_error("the job service does not answer");
+  return std::move(**result);
+}
+
+}  // namespace
+
+Scenario create_large_job_scenario(std::size_t node_count, std::uint64_t seed) {
+  Scenario scenario;
+  scenario.options = {.seed = seed, .node_count = node_count, .max_thread_count = 1};
+  scenario.options.connection_timeout = {20s, 30s, 0, 30s};
+  scenario.tuning.positions_per_thread = 1;
+  scenario.tuning.min_task_key_count = 16;
+  scenario.tuning.min_checkpoint_interval = 1ms;
+  scenario.tuning.checkpoint_interval_per_member = 1ms;
+  return scenario;
+}
+
+LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle)
+    : cluster(scenario), puzzle_(puzzle) {
+  spdlog::set_level(spdlog::level::off);
+  cluster.simulator.run_for(5s);
+  for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
+    if (!cluster.get_service(node_id).is_healthy()) {
+      throw std::runtime_error(fmt::format("node {} is not healthy after 5 s", node_id));
+    }
+  }
+}
+
+void LargeJob::submit_job(NodeId node_id) {
+  const ServiceResult<Job> result = wait_for_result(cluster.simulator, [&](const auto& callback) {
+    cluster.get_service(node_id).submit_job({puzzle_.name, puzzle_.canonical_puzzle, "", {}},
+                                            callback);
+  });
+  job_id_ = std::get<Job>(result).id;
+}
+
+Job LargeJob::wait_for_job(NodeId node_id, const std::function<bool(const Job&)>& predicate) {
+  Simulator& simulator = cluster.simulator;
+  const Duration deadline = simulator.get_time() + kWaitTimeout;
+  for (; simulator.get_time() < deadline; simulator.run_for(kPollInterval)) {
+    const ServiceResult<Job> result = wait_for_result(simulator, [&](const auto& callback) {
+      cluster.get_service(node_id).get_job(job_id_, {}, callback);
+    });
+    const Job* job = std::get_if<Job>(&result);
+    if (job != nullptr && predicate(*job)) return *job;
+  }
+  throw std::runtime_error("the job does not reach the expected state");
+}
+
+Job LargeJob::wait_for_depth(NodeId node_id, std::size_t depth) {
+  return wait_for_job(node_id, [depth](const Job& job) {
+    return job.has_ended() || (job.progress && job.progress->depth_histogram.size() > depth);
+  });
+}
+
+Job LargeJob::wait_for_end(NodeId node_id) { return wait_for_job(node_id, &Job::has_ended); }
+
+NodeId LargeJob::get_coordinator_id() {
+  return cluster.get_service(0).get_cluster_status().coordinator_id.value();
+}
+
+}  // namespace neroli::simulation

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "tests/simulation/cluster.h"
+#include "tests/simulation/puzzle_pool.h"
+
+namespace neroli::simulation {
+
+// Returns a scenario with the production timeouts, in which a small puzzle uses many nodes.
+Scenario create_large_job_scenario(std::size_t node_count, std::uint64_t seed);
+
+// One job on a simulated cluster, for tests that inject a particular fault. A method that waits
+// throws std::runtime_error at its timeout.
+class LargeJob {
+ public:
+  // Returns once every node is healthy.
+  LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle);
+
+  // Returns once the job is accepted. `node_id` becomes its driver.
+  void submit_job(NodeId node_id);
+  // Reads the job from `node_id` every 10 ms until it satisfies `predicate`.
+  Job wait_for_job(NodeId node_id, const std::function<bool(const Job&)>& predicate);
+  Job wait_for_depth(NodeId node_id, std::size_t depth);
+  Job wait_for_end(NodeId node_id);
+  NodeId get_coordinator_id();
+
+  Cluster cluster;
+
+ private:
+  const SolvedPuzzle& puzzle_;
+  std::string job_id_;
+};
+
+}  // namespace neroli::simulation
