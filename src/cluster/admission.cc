@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <set>
 #include <utility>
 
 namespace neroli {
@@ -42,7 +43,9 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions,
   }
   const Environment& environment = context_.environment;
   std::vector<std::uint64_t> puzzle_hashes;
+  bool has_client_key = false;
   for (JobSubmission& submission : submissions) {
+    has_client_key |= !submission.idempotency_key.empty();
     if (submission.idempotency_key.empty()) {
       const std::uint64_t first_half = environment.generate_random();
       submission.idempotency_key = fmt::format("{:x}-{:x}-{:x}", environment.boot_id, first_half,
@@ -57,13 +60,15 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions,
                                                    std::move(callback),
                                                    environment.clock->get_time(),
                                                    wall_time.count(),
+                                                   has_client_key,
+                                                   {},
                                                    {}});
   context_.replica.find_complete_records(
       std::move(puzzle_hashes), [this, batch](std::vector<Record> stored_results) {
         batch->stored_results = std::move(stored_results);
         assignments_.choose_drivers(batch->submissions.size(),
                                     [this, batch](const std::vector<ProcessId>& drivers) {
-                                      commit_batch(*batch, drivers);
+                                      propose_batch(batch, drivers);
                                     });
       });
 }
@@ -96,46 +101,69 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   return encode_record(std::move(fields), RecordState::kComplete);
 }
 
-void Admission::commit_batch(const Batch& batch, const std::vector<ProcessId>& drivers) {
-  std::vector<Proposal> proposals;
-  std::map<JobId, Record> new_records;
+void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
+                              const std::vector<ProcessId>& drivers) {
+  std::vector<Record> new_records;
+  std::set<JobId> new_ids;
   std::size_t job_count = 0;
   std::size_t byte_count = 0;
-  for (std::size_t index = 0; index < batch.submissions.size(); ++index) {
-    Proposal& proposal =
-        proposals.emplace_back(Proposal{compute_job_id(batch.submissions[index]), nullptr});
-    if (const auto* assignment = assignments_.find_assignment(proposal.id)) {
-      proposal.record = assignment->record;
-    } else if (context_.replica.get_stored_version(proposal.id).state <= RecordState::kSubmitted) {
-      // An ended record that has arrived here but is synced nowhere yet would read as absent.
-      Record& record = new_records[proposal.id];
-      if (!record) {
-        record = create_record(batch, index, proposal.id, drivers[job_count % drivers.size()]);
-        if (record->version.state == RecordState::kSubmitted) {
-          ++job_count;
-          byte_count += record->bytes.size();
-        }
-      }
-      proposal.record = record;
+  for (std::size_t index = 0; index < batch->submissions.size(); ++index) {
+    const JobId id = compute_job_id(batch->submissions[index]);
+    const auto* assignment = assignments_.find_assignment(id);
+    batch->proposals.push_back({id, assignment != nullptr ? assignment->record : nullptr});
+    // An ended record that has arrived here but is synced nowhere yet would read as absent.
+    if (assignment != nullptr ||
+        context_.replica.get_stored_version(id).state > RecordState::kSubmitted ||
+        !new_ids.insert(id).second) {
+      continue;
+    }
+    new_records.push_back(create_record(*batch, index, id, drivers[job_count % drivers.size()]));
+    if (new_records.back()->version.state == RecordState::kSubmitted) {
+      ++job_count;
+      byte_count += new_records.back()->bytes.size();
     }
   }
-  if (job_count > 0 && (assignments_.get_job_count() + job_count > kMaxQueuedJobCount ||
-                        assignments_.get_byte_count() + byte_count > kMaxQueuedBytes)) {
-    return batch.callback(ServiceError{
+  const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
+  if (job_count > 0 &&
+      (queued_count + job_count > kMaxQueuedJobCount ||
+       assignments_.get_byte_count() + claiming_byte_count_ + byte_count > kMaxQueuedBytes)) {
+    return batch->callback(ServiceError{
         ServiceErrorCode::kQueueFull,
         fmt::format("{} unfinished jobs and {} new ones exceed the limit of {} jobs or {} MiB",
-                    assignments_.get_job_count(), job_count, kMaxQueuedJobCount,
-                    kMaxQueuedBytes >> 20)});
+                    queued_count, job_count, kMaxQueuedJobCount, kMaxQueuedBytes >> 20)});
   }
-  context_.metrics.jobs_submitted += new_records.size();
-  context_.metrics.results_reused += new_records.size() - job_count;
-  // The searches of this node start now, concurrently with the replication.
-  for (const auto& [id, record] : new_records)
+  if (!batch->has_client_key) return commit_batch(*batch, new_records, new_records);
+  claiming_job_count_ += job_count;
+  claiming_byte_count_ += byte_count;
+  claims_.claim_records(new_records, [=, this](const std::optional<std::vector<Record>>& selected) {
+    claiming_job_count_ -= job_count;
+    claiming_byte_count_ -= byte_count;
+    if (!selected) return batch->callback(create_unavailable_error(context_));
+    commit_batch(*batch, new_records, *selected);
+  });
+}
+
+void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_records,
+                             const std::vector<Record>& selected_records) {
+  std::map<JobId, Record> records_by_id;
+  std::size_t job_count = 0;
+  for (std::size_t index = 0; index < new_records.size(); ++index) {
+    const Record& record = selected_records[index];
+    records_by_id[record->id] = record;
+    if (record != new_records[index]) continue;
+    ++context_.metrics.jobs_submitted;
+    ++(record->version.state == RecordState::kSubmitted ? job_count
+                                                        : context_.metrics.results_reused);
+    // The searches of this node start now, concurrently with the replication.
     scheduler_.observe_record(record, batch.submission_time);
+  }
+  for (Proposal& proposal : batch.proposals) {
+    if (!proposal.record) proposal.record = records_by_id[proposal.id];
+  }
 
   const bool awaits_result = job_count == 1 && !is_full_mesh(context_.environment);
   replicator_.commit_proposals(
-      std::move(proposals), awaits_result ? kGridSubmissionDelay : Duration::zero(),
+      std::move(batch.proposals), awaits_result ? kGridSubmissionDelay : Duration::zero(),
       [this, callback = batch.callback](std::optional<std::vector<Record>> records) {
         // A stored record reads as absent if its row is corrupt and no majority holds it.
         if (!records || std::ranges::find(*records, Record{}) != records->end()) {

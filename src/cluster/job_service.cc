@@ -67,7 +67,7 @@ class ReplicatedJobService final : public JobService {
         replicator_(context_),
         assignments_(context_, membership_, replicator_),
         scheduler_(context_, membership_, replicator_, assignments_, create_search),
-        admission_(context_, replicator_, assignments_, scheduler_) {
+        admission_(context_, membership_, replicator_, assignments_, scheduler_) {
     serve_record_requests(*gatherer_, replica_, survey_);
   }
 
@@ -127,7 +127,7 @@ class ReplicatedJobService final : public JobService {
 
   void list_jobs(std::string cursor, std::size_t page_size,
                  ServiceCallback<JobPage> callback) override {
-    read_page(cursor, std::clamp<std::size_t>(page_size, 1, kMaxPageSize),
+    read_page(KeyOrder::kByTime, cursor, std::clamp<std::size_t>(page_size, 1, kMaxPageSize),
               forward_errors<Page>(callback, [this, callback](const Page& page) {
                 scheduler_.add_progress(
                     convert_to_jobs(page.list_records_in_range()),
@@ -154,7 +154,8 @@ class ReplicatedJobService final : public JobService {
   }
 
   void export_records(std::string cursor, ServiceCallback<RecordPage> callback) override {
-    read_page(cursor, kMaxPageSize, forward_errors<Page>(callback, [callback](const Page& page) {
+    read_page(KeyOrder::kById, cursor, kMaxPageSize,
+              forward_errors<Page>(callback, [callback](const Page& page) {
                 RecordPage exported{{}, page.next_cursor};
                 for (const Record& record : page.records) {
                   if (record) exported.records.push_back(format_exported_record(*record));
@@ -258,12 +259,12 @@ class ReplicatedJobService final : public JobService {
         }));
   }
 
-  void read_page(const std::string& cursor, std::size_t page_size,
+  void read_page(KeyOrder order, const std::string& cursor, std::size_t page_size,
                  const ServiceCallback<Page>& callback) {
     const std::optional<ListKey> bound = parse_cursor(cursor);
     if (!bound) return reject_argument(callback, "cursor is not the next_cursor of a page");
     replicator_.list_keys_before(
-        *bound, page_size + 1,
+        order, *bound, page_size + 1,
         [this, page_size, callback, bound = *bound](std::optional<std::vector<ListKey>> keys) {
           if (!keys) return callback(create_unavailable_error(context_));
           Page page;
@@ -273,7 +274,7 @@ class ReplicatedJobService final : public JobService {
             page.last_key = keys->back();
             page.next_cursor = format_cursor(keys->back());
           }
-          // Nodes can hold concurrent submissions of one job, with different times.
+          // After a fault, nodes can hold two submissions of one job, with different times.
           std::vector<JobId> ids;
           for (const ListKey& key : *keys) {
             if (std::ranges::find(ids, key.id) == ids.end()) ids.push_back(key.id);

@@ -67,15 +67,20 @@ wire::RecordReply list_inventory(const Replica& replica, const wire::Inventory& 
   return reply;
 }
 
+ListKey decode_bound(const wire::ListKeys& request) {
+  return {request.bound().submitted_at_us(), decode_job_id(request.bound().id())};
+}
+
+wire::RecordReply encode_keys(const std::vector<ListKey>& keys) {
+  wire::RecordReply reply;
+  for (const ListKey& key : keys) encode_list_key(key, *reply.add_keys());
+  return reply;
+}
+
 void answer_list(Replica& replica, const wire::ListKeys& request, const SendReply& send_reply) {
-  replica.list_keys_before({request.bound().submitted_at_us(), decode_job_id(request.bound().id())},
-                           request.max_count(),
+  replica.list_keys_before(decode_bound(request), request.max_count(),
                            [send_reply](const std::optional<std::vector<ListKey>>& keys) {
-                             if (!keys) return;
-                             wire::RecordReply reply;
-                             for (const ListKey& key : *keys)
-                               encode_list_key(key, *reply.add_keys());
-                             send_reply(std::move(reply));
+                             if (keys) send_reply(encode_keys(*keys));
                            });
 }
 
@@ -92,6 +97,10 @@ void answer_request(Replica& replica, const wire::RecordRequest& request,
     if (request.has_fetch()) answer_fetch(replica, request.fetch(), send_reply);
     if (request.has_inventory()) send_reply(list_inventory(replica, request.inventory()));
     if (request.has_list_keys()) answer_list(replica, request.list_keys(), send_reply);
+    if (request.has_list_ids()) {
+      const wire::ListKeys& body = request.list_ids();
+      send_reply(encode_keys(replica.list_ids_before(decode_bound(body), body.max_count())));
+    }
     if (request.has_summary()) {
       wire::RecordReply summary;
       summary.set_root_digest(replica.get_root_digest());

@@ -150,6 +150,14 @@ std::vector<VersionedId> Replica::list_bucket(std::size_t bucket) const {
   return entries;
 }
 
+std::vector<ListKey> Replica::list_ids_before(const ListKey& bound, std::size_t max_count) const {
+  std::vector<ListKey> keys;
+  if (bound.submitted_at_us < 0) return keys;
+  auto entry = bound.submitted_at_us > 0 ? index_.end() : index_.lower_bound(bound.id);
+  while (entry != index_.begin() && keys.size() < max_count) keys.push_back({0, (--entry)->first});
+  return keys;
+}
+
 void Replica::set_stored_version(const JobId& id, const RecordVersion& version) {
   RecordVersion previous;
   if (version.state == RecordState::kAbsent) {

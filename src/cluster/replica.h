@@ -61,6 +61,9 @@ class Replica {
     return bucket_digests_;
   }
   [[nodiscard]] std::vector<VersionedId> list_bucket(std::size_t bucket) const;
+  // Returns the `max_count` greatest keys {0, id} that are less than `bound`, in descending order.
+  [[nodiscard]] std::vector<ListKey> list_ids_before(const ListKey& bound,
+                                                     std::size_t max_count) const;
 
   // Passes true once every record, or a higher one, is synced. Precondition: is_loaded().
   void merge_records(std::vector<Record> records, std::function<void(bool)> callback);

@@ -172,7 +172,7 @@ void Replicator::fail_item(const Item& item) {
 }
 
 void Replicator::list_keys_before(
-    const ListKey& bound, std::size_t max_count,
+    KeyOrder order, const ListKey& bound, std::size_t max_count,
     std::function<void(std::optional<std::vector<ListKey>>)> callback) {
   struct Listing {
     std::map<std::string, bool> readiness_by_payload;  // Most nodes send the same bytes.
@@ -197,8 +197,10 @@ void Replicator::list_keys_before(
   };
 
   wire::RecordRequest request;
-  encode_list_key(bound, *request.mutable_list_keys()->mutable_bound());
-  request.mutable_list_keys()->set_max_count(max_count);
+  wire::ListKeys& body =
+      order == KeyOrder::kById ? *request.mutable_list_ids() : *request.mutable_list_keys();
+  encode_list_key(bound, *body.mutable_bound());
+  body.set_max_count(max_count);
   ++context_.metrics.replication_rounds;
   context_.gatherer.gather_replies(
       {GatherService::kRecords, list_all_nodes(context_.environment), request.SerializeAsString(),

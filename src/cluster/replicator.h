@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <list>
 #include <memory>
@@ -18,6 +19,9 @@ struct Proposal {
   Record record;
 };
 
+// With kById, every key has the time 0, so no change of a record can move its job to another page.
+enum class KeyOrder : std::uint8_t { kByTime, kById };
+
 // Reads and writes job records on a majority, in batches that concurrent callers share.
 class Replicator {
  public:
@@ -32,7 +36,7 @@ class Replicator {
                      RecordsCallback callback);
 
   // Passes the `max_count` greatest keys below `bound` that any node of a majority stores.
-  void list_keys_before(const ListKey& bound, std::size_t max_count,
+  void list_keys_before(KeyOrder order, const ListKey& bound, std::size_t max_count,
                         std::function<void(std::optional<std::vector<ListKey>>)> callback);
 
  private:

@@ -79,7 +79,10 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   const ProcessId self{context_.environment.node_id, context_.environment.boot_id};
   const auto found = jobs_.find(id);
   if (assignment != nullptr && assignment->driver == self) {
-    if (found != jobs_.end()) return;
+    if (found != jobs_.end()) {
+      if (submission_time) found->second.submission_time = submission_time;
+      return;
+    }
     jobs_.emplace(id, DrivenJob{assignment->record, submission_time, std::nullopt});
     queue_.insert({assignment->record->submitted_at_us, id});
     return schedule_starts();

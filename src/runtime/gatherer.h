@@ -11,7 +11,7 @@
 
 namespace neroli {
 
-enum class GatherService : std::uint8_t { kMembership, kRecords, kScheduler, kSearch };
+enum class GatherService : std::uint8_t { kMembership, kRecords, kScheduler, kSearch, kClaims };
 
 struct GatherReply {
   BootId boot_id = 0;

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "cluster/job_record.h"
 #include "tests/cluster/test_cluster.h"
 
@@ -37,7 +39,6 @@ TEST(JobServiceTest, GivesTheSameJobForTheSameKeyOnAnyNode) {
   TestCluster cluster(5);
   const JobSubmission submission{"name", "held", "key", {}};
   const std::string id = get_value(cluster.submit_jobs(0, {submission, submission})).at(1).id;
-  cluster.simulator.run_for(100ms);
   for (NodeId node = 0; node < 5; ++node) {
     EXPECT_EQ(get_value(cluster.submit_jobs(node, {submission})).at(0).id, id);
   }
@@ -45,19 +46,44 @@ TEST(JobServiceTest, GivesTheSameJobForTheSameKeyOnAnyNode) {
   EXPECT_NE(cluster.submit_job(0, "held").id, cluster.submit_job(0, "held").id) << "without a key";
 }
 
-TEST(JobServiceTest, ConcurrentSubmissionsOfOneJobLeaveOneSearch) {
-  TestCluster cluster(5);
-  const JobSubmission submission{"name", "held", "key", {}};
-  for (NodeId node = 1; node < 5; ++node) {
-    cluster.get_service(node).submit_job(submission, [](const ServiceResult<Job>&) {});
+// Lists are ordered by the submission time, so a change of it moves the job between pages.
+TEST(JobServiceTest, ConcurrentSubmissionsOfOneJobHaveOneSearchAndOneSubmissionTime) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TestCluster cluster(seed % 4 == 0 ? 40 : 5, seed);
+    std::set<std::chrono::system_clock::time_point> submission_times;
+    std::size_t reply_count = 0;
+    for (NodeId node = 0; node < 5; ++node) {
+      cluster.get_service(node).submit_job(
+          {"name", seed % 3 == 0 ? "small" : "held", "key", {}}, [&](ServiceResult<Job> result) {
+            submission_times.insert(get_value(std::move(result)).submitted_at);
+            ++reply_count;
+          });
+      cluster.simulator.run_for(seed * 50us);
+    }
+    cluster.simulator.run_for(5s);
+    EXPECT_EQ(reply_count, 5) << "seed=" << seed;
+    EXPECT_EQ(cluster.searches.size(), 1) << "seed=" << seed;
+    EXPECT_EQ(submission_times.size(), 1) << "seed=" << seed;
   }
-  get_value(cluster.submit_jobs(0, {submission}));
-  cluster.simulator.run_for(100ms);
-  std::uint64_t search_count = 0;
-  for (NodeId node = 0; node < 5; ++node) {
-    search_count += cluster.get_service(node).get_metrics().running_search_count;
+}
+
+TEST(JobServiceTest, ResubmissionToALaggingNodeKeepsTheJobWithOrWithoutACoordinator) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    TestCluster cluster(5, seed);
+    const NodeId coordinator_id = cluster.get_coordinator_id();
+    const NodeId driver_id = (coordinator_id + 1) % 5;
+    const NodeId lagging_id = (coordinator_id + 2) % 5;
+    const JobSubmission submission{"name", "held", "key", {}};
+    cluster.simulator.get_network().partition_nodes({lagging_id}, LinkState::kReset);
+    const Job job = get_value(cluster.submit_jobs(driver_id, {submission})).at(0);
+    cluster.simulator.run_for(50ms);
+    cluster.simulator.get_network().heal_links();
+    if (seed % 2 == 0) cluster.simulator.crash_node(coordinator_id);
+    EXPECT_EQ(get_value(cluster.submit_jobs(lagging_id, {submission})).at(0).submitted_at,
+              job.submitted_at)
+        << "seed=" << seed;
+    EXPECT_EQ(cluster.searches.size(), 1) << "seed=" << seed;
   }
-  EXPECT_EQ(search_count, 1);
 }
 
 TEST(JobServiceTest, ReportsUnknownAndMalformedIdsWithoutWaiting) {
@@ -174,6 +200,35 @@ TEST(JobServiceTest, ListsAJobOnceWhileANodeHoldsAnotherSubmissionTime) {
     } while (!page.next_cursor.empty());
     EXPECT_THAT(listed_ids, testing::ElementsAre(newer.id, older.id)) << "offset_us=" << offset_us;
   }
+}
+
+TEST(JobServiceTest, ExportsEachJobOnceAlthoughSubmissionTimesChangeBetweenPages) {
+  TestCluster cluster(3);
+  const std::vector<Job> jobs =
+      get_value(cluster.submit_jobs(0, create_pack("held", kMaxPageSize + 9)));
+  const auto export_page = [&](const std::string& cursor) {
+    return get_value(cluster.call_service<RecordPage>(1, &JobService::export_records, cursor));
+  };
+  const RecordPage first_page = export_page("");
+
+  std::vector<std::string> changed_records;
+  for (const Job& job : jobs) {
+    stored::JobRecord fields =
+        parse_fields(cluster.get_store(0).read_record(parse_job_id(job.id).value()).value());
+    fields.set_submitted_at_us(fields.submitted_at_us() + 1'000'000);
+    changed_records.push_back(
+        format_exported_record(*encode_record(fields, RecordState::kCancelled)));
+  }
+  get_value(cluster.call_service<std::size_t>(0, &JobService::import_records, changed_records));
+
+  const RecordPage last_page = export_page(first_page.next_cursor);
+  std::set<JobId> ids;
+  for (const RecordPage& page : {first_page, last_page}) {
+    for (const std::string& line : page.records)
+      EXPECT_TRUE(ids.insert(parse_exported_record(line)->id).second);
+  }
+  EXPECT_EQ(ids.size(), jobs.size());
+  EXPECT_EQ(last_page.next_cursor, "");
 }
 
 TEST(JobServiceTest, ImportsAnExportIntoASmallerCluster) {

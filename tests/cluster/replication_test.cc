@@ -45,11 +45,10 @@ TEST(ReplicationTest, DoesNotCountAnAcknowledgementOfAnEarlierBoot) {
   TestCluster cluster(5);
   auto& network = cluster.simulator.get_network();
   const auto submit = [&](std::optional<std::size_t>& holder_count) {
-    const JobSubmission submission{"", "held", "key", {}};
-    cluster.get_service(0).submit_job(submission, [&,
-                                                   submission](const ServiceResult<Job>& result) {
-      const std::string id = format_job_id(compute_job_id(submission));
-      holder_count = result.index() == 0 ? cluster.count_holders(id, RecordState::kSubmitted) : 0;
+    // Without a key there is no claim, so only offers carry the job.
+    cluster.get_service(0).submit_job({"", "held", "", {}}, [&](const ServiceResult<Job>& result) {
+      const Job* job = std::get_if<Job>(&result);
+      holder_count = job != nullptr ? cluster.count_holders(job->id, RecordState::kSubmitted) : 0;
     });
   };
   // Nodes 2 to 4 answer node 1 as usual, but hear the job from no one for now.

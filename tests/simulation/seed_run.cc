@@ -72,6 +72,7 @@ class SeedRun {
     cluster_.stale_nodes.clear();
     check_final_reads(clients);
     check_idle_nodes();
+    if (scenario_.fault_kinds.empty()) check_search_count(clients.get_jobs().size());
     return {cluster_.violation,         clients.get_jobs().size(),
             injector.get_fault_count(), simulator_.get_event_count(),
             simulator_.get_time(),      simulator_.get_network().get_trace_checksum()};
@@ -147,6 +148,18 @@ class SeedRun {
       const Disk& disk = simulator_.get_disk(node_id);
       return disk.get_used_bytes() == 0 && disk.take_snapshot().empty();
     });
+  }
+
+  // Promise 5. A job's statistics do not show a second search that has lost.
+  void check_search_count(std::size_t job_count) {
+    std::size_t outcome_count = 0;
+    for (NodeId node_id = 0; node_id < cluster_.get_node_count(); ++node_id) {
+      const JobMetrics metrics = cluster_.get_service(node_id).get_metrics();
+      outcome_count += metrics.searches_started + metrics.results_reused;
+    }
+    cluster_.expect_true(outcome_count <= job_count,
+                         "expansions: job_count={} has {} searches and reused results", job_count,
+                         outcome_count);
   }
 
   const Scenario& scenario_;
