@@ -2,13 +2,17 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
-#include "engine/message_codec.h"
+#include "runtime/gather_routes.h"
 
 namespace neroli {
 namespace {
+
+// An overloaded peer is slow to acknowledge. It may be silent for this many mean delays longer.
+constexpr int kSilentDelayFactor = 20;
 
 bool needs_credit(FrameKind kind) {
   return kind == FrameKind::kParcels || kind == FrameKind::kEndMarker;
@@ -16,20 +20,7 @@ bool needs_credit(FrameKind kind) {
 
 Frame create_empty_frame(FrameKind kind) { return {{.kind = kind}, {}}; }
 
-std::string encode_frame(Frame frame) {
-  append_trailer(frame.payload, frame.trailer);
-  append_trailer(frame.payload, SearchMessageType::kAttemptFrame);
-  return std::move(frame.payload);
-}
-
 }  // namespace
-
-void send_failure_frame(Network& network, NodeId receiver, std::uint64_t attempt_id,
-                        const wire::Failure& failure) {
-  const FrameTrailer trailer{.attempt_id = attempt_id, .kind = FrameKind::kFailure};
-  network.send_message(receiver, Channel::kSearchControl,
-                       encode_frame({trailer, failure.SerializeAsString()}));
-}
 
 AttemptLinks::AttemptLinks(Environment& environment, const NodeResources& node,
                            std::uint64_t attempt_id, std::shared_ptr<JobCounters> counters)
@@ -39,7 +30,7 @@ AttemptLinks::AttemptLinks(Environment& environment, const NodeResources& node,
       counters_(std::move(counters)) {}
 
 void AttemptLinks::add_peer(const wire::MemberId& peer) {
-  links_[peer.node_id()].boot_id = peer.boot_id();
+  get_link(peer.node_id()).boot_id = peer.boot_id();
 }
 
 void AttemptLinks::send_frame(NodeId peer, Frame frame) {
@@ -67,37 +58,97 @@ void AttemptLinks::transmit_queued_frames(NodeId peer, Link& link) {
   }
 }
 
-void AttemptLinks::transmit_frame(NodeId peer, Link& link, Frame frame) {
+std::string AttemptLinks::encode_link_frame(Link& link, Frame frame) {
   link.advertised_limit = link.processed_bytes + node_.memory.link_window_bytes;
+  link.acknowledged_count = link.direct_frame_count;
   frame.trailer.attempt_id = attempt_id_;
   frame.trailer.sender_boot_id = environment_.boot_id;
   frame.trailer.receiver_boot_id = link.boot_id;
-  frame.trailer.sequence = link.sent_frame_count++;
+  frame.trailer.acknowledged_count = link.acknowledged_count;
   frame.trailer.credit_limit = link.advertised_limit;
-  std::string message = encode_frame(std::move(frame));
-  add_sum(counters_->pending, kByteCounter, message.size());
-  add_sum(counters_->pending, kMessageCounter, 1);
-  environment_.network->send_message(peer, Channel::kSearchData, std::move(message));
+  return encode_frame(std::move(frame));
 }
 
-std::optional<wire::Failure> AttemptLinks::receive_frame(NodeId peer, const Frame& frame) {
-  Link& link = links_[peer];
-  if (link.boot_id == 0) link.boot_id = frame.trailer.sender_boot_id;
-  if (frame.trailer.sequence != link.received_frame_count ||
-      frame.trailer.sender_boot_id != link.boot_id) {
-    record_probe("engine.sequence_gap");
-    return suspect_peer(peer, fmt::format("frame has sequence={}, expected {}",
-                                          frame.trailer.sequence, link.received_frame_count));
+void AttemptLinks::send_message(NodeId receiver, Channel channel, std::string message) {
+  add_sum(counters_->pending, kByteCounter, message.size());
+  add_sum(counters_->pending, kMessageCounter, 1);
+  environment_.network->send_message(receiver, channel, std::move(message));
+}
+
+void AttemptLinks::transmit_frame(NodeId peer, Link& link, Frame frame) {
+  frame.trailer.sequence = link.sent_frame_count++;
+  std::string message = encode_link_frame(link, std::move(frame));
+  link.hedge_buffer.add_frame(message, tick_time_);
+  send_message(peer, Channel::kSearchData, std::move(message));
+  hedge_frames(peer, link);
+  schedule_acknowledgement_tick();
+}
+
+void AttemptLinks::hedge_frames(NodeId peer, Link& link) {
+  std::vector<std::string> messages = link.hedge_buffer.take_overdue_frames(tick_time_);
+  if (messages.empty()) return;
+  // One relay serves a whole stall, so that the copies stay in order.
+  const std::optional<NodeId> relay =
+      choose_detour({.node_id = node_.node_id,
+                     .node_count = node_.node_count,
+                     .can_relay = [](NodeId /*node_id*/) { return true; },
+                     .rotation = node_.node_id + link.hedge_buffer.get_stall_count()},
+                    peer);
+  if (!relay) return;
+  for (std::string& message : messages) {
+    add_sum(counters_->pending, kByteCounter, message.size());  // The relay sends it again.
+    send_message(*relay, Channel::kSearchData,
+                 encode_relayed_frame(std::move(message), {node_.node_id, peer}));
   }
-  ++link.received_frame_count;
+}
+
+void AttemptLinks::schedule_acknowledgement_tick() {
+  if (acknowledgement_timer_) return;
+  const Duration interval = node_.tuning.acknowledgement_interval;
+  acknowledgement_timer_ = environment_.clock->start_timer(interval, [this, interval] {
+    acknowledgement_timer_ = nullptr;
+    tick_time_ += interval;
+    for (auto& [peer, link] : links_) {
+      if (link.acknowledged_count < link.direct_frame_count) {
+        send_message(peer, Channel::kSearchControl,
+                     encode_link_frame(link, create_empty_frame(FrameKind::kAcknowledgement)));
+      }
+      hedge_frames(peer, link);
+      if (link.hedge_buffer.has_frames()) schedule_acknowledgement_tick();
+    }
+  });
+}
+
+AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& frame) {
+  const FrameTrailer& trailer = frame.trailer;
+  Link& link = get_link(peer);
+  if (link.boot_id == 0) link.boot_id = trailer.sender_boot_id;
+  const bool has_sequence = trailer.kind != FrameKind::kAcknowledgement;
+  const bool is_direct = has_sequence && !frame.is_relayed;
+  if ((is_direct && trailer.sequence != link.direct_frame_count) ||
+      trailer.sender_boot_id != link.boot_id) {
+    record_probe("engine.sequence_gap");
+    return {.failure = suspect_peer(peer, fmt::format("frame has sequence={}, expected {}",
+                                                      trailer.sequence, link.direct_frame_count))};
+  }
+  if (is_direct) {
+    ++link.direct_frame_count;
+    schedule_acknowledgement_tick();
+  }
+  const bool is_new = has_sequence && trailer.sequence == link.received_frame_count;
+  if (is_new) ++link.received_frame_count;
+  if (is_new && frame.is_relayed) record_probe("engine.hedged_frame_arrives_first");
+  link.hedge_buffer.acknowledge_frames(trailer.acknowledged_count, tick_time_);
+  link.send_limit = std::max(link.send_limit, trailer.credit_limit);
+  transmit_queued_frames(peer, link);
+  // Only a frame in sequence shows that the peer's earlier frames have all arrived.
+  if (!is_new) return {};
   link.silent_tick_count = 0;
   link.is_ping_unanswered = false;
-  link.send_limit = frame.trailer.credit_limit;
-  transmit_queued_frames(peer, link);
-  if (frame.trailer.kind == FrameKind::kPing) {
+  if (trailer.kind == FrameKind::kPing) {
     transmit_frame(peer, link, create_empty_frame(FrameKind::kCredit));
   }
-  return std::nullopt;
+  return {.is_new = true};
 }
 
 void AttemptLinks::grant_credit(NodeId peer, std::uint64_t byte_count) {
@@ -121,7 +172,9 @@ void AttemptLinks::send_ping(NodeId peer, Link& link) {
 std::optional<wire::Failure> AttemptLinks::handle_tick() {
   for (auto& [peer, link] : links_) {
     link.silent_tick_count = link.is_awaited() ? link.silent_tick_count + 1 : 0;
-    if (link.silent_tick_count > node_.tuning.max_silent_tick_count) {
+    const auto extra_tick_count =
+        kSilentDelayFactor * link.hedge_buffer.get_mean_delay() / node_.tuning.tick_interval;
+    if (link.silent_tick_count > node_.tuning.max_silent_tick_count + extra_tick_count) {
       record_probe("engine.silent_peer");
       return suspect_peer(peer, "no answer to a ping");
     }
@@ -139,6 +192,7 @@ std::optional<wire::Failure> AttemptLinks::handle_disconnect(NodeId peer) {
 }
 
 void AttemptLinks::close_links(const wire::Failure& failure) {
+  acknowledgement_timer_ = nullptr;
   for (const auto& [peer, link] : std::exchange(links_, {})) {
     send_failure_frame(*environment_.network, peer, attempt_id_, failure);
   }

@@ -2,50 +2,22 @@
 
 #include <cstdint>
 #include <deque>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "engine/attempt_context.h"
+#include "engine/attempt_frame.h"
+#include "engine/hedge_buffer.h"
 #include "engine/job_counters.h"
 #include "runtime/environment.h"
 
 namespace neroli {
 
-enum class FrameKind : std::uint32_t {
-  kParcels,
-  kEndMarker,  // Parcels, then a RoundSummary. The sender's last frame of its round on this link.
-  kJoin,
-  kPing,
-  kCredit,  // Also answers kPing.
-  kFailure,
-};
-
-struct FrameTrailer {
-  std::uint64_t attempt_id = 0;
-  BootId sender_boot_id = 0;
-  BootId receiver_boot_id = 0;
-  std::uint64_t sequence = 0;      // The number of earlier frames on this link, in this attempt.
-  std::uint64_t credit_limit = 0;  // The payload bytes that the receiver may send in total.
-  std::uint64_t round = 0;
-  FrameKind kind = FrameKind::kCredit;
-  std::uint32_t summary_size = 0;
-};
-static_assert(sizeof(FrameTrailer) == 56);
-
-struct Frame {
-  FrameTrailer trailer;
-  std::string payload;
-};
-
-// Tells `receiver` that an attempt cannot continue.
-void send_failure_frame(Network& network, NodeId receiver, std::uint64_t attempt_id,
-                        const wire::Failure& failure);
-
-// One member's links to the other members of an attempt: sequence numbers, credit flow control and
-// failure detection. A lost, duplicated or reordered frame is a failure; nothing is retransmitted.
+// One member's links to the other members of an attempt: sequence numbers, credit flow control,
+// hedging of stalled links and failure detection. A frame that its link loses, duplicates or
+// reorders is a failure; a hedged copy only saves time.
 class AttemptLinks {
  public:
   AttemptLinks(Environment& environment, const NodeResources& node, std::uint64_t attempt_id,
@@ -55,8 +27,12 @@ class AttemptLinks {
 
   // kParcels and kEndMarker frames wait, in order, for credit; the others leave at once.
   void send_frame(NodeId peer, Frame frame);
-  // Checks the sequence number, takes the credit and answers a ping. Returns a failure on a gap.
-  std::optional<wire::Failure> receive_frame(NodeId peer, const Frame& frame);
+  struct Receipt {
+    bool is_new = false;  // The frame is the next one of its link, and has not arrived before.
+    std::optional<wire::Failure> failure = std::nullopt;
+  };
+  // Checks the sequence number, and takes the credit and the acknowledgement.
+  Receipt receive_frame(NodeId peer, const Frame& frame);
   // Lets `peer` send `byte_count` more payload bytes.
   void grant_credit(NodeId peer, std::uint64_t byte_count);
 
@@ -66,7 +42,7 @@ class AttemptLinks {
 
   // A peer is awaited while it owes a frame or credit. Each tick pings the silent awaited peers.
   // Counting ticks instead of time keeps a pause of this node from looking like a peer's silence.
-  void set_awaited(NodeId peer, bool is_awaited) { links_[peer].owes_frame = is_awaited; }
+  void set_awaited(NodeId peer, bool is_awaited) { get_link(peer).owes_frame = is_awaited; }
   std::optional<wire::Failure> handle_tick();
   std::optional<wire::Failure> handle_disconnect(NodeId peer);
 
@@ -77,9 +53,15 @@ class AttemptLinks {
   static constexpr std::uint64_t kInitialCredit = 1;
 
   struct Link {
+    explicit Link(const NodeResources& node)
+        : hedge_buffer(node.memory.hedge_bytes, node.tuning.min_hedge_timeout) {}
+
     BootId boot_id = 0;
     std::uint64_t sent_frame_count = 0;
     std::uint64_t received_frame_count = 0;
+    std::uint64_t direct_frame_count = 0;  // Those received without a relay, duplicates included.
+    std::uint64_t acknowledged_count = 0;  // The last direct_frame_count that was sent.
+    HedgeBuffer hedge_buffer;
     std::uint64_t sent_bytes = 0;
     std::uint64_t send_limit = kInitialCredit;  // A frame may start, not end, below it.
     std::uint64_t processed_bytes = 0;
@@ -93,6 +75,11 @@ class AttemptLinks {
     [[nodiscard]] bool is_awaited() const { return owes_frame || !queue.empty(); }
   };
 
+  Link& get_link(NodeId peer) { return links_.try_emplace(peer, node_).first->second; }
+  std::string encode_link_frame(Link& link, Frame frame);
+  void send_message(NodeId receiver, Channel channel, std::string message);
+  void hedge_frames(NodeId peer, Link& link);
+  void schedule_acknowledgement_tick();
   void transmit_frame(NodeId peer, Link& link, Frame frame);
   void transmit_queued_frames(NodeId peer, Link& link);
   void send_ping(NodeId peer, Link& link);
@@ -105,6 +92,8 @@ class AttemptLinks {
   std::map<NodeId, Link> links_;
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t queued_frame_count_ = 0;
+  std::unique_ptr<Timer> acknowledgement_timer_;
+  Duration tick_time_{};  // Advances only with that timer, so not while this node is paused.
 };
 
 }  // namespace neroli

@@ -67,9 +67,12 @@ void AttemptMember::receive_frame(NodeId sender, Frame frame) {
   run_and_advance([&] {
     if (kind == FrameKind::kFailure) {
       fail_attempt(parse_engine_message<wire::Failure>(frame.payload));
-    } else if (const auto failure = links_.receive_frame(sender, frame)) {
-      fail_attempt(*failure);
-    } else if (kind == FrameKind::kJoin) {
+      return;
+    }
+    const AttemptLinks::Receipt receipt = links_.receive_frame(sender, frame);
+    if (receipt.failure) fail_attempt(*receipt.failure);
+    if (!receipt.is_new) return;
+    if (kind == FrameKind::kJoin) {
       pending_join_ = std::make_unique<wire::Join>(parse_engine_message<wire::Join>(frame.payload));
     } else if (kind == FrameKind::kParcels || kind == FrameKind::kEndMarker) {
       unread_frames_.emplace_back(sender, std::move(frame));

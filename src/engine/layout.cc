@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "base/probe.h"
-#include "runtime/grid.h"
+#include "engine/round_width.h"
 
 namespace neroli {
 namespace {
@@ -110,23 +110,6 @@ void assign_offers(const Layout& layout, const wire::RoundSummary& summary, Layo
   }
   record_probe("engine.rebalance");
   next.output_map = apply_assignments(map, std::move(offers), next.output_width);
-}
-
-// Widens early and narrows late, because each change moves most of the frontier.
-std::uint32_t choose_width(std::uint32_t width, const LayoutInput& input,
-                           const SearchTuning& tuning) {
-  const std::uint64_t useful_width =
-      input.frontier_size / (tuning.positions_per_thread * input.thread_count);
-  std::uint64_t new_width = width;
-  if (useful_width > width) {
-    // The first row fills before the others, whose members then join along their columns.
-    const std::size_t column_count = get_grid_column_count(input.node_count);
-    new_width = width < column_count ? std::min(4 * useful_width, column_count) : 4 * useful_width;
-  } else if (useful_width * 12 < width) {
-    new_width = 2 * useful_width;
-  }
-  new_width = std::max<std::uint64_t>(new_width, input.is_driver_diskless ? 2 : 1);
-  return round_down_width(std::min(new_width, input.member_count), input.node_count, tuning);
 }
 
 // A member that has not yet reported counts as one like the driver, at the median speed.

@@ -28,11 +28,13 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
       std::min(available / 6 / plan.worker_count / kTaskBytesPerKey, tuning.max_task_key_count);
   plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);
   plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);
+  plan.hedge_bytes = 2 * plan.frame_size;
   plan.queue_bytes = std::min(available / 32, 128 * tuning.max_frame_size);
 
   const std::uint64_t buffer_bytes =
       plan.worker_count * (plan.scratch_bytes + plan.task_key_count * kTaskBytesPerKey) +
-      peer_count * (plan.link_window_bytes + 2 * plan.frame_size) + 2 * plan.queue_bytes;
+      peer_count * (plan.link_window_bytes + 2 * plan.frame_size + plan.hedge_bytes) +
+      2 * plan.queue_bytes;
   plan.run_bytes = tuning.run_memory_bytes.value_or((available - buffer_bytes) * 2 / 3);
   plan.max_run_bytes = available - buffer_bytes + kProcessSlackBytes;
   return plan;

@@ -15,6 +15,7 @@ struct MemoryPlan {
   std::uint64_t run_bytes = 0;       // All jobs' runs; the excess spills to disk.
   std::uint64_t max_run_bytes = 0;   // Including the indices of spilled runs.
   std::size_t frame_size = 0;
+  std::size_t hedge_bytes = 0;          // Copies of the unacknowledged frames of one link.
   std::uint64_t link_window_bytes = 0;  // Unprocessed bytes that one peer may have sent.
   std::uint64_t queue_bytes = 0;        // Bytes that wait for credit, and bytes that wait to spill.
 };

@@ -13,7 +13,12 @@
 namespace neroli {
 
 // The last byte of every message on Channel::kSearchData.
-enum class SearchMessageType : std::uint8_t { kAttemptFrame, kShardBlock, kShardAcknowledgement };
+enum class SearchMessageType : std::uint8_t {
+  kAttemptFrame,
+  kShardBlock,
+  kShardAcknowledgement,
+  kRelayedFrame,
+};
 
 // Fixed-size fields follow a message's payload, so that neither end copies the payload.
 template <typename Trailer>

@@ -103,17 +103,38 @@ void SearchNode::remove_jobs(const std::function<bool(const std::string&)>& is_e
 
 void SearchNode::handle_message(NodeId sender, std::string message) {
   const auto type = take_trailer<SearchMessageType>(message);
-  if (type != SearchMessageType::kAttemptFrame) {
+  if (type == SearchMessageType::kAttemptFrame) {
+    handle_frame(sender, std::move(message), false);
+  } else if (type == SearchMessageType::kRelayedFrame) {
+    handle_relayed_frame(std::move(message));
+  } else {
     shard_store_.get_transfers().handle_message(sender, type, std::move(message));
+  }
+}
+
+void SearchNode::handle_relayed_frame(std::string message) {
+  const auto route = take_trailer<RelayTrailer>(message);
+  if (std::max(route.origin, route.destination) >= resources_.node_count) {
+    throw CorruptDataError(fmt::format("a relayed frame has origin={} and destination={}",
+                                       route.origin, route.destination));
+  }
+  if (route.destination != resources_.node_id) {
+    environment_.network->send_message(route.destination, Channel::kSearchData,
+                                       encode_relayed_frame(std::move(message), route));
     return;
   }
+  take_trailer<SearchMessageType>(message);
+  handle_frame(route.origin, std::move(message), true);
+}
+
+void SearchNode::handle_frame(NodeId sender, std::string message, bool is_relayed) {
   const auto trailer = take_trailer<FrameTrailer>(message);
   const bool is_failure = trailer.kind == FrameKind::kFailure;
   const auto member = members_.find(trailer.attempt_id);
   if (member != members_.end() &&
       (is_failure || trailer.receiver_boot_id == environment_.boot_id)) {
-    member->second->receive_frame(sender, {trailer, std::move(message)});
-  } else if (!is_failure) {
+    member->second->receive_frame(sender, {trailer, std::move(message), is_relayed});
+  } else if (!is_failure && trailer.kind != FrameKind::kAcknowledgement) {
     record_probe("engine.frame_of_unknown_attempt");
     send_failure_frame(*environment_.network, sender, trailer.attempt_id,
                        create_failure(wire::FAILURE_CAUSE_STOPPED, resources_.node_id,

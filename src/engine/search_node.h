@@ -48,6 +48,8 @@ class SearchNode {
   };
 
   void handle_message(NodeId sender, std::string message);
+  void handle_relayed_frame(std::string message);
+  void handle_frame(NodeId sender, std::string message, bool is_relayed);
   void handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply);
   void answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply);
   void copy_shards(const wire::SearchCall& call, const Reply& reply);

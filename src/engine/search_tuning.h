@@ -12,7 +12,8 @@ namespace neroli {
 // The engine's thresholds. They change its speed, never its results. Every node of a cluster must
 // use the same values. Tests lower them so that small puzzles reach every mechanism.
 struct SearchTuning {
-  // A search widens until each thread has about this many positions of a depth.
+  // The positions of a depth per thread at a width of 256. A search stays on one node until it has
+  // twice as many.
   std::uint64_t positions_per_thread = 40'000;
   // A search that waits for its turn on the cluster pauses at a depth of this many positions.
   std::uint64_t max_waiting_frontier = 2'000'000;
@@ -43,17 +44,22 @@ struct SearchTuning {
   std::size_t max_frame_size = std::size_t{512} << 10;
 
   // A checkpoint needs this growth of the position count since the last one, and an interval of
-  // min_checkpoint_interval + checkpoint_interval_per_member * sqrt(member count).
+  // min_checkpoint_interval + checkpoint_interval_factor * sqrt(member count).
   std::uint32_t checkpoint_growth_percent = 7;
   Duration min_checkpoint_interval = std::chrono::milliseconds(50);
-  Duration checkpoint_interval_per_member = std::chrono::milliseconds(100);
+  Duration checkpoint_interval_factor = std::chrono::milliseconds(60);
   // The interval while the driver is the only member, which no loss of another node can set back.
   Duration solo_checkpoint_interval = std::chrono::seconds(20);
   // At most this many depths lie between two that are retained for the solution trace.
   std::uint32_t max_trace_interval = 8;
 
-  // A member pings a silent peer after one tick, and suspects it after max_silent_tick_count.
-  Duration tick_interval = std::chrono::milliseconds(250);
+  // A member acknowledges frames at this interval, unless its own frames have done so.
+  Duration acknowledgement_interval = std::chrono::milliseconds(8);
+  // The least time after which an unacknowledged frame is also sent through a third node.
+  Duration min_hedge_timeout = std::chrono::milliseconds(16);
+  // A member pings a silent peer after one tick, and suspects it after max_silent_tick_count, or
+  // later if that peer has been slow to acknowledge.
+  Duration tick_interval = std::chrono::milliseconds(100);
   std::uint32_t max_silent_tick_count = 10;
   Duration gather_timeout = std::chrono::seconds(3);
   // A suspected node stays out for this long, doubled with each further suspicion.

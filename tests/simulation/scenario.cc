@@ -38,9 +38,11 @@ SearchTuning draw_tuning(Random& random) {
   tuning.max_frame_size = draw_log_uniform(random, 32, 8192);
   tuning.checkpoint_growth_percent = draw_log_uniform(random, 1, 100);
   tuning.min_checkpoint_interval = draw_log_uniform(random, 100us, 50ms);
-  tuning.checkpoint_interval_per_member = draw_log_uniform(random, 1us, 3ms);
+  tuning.checkpoint_interval_factor = draw_log_uniform(random, 1us, 3ms);
   tuning.solo_checkpoint_interval = draw_log_uniform(random, 1ms, 1s);
   tuning.max_trace_interval = draw_log_uniform(random, 1, 8);
+  tuning.acknowledgement_interval = draw_log_uniform(random, 200us, 10ms);
+  tuning.min_hedge_timeout = draw_log_uniform(random, 10us, 20ms);
   tuning.tick_interval = random.draw_duration(100ms, 250ms);
   tuning.min_exclusion = draw_log_uniform(random, 100ms, 4s);
   if (random.draw_boolean(0.3)) tuning.run_memory_bytes = draw_log_uniform(random, 1, 20'000);
