@@ -36,7 +36,7 @@ void expect_rejection(const std::string& bytes, const std::string& cause) {
 
 TEST(FrameTest, HasTheDocumentedLayout) {
   EXPECT_EQ(encode_frame(2, 5, "abc").substr(0, 20),
-            std::string_view("\1\0\2\0\3\0\0\0\x08\7\6\5\4\3\2\1\5\0\0\0", 20));
+            std::string_view("\2\0\2\0\3\0\0\0\x08\7\6\5\4\3\2\1\5\0\0\0", 20));
 }
 
 TEST(FrameTest, ReassemblesInterleavedMessagesAtEveryChunkSize) {
@@ -59,7 +59,7 @@ TEST(FrameTest, RejectsEveryFlippedBit) {
 }
 
 TEST(FrameTest, NamesAnotherVersionOrCluster) {
-  expect_rejection(encode_frame(1, 1, "x").replace(0, 1, 1, '\2'), "protocol version 2");
+  expect_rejection(encode_frame(1, 1, "x").replace(0, 1, 1, '\1'), "protocol version 1");
   expect_rejection(encode_frame(1, 1, "x").replace(8, 1, 1, '\0'), "cluster ID 0102030405060700");
 }
 

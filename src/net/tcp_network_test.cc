@@ -262,7 +262,7 @@ TEST_F(TcpNetworkTest, RejectsInvalidFramesAndHellos) {
     return encode_message(kHelloStream, encode_hello({sender, receiver, ++boot_count_, 1}));
   };
   expect_rejection(std::string(100, 'x'));
-  expect_rejection(encode_hello_frame(1, 0).replace(0, 1, 1, '\2'));
+  expect_rejection(encode_hello_frame(1, 0).replace(0, 1, 1, '\1'));
   expect_rejection(encode_message(static_cast<std::size_t>(Channel::kRecords), "before the hello"));
   expect_rejection(encode_hello_frame(1, 1));
   expect_rejection(encode_hello_frame(0, 0));

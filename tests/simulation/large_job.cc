@@ -31,7 +31,7 @@ Scenario create_large_job_scenario(std::size_t node_count, std::uint64_t seed) {
   scenario.tuning.positions_per_thread = 1;
   scenario.tuning.min_task_key_count = 16;
   scenario.tuning.min_checkpoint_interval = 1ms;
-  scenario.tuning.checkpoint_interval_per_member = 1ms;
+  scenario.tuning.checkpoint_interval_factor = 1ms;
   return scenario;
 }
 
