@@ -65,25 +65,44 @@ void decode_slice(const RunSlice& slice, std::size_t key_word_count, std::vector
 
 std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_map,
                                 std::size_t key_word_count) {
-  const std::vector<KeyWord>& first_prefixes = partition_map.first_prefixes;
-  const auto next_range = std::ranges::upper_bound(first_prefixes, run.chunks.front().first_prefix);
-  if (next_range == first_prefixes.end() || run.chunks.back().last_prefix < *next_range) {
-    return {{.owner = partition_map.owners[next_range - first_prefixes.begin() - 1], .run = run}};
+  std::map<std::uint32_t, Run> parts;
+  std::map<std::uint32_t, std::vector<KeyWord>> keys_by_owner;
+  KeyBuffer keys;
+  for (const Chunk& chunk : run.chunks) {
+    keys.clear();
+    decode_chunk({run.chunks, run.payload}, chunk, key_word_count, keys);
+    keys_by_owner.clear();
+    visit_owned_keys(keys.get_words(), key_word_count, partition_map,
+                     [&](std::uint32_t owner, std::span<const KeyWord> owned_keys) {
+                       std::vector<KeyWord>& words = keys_by_owner[owner];
+                       words.insert(words.end(), owned_keys.begin(), owned_keys.end());
+                     });
+    if (keys_by_owner.size() > 1) {
+      for (const auto& [owner, words] : keys_by_owner) {
+        append_chunks(words, key_word_count, kMaxPrefix, parts[owner]);
+      }
+      continue;
+    }
+    Run& part = parts[keys_by_owner.begin()->first];
+    part.chunks.emplace_back(chunk).payload_offset =
+        static_cast<std::uint32_t>(part.payload.size());
+    part.payload.append(run.payload, chunk.payload_offset, chunk.payload_size);
+    part.digest += compute_digest(keys.get_words(), key_word_count);
   }
-
-  std::vector<KeyWord> keys;
-  keys.reserve(run.digest.count * key_word_count);
-  decode_slice({run.chunks, run.payload}, key_word_count, keys);
-  // The parts get new digests, which must not hide a corrupt payload.
-  if (const KeyDigest digest = compute_digest(keys, key_word_count); digest != run.digest) {
+  KeyDigest digest;
+  std::vector<OwnedRun> owned_runs;
+  for (auto& [owner, part] : parts) {
+    digest += part.digest;
+    part.chunks.shrink_to_fit();
+    part.payload.shrink_to_fit();
+    owned_runs.push_back({.owner = owner, .run = std::move(part)});
+  }
+  // The parts have new digests, which must not hide a corrupt payload.
+  if (digest != run.digest) {
     throw CorruptDataError(fmt::format("run decodes to checksum={:#x}, expected {:#x}",
                                        digest.checksum, run.digest.checksum));
   }
-  std::vector<OwnedRun> parts;
-  RunWriter writer(key_word_count, RunLimits{}, partition_map, parts);
-  writer.append_keys(keys);
-  writer.finish_runs();
-  return parts;
+  return owned_runs;
 }
 
 void serialize_run(const Run& run, std::string& output) {

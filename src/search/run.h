@@ -70,7 +70,7 @@ Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count);
 // Appends the keys of `slice` to `keys`. Throws CorruptDataError; is memory-safe for any payload.
 void decode_slice(const RunSlice& slice, std::size_t key_word_count, std::vector<KeyWord>& keys);
 
-// Returns the keys of `run` as one run per owner. A run inside one range is copied, not decoded.
+// Returns the keys of `run` as one run per owner. A chunk with one owner is copied, not encoded.
 // Throws CorruptDataError.
 std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_map,
                                 std::size_t key_word_count);

@@ -45,16 +45,10 @@ void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count,
 }
 
 void RunWriter::append_keys(std::span<const KeyWord> keys) {
-  const std::vector<KeyWord>& first_prefixes = partition_map_.first_prefixes;
-  auto next_range = first_prefixes.begin();
-  while (!keys.empty()) {
-    next_range = std::upper_bound(next_range, first_prefixes.end(), keys[key_word_count_ - 1]);
-    const KeyWord last_prefix = next_range == first_prefixes.end() ? kMaxPrefix : *next_range - 1;
-    const std::size_t word_count = count_words_up_to(keys, key_word_count_, last_prefix);
-    append_owned_keys(partition_map_.owners[next_range - first_prefixes.begin() - 1],
-                      keys.first(word_count));
-    keys = keys.subspan(word_count);
-  }
+  visit_owned_keys(keys, key_word_count_, partition_map_,
+                   [this](std::uint32_t owner, std::span<const KeyWord> owned_keys) {
+                     append_owned_keys(owner, owned_keys);
+                   });
 }
 
 void RunWriter::finish_runs() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -7,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "search/key_array.h"
 #include "search/run.h"
 
 namespace neroli {
@@ -23,6 +25,21 @@ struct RunLimits {
 // Precondition: `keys` is strictly ascending and follows every key of `run`.
 void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count,
                    KeyWord prefix_gap_limit, Run& run);
+
+// Calls visit(owner, range_keys) for each range of `partition_map` that has some of the ascending
+// `keys`.
+void visit_owned_keys(std::span<const KeyWord> keys, std::size_t key_word_count,
+                      const PartitionMap& partition_map, const auto& visit) {
+  const std::vector<KeyWord>& first_prefixes = partition_map.first_prefixes;
+  auto next_range = first_prefixes.begin();
+  while (!keys.empty()) {
+    next_range = std::upper_bound(next_range, first_prefixes.end(), keys[key_word_count - 1]);
+    const KeyWord last_prefix = next_range == first_prefixes.end() ? kMaxPrefix : *next_range - 1;
+    const std::size_t word_count = count_words_up_to(keys, key_word_count, last_prefix);
+    visit(partition_map.owners[next_range - first_prefixes.begin() - 1], keys.first(word_count));
+    keys = keys.subspan(word_count);
+  }
+}
 
 // Encodes an ascending stream of keys as runs that each have one owner and no spare capacity.
 class RunWriter {
