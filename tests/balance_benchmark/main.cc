@@ -1,0 +1,120 @@
+// Searches puzzle files on many members in one process, and prints how even their loads are and
+// what the balancing costs.
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <filesystem>
+#include <random>
+
+#include "engine/search_state.h"
+#include "lockstep_search.h"
+#include "puzzle/puzzle_file.h"
+
+namespace neroli {
+namespace {
+
+struct Options {
+  std::size_t member_count = 64;
+  std::size_t thread_count = 8;
+  bool prints_depths = false;
+  SearchTuning tuning;
+};
+
+// The busiest member's value over the mean, with each round weighted by its sum.
+struct Imbalance {
+  double sum = 0;
+  double padded_sum = 0;
+
+  void add_round(const RoundRecord& round, const auto& get_value) {
+    double max_value = 0;
+    for (const MemberRound& member : round.members) {
+      const auto value = static_cast<double>(std::invoke(get_value, member));
+      sum += value;
+      max_value = std::max(max_value, value);
+    }
+    padded_sum += max_value * static_cast<double>(round.members.size());
+  }
+};
+
+// Sums over the rounds of several members.
+struct Totals {
+  Imbalance positions;
+  Imbalance steady_positions;  // Without the rounds that widen.
+  Imbalance task_time;
+  Imbalance sent_bytes;
+  Imbalance balancing_time;
+  double member_round_count = 0;
+  double summary_bytes = 0;  // Summed over the members, like range_count.
+  double range_count = 0;
+
+  void add_round(const RoundRecord& round) {
+    positions.add_round(round, &MemberRound::expanded_count);
+    if (!round.is_widening) steady_positions.add_round(round, &MemberRound::expanded_count);
+    sent_bytes.add_round(round, &MemberRound::sent_bytes);
+    task_time.add_round(round, [](const auto& member) { return member.task_time.count(); });
+    balancing_time.add_round(round,
+                             [](const auto& member) { return member.balancing_time.count(); });
+    const auto width = static_cast<double>(round.members.size());
+    member_round_count += width;
+    summary_bytes += width * static_cast<double>(round.summary_size);
+    range_count += width * static_cast<double>(round.range_count);
+  }
+
+  void print_row(const std::string& name) const {
+    fmt::print("{:24} {:9.3f} {:6.3f} {:6.3f} {:9.2f} {:7.1f} {:7.0f} {:8.0f} {:10.0f}\n", name,
+               positions.padded_sum / positions.sum, steady_positions.padded_sum / steady_positions.sum,
+               task_time.padded_sum / task_time.sum, sent_bytes.sum / positions.sum,
+               task_time.sum / positions.sum, range_count / member_round_count,
+               summary_bytes / member_round_count, balancing_time.sum / member_round_count / 1e3);
+  }
+};
+
+void run_benchmark(const std::filesystem::path& path, const Options& options) {
+  LockstepSearch search(read_single_puzzle(path).puzzle, options.member_count, options.tuning,
+                        options.thread_count);
+  Totals totals;
+  while (!is_search_ended(search.get_state())) {
+    const std::uint64_t depth = search.get_state().depth();
+    const RoundRecord round = search.run_round();
+    if (round.members.size() == 1) continue;
+    totals.add_round(round);
+    if (!options.prints_depths) continue;
+    Totals row;
+    row.add_round(round);
+    row.print_row(fmt::format("{:3} {:4} x {:.0f}", depth, round.members.size(),
+                              row.positions.sum / row.member_round_count));
+  }
+  totals.print_row(path.stem().string());
+}
+
+int run_benchmarks(int argument_count, char** arguments) {
+  CLI::App app("Load balancing benchmark");
+  std::vector<std::string> paths;
+  Options options;
+  app.add_option("puzzles", paths, "Puzzle files")->required();
+  app.add_option("--members", options.member_count, "One-core nodes")->check(CLI::Range(2, 1000));
+  app.add_option("--threads", options.thread_count, "Threads that run the members")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--positions-per-thread", options.tuning.positions_per_thread,
+                 "Replaces that field of SearchTuning")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--depths", options.prints_depths, "Print a row per depth");
+  CLI11_PARSE(app, argument_count, arguments);
+  fmt::print("{:24} positions steady   time bytes/pos  ns/pos  ranges report_B balance_us\n", "");
+  for (const std::string& path : paths) run_benchmark(path, options);
+  return 0;
+}
+
+}  // namespace
+}  // namespace neroli
+
+int main(int argument_count, char** arguments) {
+  try {
+    return neroli::run_benchmarks(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fputs(fmt::format("error: {}\n", error.what()).c_str(), stderr);
+    return 2;
+  }
+}
