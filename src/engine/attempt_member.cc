@@ -254,14 +254,9 @@ void AttemptMember::receive_parcel(RunRole role, Run run) {
 
 void AttemptMember::send_report() {
   round_->has_reported = true;
-  const Duration busy_time = environment_.clock->get_time() - round_->start_time;
-  speed_.add_round(round_->plan.load, busy_time * node_.memory.worker_count);
+  table_->complete_report(environment_.clock->get_time() - round_->start_time, speed_);
   wire::RoundSummary& report = table_->get_report();
   merge_summary(report, collect_node_report());
-  report.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
-  report.add_expanded_counts(get_sum(report.counters(), kExpandedCounter));
-  report.add_worker_speeds(speed_.get_speed());
-  report.add_worker_counts(node_.memory.worker_count);
   round_->exchange->send_report(report);
   round_->plan.input = nullptr;
 }

@@ -78,6 +78,13 @@ std::shared_ptr<const PartitionMap> build_claimed_map(const wire::IntervalList& 
   return apply_assignments({}, assignments, width);
 }
 
+std::uint64_t compute_total_share(const wire::RoundSummary& summary) {
+  std::uint64_t total_share = 0;
+  for (const std::uint32_t share : summary.retained_shares()) total_share += share;
+  for (const std::uint32_t share : summary.offers().values()) total_share += share;
+  return total_share == 0 ? kWholeShare : total_share;
+}
+
 // Sets next.output_map and next.incoming_shares.
 void assign_offers(const Layout& layout, const wire::RoundSummary& summary, Layout& next) {
   next.output_map = next.input_map;
@@ -89,7 +96,8 @@ void assign_offers(const Layout& layout, const wire::RoundSummary& summary, Layo
     const auto index = static_cast<int>(slot);
     const std::int64_t share =
         index < summary.retained_shares_size() ? summary.retained_shares(index) : 0;
-    deficits.emplace(layout.target_shares[slot] - share, slot);
+    const std::int64_t target_share = layout.target_shares[slot] * next.total_share / kWholeShare;
+    deficits.emplace(target_share - share, slot);
   }
   const PartitionMap& map = *next.input_map;
   std::vector<Assignment> offers = list_assignments(summary.offers());
@@ -151,6 +159,7 @@ Layout advance_layout(const Layout& layout, const wire::RoundSummary& summary,
                                         : layout.output_map;
   next.input_width = layout.output_width;
   next.output_width = static_cast<std::uint32_t>(layout.target_shares.size());
+  next.total_share = compute_total_share(summary);
   assign_offers(layout, summary, next);
   next.target_shares =
       compute_target_shares(choose_width(next.output_width, input, tuning), summary, input, tuning);
@@ -187,6 +196,7 @@ wire::LayoutRecord encode_layout(const Layout& layout) {
   wire::LayoutRecord record;
   copy_field(layout.output_map->first_prefixes, record.mutable_first_prefixes());
   copy_field(layout.output_map->owners, record.mutable_owners());
+  record.set_total_share(layout.total_share);
   record.set_input_width(layout.input_width);
   record.set_output_width(layout.output_width);
   copy_field(layout.target_shares, record.mutable_target_shares());
@@ -200,6 +210,7 @@ Layout decode_layout(const wire::LayoutRecord& record) {
   Layout layout;
   layout.output_map = std::make_shared<PartitionMap>(
       PartitionMap{copy_field(record.first_prefixes()), copy_field(record.owners())});
+  layout.total_share = record.total_share();
   layout.input_width = record.input_width();
   layout.output_width = record.output_width();
   layout.target_shares = copy_field(record.target_shares());

@@ -11,7 +11,8 @@
 
 namespace neroli {
 
-// A share is a fraction of a round's total load, in units of 1 / kWholeShare.
+// A share is a number of positions, as a fraction of a round's frontier in units of 1 /
+// kWholeShare.
 inline constexpr std::uint32_t kWholeShare = 1U << 22;
 
 // Who owns which prefixes in one round. Every member derives the same layout from the rounds'
@@ -22,10 +23,13 @@ struct Layout {
   std::shared_ptr<const PartitionMap> output_map = input_map;
   std::uint32_t input_width = 1;  // Every owner is below its map's width.
   std::uint32_t output_width = 1;
-  // By slot: the load that this round's offers aim for. Its size is the next output_width.
+  // By slot: the part of the total that this round's offers aim for. Its size is the next
+  // output_width.
   std::vector<std::uint32_t> target_shares{kWholeShare};
   // By slot: the load that output_map moves to that slot.
   std::vector<std::uint32_t> incoming_shares{0};
+  // The sum of the shares in the last round's reports.
+  std::uint64_t total_share = kWholeShare;
   ExchangeGrid grid;  // Of width max(input_width, output_width).
 };
 

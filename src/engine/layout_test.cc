@@ -52,6 +52,15 @@ TEST_F(LayoutTest, OfferGoesToSlotFurthestBelowTarget) {
   EXPECT_THAT(next.incoming_shares, ElementsAre(0, 0, 1000));
 }
 
+TEST_F(LayoutTest, TargetsScaleWithReportedTotal) {
+  layout.target_shares = {kWholeShare / 2, kWholeShare / 4, kWholeShare / 4};
+  for (const std::uint32_t share : {500, 250, 150}) summary.add_retained_shares(share);
+  append_interval(*summary.mutable_offers(), {10, 19}, 100);
+  const Layout next = compute_next_layout();
+  EXPECT_EQ(next.total_share, 1000);
+  EXPECT_THAT(next.incoming_shares, ElementsAre(0, 0, 100));
+}
+
 TEST_F(LayoutTest, OfferWithoutShareMergesIntoPredecessor) {
   append_interval(*summary.mutable_offers(), {100, 199}, 0);
   EXPECT_EQ(*compute_next_layout().output_map, (PartitionMap{{0, 200}, {0, 2}}));
@@ -95,8 +104,10 @@ TEST_F(LayoutTest, ClaimsMustCoverAllPrefixes) {
 TEST_F(LayoutTest, RecordPreservesEverythingButInputMap) {
   layout.input_width = 2;
   layout.incoming_shares = {1, 2, 3};
+  layout.total_share = 77;
   const Layout decoded = decode_layout(encode_layout(layout));
   EXPECT_EQ(*decoded.output_map, *layout.output_map);
+  EXPECT_EQ(decoded.total_share, 77);
   EXPECT_EQ(decoded.input_width, 2);
   EXPECT_EQ(decoded.output_width, 3);
   EXPECT_EQ(decoded.target_shares, layout.target_shares);

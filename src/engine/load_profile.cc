@@ -12,19 +12,29 @@ std::uint64_t compute_total_load(const SumList& digests) {
   return load;
 }
 
-LoadProfile::LoadProfile(const RunTable& runs, const RoleLoads& role_loads,
-                         std::size_t max_sample_count) {
-  std::uint64_t total_load = 0;
-  for (const RunRole role : kRunRoles) {
-    for (const auto& run : runs[role]) total_load += role_loads[role] * run->get_digest().count;
+std::vector<WeightedRuns> weight_runs(const RunTable& runs) {
+  std::vector<WeightedRuns> lists;
+  lists.reserve(kRunRoles.size());
+  for (const RunRole role : kRunRoles) lists.push_back({runs[role], kRoleLoads[role]});
+  return lists;
+}
+
+std::uint64_t compute_load(const std::vector<WeightedRuns>& lists) {
+  std::uint64_t load = 0;
+  for (const auto& [runs, key_load] : lists) {
+    for (const auto& run : runs) load += key_load * run->get_digest().count;
   }
+  return load;
+}
+
+LoadProfile::LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max_sample_count) {
   // Systematic sampling: each sample stands for `step` of load, and takes the prefix of the chunk
   // end that is nearest to it.
-  const std::uint64_t step = total_load / max_sample_count + 1;
+  const std::uint64_t step = compute_load(lists) / max_sample_count + 1;
   std::uint64_t offset = step / 2;
-  for (const RunRole role : kRunRoles) {
-    for (const auto& run : runs[role]) {
-      const std::uint64_t run_load = role_loads[role] * run->get_digest().count;
+  for (const auto& [runs, key_load] : lists) {
+    for (const auto& run : runs) {
+      const std::uint64_t run_load = key_load * run->get_digest().count;
       if (offset < run_load) {
         const std::shared_ptr<const Run> index = run->get_index();
         for (; offset < run_load; offset += step) {

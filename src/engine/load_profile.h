@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -11,16 +12,24 @@
 namespace neroli {
 
 // The relative time that a round spends on one input key, by RunRole.
-using RoleLoads = std::array<std::uint64_t, kRunRoles.size()>;
-inline constexpr RoleLoads kRoleLoads{1, 1, 8, 3, 0};
+inline constexpr std::array<std::uint64_t, kRunRoles.size()> kRoleLoads{1, 1, 8, 3, 0};
 
 // Returns the load of all members' input, from a SearchState's expected_digests.
 std::uint64_t compute_total_load(const SumList& digests);
 
+struct WeightedRuns {
+  std::span<const std::shared_ptr<StoredRun>> runs;
+  std::uint64_t key_load = 1;
+};
+
+// Returns `runs` with the weights of kRoleLoads.
+std::vector<WeightedRuns> weight_runs(const RunTable& runs);
+std::uint64_t compute_load(const std::vector<WeightedRuns>& lists);
+
 // The distribution of a member's load over the prefixes, estimated from its runs' chunk indices.
 class LoadProfile {
  public:
-  LoadProfile(const RunTable& runs, const RoleLoads& role_loads, std::size_t max_sample_count);
+  LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max_sample_count);
 
   [[nodiscard]] std::uint64_t get_load(const PrefixInterval& interval) const;
 

@@ -18,14 +18,15 @@ class LoadProfileTest : public ::testing::Test {
  protected:
   TestRunStore store;
   RunTable runs{RunList{store.add_keys(create_keys(0, kKeyCount))}};
-  LoadProfile profile{runs, {1, 0, 0, 0, 0}, 1000};
+  LoadProfile profile{{{runs[kOlderRole]}}, 1000};
 };
 
 TEST_F(LoadProfileTest, WeightsKeysByRole) {
   runs[kAcceptedRole] = {store.add_keys(create_keys(kKeyCount, kKeyCount))};
-  const LoadProfile weighted(runs, {1, 0, 3, 0, 0}, 1000);
+  const LoadProfile weighted(weight_runs(runs), 4000);
   EXPECT_NEAR(weighted.get_load({0, kKeyCount - 1}), kKeyCount, 1000);
-  EXPECT_NEAR(weighted.get_load({kKeyCount, kLastPrefix}), 3 * kKeyCount, 1000);
+  EXPECT_NEAR(weighted.get_load({kKeyCount, kLastPrefix}), kRoleLoads[kAcceptedRole] * kKeyCount,
+              1000);
   EXPECT_EQ(weighted.get_load({2 * kKeyCount, kLastPrefix}), 0);
 }
 
@@ -35,8 +36,8 @@ TEST_F(LoadProfileTest, CutsAtNearbyPowerOfTwo) {
 }
 
 TEST_F(LoadProfileTest, NeverCutsSinglePrefix) {
-  const RunTable equal_runs{RunList(100, store.add_keys({7}))};
-  EXPECT_EQ(LoadProfile(equal_runs, {1, 0, 0, 0, 0}, 1000).cut_interval({}, 1), PrefixInterval());
+  const RunList equal_runs(100, store.add_keys({7}));
+  EXPECT_EQ(LoadProfile({{equal_runs}}, 1000).cut_interval({}, 1), PrefixInterval());
 }
 
 TEST_F(LoadProfileTest, TasksPartitionIntervalsWithBoundedLoad) {

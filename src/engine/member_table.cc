@@ -14,6 +14,9 @@ namespace {
 // The mean of kRoleLoads over a typical round's input.
 constexpr std::uint64_t kLoadPerKey = 3;
 
+// Returns the size of a LoadProfile that is to be cut into `part_count` parts.
+std::size_t count_samples(std::size_t part_count) { return 1024 + 32 * part_count; }
+
 bool overlaps_any(const PrefixInterval& bounds, std::span<const PrefixInterval> intervals) {
   const auto next = std::ranges::lower_bound(intervals, bounds.first, {}, &PrefixInterval::last);
   return next != intervals.end() && next->first <= bounds.last;
@@ -62,6 +65,7 @@ MemberTable::RoundPlan MemberTable::plan_round() {
   RoundPlan plan;
   plan.input = input;
   report_.Clear();
+  load_ = 0;
   const RunTable runs = std::exchange(runs_, {});
   if (state_.action() == wire::ROUND_ACTION_STEP) {
     plan_step(plan, runs);
@@ -76,6 +80,7 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs) {
   const std::vector<PrefixInterval> intervals = list_owned_intervals(*layout_.input_map, slot_);
   const std::vector<PrefixInterval> next_intervals =
       list_owned_intervals(*layout_.output_map, slot_);
+  kept_intervals_ = intersect_intervals(intervals, next_intervals);
   plan_shards(plan, runs, intervals);
 
   const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, next_intervals);
@@ -87,25 +92,19 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs) {
       plan.tasks.emplace_back(std::move(task));
     }
   };
-  if (is_thin_round()) {
+  if (intervals.empty()) return;
+
+  const std::vector<WeightedRuns> weighted_runs = weight_runs(runs);
+  load_ = compute_load(weighted_runs);
+  const std::uint64_t max_load = node.memory.task_key_count * kLoadPerKey;
+  if (is_thin_round() || (node.memory.worker_count == 1 && load_ <= max_load)) {
     add_step_tasks({intervals});
     return;
   }
-
-  const std::uint64_t total_load = compute_total_load(state_.expected_digests());
-  const std::uint64_t max_load = node.memory.task_key_count * kLoadPerKey;
-  const std::uint64_t range_count =
-      layout_.target_shares.size() * node.tuning.ranges_per_member / layout_.input_width;
-  const std::uint64_t part_count =
-      total_load / layout_.input_width / max_load + 6 * node.memory.worker_count + range_count;
-  const LoadProfile profile(runs, kRoleLoads, 1024 + 32 * part_count);
-  plan.load = profile.get_load({});
-  add_step_tasks(divide_intervals(profile, intervals, node.memory.worker_count,
+  const std::uint64_t part_count = load_ / max_load + 6 * node.memory.worker_count;
+  add_step_tasks(divide_intervals(LoadProfile(weighted_runs, count_samples(part_count)), intervals,
+                                  node.memory.worker_count,
                                   node.tuning.min_task_key_count * kLoadPerKey, max_load));
-  if (layout_.grid.get_width() == 1 && layout_.target_shares.size() == 1) return;
-  const LoadForecast forecast(profile, runs, state_.expected_digests(), node.tuning);
-  offer_ranges(layout_, slot_, intersect_intervals(intervals, next_intervals), forecast,
-               node.tuning, report_);
 }
 
 void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
@@ -163,7 +162,33 @@ void MemberTable::add_result(TaskResult& result) {
   for (const RunRole role : kRunRoles) {
     for (auto& run : result.local_runs[role]) add_run(role, std::move(run));
   }
+  admitted_runs_.insert(admitted_runs_.end(), result.admitted_runs.begin(),
+                        result.admitted_runs.end());
   merge_summary(report_, result.summary);
+}
+
+void MemberTable::complete_report(Duration busy_time, SpeedEstimate& speed) {
+  const std::size_t worker_count = context_->node.memory.worker_count;
+  speed.add_round(load_, busy_time * worker_count);
+  report_.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
+  report_.add_expanded_counts(get_sum(report_.counters(), kExpandedCounter));
+  report_.add_worker_speeds(speed.get_speed());
+  report_.add_worker_counts(worker_count);
+  const bool is_alone = layout_.grid.get_width() == 1 && layout_.target_shares.size() == 1;
+  if (state_.action() == wire::ROUND_ACTION_STEP && !is_alone) add_offers();
+}
+
+void MemberTable::add_offers() {
+  const SearchTuning& tuning = context_->node.tuning;
+  const auto count_keys = [&](RunRole role) {
+    return std::max(static_cast<double>(get_digest(state_.expected_digests(), role).count), 1.0);
+  };
+  const double growth = std::clamp(count_keys(kPreviousRole) / count_keys(kOlderRole), 0.5, 2.0);
+  const std::size_t segment_count =
+      layout_.target_shares.size() * tuning.segments_per_member / layout_.input_width;
+  offer_ranges(layout_, slot_, kept_intervals_,
+               LoadForecast(runs_, admitted_runs_, growth, count_samples(segment_count)),
+               (count_keys(kPreviousRole) + count_keys(kAcceptedRole)) / 2, tuning, report_);
 }
 
 void MemberTable::end_round(const wire::RoundSummary& summary) {
@@ -184,6 +209,7 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
       .is_driver_diskless = state_.is_driver_diskless()};
   layout_ = advance_layout(layout_, summary, input, context_->node.tuning);
   report_.Clear();
+  admitted_runs_.clear();
 }
 
 }  // namespace neroli

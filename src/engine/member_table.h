@@ -8,6 +8,7 @@
 #include "engine/layout.h"
 #include "engine/round_task.h"
 #include "engine/shard.h"
+#include "engine/speed_estimate.h"
 
 namespace neroli {
 
@@ -20,7 +21,6 @@ class MemberTable {
     std::shared_ptr<const RoundInput> input;
     std::vector<RoundTask> tasks;
     std::vector<Shard> shards;  // To be saved.
-    std::uint64_t load = 0;
   };
 
   MemberTable(std::shared_ptr<const AttemptContext> context, Slot slot, wire::SearchState state,
@@ -42,6 +42,8 @@ class MemberTable {
   RoundPlan plan_round();
   void add_run(RunRole role, std::shared_ptr<StoredRun> run);
   void add_result(TaskResult& result);
+  // Adds the member's speed and its offers to the report, after its last task. Thin rounds omit it.
+  void complete_report(Duration busy_time, SpeedEstimate& speed);
   // Takes the merged reports of all members. Throws CorruptDataError.
   void end_round(const wire::RoundSummary& summary);
 
@@ -54,6 +56,7 @@ class MemberTable {
                       std::span<const PrefixInterval> lost_intervals);
   void plan_shards(RoundPlan& plan, const RunTable& runs,
                    std::span<const PrefixInterval> intervals) const;
+  void add_offers();
 
   std::shared_ptr<const AttemptContext> context_;
   std::shared_ptr<StepperPool> steppers_ = std::make_shared<StepperPool>();
@@ -61,6 +64,10 @@ class MemberTable {
   wire::SearchState state_;
   Layout layout_;
   RunTable runs_;  // Input of the next round.
+  // The rest describes the current round.
+  std::uint64_t load_ = 0;
+  std::vector<PrefixInterval> kept_intervals_;  // Owned under both maps.
+  RunList admitted_runs_;
   wire::RoundSummary report_;
 };
 

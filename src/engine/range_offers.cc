@@ -1,105 +1,134 @@
 #include "engine/range_offers.h"
 
 #include <algorithm>
-#include <cmath>
+#include <functional>
 #include <utility>
 #include <vector>
 
 #include "base/probe.h"
+#include "engine/round_summary.h"
 
 namespace neroli {
-
 namespace {
 
-constexpr std::size_t kTrendSampleCount = 1024;
+// Only a frontier of a few positions can grow past this, which keeps a share within 32 bits.
+constexpr double kMaxShare = 256.0 * kWholeShare;
 
-}  // namespace
+// A range of the member, or a part of one.
+struct Segment {
+  PrefixInterval interval;
+  std::uint32_t share = 0;  // Positive.
+  double growth = 1;
+  bool starts_range = true;
+  bool ends_range = true;
+};
 
-LoadForecast::LoadForecast(const LoadProfile& profile, const RunTable& runs, const SumList& digests,
-                           const SearchTuning& tuning)
-    : profile_(profile),
-      previous_(runs, {0, 1, 0, 0, 0}, kTrendSampleCount),
-      older_(runs, {1, 0, 0, 0, 0}, kTrendSampleCount),
-      total_load_(compute_total_load(digests)) {
-  const std::uint64_t previous_count = get_digest(digests, kPreviousRole).count;
-  const std::uint64_t older_count = get_digest(digests, kOlderRole).count;
-  if (previous_count == 0 || older_count == 0) return;
-  const double trend_load = static_cast<double>(total_load_) * tuning.trend_percent / 100;
-  previous_scale_ = trend_load / static_cast<double>(previous_count);
-  older_scale_ = trend_load / static_cast<double>(older_count);
+// Growing segments move first: their retained depths are small for the load that they move, and
+// their forecasts err most, which matters less when they are spread over many members. Each cut
+// that a move needs adds a range to the map.
+double compute_priority(const Segment& segment) {
+  constexpr double kBoundaryFactor = 1.3;
+  return segment.growth * (segment.starts_range ? kBoundaryFactor : 1) *
+         (segment.ends_range ? kBoundaryFactor : 1);
 }
 
-std::uint64_t LoadForecast::predict_load(const PrefixInterval& interval) const {
-  const auto load = static_cast<double>(profile_.get_load(interval));
-  const double trend = static_cast<double>(previous_.get_load(interval)) * previous_scale_ -
-                       static_cast<double>(older_.get_load(interval)) * older_scale_;
-  return static_cast<std::uint64_t>(std::ceil(std::clamp(load + trend, load / 4, load * 4)));
+std::uint64_t sum_shares(std::span<const Segment> segments) {
+  std::uint64_t sum = 0;
+  for (const Segment& segment : segments) sum += segment.share;
+  return sum;
 }
 
-PrefixInterval LoadForecast::cut_interval(const PrefixInterval& interval,
-                                          std::uint64_t load) const {
-  const double ratio = static_cast<double>(profile_.get_load(interval)) /
-                       static_cast<double>(std::max<std::uint64_t>(predict_load(interval), 1));
-  return profile_.cut_interval(interval,
-                               static_cast<std::uint64_t>(static_cast<double>(load) * ratio));
-}
+class SegmentFactory {
+ public:
+  SegmentFactory(const LoadForecast& forecast, double whole_position_count)
+      : forecast_(forecast), share_per_position_(kWholeShare / whole_position_count) {}
 
-void offer_ranges(const Layout& layout, Slot slot, std::span<const PrefixInterval> intervals,
-                  const LoadForecast& forecast, const SearchTuning& tuning,
-                  wire::RoundSummary& summary) {
-  const std::uint64_t total_load = forecast.get_total_load();
-  const double load_per_share = static_cast<double>(std::max(total_load, 1UL)) / kWholeShare;
-  const auto get_slot_load = [&](const std::vector<std::uint32_t>& shares) -> std::uint64_t {
-    return slot < shares.size() ? static_cast<std::uint64_t>(shares[slot] * load_per_share) : 0;
-  };
-  const auto convert_to_share = [&](std::uint64_t load) {
-    return static_cast<std::uint32_t>(static_cast<double>(load) / load_per_share);
-  };
-
-  std::vector<std::pair<std::uint64_t, PrefixInterval>> ranges;
-  std::uint64_t retained_load = get_slot_load(layout.incoming_shares);
-  for (const PrefixInterval& interval : intervals) {
-    retained_load += ranges.emplace_back(forecast.predict_load(interval), interval).first;
-  }
-  std::ranges::stable_sort(ranges, {}, [](const auto& range) { return range.first; });
-
-  // Merging the lightest ranges bounds the size of the map. An offer of no share is such a merge.
-  while (ranges.size() > tuning.max_ranges_per_member) {
-    record_probe("engine.merge_ranges");
-    append_interval(*summary.mutable_offers(), ranges.front().second, 0);
-    retained_load -= ranges.front().first;
-    ranges.erase(ranges.begin());
+  [[nodiscard]] Segment create_segment(const PrefixInterval& interval) const {
+    const auto [position_count, growth] = forecast_.predict_positions(interval);
+    const double share = std::clamp(position_count * share_per_position_, 1.0, kMaxShare);
+    return {interval, static_cast<std::uint32_t>(share), growth};
   }
 
-  // The heaviest ranges are cut first: the more ranges share a member's load, the less it drifts.
-  const std::uint64_t target_load = get_slot_load(layout.target_shares);
-  if (retained_load * 100 > target_load * (100 + tuning.imbalance_tolerance_percent)) {
-    const std::uint64_t max_offer_load =
-        total_load / layout.target_shares.size() / tuning.ranges_per_member + 1;
-    const auto compare_loads = [](const auto& left, const auto& right) {
-      return left.first < right.first;
-    };
-    std::ranges::make_heap(ranges, compare_loads);
-    const std::uint64_t final_load = target_load + std::min(target_load / 64, max_offer_load / 4);
-    while (retained_load > final_load && !ranges.empty() && ranges.front().first > 0) {
-      std::ranges::pop_heap(ranges, compare_loads);
-      auto& [range_load, range] = ranges.back();
-      const PrefixInterval part =
-          forecast.cut_interval(range, std::min(retained_load - target_load, max_offer_load));
-      const std::uint64_t load = forecast.predict_load(part);
-      append_interval(*summary.mutable_offers(), part, std::max(convert_to_share(load), 1U));
-      retained_load -= range_load;
-      if (part == range) {
-        ranges.pop_back();
-      } else {
-        range.first = part.last + 1;
-        range_load = forecast.predict_load(range);
-        retained_load += range_load;
-        std::ranges::push_heap(ranges, compare_loads);
+  // Halves the segments until they have at most `max_share`. The sum of the shares changes, because
+  // each part continues its own growth.
+  void divide_segments(std::vector<Segment>& segments, std::uint64_t max_share) const {
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      while (segments[index].share > max_share) {
+        const Segment whole = segments[index];
+        const PrefixInterval front = forecast_.halve_interval(whole.interval);
+        if (front == whole.interval) break;
+        segments[index] = create_segment(front);
+        segments[index].starts_range = whole.starts_range;
+        segments[index].ends_range = false;
+        Segment& back =
+            segments.emplace_back(create_segment({front.last + 1, whole.interval.last}));
+        back.starts_range = false;
+        back.ends_range = whole.ends_range;
       }
     }
   }
-  summary.add_retained_shares(convert_to_share(retained_load));
+
+ private:
+  const LoadForecast& forecast_;
+  double share_per_position_;
+};
+
+// Bounds the size of the map. An offer of no share merges a range into its predecessor.
+void merge_lightest_ranges(std::vector<Segment>& ranges, std::size_t max_range_count,
+                           wire::RoundSummary& summary) {
+  std::ranges::stable_sort(ranges, std::greater<>(), &Segment::share);
+  for (; ranges.size() > max_range_count; ranges.pop_back()) {
+    record_probe("engine.merge_ranges");
+    append_interval(*summary.mutable_offers(), ranges.back().interval, 0);
+  }
+}
+
+// Offers segments of at least `min_share` that have about `excess` together, and returns their sum.
+std::uint64_t offer_segments(std::vector<Segment> segments, std::uint64_t excess,
+                             std::uint64_t min_share, wire::RoundSummary& summary) {
+  std::ranges::stable_sort(segments, std::greater<>(), compute_priority);
+  std::uint64_t offered_share = 0;
+  for (const Segment& segment : segments) {
+    if (segment.share < min_share || offered_share + segment.share / 2 >= excess) continue;
+    append_interval(*summary.mutable_offers(), segment.interval, segment.share);
+    offered_share += segment.share;
+  }
+  return offered_share;
+}
+
+}  // namespace
+
+void offer_ranges(const Layout& layout, Slot slot, std::span<const PrefixInterval> intervals,
+                  const LoadForecast& forecast, double whole_position_count,
+                  const SearchTuning& tuning, wire::RoundSummary& summary) {
+  const SegmentFactory factory(forecast, whole_position_count);
+  std::vector<Segment> segments;
+  for (const PrefixInterval& interval : intervals) {
+    segments.push_back(factory.create_segment(interval));
+  }
+  merge_lightest_ranges(segments, tuning.max_ranges_per_member, summary);
+
+  const auto get_slot_share = [&](const std::vector<std::uint32_t>& shares) -> std::uint64_t {
+    return slot < shares.size() ? shares[slot] : 0;
+  };
+  const auto compute_own_share = [&] {
+    return get_slot_share(layout.incoming_shares) + sum_shares(segments);
+  };
+  // The sum of all members' forecasts is not known yet, but changes little between rounds.
+  const auto estimate_total_share = [&] {
+    return slot == 0 && layout.output_width == 1 ? compute_own_share() : layout.total_share;
+  };
+  factory.divide_segments(
+      segments, estimate_total_share() / layout.target_shares.size() / tuning.segments_per_member);
+
+  const std::uint64_t target_share =
+      get_slot_share(layout.target_shares) * estimate_total_share() / kWholeShare;
+  std::uint64_t retained_share = compute_own_share();
+  if (retained_share * 100 > target_share * (100 + tuning.imbalance_tolerance_percent)) {
+    retained_share -= offer_segments(std::move(segments), retained_share - target_share,
+                                     target_share / tuning.segments_per_member / 6, summary);
+  }
+  summary.add_retained_shares(std::min<std::uint64_t>(retained_share, kMaxShare));
 }
 
 }  // namespace neroli

@@ -11,40 +11,37 @@ namespace {
 
 using ::testing::Each;
 using ::testing::ElementsAre;
+using ::testing::Ge;
 using ::testing::Le;
 
 constexpr std::uint64_t kKeyCount = 200'000;
-constexpr double kShareTolerance = kWholeShare / 20.0;
+constexpr double kShareTolerance = kWholeShare / 16.0;
 constexpr SearchTuning kTuning = [] {
   SearchTuning tuning;
   tuning.imbalance_tolerance_percent = 10;
-  tuning.trend_percent = 100;
-  tuning.ranges_per_member = 4;
+  tuning.segments_per_member = 4;
   tuning.max_ranges_per_member = 2;
   return tuning;
 }();
 
-// Slot 0 of two holds all keys, with the prefixes 0 to kKeyCount - 1.
+// Slot 0 of two holds all keys of two equal depths, with the prefixes 0 to kKeyCount - 1.
 class RangeOffersTest : public ::testing::Test {
  protected:
-  RangeOffersTest() { add_keys(kAcceptedRole, create_keys(0, kKeyCount)); }
-
-  void add_keys(RunRole role, const std::vector<KeyWord>& keys) {
-    add_digest(digests, role, runs[role].emplace_back(store.add_keys(keys))->get_digest());
+  RangeOffersTest() {
+    for (const RunRole role : {kPreviousRole, kAcceptedRole}) {
+      runs[role] = {store.add_keys(create_keys(0, kKeyCount))};
+    }
   }
 
   [[nodiscard]] wire::RoundSummary create_report(
       const std::vector<PrefixInterval>& intervals) const {
-    const LoadProfile profile(runs, kRoleLoads, 2000);
     wire::RoundSummary report;
-    offer_ranges(layout, 0, intervals, LoadForecast(profile, runs, digests, kTuning), kTuning,
-                 report);
+    offer_ranges(layout, 0, intervals, LoadForecast(runs, {}, 1, 2000), kKeyCount, kTuning, report);
     return report;
   }
 
   TestRunStore store;
   RunTable runs;
-  SumList digests;
   Layout layout = create_load_layout(2, 2, kTuning);
 };
 
@@ -54,7 +51,7 @@ TEST_F(RangeOffersTest, OffersExcessInSmallRanges) {
   ASSERT_EQ(report.retained_shares_size(), 1);
   EXPECT_NEAR(report.retained_shares(0), kWholeShare / 2.0, kShareTolerance);
   EXPECT_NEAR(std::reduce(shares.begin(), shares.end()), kWholeShare / 2.0, kShareTolerance);
-  EXPECT_THAT(shares, Each(Le(kWholeShare / 6)));
+  EXPECT_THAT(shares, Each(Le(kWholeShare / 8)));
 }
 
 TEST_F(RangeOffersTest, OffersNothingWithinTolerance) {
@@ -78,15 +75,37 @@ TEST_F(RangeOffersTest, MergesLightestRangeBeyondMaxRangeCount) {
   EXPECT_THAT(report.offers().values(), ElementsAre(0));
 }
 
-TEST_F(RangeOffersTest, ForecastExtrapolatesFromOlderToPreviousDepth) {
-  const PrefixInterval shrinking{0, kKeyCount / 2 - 1};
-  const PrefixInterval growing{kKeyCount / 2, kKeyCount - 1};
-  add_keys(kOlderRole, create_keys(shrinking.first, kKeyCount / 2));
-  add_keys(kPreviousRole, create_keys(growing.first, kKeyCount / 2));
-  const LoadProfile profile(runs, kRoleLoads, 2000);
-  const LoadForecast forecast(profile, runs, digests, kTuning);
-  EXPECT_LT(forecast.predict_load(shrinking), profile.get_load(shrinking));
-  EXPECT_GT(forecast.predict_load(growing), profile.get_load(growing));
+TEST_F(RangeOffersTest, ScalesTargetByLastTotal) {
+  layout.total_share = 2 * kWholeShare;
+  EXPECT_FALSE(create_report({PrefixInterval()}).has_offers());
+}
+
+TEST_F(RangeOffersTest, SoleOwnerScalesTargetByOwnForecast) {
+  layout.output_width = 1;
+  layout.total_share = 2 * kWholeShare;
+  EXPECT_NEAR(create_report({PrefixInterval()}).retained_shares(0), kWholeShare / 2.0,
+              kShareTolerance);
+}
+
+TEST_F(RangeOffersTest, OffersGrowingSegmentsFirst) {
+  constexpr PrefixInterval kGrowing{32'768, 49'151};
+  runs[kAcceptedRole].push_back(store.add_keys(create_keys(kGrowing.first, 16'384)));
+  const wire::RoundSummary report = create_report({{0, kKeyCount * 4 / 10}});
+  ASSERT_TRUE(report.has_offers());
+  EXPECT_THAT(report.offers().firsts(), Each(Ge(kGrowing.first)));
+  EXPECT_THAT(report.offers().lasts(), Each(Le(kGrowing.last)));
+}
+
+TEST_F(RangeOffersTest, PrefersSegmentsAtRangeBoundaries) {
+  constexpr PrefixInterval kRange{0, kKeyCount * 58 / 100};
+  const wire::IntervalList offers = create_report({kRange}).offers();
+  ASSERT_EQ(offers.values_size(), 1);
+  EXPECT_TRUE(offers.firsts(0) == kRange.first || offers.lasts(0) == kRange.last);
+}
+
+TEST_F(RangeOffersTest, RetainsIndivisiblePrefixThatExceedsTwiceTheExcess) {
+  runs[kPreviousRole] = runs[kAcceptedRole] = RunList(kKeyCount * 6 / 10, store.add_keys({7}));
+  EXPECT_FALSE(create_report({PrefixInterval()}).has_offers());
 }
 
 }  // namespace

@@ -82,6 +82,7 @@ void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
   route_runs(output.next_candidates, kCandidateRole);
   route_runs(output.next_accepted, kAcceptedRole);
   route_runs(output.admitted, kPreviousRole);
+  result.admitted_runs = result.local_runs[kPreviousRole];
   route_runs(output.goals, kGoalRole);
 }
 

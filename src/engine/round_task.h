@@ -58,6 +58,7 @@ using RoundTask = std::variant<StepTask, MigrationTask, SelectionTask, LoadTask>
 
 struct TaskResult {
   RunTable local_runs;                  // Input of the next round.
+  RunList admitted_runs;                // Those of local_runs that hold StepOutput::admitted.
   std::map<Slot, std::string> parcels;  // By destination.
   wire::RoundSummary summary;
 };

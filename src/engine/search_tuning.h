@@ -22,14 +22,12 @@ struct SearchTuning {
   std::uint64_t max_task_key_count = 2'000'000;
 
   // A member gives up ranges when its load exceeds its target by this much.
-  std::uint32_t imbalance_tolerance_percent = 3;
-  // Offers take effect two depths later, so they add this much of the last depth's change in load.
-  std::uint32_t trend_percent = 200;
+  std::uint32_t imbalance_tolerance_percent = 2;
   // A worker's speed counts only up to this multiple of the median, because a lead over the others
   // on a shared host ends without notice.
   std::uint32_t max_speed_percent = 110;
-  // A range that changes its owner holds at most 1 / ranges_per_member of a member's load.
-  std::uint32_t ranges_per_member = 16;
+  // Forecasts and offers are for segments of at most 1 / segments_per_member of a member's load.
+  std::uint32_t segments_per_member = 8;
   // A member with more ranges than this merges its lightest ones into their neighbors.
   std::uint32_t max_ranges_per_member = 64;
 

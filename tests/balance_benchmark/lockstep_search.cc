@@ -61,7 +61,7 @@ RoundRecord LockstepSearch::run_round() {
   const std::size_t width = layout.grid.get_width();
   RoundRecord record{.members = std::vector<MemberRound>(width),
                      .range_count = layout.input_map->owners.size(),
- .is_widening = layout.input_width < width};
+                     .is_widening = layout.input_width < width};
   visit_slots(width, [&](Slot slot) { run_tasks(members_[slot], record.members[slot]); });
 
   wire::RoundSummary summary;
@@ -103,16 +103,12 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
       member.parcels.emplace_back(destination, std::move(parcels));
     }
   }
-  measure_time(record.balancing_time, [&] { table.add_offers(); });
-  wire::RoundSummary& report = table.get_report();
+  const wire::RoundSummary& report = table.get_report();
   record.expanded_count = get_sum(report.counters(), kExpandedCounter);
+  const auto load = static_cast<double>(compute_total_load(report.read_digests()));
   const Duration busy_time(
-      static_cast<Duration::rep>(plan.load * kNanosecondsPerLoad * member.slowdown));
-  member.speed.add_round(plan.load, busy_time);
-  report.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
-  report.add_expanded_counts(record.expanded_count);
-  report.add_worker_speeds(member.speed.get_speed());
-  report.add_worker_counts(1);
+      static_cast<Duration::rep>(load * kNanosecondsPerLoad * member.slowdown));
+  measure_time(record.balancing_time, [&] { table.complete_report(busy_time, member.speed); });
 }
 
 void LockstepSearch::deliver_parcels(Member& sender) {

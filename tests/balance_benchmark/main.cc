@@ -64,7 +64,8 @@ struct Totals {
 
   void print_row(const std::string& name) const {
     fmt::print("{:24} {:9.3f} {:6.3f} {:6.3f} {:9.2f} {:7.1f} {:7.0f} {:8.0f} {:10.0f}\n", name,
-               positions.padded_sum / positions.sum, steady_positions.padded_sum / steady_positions.sum,
+               positions.padded_sum / positions.sum,
+               steady_positions.padded_sum / steady_positions.sum,
                task_time.padded_sum / task_time.sum, sent_bytes.sum / positions.sum,
                task_time.sum / positions.sum, range_count / member_round_count,
                summary_bytes / member_round_count, balancing_time.sum / member_round_count / 1e3);

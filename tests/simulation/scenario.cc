@@ -30,7 +30,7 @@ SearchTuning draw_tuning(Random& random) {
   tuning.min_task_key_count = draw_log_uniform(random, 4, 500);
   tuning.max_task_key_count = tuning.min_task_key_count * draw_log_uniform(random, 1, 16);
   tuning.imbalance_tolerance_percent = draw_log_uniform(random, 1, 50);
-  tuning.ranges_per_member = draw_log_uniform(random, 2, 8);
+  tuning.segments_per_member = draw_log_uniform(random, 2, 8);
   tuning.max_ranges_per_member = draw_log_uniform(random, 3, 40);
   tuning.message_cost = draw_log_uniform(random, 1000, 10'000'000);
   tuning.stage_cost = draw_log_uniform(random, 1000, 1'000'000);
