@@ -1,0 +1,26 @@
+// Compiles spdlog's loggers and console sinks from its installed headers.
+
+#include <spdlog/common-inl.h>
+#include <spdlog/details/backtracer-inl.h>
+#include <spdlog/details/log_msg-inl.h>
+#include <spdlog/details/log_msg_buffer-inl.h>
+#include <spdlog/details/os-inl.h>
+#include <spdlog/details/periodic_worker-inl.h>
+#include <spdlog/details/registry-inl.h>
+#include <spdlog/logger-inl.h>
+#include <spdlog/pattern_formatter-inl.h>
+#include <spdlog/sinks/ansicolor_sink-inl.h>
+#include <spdlog/sinks/base_sink-inl.h>
+#include <spdlog/sinks/sink-inl.h>
+#include <spdlog/sinks/stdout_sinks-inl.h>
+#include <spdlog/spdlog-inl.h>
+
+namespace spdlog {
+
+template class sinks::base_sink<details::null_mutex>;
+template class sinks::base_sink<std::mutex>;
+template class sinks::stdout_sink_base<details::console_mutex>;
+template class sinks::stderr_sink<details::console_mutex>;
+template std::shared_ptr<logger> stderr_logger_mt<synchronous_factory>(const std::string&);
+
+}  // namespace spdlog
