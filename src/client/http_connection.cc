@@ -76,9 +76,9 @@ class HttpConnection::Implementation {
   }
 
   void open_connection(std::chrono::milliseconds handshake_timeout) {
-    const auto addresses =
-        asio::ip::tcp::resolver(io_context_)
-            .resolve(endpoint_.address.host, std::to_string(endpoint_.address.port));
+    const auto addresses = asio::ip::tcp::resolver(io_context_)
+                               .resolve(replace_localhost(endpoint_.address.host),
+                                        std::to_string(endpoint_.address.port));
     tcp_stream_.expires_after(kConnectTimeout);
     run_operation([&](auto handler) { tcp_stream_.async_connect(addresses, handler); });
     tcp_stream_.socket().set_option(asio::ip::tcp::no_delay(true));

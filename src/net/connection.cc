@@ -62,7 +62,8 @@ void Connection::dial_address(const NetworkAddress& address) {
   }
   // Asio calls getaddrinfo on a thread of its own.
   resolver_.async_resolve(
-      address.host, std::to_string(address.port), ip::tcp::resolver::numeric_service,
+      replace_localhost(address.host), std::to_string(address.port),
+      ip::tcp::resolver::numeric_service,
       [self = shared_from_this()](error_code error,
                                   const ip::tcp::resolver::results_type& entries) {
         if (error) {

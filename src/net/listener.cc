@@ -15,9 +15,9 @@ constexpr std::chrono::milliseconds kAcceptRetryDelay{200};
 
 ip::tcp::endpoint find_bind_endpoint(boost::asio::io_context& io_context,
                                      const NetworkAddress& address) {
-  if (is_ip_literal(address.host)) return {ip::make_address(address.host), address.port};
-  if (is_loopback_host(address.host)) return {ip::address_v4::loopback(), address.port};
-  const auto entries = ip::tcp::resolver(io_context).resolve(address.host, "");
+  const std::string host = replace_localhost(address.host);
+  if (is_ip_literal(host)) return {ip::make_address(host), address.port};
+  const auto entries = ip::tcp::resolver(io_context).resolve(host, "");
   const bool has_ipv4 = std::any_of(entries.begin(), entries.end(), [](const auto& entry) {
     return entry.endpoint().address().is_v4();
   });

@@ -57,8 +57,12 @@ bool is_ip_literal(const std::string& host) {
 }
 
 bool is_loopback_host(const std::string& host) {
-  return host == "localhost" ||
-         (is_ip_literal(host) && boost::asio::ip::make_address(host).is_loopback());
+  const std::string literal = replace_localhost(host);
+  return is_ip_literal(literal) && boost::asio::ip::make_address(literal).is_loopback();
+}
+
+std::string replace_localhost(const std::string& host) {
+  return host == "localhost" ? "127.0.0.1" : host;
 }
 
 }  // namespace neroli

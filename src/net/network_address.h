@@ -26,4 +26,8 @@ bool is_ip_literal(const std::string& host);
 // Returns true for "localhost", 127.0.0.0/8 and ::1. Resolves no name.
 bool is_loopback_host(const std::string& host);
 
+// Returns "127.0.0.1" for "localhost", and any other host unchanged. A resolver could map
+// "localhost" to another machine, which would then receive plain HTTP.
+std::string replace_localhost(const std::string& host);
+
 }  // namespace neroli
