@@ -218,11 +218,17 @@ class Session : public std::enable_shared_from_this<Session> {
       read_header();
       return;
     }
-    // Closing with unread input resets the connection, and the client could lose the response.
-    error_code error;
-    std::ignore = stream_.get_socket().shutdown(TcpSocket::shutdown_send, error);
     set_evictable(true);
     set_timeout(kDrainTimeout);
+    // Unread input fails the TLS shutdown, and must still be drained.
+    stream_.perform_shutdown(
+        [step = bind_step(&Session::start_draining)](error_code /*error*/) { step({}); });
+  }
+
+  // Closing with unread input resets the connection, and the client could lose the response.
+  void start_draining() {
+    error_code error;
+    std::ignore = stream_.get_socket().shutdown(TcpSocket::shutdown_send, error);
     buffer_.clear();
     drain_input();
   }

@@ -199,6 +199,7 @@ TEST_F(HttpServerTest, ServesTlsWithTheGeneratedCertificate) {
       write(stream, boost::asio::buffer(kLastRequest));
       std::string response;
       read(stream, boost::asio::dynamic_buffer(response), error);
+      EXPECT_EQ(error, boost::asio::error::eof) << "the server sent no close_notify";
       return response;
     });
     EXPECT_TRUE(wait_until(

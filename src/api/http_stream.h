@@ -32,6 +32,16 @@ class HttpStream {
     }
   }
 
+  // Exchanges TLS close_notify alerts. Without TLS, `handler` runs inside the call.
+  template <typename Handler>
+  void perform_shutdown(Handler handler) {
+    if (tls_stream_) {
+      tls_stream_->async_shutdown(std::move(handler));
+    } else {
+      handler(boost::system::error_code());
+    }
+  }
+
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
     if (tls_stream_) {

@@ -24,6 +24,8 @@ using boost::system::system_error;
 
 constexpr std::chrono::seconds kConnectTimeout{2};
 constexpr std::uint64_t kMaxResponseBytes = std::uint64_t{1} << 30;
+// Beast reads no more at a time than its buffer's capacity, and 512 bytes into an empty one.
+constexpr std::size_t kReadSize = std::size_t{64} << 10;
 
 }  // namespace
 
@@ -32,6 +34,7 @@ class HttpConnection::Implementation {
   Implementation(Endpoint endpoint, std::string bearer_token)
       : endpoint_(std::move(endpoint)), bearer_token_(std::move(bearer_token)) {
     if (!endpoint_.trusted_certificate_path.empty()) create_tls_context();
+    buffer_.reserve(kReadSize);
   }
 
   Response send_request(const Request& request, std::chrono::milliseconds timeout) {
