@@ -39,6 +39,15 @@ CLI::Option* add_count_option(CLI::App& app, const std::string& name, Integer& v
   });
 }
 
+// An unset shell variable must not silently select an option's default.
+std::string check_not_empty(const std::string& text) {
+  return text.empty() ? "the value is empty" : "";
+}
+
+std::string check_utf8(const std::string& text) {
+  return text == replace_invalid_utf8(text) ? "" : "the value is not UTF-8";
+}
+
 class CommandLineParser {
  public:
   CommandLineParser() {
@@ -60,6 +69,11 @@ class CommandLineParser {
     } catch (const CLI::Success& request) {
       app_.exit(request);
       return std::nullopt;
+    } catch (const CLI::ExtrasError&) {
+      const char* cause =
+          app_.get_subcommands().empty() ? "unknown command" : "unexpected argument";
+      throw InputError(fmt::format("{} {} (see --help)", cause,
+                                   quote_text(app_.remaining(/*recurse=*/true).at(0))));
     } catch (const CLI::ParseError& error) {
       throw InputError(fmt::format("{} (see --help)", error.what()));
     }
@@ -125,7 +139,8 @@ class CommandLineParser {
                      "Seconds to retry while no node answers (default: 10)");
     return app
         .add_option("--config", options_.config_file, "The cluster.toml of a running cluster")
-        ->type_name("FILE");
+        ->type_name("FILE")
+        ->check(check_not_empty);
   }
 
   CLI::App& add_client_command(const char* name, Command command, const char* help) {
@@ -154,7 +169,9 @@ class CommandLineParser {
                        std::numeric_limits<std::int64_t>::max(),
                        "Fail a job that has more positions");
       app->add_option("--idempotency-key", options_.idempotency_key,
-                      "The same key and puzzle give the same job (default: random)");
+                      "The same key and puzzle give the same job (default: random)")
+          ->check(check_not_empty)
+          ->check(check_utf8);
     }
   }
 

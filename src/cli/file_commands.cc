@@ -9,6 +9,7 @@
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
 #include "puzzle/description.h"
+#include "puzzle/native_format.h"
 #include "puzzle/result_json.h"
 #include "reference/solver.h"
 #include "reference/verifier.h"
@@ -34,7 +35,7 @@ std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std
   std::optional<PuzzleResult> result;
   std::vector<std::string> violations;
   try {
-    const Json object = Json::parse(text);
+    const Json object = parse_json_text(text);
     const bool is_job = object.contains("state");
     if (is_job && object.at("state") != "complete") {
       violations.push_back(fmt::format("the job's state is {}", object.at("state").dump()));
@@ -42,8 +43,6 @@ std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std
       result = decode_result(object.contains("result") ? object.at("result") : object);
       violations = verify_result(puzzle, *result);
     }
-  } catch (const Json::exception& error) {
-    throw InputError(fmt::format("{}: {}", path, error.what()));
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path, error.what()));
   }
@@ -121,6 +120,9 @@ ExitStatus run_verify(const Options& options) {
 ExitStatus run_render(const Options& options) {
   const ParsedPuzzle parsed = read_puzzle(options);
   const Puzzle& puzzle = parsed.puzzle;
+  // A bad directory must be reported before the search, which can take minutes.
+  const std::filesystem::path output_directory = options.output_path;
+  if (!output_directory.empty()) create_output_directory(output_directory);
   std::vector<std::pair<std::string, std::string>> images = {{"start", render_start_svg(puzzle)}};
   if (!options.draws_start_only) {
     const auto result = options.result_path.empty()
@@ -132,8 +134,6 @@ ExitStatus run_render(const Options& options) {
     }
     images.emplace_back("histogram", render_histogram_svg(puzzle, *result));
   }
-  const std::filesystem::path output_directory = options.output_path;
-  if (!output_directory.empty()) std::filesystem::create_directories(output_directory);
   const std::string stem = std::filesystem::path(options.path).stem();
   for (const auto& [name, svg] : images) {
     const std::filesystem::path path = output_directory / fmt::format("{}-{}.svg", stem, name);

@@ -36,4 +36,10 @@ void replace_file(const std::filesystem::path& path, std::string_view contents) 
   }
 }
 
+void create_output_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) throw InputError(fmt::format("cannot create {}: {}", path.string(), error.message()));
+}
+
 }  // namespace neroli::cli

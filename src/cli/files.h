@@ -14,4 +14,7 @@ std::string read_file(const std::filesystem::path& path);
 // Throws InputError that names `path` and the cause.
 void replace_file(const std::filesystem::path& path, std::string_view contents);
 
+// Creates `path` and its parents. Throws InputError that names `path` and the cause.
+void create_output_directory(const std::filesystem::path& path);
+
 }  // namespace neroli::cli

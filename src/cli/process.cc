@@ -15,6 +15,8 @@
 #include <future>
 #include <system_error>
 
+#include "base/errors.h"
+
 namespace neroli::cli {
 
 int check_system_call(int result, std::string_view operation) {
@@ -103,8 +105,10 @@ void run_in_parallel(std::size_t task_count, const std::function<void(std::size_
 }
 
 std::filesystem::path create_temporary_directory() {
-  std::string path = std::filesystem::temp_directory_path() / "neroli-XXXXXX";
-  check_system_call(mkdtemp(path.data()) != nullptr ? 0 : -1, "cannot create " + path);
+  std::error_code error;
+  std::string path = std::filesystem::temp_directory_path(error) / "neroli-XXXXXX";
+  if (!error && mkdtemp(path.data()) == nullptr) error.assign(errno, std::generic_category());
+  if (error) throw InputError("cannot create a directory in TMPDIR: " + error.message());
   return path;
 }
 

@@ -78,23 +78,32 @@ void read_key(const std::string& key, const Json& value, PuzzleDefinition& defin
   }
 }
 
-// The library keeps the last of two equal keys, which would hide a mistake.
-class DuplicateKeyChecker : public nlohmann::detail::json_sax_acceptor<Json> {
+// The library keeps the last of two equal keys, which would hide a mistake. It also copies and
+// prints a value recursively, so deep nesting would overflow the stack.
+class StructureChecker : public nlohmann::detail::json_sax_acceptor<Json> {
  public:
-  bool start_object(std::size_t /*size*/) {
-    keys_by_depth_.emplace_back();
-    return true;
-  }
+  bool start_object(std::size_t /*size*/) { return enter_container(); }
+  bool start_array(std::size_t /*size*/) { return enter_container(); }
+  bool end_object() { return leave_container(); }
+  bool end_array() { return leave_container(); }
   bool key(std::string& name) {
     if (keys_by_depth_.back().insert(name).second) return true;
     throw PuzzleError("", "duplicate key " + quote_text(name));
   }
-  bool end_object() {
+
+ private:
+  static constexpr std::size_t kMaxDepth = 64;
+
+  bool enter_container() {
+    keys_by_depth_.emplace_back();
+    if (keys_by_depth_.size() <= kMaxDepth) return true;
+    throw PuzzleError("", fmt::format("the JSON is nested more than {} levels deep", kMaxDepth));
+  }
+  bool leave_container() {
     keys_by_depth_.pop_back();
     return true;
   }
 
- private:
   std::vector<std::set<std::string>> keys_by_depth_;
 };
 
@@ -111,7 +120,7 @@ PuzzleDefinition read_json_definition(const Json& object) {
 Json parse_json_text(std::string_view text) {
   try {
     Json value = Json::parse(text);
-    DuplicateKeyChecker checker;
+    StructureChecker checker;
     Json::sax_parse(text, &checker);
     return value;
   } catch (const Json::exception& error) {

@@ -15,7 +15,7 @@ PuzzleDefinition parse_toml_definition(std::string_view text);
 PuzzleDefinition parse_json_definition(std::string_view text);
 PuzzleDefinition read_json_definition(const nlohmann::json& object);
 
-// Parses any JSON value. Throws PuzzleError for invalid syntax or a duplicate key.
+// Parses any JSON value. Throws PuzzleError for invalid syntax, a duplicate key or deep nesting.
 nlohmann::json parse_json_text(std::string_view text);
 
 // Shorthands for resolve_puzzle(parse_toml_definition(text)) and its JSON counterpart.

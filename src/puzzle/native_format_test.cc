@@ -94,7 +94,7 @@ TEST(NativeFormatTest, RejectsInvalidJson) {
       {R"({"start": 1e999})", "invalid JSON"},
       {"{\"name\": \"\xFF\"}", "\uFFFD"},
       {R"({"goal": )" + repeat_text("[", 400'000) + repeat_text("]", 400'000) + "}",
-       "goal: expected a string"},
+       "nested more than 64 levels"},
       {repeat_text(" ", kMaxPuzzleBytes + 1), "exceeds the limit of 1 MiB"},
   };
   for (const auto& test_case : cases) {

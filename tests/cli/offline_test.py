@@ -3,7 +3,7 @@
 import json
 from xml.etree import ElementTree
 
-from support import PARKING, CommandTest, run_tests
+from support import LARGE_PUZZLE, PARKING, CommandTest, run_tests
 
 
 class UsageTest(CommandTest):
@@ -14,9 +14,15 @@ class UsageTest(CommandTest):
     def test_bad_usage_names_its_cause_and_exits_with_2(self):
         ragged = self.write_file("ragged.toml", 'start = """\nAB.\nA.\n"""\n')
         hosts = self.write_file("hosts", "# comment\n-oOption=1\n")
+        nested = self.write_file("nested.json", '{"state":' + "[" * 10**6 + "]" * 10**6 + "}")
         for arguments, cause in [
             ([], "no command"),
-            (["slove"], "slove"),
+            (["slove", PARKING], 'unknown command "slove"'),
+            (["solve", PARKING, "--node", "2"], 'unexpected argument "--node"'),
+            (["solve", PARKING, "--config", ""], "--config: the value is empty"),
+            (["solve", PARKING, "--idempotency-key", ""], "--idempotency-key"),
+            (["solve", PARKING, "--idempotency-key", "\udcff"], "UTF-8"),
+            (["render", LARGE_PUZZLE, "-o", ragged], "cannot create"),
             (["solve"], "FILE"),
             (["solve", "absent.toml"], "absent.toml"),
             (["solve", ragged], "row 2"),
@@ -31,6 +37,7 @@ class UsageTest(CommandTest):
             (["verify", PARKING, "absent.json"], "absent.json"),
             (["verify", PARKING, "."], "directory"),
             (["verify", PARKING, PARKING], "parse error"),
+            (["verify", PARKING, nested], "nested more than"),
             (["cluster", "up", "--dir", "new"], "--local"),
             (["cluster", "init", "--dir", "new", "--hosts", hosts], "hosts:2"),
             (["cluster", "init", "--dir", "new", "--local", "2", "--base-port", "65534"], "port"),
@@ -40,6 +47,10 @@ class UsageTest(CommandTest):
                 self.assertIn(cause, process.stderr)
                 self.assertEqual(process.stdout, "")
         self.assertFalse((self.directory / "new").exists())
+
+    def test_missing_temporary_directory_is_named(self):
+        self.temporary_directory.rmdir()
+        self.assertIn("TMPDIR", self.run_neroli("solve", PARKING, expected_status=2).stderr)
 
 
 class OfflineCommandTest(CommandTest):
