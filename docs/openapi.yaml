@@ -21,6 +21,9 @@ paths:
           schema: {type: string, minLength: 1, maxLength: 256}
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/target"
+        - $ref: "#/components/parameters/board_size"
         - $ref: "#/components/parameters/name"
         - name: max_positions
           in: query
@@ -172,6 +175,9 @@ paths:
       parameters:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/metric"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/target"
+        - $ref: "#/components/parameters/board_size"
         - $ref: "#/components/parameters/name"
       requestBody: {$ref: "#/components/requestBodies/Puzzle"}
       responses:
@@ -309,6 +315,21 @@ components:
       in: query
       description: Replaces the puzzle's metric.
       schema: {$ref: "#/components/schemas/Metric"}
+    kind:
+      name: kind
+      in: query
+      description: The rules of a bare grid.
+      schema: {type: string, enum: [sliding, parking]}
+    target:
+      name: target
+      in: query
+      description: Replaces the target of a parking puzzle that has no goal.
+      schema: {type: string}
+    board_size:
+      name: board_size
+      in: query
+      description: The side of the board of a CSV car list.
+      schema: {type: integer, minimum: 2, maximum: 32}
     name:
       name: name
       in: query
@@ -411,6 +432,9 @@ components:
         format: {type: string}
         name: {type: string}
         metric: {$ref: "#/components/schemas/Metric"}
+        kind: {type: string, enum: [sliding, parking]}
+        target: {type: string}
+        board_size: {type: integer, minimum: 2, maximum: 32}
         idempotency_key: {type: string, minLength: 1, maxLength: 256}
         max_positions: {type: integer, minimum: 0}
         hardest_start: {type: boolean}

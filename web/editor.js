@@ -35,6 +35,11 @@ const isDrawing = () => getModeInput("draw").checked;
 const getPuzzleText = () => (isDrawing() ? exportDrawing() : getElement("puzzle-text").value);
 const getSelectedEntry = () => entries[getElement("pack-entry").selectedIndex];
 
+function getReadOptions() {
+  const fields = isDrawing() ? [] : [...new FormData(getElement("read-options"))];
+  return Object.fromEntries(fields.map(([name, value]) => [name, value.trim()]));
+}
+
 function renewIdempotencyKey() {
   idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
@@ -86,8 +91,7 @@ export async function checkPuzzle() {
     showEntries([]);
     return;
   }
-  const format = isDrawing() ? "" : getElement("puzzle-format").value.trim();
-  const query = { format, metric: getElement("metric").value, name: "Untitled" };
+  const query = { ...getReadOptions(), metric: getElement("metric").value, name: "Untitled" };
   const headers = { "Content-Type": "text/plain" };
   const update = async () => {
     const reply = await requestJson("v1/check", { method: "POST", query, headers, body, signal });
@@ -125,13 +129,13 @@ function showInputMode() {
 
 function editText(text) {
   getElement("puzzle-text").value = text;
-  getElement("puzzle-format").value = "";
+  getElement("read-options").reset();
   getModeInput("paste").checked = true;
   showInputMode();
   getElement("puzzle-text").focus();
 }
 
-for (const id of ["puzzle-text", "puzzle-format"]) {
+for (const id of ["puzzle-text", "read-options"]) {
   getElement(id).addEventListener("input", checkPuzzle);
 }
 getElement("metric").addEventListener("change", checkPuzzle);

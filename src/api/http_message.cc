@@ -11,8 +11,12 @@ namespace neroli {
 
 void parse_request_target(std::string_view target, HttpRequest& request) {
   const auto url = boost::urls::parse_origin_form(target);
-  if (!url)
-    throw ApiError(ErrorCode::kInvalidRequest, "the request target is not a valid URL path");
+  if (!url) {
+    throw ApiError(ErrorCode::kInvalidRequest,
+                   fmt::format("the request target {} is not a valid URL path; percent-encode "
+                               "brackets, quotes, percent signs and non-ASCII characters",
+                               quote_text(target)));
+  }
   request.path = url->path();
   if (url->encoded_query().empty()) return;
   for (const auto& parameter : url->params(boost::urls::encoding_opts(/*space_as_plus=*/true))) {

@@ -23,20 +23,12 @@ constexpr std::ptrdiff_t kMaxForeignLineCount = 4000;
 // A canonical puzzle can be much larger than its source.
 constexpr std::size_t kMaxBatchPuzzleBytes = std::size_t{8} << 20;
 
-// How to read a puzzle, from the query or from a batch entry.
-struct PuzzleOptions {
-  std::string name;
-  ReadOptions read_options;
-};
-
 [[noreturn]] void reject_request(const std::string& message) {
   throw ApiError(ErrorCode::kInvalidRequest, message);
 }
 
 template <typename Number>
-Number parse_number(const HttpRequest& request, const std::string& name, Number default_value) {
-  if (!request.query.contains(name)) return default_value;
-  const std::string& text = request.query.at(name);
+Number parse_number(const std::string& name, const std::string& text) {
   Number value{};
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error != std::errc() || end != text.data() + text.size() || !(value >= Number{})) {
@@ -47,6 +39,13 @@ Number parse_number(const HttpRequest& request, const std::string& name, Number 
   return value;
 }
 
+template <typename Number>
+Number parse_query_number(const HttpRequest& request, const std::string& name,
+                          Number default_value) {
+  return request.query.contains(name) ? parse_number<Number>(name, request.query.at(name))
+                                      : default_value;
+}
+
 bool parse_flag(const HttpRequest& request, const std::string& name) {
   if (!request.query.contains(name)) return false;
   const std::string& text = request.query.at(name);
@@ -55,21 +54,27 @@ bool parse_flag(const HttpRequest& request, const std::string& name) {
   reject_request(fmt::format("`{}` must be true or false, not {}", name, quote_text(text)));
 }
 
-PuzzleOptions parse_puzzle_options(const std::string& name, const std::string& format,
-                                   const std::string& metric) {
-  PuzzleOptions options;
-  options.name = name.empty() ? "puzzle" : replace_invalid_utf8(name);
-  if (!format.empty()) options.read_options.format = parse_format(format);
-  if (!metric.empty()) options.read_options.metric = parse_metric(metric);
+// `values` has the query's parameters or a batch entry's. An empty value counts as absent.
+ReadOptions parse_read_options(std::map<std::string, std::string> values) {
+  ReadOptions options;
+  options.default_name = values["name"].empty() ? "puzzle" : replace_invalid_utf8(values["name"]);
+  if (!values["format"].empty()) options.format = parse_format(values["format"]);
+  if (!values["metric"].empty()) options.metric = parse_metric(values["metric"]);
+  if (!values["kind"].empty()) options.kind = parse_kind(values["kind"]);
+  if (!values["target"].empty()) options.target = values["target"];
+  if (!values["board_size"].empty()) {
+    options.board_size = parse_number<int>("board_size", values["board_size"]);
+  }
   return options;
 }
 
-PuzzleOptions parse_query_options(const HttpRequest& request) {
-  std::string format = get_query_value(request, "format");
-  if (format.empty() && request.media_type == "application/json") format = "json";
-  if (format.empty() && request.media_type == "application/toml") format = "toml";
-  return parse_puzzle_options(get_query_value(request, "name"), format,
-                              get_query_value(request, "metric"));
+ReadOptions parse_query_options(const HttpRequest& request) {
+  ReadOptions options = parse_read_options(request.query);
+  if (get_query_value(request, "format").empty()) {
+    if (request.media_type == "application/json") options.format = PuzzleFormat::kJson;
+    if (request.media_type == "application/toml") options.format = PuzzleFormat::kToml;
+  }
+  return options;
 }
 
 void check_delimiter_count(std::string_view text) {
@@ -81,29 +86,18 @@ void check_delimiter_count(std::string_view text) {
   }
 }
 
-std::vector<PuzzleEntry> parse_text(std::string_view text, const PuzzleOptions& options) {
+std::vector<PuzzleEntry> parse_text(std::string_view text, const ReadOptions& options) {
   check_delimiter_count(text);
-  const PuzzleFormat format = options.read_options.format;
+  const PuzzleFormat format = options.format;
   if (format != PuzzleFormat::kToml && format != PuzzleFormat::kJson &&
       std::ranges::count(text, '\n') > kMaxForeignLineCount) {
     throw ApiError(ErrorCode::kTooLarge,
                    fmt::format("the text has more than {} lines; split it", kMaxForeignLineCount));
   }
-  // The parser derives default names from the stem of a path, which cannot contain a slash.
-  std::string stem = options.name;
-  std::ranges::replace(stem, '/', '_');
-  std::vector<PuzzleEntry> entries =
-      parse_puzzle_entries(text, stem + ".txt", options.read_options);
-  for (PuzzleEntry& entry : entries) {
-    if (entry.parsed && entry.name.starts_with(stem)) {
-      entry.name.replace(0, stem.size(), options.name);
-      entry.parsed->puzzle.name = entry.parsed->definition.name = entry.name;
-    }
-  }
-  return entries;
+  return parse_puzzle_entries(text, /*path=*/"", options);
 }
 
-Puzzle parse_single_puzzle(std::string_view text, const PuzzleOptions& options) {
+Puzzle parse_single_puzzle(std::string_view text, const ReadOptions& options) {
   std::vector<PuzzleEntry> entries = parse_text(text, options);
   if (entries.size() > 1) {
     reject_request(fmt::format("expected one puzzle, found {}; use /v1/batch/submit for a pack",
@@ -128,15 +122,12 @@ JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::s
 
 void check_entry_types(const json& entry) {
   static const std::map<std::string, json::value_t> kTypes = {
-      {"puzzle", json::value_t::object},
-      {"text", json::value_t::string},
-      {"format", json::value_t::string},
-      {"name", json::value_t::string},
-      {"metric", json::value_t::string},
-      {"idempotency_key", json::value_t::string},
-      {"max_positions", json::value_t::number_unsigned},
-      {"hardest_start", json::value_t::boolean},
-      {"force", json::value_t::boolean}};
+      {"puzzle", json::value_t::object},          {"text", json::value_t::string},
+      {"format", json::value_t::string},          {"name", json::value_t::string},
+      {"metric", json::value_t::string},          {"kind", json::value_t::string},
+      {"target", json::value_t::string},          {"board_size", json::value_t::number_unsigned},
+      {"idempotency_key", json::value_t::string}, {"max_positions", json::value_t::number_unsigned},
+      {"hardest_start", json::value_t::boolean},  {"force", json::value_t::boolean}};
   if (!entry.is_object() || entry.contains("puzzle") == entry.contains("text")) {
     reject_request("an entry must be an object with either `puzzle` or `text`");
   }
@@ -152,12 +143,16 @@ void check_entry_types(const json& entry) {
 }
 
 Puzzle parse_entry_puzzle(const json& entry) {
-  const PuzzleOptions options = parse_puzzle_options(
-      entry.value("name", ""), entry.value("format", ""), entry.value("metric", ""));
+  std::map<std::string, std::string> values;
+  for (const char* key : {"name", "format", "metric", "kind", "target"}) {
+    values[key] = entry.value(key, "");
+  }
+  if (entry.contains("board_size")) values["board_size"] = entry.at("board_size").dump();
+  const ReadOptions options = parse_read_options(std::move(values));
   if (entry.contains("text")) return parse_single_puzzle(entry.value("text", ""), options);
   PuzzleDefinition definition = read_json_definition(entry.at("puzzle"));
-  if (definition.name.empty()) definition.name = options.name;
-  if (options.read_options.metric) definition.metric = options.read_options.metric;
+  if (definition.name.empty()) definition.name = options.default_name;
+  apply_read_options(options, definition);
   return resolve_puzzle(std::move(definition)).puzzle;
 }
 
@@ -196,12 +191,12 @@ json parse_list(const HttpRequest& request, const std::string& key) {
 }  // namespace
 
 Duration parse_wait_timeout(const HttpRequest& request) {
-  const double seconds = std::min(parse_number(request, "wait", 0.0), kMaxWaitSeconds);
+  const double seconds = std::min(parse_query_number(request, "wait", 0.0), kMaxWaitSeconds);
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
 std::size_t parse_page_size(const HttpRequest& request) {
-  const std::size_t page_size = parse_number(request, "limit", kDefaultPageSize);
+  const std::size_t page_size = parse_query_number(request, "limit", kDefaultPageSize);
   if (page_size == 0) reject_request("`limit` must be at least 1");
   return page_size;
 }
@@ -219,7 +214,7 @@ std::vector<PuzzleEntry> parse_puzzle_request(const HttpRequest& request) {
 JobSubmission parse_submission(const HttpRequest& request) {
   return create_submission(
       parse_single_puzzle(request.body, parse_query_options(request)), request.idempotency_key,
-      {.max_positions = parse_number(request, "max_positions", std::uint64_t{0}),
+      {.max_positions = parse_query_number(request, "max_positions", std::uint64_t{0}),
        .find_hardest_start = parse_flag(request, "hardest_start"),
        .force = parse_flag(request, "force")});
 }

@@ -20,21 +20,14 @@ PuzzleEntry make_file_entry(const std::filesystem::path& path) {
           .path = replace_invalid_utf8(path.string())};
 }
 
-void apply_options(const ReadOptions& options, PuzzleDefinition& definition) {
-  if (options.kind && *options.kind != definition.kind) {
-    throw PuzzleError("kind", fmt::format("the puzzle is {}; --kind applies only to a bare grid",
-                                          get_kind_name(definition.kind)));
-  }
-  if (options.metric) definition.metric = options.metric;
-  if (options.target) definition.target = options.target;
-}
-
 // Collects the entries of one file. An error in one puzzle becomes that puzzle's entry; an error
 // that concerns the whole file is thrown as a PuzzleError.
 class EntryParser {
  public:
   EntryParser(std::string_view text, const std::filesystem::path& path, const ReadOptions& options)
       : text_(remove_byte_order_mark(text)), options_(options), file_entry_(make_file_entry(path)) {
+    if (!options.default_name.empty())
+      file_entry_.name = replace_invalid_utf8(options.default_name);
     if (text_.find('\0') != std::string_view::npos) {
       throw PuzzleError("", "the file is not UTF-8 text; save it as plain text in UTF-8");
     }
@@ -77,7 +70,7 @@ class EntryParser {
       entry.stated_positions = imported.stated_positions;
       if (imported.definition.name.empty()) imported.definition.name = entry.name;
       entry.name = imported.definition.name;
-      apply_options(options_, imported.definition);
+      apply_read_options(options_, imported.definition);
       entry.parsed = resolve_puzzle(std::move(imported.definition));
       std::ranges::move(imported.warnings, std::back_inserter(entry.parsed->warnings));
     } catch (const PuzzleError& error) {
@@ -167,6 +160,15 @@ std::string_view get_format_name(PuzzleFormat format) {
 
 PuzzleFormat parse_format(std::string_view name) {
   return parse_enum_name<PuzzleFormat>("format", kFormatNames, name);
+}
+
+void apply_read_options(const ReadOptions& options, PuzzleDefinition& definition) {
+  if (options.kind && *options.kind != definition.kind) {
+    throw PuzzleError("kind", fmt::format("the puzzle is {}; --kind applies only to a bare grid",
+                                          get_kind_name(definition.kind)));
+  }
+  if (options.metric) definition.metric = options.metric;
+  if (options.target) definition.target = options.target;
 }
 
 std::string get_lowercase_extension(const std::filesystem::path& path) {

@@ -34,7 +34,11 @@ struct ReadOptions {
   std::optional<std::string> target{};        // --target: overrides a parking puzzle's target.
   std::optional<PuzzleKind> kind{};           // --kind: for a bare grid.
   std::optional<int> board_size{};            // --board-size: for a CSV car list.
+  std::string default_name{};                 // Replaces the stem of the path, if not empty.
 };
+
+// Overrides the metric and the target. Throws PuzzleError if options.kind differs from the kind.
+void apply_read_options(const ReadOptions& options, PuzzleDefinition& definition);
 
 // One puzzle of a file, or the reason why it could not be read.
 struct PuzzleEntry {

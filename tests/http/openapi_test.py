@@ -175,6 +175,21 @@ class OpenApiTest(ClusterTestCase):
         self.assertEqual(failed["state"], "failed")
         self.assertIn("max_positions", failed["error"])
 
+    def test_read_options_resolve_ambiguous_text(self):
+        car_list = "car,orientation,col,row,length\nX,H,1,1,2\n"
+        self.call_api("POST", "/v1/jobs", 400, car_list)
+        job = self.submit_job(car_list, board_size=5, wait=60)
+        self.assertEqual(job["result"]["reachable_positions"], 4)
+        grid = "TT.\n.BB\n"
+        self.assertEqual(self.submit_job(grid, kind="sliding")["kind"], "sliding")
+        entries = [{"text": grid, "target": "B"}, {"text": car_list, "board_size": 4}]
+        reply = self.call_api("POST", "/v1/batch/submit", 200, {"entries": entries}, wait=60)
+        moves = [entry["job"]["result"]["optimal_moves"] for entry in reply["entries"]]
+        self.assertEqual(moves, [0, 1])
+
+    def test_default_name_does_not_alter_a_given_name(self):
+        self.assertEqual(self.submit_job(SMALL_PUZZLE | {"name": "a_b"}, name="a/b")["name"], "a_b")
+
     def test_running_job_has_progress_and_no_result(self):
         job_id = self.submit_job(LARGE_PUZZLE)["id"]
         self.wait_until(lambda: "progress" in self.call_api("GET", JOB_PATH, 200, id=job_id))

@@ -116,6 +116,14 @@ class PageTest(CommandTest):
             self.assertFalse(self.browser.find_visible("#submit-puzzle").is_enabled())
         self.browser.save_screenshot("error")
 
+    def test_car_list_is_solved_with_a_board_size(self):
+        self.browser.paste_text("#puzzle-text", "car,orientation,col,row,length\nX,H,1,1,2\n")
+        self.browser.wait_for_text("#preview-error", "--board-size")
+        self.browser.find_visible("[name=board_size]").send_keys("5")
+        self.browser.click_element("#submit-puzzle")
+        self.browser.wait_for_text("#job-state", "complete")
+        self.assertEqual(self.get_figures()["Reachable positions"], "4")
+
     def test_drawn_puzzle_is_solved(self):
         browser = self.browser
         browser.click_element("#input-mode label:last-child")
