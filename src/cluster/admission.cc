@@ -148,9 +148,11 @@ void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_record
   std::map<JobId, Record> records_by_id;
   std::size_t job_count = 0;
   for (std::size_t index = 0; index < new_records.size(); ++index) {
-    const Record& record = selected_records[index];
+    // Another record of the job can have arrived during the claim.
+    const auto* assignment = assignments_.find_assignment(new_records[index]->id);
+    const Record record = assignment != nullptr ? assignment->record : selected_records[index];
     records_by_id[record->id] = record;
-    if (record != new_records[index]) continue;
+    if (record->version != new_records[index]->version) continue;
     ++context_.metrics.jobs_submitted;
     ++(record->version.state == RecordState::kSubmitted ? job_count
                                                         : context_.metrics.results_reused);
