@@ -7,6 +7,7 @@
 #include "engine/range_offers.h"
 #include "engine/round_summary.h"
 #include "engine/search_state.h"
+#include "engine/trace_interval.h"
 
 namespace neroli {
 namespace {
@@ -60,6 +61,7 @@ MemberTable::RoundPlan MemberTable::plan_round() {
   input->has_single_source = !state_.is_measuring_distance();
   input->finds_smallest_goal = counts_goals && state_.goal_count() == 0;
   input->collects_goals = counts_goals && context_->invite.find_hardest_start();
+  input->samples_neighbors = is_sampling_round(state_);
   input->can_spill = can_spill();
 
   RoundPlan plan;

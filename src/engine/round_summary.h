@@ -25,6 +25,8 @@ enum Counter : std::uint8_t {
   kPaddedExpansionCounter,  // The same, had every member expanded as much as the busiest.
   kRecoveryCounter,
   kLateExpansionCounter,  // By tasks that ended after their attempt.
+  kSampledPositionCounter,
+  kSampledNeighborCounter,
 };
 
 // An absent element reads as zero.

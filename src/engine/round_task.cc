@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "engine/message_codec.h"
 #include "engine/round_summary.h"
+#include "engine/trace_interval.h"
 
 namespace neroli {
 namespace {
@@ -65,6 +66,7 @@ void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
   add_sum(counters, kGoalCounter, output.goal_count);
   add_sum(counters, kSuccessorCounter, output.successor_count);
   add_sum(counters, kExpandedCounter, output.expanded_count);
+  if (input.samples_neighbors) sample_neighbors(*input.context->space, output, counters);
   SumList& read_digests = *result.summary.mutable_read_digests();
   add_digest(read_digests, kCandidateRole, output.candidate_digest);
   add_digest(read_digests, kAcceptedRole, output.accepted_digest);

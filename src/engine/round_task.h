@@ -32,6 +32,7 @@ struct RoundInput {
   bool has_single_source = false;
   bool finds_smallest_goal = false;
   bool collects_goals = false;
+  bool samples_neighbors = false;
   bool can_spill = true;
 };
 

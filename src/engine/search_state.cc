@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/probe.h"
 #include "engine/round_summary.h"
+#include "engine/trace_interval.h"
 
 namespace neroli {
 namespace {
@@ -97,28 +98,6 @@ bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
   return true;
 }
 
-// The trace searches backward from one position to the nearest retained depth. Returns the
-// greatest distance at which that search is estimated to be small, and smaller than a depth.
-std::uint64_t choose_trace_interval(const wire::SearchState& state,
-                                    const wire::RoundSummary& summary,
-                                    const AttemptContext& context) {
-  const SearchTuning& tuning = context.node.tuning;
-  constexpr std::uint64_t kMaxTraceSize = 20'000;
-  const std::uint64_t frontier_size = get_frontier_size(state);
-  // The search generates about one in five of a parking position's neighbors; the trace all.
-  const std::uint64_t neighbor_factor = context.puzzle.kind == PuzzleKind::kParking ? 5 : 1;
-  const std::uint64_t branching =
-      neighbor_factor * get_sum(summary.counters(), kSuccessorCounter) / frontier_size;
-  const std::uint64_t size_limit = std::clamp<std::uint64_t>(frontier_size, 100, kMaxTraceSize);
-  std::uint64_t interval = 1;
-  // The estimate is the number of multisets of `interval` moves.
-  for (std::uint64_t size = branching + 1; interval < tuning.max_trace_interval; ++interval) {
-    size = size * (branching + interval + 1) / (interval + 1);
-    if (size > size_limit) break;
-  }
-  return interval;
-}
-
 void schedule_saves(wire::SearchState& state, const wire::RoundSummary& summary,
                     std::uint32_t shard_count, const AttemptContext& context) {
   const auto describe_set = [&](wire::ShardSet& set, std::uint64_t id_offset) {
@@ -130,7 +109,9 @@ void schedule_saves(wire::SearchState& state, const wire::RoundSummary& summary,
   if (!context.puzzle.goals.empty() && state.goal_count() == 0) {
     const auto& layers = state.trace_layers();
     const std::uint64_t retained_depth = layers.empty() ? 0 : layers.rbegin()->depth();
-    const std::uint64_t interval = choose_trace_interval(state, summary, context);
+    update_neighbor_count(state, summary);
+    const std::uint64_t interval = choose_trace_interval(
+        state.neighbor_count(), get_frontier_size(state), context.node.tuning);
     state.set_saves_trace_layer(state.depth() > retained_depth + interval);
     if (state.saves_trace_layer()) describe_set(*state.add_trace_layers(), 0);
   }

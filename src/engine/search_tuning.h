@@ -65,6 +65,8 @@ struct SearchTuning {
 
   // Replaces the memory for runs that is derived from the node's limit.
   std::optional<std::uint64_t> run_memory_bytes;
+  // Replaces the memory for the solution trace in the same way.
+  std::optional<std::uint64_t> trace_memory_bytes;
 };
 
 }  // namespace neroli

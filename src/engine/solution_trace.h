@@ -16,33 +16,55 @@ namespace neroli {
 // The positions at distance k that belong to that depth are the ends of all shortest paths from x.
 // Walking back from them marks, at each distance j, exactly the positions of depth d - j that are
 // on such a path, and those include every neighbor that the canonical rule chooses among.
+//
+// A distance whose positions exceed their share of the memory is searched in parts, depth first,
+// with one query per part. The path then advances only as far as the marks are complete.
 class SolutionTrace {
  public:
-  // Precondition: state.goal_key is set.
-  SolutionTrace(std::shared_ptr<const PositionSpace> space, const wire::SearchState& state);
+  // Uses about `max_bytes`, plus one move generator. Precondition: state.goal_key is set.
+  SolutionTrace(std::shared_ptr<const PositionSpace> space, const wire::SearchState& state,
+                std::uint64_t max_bytes);
 
-  // Returns the retained depth to query next, or nullptr if only depth 0 remains.
-  [[nodiscard]] const wire::ShardSet* get_next_layer() const;
-  // Returns the ascending keys to look up in that depth.
+  // Returns the ascending keys to look up in get_query_layer(), or none if the trace has ended.
+  // They are valid until the next call. Throws CorruptDataError if the results admit no path.
   std::span<const KeyWord> prepare_query();
-  // Takes those of them that the depth contains, in any order. Throws CorruptDataError if none;
-  // the span from prepare_query then stays valid.
+  [[nodiscard]] const wire::ShardSet& get_query_layer() const { return layers_.back(); }
+  // Takes those of the keys that the layer contains, in any order.
   void apply_query_result(std::vector<KeyWord> found_keys);
 
-  // Returns the solution's keys, from the start to the goal. Throws CorruptDataError.
-  // Precondition: get_next_layer() returns nullptr.
-  std::vector<KeyWord> finish_trace();
+  // Returns the keys from the start to the goal. Precondition: the trace has ended.
+  [[nodiscard]] std::vector<KeyWord> list_solution_keys() const;
 
  private:
-  std::vector<KeyWord> list_neighbors(std::span<const KeyWord> keys);
+  // All or a part of the positions at one distance from path_.back().
+  struct Sphere {
+    std::vector<KeyWord> keys;
+    bool is_whole = true;
+    std::size_t expanded_word_count = 0;
+    std::vector<KeyWord> marked_keys = {};
+  };
+
+  // Returns the distance from path_.back() to the next retained depth, or to the start.
+  [[nodiscard]] std::uint64_t get_radius() const;
+  [[nodiscard]] std::size_t get_max_sphere_word_count() const;
+  // Removes keys from the front of `keys` until their neighbors fill a sphere, and returns those.
+  std::vector<KeyWord> take_neighbors(std::span<const KeyWord>& keys);
+  std::vector<KeyWord> select_neighbors(std::span<const KeyWord> keys,
+                                        std::span<const KeyWord> candidates);
+  void push_sphere();
+  void pop_sphere();
+  void extend_path();
 
   std::shared_ptr<const PositionSpace> space_;
   std::unique_ptr<MoveGenerator> generator_;
   std::size_t key_word_count_;
-  std::vector<wire::ShardSet> layers_;  // Those not yet queried, ascending by depth.
+  std::uint64_t max_bytes_;
+  std::vector<wire::ShardSet> layers_;  // Those below depth_, ascending by depth.
   std::vector<Key> path_;               // From the goal to the position of depth_.
   std::uint64_t depth_;
-  std::vector<std::vector<KeyWord>> spheres_;  // By distance from that position.
+  std::vector<Sphere> spheres_;  // By distance.
+  // The marks of the whole spheres that have been popped, the farthest first.
+  std::vector<std::vector<KeyWord>> whole_marks_;
 };
 
 }  // namespace neroli

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "engine/key_set.h"
+#include "puzzle/puzzle_file.h"
 #include "puzzle_generator/random_puzzle.h"
 #include "reference/solver.h"
 #include "search/run.h"
@@ -14,10 +15,12 @@
 namespace neroli {
 namespace {
 
-// A random puzzle's depths up to its first goal position, and the state that the search has then.
+// A puzzle's depths up to its first goal position, and the state that the search has then.
 struct SearchedPuzzle {
   SearchedPuzzle(std::uint64_t seed, std::uint64_t retention_interval)
-      : puzzle(generate_random_puzzle(seed)), space(create_position_space(puzzle)) {
+      : SearchedPuzzle(generate_random_puzzle(seed), retention_interval) {}
+  SearchedPuzzle(Puzzle searched_puzzle, std::uint64_t retention_interval)
+      : puzzle(std::move(searched_puzzle)), space(create_position_space(puzzle)) {
     const std::unique_ptr<MoveGenerator> generator = space->create_move_generator();
     const std::size_t word_count = space->get_key_word_count();
     depths = {space->get_start_key()};
@@ -51,14 +54,19 @@ struct SearchedPuzzle {
   wire::SearchState state;
 };
 
-std::vector<Position> trace_positions(const SearchedPuzzle& searched) {
+constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 30;
+
+// Returns the solution's positions, and raises `max_query_bytes` to the size of each query.
+std::vector<Position> trace_positions(const SearchedPuzzle& searched, std::uint64_t max_bytes,
+                                      std::size_t& max_query_bytes) {
   const std::size_t word_count = searched.space->get_key_word_count();
-  SolutionTrace trace(searched.space, searched.state);
-  while (const wire::ShardSet* layer = trace.get_next_layer()) {
+  SolutionTrace trace(searched.space, searched.state, max_bytes);
+  for (auto query = trace.prepare_query(); !query.empty(); query = trace.prepare_query()) {
+    max_query_bytes = std::max(max_query_bytes, query.size_bytes());
     trace.apply_query_result(
-        intersect_keys(trace.prepare_query(), searched.depths[layer->depth()], word_count));
+        intersect_keys(query, searched.depths[trace.get_query_layer().depth()], word_count));
   }
-  const std::vector<KeyWord> keys = trace.finish_trace();
+  const std::vector<KeyWord> keys = trace.list_solution_keys();
   std::vector<Position> positions;
   for (std::size_t index = 0; index < keys.size(); index += word_count) {
     positions.push_back(searched.space->decode_key(std::span(keys).subspan(index, word_count)));
@@ -68,12 +76,14 @@ std::vector<Position> trace_positions(const SearchedPuzzle& searched) {
 
 TEST(SolutionTraceTest, FindsReferenceSolutionForAnyRetentionInterval) {
   int traced_layer_count = 0;
+  std::size_t max_query_bytes = 0;
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     for (const std::uint64_t interval : {1, 3, 1000}) {
       const SearchedPuzzle searched(seed, interval);
       if (!searched.is_solvable()) break;
       traced_layer_count += searched.state.trace_layers_size();
-      EXPECT_EQ(derive_solution_moves(searched.puzzle, trace_positions(searched)),
+      EXPECT_EQ(derive_solution_moves(searched.puzzle,
+                                      trace_positions(searched, kAmpleBytes, max_query_bytes)),
                 solve_reference(searched.puzzle).solution)
           << "seed=" << seed << " interval=" << interval;
     }
@@ -81,16 +91,32 @@ TEST(SolutionTraceTest, FindsReferenceSolutionForAnyRetentionInterval) {
   EXPECT_GT(traced_layer_count, 50);
 }
 
-TEST(SolutionTraceTest, EmptyQueryResultThrowsAndKeepsQuery) {
+TEST(SolutionTraceTest, FindsTheSameSolutionInPartsThatFitItsMemory) {
+  constexpr std::uint64_t kMaxBytes = 4096;
+  std::size_t max_whole_bytes = 0;
+  std::size_t max_part_bytes = 0;
+  for (const std::string name : {"small-parking", "small-shapes", "small-gates"}) {
+    const Puzzle puzzle =
+        read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+    for (const std::uint64_t interval : {2, 5, 7}) {
+      const SearchedPuzzle searched(puzzle, interval);
+      EXPECT_EQ(trace_positions(searched, kMaxBytes, max_part_bytes),
+                trace_positions(searched, kAmpleBytes, max_whole_bytes))
+          << name << " interval=" << interval;
+    }
+  }
+  EXPECT_GT(max_whole_bytes, kMaxBytes);
+  EXPECT_LT(max_part_bytes, kMaxBytes / 8);
+}
+
+TEST(SolutionTraceTest, ThrowsIfTheRetainedDepthHasNoneOfTheQueriedKeys) {
   std::uint64_t seed = 0;
   while (SearchedPuzzle(seed, 1).state.goal_depth() < 2) ++seed;
   const SearchedPuzzle searched(seed, 1);
-  SolutionTrace trace(searched.space, searched.state);
-  const std::span<const KeyWord> query = trace.prepare_query();
-  const std::vector<KeyWord> expected_query(query.begin(), query.end());
-  EXPECT_THROW(trace.apply_query_result({}), CorruptDataError);
-  EXPECT_THAT(query, ::testing::ElementsAreArray(expected_query));
-  EXPECT_NO_THROW(trace.apply_query_result(searched.depths[searched.state.goal_depth() - 1]));
+  SolutionTrace trace(searched.space, searched.state, kAmpleBytes);
+  ASSERT_FALSE(trace.prepare_query().empty());
+  trace.apply_query_result({});
+  EXPECT_THROW(trace.prepare_query(), CorruptDataError);
 }
 
 }  // namespace

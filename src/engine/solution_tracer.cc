@@ -11,29 +11,29 @@ namespace neroli {
 
 // Belongs to a worker while advance_trace runs, and otherwise to the event thread.
 struct SolutionTracer::Work {
-  Work(std::shared_ptr<const PositionSpace> space, const wire::SearchState& state)
-      : key_word_count(space->get_key_word_count()), trace(std::move(space), state) {}
+  Work(const AttemptContext& context, const wire::SearchState& state)
+      : key_word_count(context.space->get_key_word_count()),
+        trace(context.space, state, context.node.memory.trace_bytes) {}
 
   // Continues until the trace ends or needs other nodes.
   void run_local_queries() {
-    if (!found_keys.empty()) trace.apply_query_result(std::exchange(found_keys, {}));
-    while (const wire::ShardSet* layer = trace.get_next_layer()) {
-      const std::span<const KeyWord> keys = trace.prepare_query();
-      const auto shard = local_layers.find(layer->id());
+    if (found_keys) trace.apply_query_result(*std::exchange(found_keys, std::nullopt));
+    for (auto keys = trace.prepare_query(); !keys.empty(); keys = trace.prepare_query()) {
+      const wire::ShardSet& layer = trace.get_query_layer();
+      const auto shard = local_layers.find(layer.id());
       if (shard != local_layers.end() && !capture_failure(0, [&] {
             trace.apply_query_result(find_shard_keys(*shard->second, keys, key_word_count));
           })) {
         continue;
       }
-      if (keys.empty()) throw CorruptDataError("the trace has no position to look up");
       query.Clear();
-      query.set_set_id(layer->id());
+      query.set_set_id(layer.id());
       query.set_key_word_count(key_word_count);
       serialize_run(encode_run(keys, key_word_count), *query.mutable_run());
-      shard_count = layer->shard_count();
+      shard_count = layer.shard_count();
       return;
     }
-    solution_keys = trace.finish_trace();
+    solution_keys = trace.list_solution_keys();
   }
 
   std::size_t key_word_count;
@@ -41,7 +41,7 @@ struct SolutionTracer::Work {
   std::map<std::uint64_t, std::shared_ptr<const Shard>> local_layers;  // Those of one shard.
   wire::FindKeys query;
   std::uint32_t shard_count = 0;
-  std::vector<KeyWord> found_keys;
+  std::optional<std::vector<KeyWord>> found_keys;
   std::vector<KeyWord> solution_keys;
   bool has_failed = false;
 };
@@ -50,8 +50,9 @@ namespace {
 
 constexpr int kMaxRetryCount = 5;
 
-// Returns the found keys, or none unless all `shard_count` shards were searched.
-std::vector<KeyWord> merge_found_keys(const GatherReplies& replies, std::uint32_t shard_count) {
+// Returns the found keys, or std::nullopt unless all `shard_count` shards were searched.
+std::optional<std::vector<KeyWord>> merge_found_keys(const GatherReplies& replies,
+                                                     std::uint32_t shard_count) {
   std::set<std::uint32_t> searched_indices;
   std::vector<KeyWord> keys;
   for (const auto& [node_id, reply] : replies) {
@@ -60,7 +61,7 @@ std::vector<KeyWord> merge_found_keys(const GatherReplies& replies, std::uint32_
     searched_indices.insert(answer.searched_indices().begin(), answer.searched_indices().end());
     keys.insert(keys.end(), answer.keys().begin(), answer.keys().end());
   }
-  if (searched_indices.size() < shard_count) keys.clear();
+  if (searched_indices.size() < shard_count) return std::nullopt;
   return keys;
 }
 
@@ -74,7 +75,7 @@ SolutionTracer::SolutionTracer(SearchNode& node, std::shared_ptr<const AttemptCo
       context_(std::move(context)),
       list_holders_(std::move(list_holders)),
       completion_(std::move(completion)),
-      work_(std::make_shared<Work>(context_->space, state)) {
+      work_(std::make_shared<Work>(*context_, state)) {
   for (const wire::MemberId& member : state.members()) members_.push_back(member.node_id());
 }
 
@@ -117,7 +118,7 @@ void SolutionTracer::query_layer(std::vector<NodeId> targets, int retry_count) {
     const std::shared_ptr<SolutionTracer> self = weak_self.lock();
     if (!self) return;
     work_->found_keys = merge_found_keys(replies, work_->shard_count);
-    if (!work_->found_keys.empty()) {
+    if (work_->found_keys) {
       advance_trace();
     } else if (retry_count == 0 ||
                (replies.size() < target_count && retry_count < kMaxRetryCount)) {

@@ -5,11 +5,11 @@
 #include <filesystem>
 #include <optional>
 
+#include "engine/memory_plan.h"
 #include "node/cluster_config.h"
 
 namespace neroli {
 
-inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
 inline constexpr std::size_t kMaxThreadCount = 1024;
 
 struct NodeOptions {
