@@ -23,7 +23,7 @@ void visit_bitmap_cells(const BitmapField& bitmap, const Bitboard& covered_cells
 void cover_cells(const BoardClass& board_class, std::span<const int> anchor_bits,
                  Bitboard& covered_cells) {
   for (const int anchor_bit : anchor_bits) {
-    for (const int offset : board_class.shape_offsets) covered_cells.set_bit(anchor_bit + offset);
+    for (const int offset : board_class.shape.offsets) covered_cells.set_bit(anchor_bit + offset);
   }
 }
 

@@ -20,67 +20,138 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-// Converts a batch of keys to columns of bitboards, and finds the goal positions among them.
+// Converts a batch of keys to columns of bitboards.
+//
+// The keys of a batch are neighbors in key order, so its first classes are usually constant: their
+// pieces have the same anchors in every key. Those are decoded once.
 template <std::size_t kWordCount>
 class BoardDecoder {
  public:
   BoardDecoder(const BoardLayout& layout, std::size_t max_key_count)
       : layout_(layout),
-        free_board_indices_(assign_free_boards(layout)),
-        boards_((free_board_indices_.back() + 1) * kWordCount, max_key_count) {}
+        first_mask_columns_(assign_mask_columns(layout)),
+        boards_(first_mask_columns_.back() + kScratchColumnCount, max_key_count) {
+    // A bitmap class never writes the board words in which it has no anchors.
+    const ColumnView view = boards_.get_view();
+    std::fill(view.words, view.get_column(layout.classes.size() * kWordCount), 0);
+  }
 
-  // Afterwards, the padding rows of the last block have no empty cells, and so no moves.
-  void decode_keys(KeyBatch& batch) {
+  // Afterwards, the padding rows have no empty cells, and so no moves.
+  void decode_keys(const KeyBatch& batch) {
     const std::size_t key_count = batch.get_key_count();
-    row_count_ = hwy::RoundUpTo(key_count, Block::kRowCount);
-    for (std::size_t word = 0; word < kWordCount; ++word) {
-      KeyWord* column = get_free_cells(0).get_column(word);
-      for (std::size_t row = 0; row < row_count_; row += kWordLaneCount) {
-        store_words(broadcast_word(layout_.floor.words[word]), column + row);
-      }
+    const std::size_t row_count = hwy::RoundUpTo(key_count, kRowMultiple);
+    const ColumnView free_cells = get_empty_cells();
+    Bitboard floor = layout_.floor;
+    constant_class_count_ = 0;
+    for (; constant_class_count_ < layout_.classes.size(); ++constant_class_count_) {
+      if (!decode_constant_class(batch, row_count, floor)) break;
     }
-    for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
-      if (layout_.classes[index].bitmap_fields.empty()) {
-        decode_rank_fields(batch, index);
+    variable_cells_ = floor;
+    fill_rows(free_cells, floor, row_count);
+    for (std::size_t index = constant_class_count_; index < layout_.classes.size(); ++index) {
+      const BoardClass& board_class = layout_.classes[index];
+      if (board_class.bitmap_fields.empty()) {
+        decode_rank_fields(batch, index, row_count);
       } else {
-        decode_bitmap_fields(batch, index);
+        decode_bitmap_fields(batch, index, row_count);
       }
-      remove_covered_cells(index);
+      dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
+          board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+            remove_covered_cells(shape, get_anchors(index), free_cells, row_count);
+          });
     }
-    if (!layout_.goals.empty()) find_goals(batch);
     for (std::size_t word = 0; word < kWordCount; ++word) {
-      KeyWord* column = get_empty_cells().get_column(word);
-      std::fill(column + key_count, column + row_count_, 0);
+      std::fill(free_cells.get_column(word) + key_count, free_cells.get_column(word) + row_count,
+                0);
     }
   }
 
+  // The boards have a multiple of this many rows.
+  static constexpr std::size_t kRowMultiple = 32;
+
+  [[nodiscard]] std::size_t get_constant_class_count() const { return constant_class_count_; }
+  // Returns the cells of the floor that no constant class covers.
+  [[nodiscard]] const Bitboard& get_variable_cells() const { return variable_cells_; }
+
+  // Precondition: the class has several pieces or is not constant.
   [[nodiscard]] ColumnView get_anchors(std::size_t class_index) const {
     return boards_.get_view().skip_columns(class_index * kWordCount);
   }
-  // For a class with bitmap fields: the cells that no earlier class covers.
-  [[nodiscard]] ColumnView get_free_cells(std::size_t class_index) const {
-    return boards_.get_view().skip_columns(free_board_indices_[class_index] * kWordCount);
-  }
-  [[nodiscard]] ColumnView get_empty_cells() const {
-    return get_free_cells(layout_.classes.size());
+  [[nodiscard]] ColumnView get_empty_cells() const { return get_anchors(layout_.classes.size()); }
+
+  // For a bitmap class: one column per board word of each field, with the cells that have a bit.
+  [[nodiscard]] ColumnView get_bitmap_masks(std::size_t class_index) const {
+    return boards_.get_view().skip_columns(first_mask_columns_[class_index]);
   }
 
  private:
-  using Block = BoardBlock<kWordCount>;
+  using Board = BoardVector<kWordCount>;
 
-  // The free cells are updated in place, except after a class that needs them again for encoding.
-  static std::vector<std::size_t> assign_free_boards(const BoardLayout& layout) {
-    std::vector<std::size_t> indices{layout.classes.size()};
+  static constexpr std::size_t kScratchColumnCount = 2;
+  // With more pieces, testing each step by itself is slower than testing all with shifts.
+  static constexpr std::size_t kMaxConstantPieceCount = 3;
+
+  static std::vector<std::size_t> assign_mask_columns(const BoardLayout& layout) {
+    std::vector<std::size_t> columns{(layout.classes.size() + 1) * kWordCount};
     for (const BoardClass& board_class : layout.classes) {
-      indices.push_back(indices.back() + (board_class.bitmap_fields.empty() ? 0 : 1));
+      std::size_t column = columns.back();
+      for (const BitmapField& bitmap : board_class.bitmap_fields) column += bitmap.get_word_count();
+      columns.push_back(column);
     }
-    return indices;
+    return columns;
   }
 
-  void decode_rank_fields(const KeyBatch& batch, std::size_t class_index) {
+  static void fill_rows(const ColumnView columns, const Bitboard& cells, std::size_t row_count) {
+    const Board board = Board::broadcast_board(cells);
+    visit_vectors<4>(row_count,
+                     [&](std::size_t row) NEROLI_INLINE_LAMBDA { board.store_rows(columns, row); });
+  }
+
+  // If the next class is constant, removes its pieces from `free_cells` and returns true.
+  bool decode_constant_class(const KeyBatch& batch, std::size_t row_count,
+                             Bitboard& free_cells) const {
+    const BoardClass& board_class = layout_.classes[constant_class_count_];
+    const std::span<const KeyField> fields = board_class.rank_fields;
+    if (fields.empty() || fields.size() > kMaxConstantPieceCount ||
+        !std::ranges::all_of(fields,
+                             [&](const KeyField& field) { return batch.is_constant(field); })) {
+      return false;
+    }
+    Bitboard anchors;
+    for (const KeyField& field : fields) {
+      const int anchor = board_class.anchor_bits[batch.read_first_value(field)];
+      for (const int offset : board_class.shape.offsets) free_cells.clear_bit(anchor + offset);
+      anchors.set_bit(anchor);
+    }
+    if (fields.size() > 1) fill_rows(get_anchors(constant_class_count_), anchors, row_count);
+    return true;
+  }
+
+  // Sets bit (rank + biases[word]) of each word, for each field.
+  template <typename Count>
+  HWY_NOINLINE static void set_rank_bits(const KeyField* rank_fields, Count field_count,
+                                         const std::array<KeyWord, kWordCount> biases,
+                                         const ColumnView keys, const ColumnView anchors,
+                                         std::size_t row_count) {
+    const auto fields = copy_if_constant(rank_fields, field_count);
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      Board board = Board::create_empty();
+      for (const KeyField& field : fields) {
+        const WordVector rank =
+            read_field(load_words(keys.get_column(field.word_index) + row), field);
+        board = board | Board::generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
+                  if constexpr (kWordCount == 1)
+                    return hn::Shl(broadcast_word(KeyWord{1} << biases[0]), rank);
+                  return create_bit(rank + broadcast_word(biases[word]));
+                });
+      }
+      board.store_rows(anchors, row);
+    });
+  }
+
+  void decode_rank_fields(const KeyBatch& batch, std::size_t class_index, std::size_t row_count) {
     const BoardClass& board_class = layout_.classes[class_index];
     const ColumnView anchors = get_anchors(class_index);
-    const std::size_t row_count = row_count_;
     // With consecutive anchors, a rank plus the bias is the anchor's bit. Otherwise it is the rank
     // within one board word, which deposit_bits converts.
     const bool is_consecutive = board_class.has_consecutive_anchors();
@@ -90,126 +161,80 @@ class BoardDecoder {
       biases[word] = bias;
       bias -= is_consecutive ? 64 : std::popcount(board_class.anchors.words[word]);
     }
-    const std::span<const KeyField> fields = board_class.rank_fields;
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      Block block = Block::create_empty();
-      for (const KeyField& field : fields) {
-        const KeyWord* keys = batch.get_key_column(field.word_index) + row;
-        block = block | Block::generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-                  const WordVector key = load_words(keys + (vector * kWordLaneCount));
-                  const WordVector bit =
-                      (shift_right(key, field.shift) & broadcast_word(field.value_mask)) +
-                      broadcast_word(biases[word]);
-                  if constexpr (kWordCount == 1) return hn::Shl(broadcast_word(1), bit);
-                  return hn::IfThenZeroElse(is_nonzero(bit & broadcast_word(~KeyWord{63})),
-                                            hn::Shl(broadcast_word(1), bit & broadcast_word(63)));
-                });
-      }
-      block.store_rows(anchors, row);
-    }
+    dispatch_count<1, kWordCount == 1 ? 4 : 0>(
+        board_class.rank_fields.size(), [&](auto count) NEROLI_INLINE_LAMBDA {
+          set_rank_bits(board_class.rank_fields.data(), count, biases, batch.get_key_columns(),
+                        anchors, row_count);
+        });
     if (is_consecutive) return;
     for (std::size_t word = 0; word < kWordCount; ++word) {
       KeyWord* column = anchors.get_column(word);
-      const KeyWord mask = board_class.anchors.words[word];
-      HWY_UNROLL(4)
-      for (std::size_t row = 0; row < row_count; ++row) {
-        column[row] = deposit_bits(column[row], mask);
-      }
+      combine_columns(column, column, column, row_count,
+                      [mask = board_class.anchors.words[word]](KeyWord bits, KeyWord)
+                          NEROLI_INLINE_LAMBDA { return deposit_bits(bits, mask); });
     }
   }
 
-  void decode_bitmap_fields(const KeyBatch& batch, std::size_t class_index) {
-    const ColumnView anchors = get_anchors(class_index);
-    const ColumnView free_cells = get_free_cells(class_index);
-    const std::size_t row_count = row_count_;
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      Block::create_empty().store_rows(anchors, row);
-    }
+  HWY_NOINLINE void decode_bitmap_fields(const KeyBatch& batch, std::size_t class_index,
+                                         std::size_t row_count) {
+    const ColumnView scratch = get_bitmap_masks(layout_.classes.size());
+    KeyWord* values = scratch.get_column(0);
+    ColumnView mask_columns = get_bitmap_masks(class_index);
+    std::size_t unwritten_word = 0;
     for (const BitmapField& bitmap : layout_.classes[class_index].bitmap_fields) {
       const KeyField field = bitmap.field;
       const KeyWord* keys = batch.get_key_column(field.word_index);
-      const std::size_t first_word = kWordCount == 1 ? 0 : bitmap.first_board_word;
-      const std::size_t last_word = kWordCount == 1 ? 0 : bitmap.last_board_word;
-      const Bitboard cells = bitmap.cells;
-      HWY_UNROLL(4)
-      for (std::size_t row = 0; row < row_count; ++row) {
-        KeyWord value = (keys[row] >> field.shift) & field.value_mask;
-        for (std::size_t word = first_word; word <= last_word; ++word) {
-          const KeyWord mask = free_cells.get_column(word)[row] & cells.words[word];
-          anchors.get_column(word)[row] |= deposit_bits(value, mask);
-          value >>= hwy::PopCount(mask);
+      for (std::size_t word = bitmap.first_board_word; word <= bitmap.last_board_word; ++word) {
+        const KeyWord* free_cells = get_empty_cells().get_column(word);
+        const WordVector cells = broadcast_word(bitmap.cells.words[word]);
+        KeyWord* masks = mask_columns.words;
+        const auto prepare_deposit = [&](auto read_values) NEROLI_INLINE_LAMBDA {
+          visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+            store_words(read_values(row), values + row);
+            store_words(load_words(free_cells + row) & cells, masks + row);
+          });
+        };
+        if (word == bitmap.first_board_word) {
+          prepare_deposit([&](std::size_t row) NEROLI_INLINE_LAMBDA {
+            return read_field(load_words(keys + row), field);
+          });
+        } else {
+          const KeyWord* used_masks = masks - mask_columns.stride;
+          prepare_deposit([&](std::size_t row) NEROLI_INLINE_LAMBDA {
+            return hn::Shr(load_words(values + row), count_bits<1>({load_words(used_masks + row)}));
+          });
         }
+        KeyWord* anchors = get_anchors(class_index).get_column(word);
+        KeyWord* output = word < unwritten_word ? scratch.get_column(1) : anchors;
+        combine_columns(values, masks, output, row_count,
+                        [](KeyWord value, KeyWord mask)
+                            NEROLI_INLINE_LAMBDA { return deposit_bits(value, mask); });
+        if (output != anchors) {
+          visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+            store_words(load_words(anchors + row) | load_words(output + row), anchors + row);
+          });
+        }
+        unwritten_word = word + 1;
+        mask_columns = mask_columns.skip_columns(1);
       }
     }
   }
 
-  void remove_covered_cells(std::size_t class_index) {
-    const OffsetSet& shape = layout_.classes[class_index].shape;
-    const ColumnView anchors = get_anchors(class_index);
-    const ColumnView input = get_free_cells(class_index);
-    const ColumnView output = get_free_cells(class_index + 1);
-    const std::size_t row_count = row_count_;
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      const Block covered_cells = Block::load_rows(anchors, row).cover_shape(shape);
-      Block::load_rows(input, row).remove_cells(covered_cells).store_rows(output, row);
-    }
-  }
-
-  // Concatenates the masks that test_vector returns for the vectors of one block.
-  template <typename Function>
-  static HWY_INLINE std::uint64_t collect_row_bits(Function test_vector) {
-    std::uint64_t rows = 0;
-    HWY_UNROLL(4)
-    for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-      std::array<std::uint8_t, 8> bits{};
-      hn::StoreMaskBits(kWordTag, test_vector(vector), bits.data());
-      rows |= std::uint64_t{bits[0]} << (vector * kWordLaneCount);
-    }
-    return rows;
-  }
-
-  // Returns one bit per row of the block that starts at `row`: 1 if it satisfies `goal`.
-  [[nodiscard]] HWY_INLINE std::uint64_t test_goal(const BoardGoal& goal, const KeyBatch& batch,
-                                                   std::size_t row) const {
-    const Block covered_cells = Block::broadcast_board(goal.empty_cells)
-                                    .remove_cells(Block::load_rows(get_empty_cells(), row));
-    std::uint64_t rows = collect_row_bits([&](std::size_t vector) HWY_ATTR {
-      return hn::Not(is_nonzero(covered_cells.merge_words(vector)));
+  template <typename Shape>
+  HWY_NOINLINE static void remove_covered_cells(const Shape shape, const ColumnView anchors,
+                                                const ColumnView free_cells,
+                                                std::size_t row_count) {
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      (Board::load_rows(free_cells, row) ^ shape.cover_cells(Board::load_rows(anchors, row)))
+          .store_rows(free_cells, row);
     });
-    for (const BoardGoal::FieldPlacement& placement : goal.field_placements) {
-      const KeyWord* keys = batch.get_key_column(placement.field.word_index) + row;
-      std::uint64_t placed_rows = 0;
-      for (const KeyWord rank : placement.ranks) {
-        placed_rows |= collect_row_bits([&](std::size_t vector) HWY_ATTR {
-          return hn::Eq(load_words(keys + (vector * kWordLaneCount)) &
-                            broadcast_word(placement.field.get_word_mask()),
-                        broadcast_word(rank << placement.field.shift));
-        });
-      }
-      rows &= placed_rows;
-      if (rows == 0) return 0;
-    }
-    for (const BoardGoal::Placement& placement : goal.placements) {
-      const Block anchors = Block::load_rows(get_anchors(placement.class_index), row) &
-                            Block::broadcast_board(placement.anchors);
-      rows &= collect_row_bits([&](std::size_t vector)
-                                   HWY_ATTR { return is_nonzero(anchors.merge_words(vector)); });
-    }
-    return rows;
-  }
-
-  void find_goals(KeyBatch& batch) const {
-    for (std::size_t row = 0; row < row_count_; row += Block::kRowCount) {
-      std::uint64_t rows = 0;
-      for (const BoardGoal& goal : layout_.goals) rows |= test_goal(goal, batch, row);
-      for (; rows != 0; rows &= rows - 1) batch.add_goal(row + std::countr_zero(rows));
-    }
   }
 
   const BoardLayout& layout_;
-  std::vector<std::size_t> free_board_indices_;  // By class, then one for the empty cells.
-  ColumnArray boards_;                           // The anchors of each class, then free cells.
-  std::size_t row_count_ = 0;
+  std::vector<std::size_t> first_mask_columns_;  // By class, then the first scratch column.
+  ColumnArray boards_;  // The anchors of each class, the empty cells, the masks, scratch columns.
+  std::size_t constant_class_count_ = 0;
+  Bitboard variable_cells_;
 };
 
 }  // namespace neroli::HWY_NAMESPACE

@@ -22,19 +22,20 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-// Edits keys for the moves of one class: first it removes a piece, then it inserts the piece at a
-// destination. That changes the class's own fields and the bitmap fields of all later classes.
+// Converts the moves of one class to keys. A move changes the class's own fields and the bitmap
+// fields of all later classes.
 //
-// It works on rows whose first columns are a set of anchors, of which the lowest is the piece's.
-// The columns after the set are copies of get_source_columns(), and end with the empty cells.
+// It works on rows with the two boards of board_moves-inl.h, followed by copies of
+// get_carried_columns().
 template <std::size_t kWordCount>
 class MoveEncoder {
  public:
-  using Block = BoardBlock<kWordCount>;
-
   MoveEncoder(const BoardLayout& layout, std::size_t class_index, const KeyBatch& batch,
               const BoardDecoder<kWordCount>& decoder)
-      : board_class_(layout.classes[class_index]), is_key_wide_(layout.key_word_count > 1) {
+      : board_class_(layout.classes[class_index]), key_word_count_(layout.key_word_count) {
+    if (key_word_count_ == 2) {
+      for (const std::size_t word : {0, 1}) add_key_column({.word_index = word}, batch);
+    }
     for (const KeyField& field : board_class_.rank_fields) {
       rank_fields_.push_back(add_key_column(field, batch));
     }
@@ -43,77 +44,73 @@ class MoveEncoder {
         add_key_column(bitmap.field, batch);
       }
     }
-    if (is_key_wide_) source_columns_.push_back(batch.get_index_column());
-    if (board_class_.are_pieces_distinct) {
-      field_unit_column_ = get_column_count();
-      source_columns_.push_back(batch.get_index_column());  // Any column: it is overwritten.
+    if (key_word_count_ > 2) carried_columns_.push_back(batch.get_index_column());
+    if (layout.metric == Metric::kStep && rank_fields_.size() > 1) {
+      source_column_ = add_columns(decoder.get_anchors(class_index), kWordCount);
     }
     for (std::size_t index = class_index; index < layout.classes.size(); ++index) {
       if (layout.classes[index].bitmap_fields.empty()) continue;
-      const std::size_t free_column = add_board_columns(decoder.get_free_cells(index));
-      if (index > class_index) {
-        add_board_columns(decoder.get_anchors(index));
-        later_free_columns_.push_back(free_column);
-      }
+      const bool is_own = index == class_index;
+      const std::size_t bit_column =
+          is_own ? kMoveColumn : add_columns(decoder.get_anchors(index), kWordCount);
+      ColumnView masks = decoder.get_bitmap_masks(index);
       for (BitmapField bitmap : layout.classes[index].bitmap_fields) {
         bitmap.field = add_key_column(bitmap.field, batch);
-        (index == class_index ? own_bitmaps_ : later_bitmaps_).push_back({bitmap, free_column});
+        (is_own ? own_bitmaps_ : later_bitmaps_)
+            .push_back({bitmap, bit_column, add_columns(masks, bitmap.get_word_count())});
+        masks = masks.skip_columns(bitmap.get_word_count());
       }
     }
-    add_board_columns(decoder.get_empty_cells());
   }
 
-  [[nodiscard]] std::span<const KeyWord* const> get_source_columns() const {
-    return source_columns_;
+  [[nodiscard]] std::span<const KeyWord* const> get_carried_columns() const {
+    return carried_columns_;
   }
-  [[nodiscard]] std::size_t get_column_count() const { return kWordCount + source_columns_.size(); }
-
-  // The first columns of the boards to which the caller adds the cells of a removed piece.
-  [[nodiscard]] std::span<const std::size_t> get_later_free_columns() const {
-    return later_free_columns_;
+  [[nodiscard]] std::size_t get_column_count() const {
+    return kKeyColumn + carried_columns_.size();
   }
 
-  void remove_pieces(ColumnView rows, std::size_t row_count) const {
-    for (const CarriedBitmap& bitmap : own_bitmaps_) {
-      toggle_anchor_bits(bitmap, rows, row_count, rows.get_column(bitmap.bitmap.field.word_index));
-    }
-    if (board_class_.are_pieces_distinct) {
-      clear_matching_field(rows, row_count);
-    } else if (rank_fields_.size() > 1) {  // A single rank is overwritten by the insertion.
-      remove_ranks(rows, row_count);
-    }
-  }
-
-  // Overwrites the columns of the empty cells.
+  // Overwrites the carried columns.
   void append_successors(ColumnView rows, std::size_t row_count, KeyBatch& batch) const {
-    for (const CarriedBitmap& bitmap : later_bitmaps_) encode_bitmap(bitmap, rows, row_count);
+    for (const CarriedBitmap& bitmap : later_bitmaps_) {
+      dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
+          board_class_.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+            update_masks(shape, bitmap.bitmap, rows, bitmap.mask_column, row_count);
+          });
+      const KeyField& field = bitmap.bitmap.field;
+      merge_values(extract_values(bitmap, rows, row_count), field.shift, field.get_word_mask(),
+                   rows.get_column(field.word_index), rows.get_column(field.word_index), row_count);
+    }
     // The last pass over a one-word key writes it to the output.
-    KeyWord* output = is_key_wide_ ? nullptr : batch.append_narrow_successors(row_count);
-    for (const CarriedBitmap& bitmap : own_bitmaps_) {
-      const bool is_last = output != nullptr && &bitmap == &own_bitmaps_.back();
-      toggle_anchor_bits(bitmap, rows, row_count,
-                         is_last ? output : rows.get_column(bitmap.bitmap.field.word_index));
+    const KeyField& last_field =
+        rank_fields_.empty() ? own_bitmaps_.back().bitmap.field : rank_fields_.back();
+    KeyWord* output = key_word_count_ > 1 ? rows.get_column(last_field.word_index)
+                                          : batch.append_narrow_successors(row_count);
+    if (rank_fields_.empty()) {
+      update_own_bitmaps(rows, row_count, output);
+    } else {
+      update_ranks(rows, row_count, output);
     }
-    if (!rank_fields_.empty()) {
-      if (is_key_wide_) output = rows.get_column(rank_fields_.back().word_index);
-      if (board_class_.are_pieces_distinct) {
-        fill_cleared_field(rows, row_count, output);
-      } else {
-        insert_ranks(rows, row_count, output);
-      }
-    }
-    if (is_key_wide_) {
-      const KeyWord* parent_indices = rows.get_column(kWordCount + changed_word_indices_.size());
+    if (key_word_count_ == 2) {
+      batch.append_word_pairs(rows.skip_columns(kKeyColumn), row_count);
+    } else if (key_word_count_ > 2) {
+      const KeyWord* parent_indices = rows.get_column(kKeyColumn + changed_word_indices_.size());
       batch.append_wide_successors({parent_indices, row_count}, changed_word_indices_,
-                                   rows.skip_columns(kWordCount));
+                                   rows.skip_columns(kKeyColumn));
     }
   }
 
  private:
+  using Board = BoardVector<kWordCount>;
+
+  static constexpr std::size_t kMoveColumn = 0;
+  static constexpr std::size_t kKeyColumn = 2 * kWordCount;
+
   // In the fields of this class, word_index is the index of a column of the rows.
   struct CarriedBitmap {
     BitmapField bitmap;
-    std::size_t free_column;  // For a later class, the columns of its anchors follow.
+    std::size_t bit_column;  // A board: the move for an own field, or the anchors of a later class.
+    std::size_t mask_column;  // The first of the columns with the cells that have a bit.
   };
 
   // Ranks are small, so they are compared as signed 32-bit lanes, which every target supports.
@@ -127,202 +124,232 @@ class MoveEncoder {
         std::ranges::find(changed_word_indices_, field.word_index) - changed_word_indices_.begin();
     if (index == changed_word_indices_.size()) {
       changed_word_indices_.push_back(field.word_index);
-      source_columns_.push_back(batch.get_key_column(field.word_index));
+      carried_columns_.push_back(batch.get_key_column(field.word_index));
     }
-    field.word_index = kWordCount + index;
+    field.word_index = kKeyColumn + index;
     return field;
   }
 
   // Returns the index of the first added column.
-  std::size_t add_board_columns(ColumnView board) {
-    for (std::size_t word = 0; word < kWordCount; ++word) {
-      source_columns_.push_back(board.get_column(word));
+  std::size_t add_columns(ColumnView columns, std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      carried_columns_.push_back(columns.get_column(index));
     }
-    return get_column_count() - kWordCount;
+    return get_column_count() - count;
   }
 
-  HWY_NOINLINE static void toggle_anchor_bits(const CarriedBitmap& carried, ColumnView rows,
+  // Calls visit_word(board_word, index_in_field) for the board words of `bitmap`, unrolled.
+  template <typename Visitor>
+  static HWY_INLINE void visit_board_words(std::size_t first_word, std::size_t last_word,
+                                           Visitor visit_word) {
+    HWY_UNROLL(4)
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      if constexpr (kWordCount == 1) {
+        visit_word(0, 0);
+      } else if (word >= first_word && word <= last_word) {
+        visit_word(word, word - first_word);
+      }
+    }
+  }
+
+  template <typename Shape>
+  HWY_NOINLINE static void update_masks(const Shape shape, const BitmapField& bitmap,
+                                        const ColumnView rows, std::size_t mask_column,
+                                        std::size_t row_count) {
+    const Board cells = Board::broadcast_board(bitmap.cells);
+    const ColumnView moves = rows.skip_columns(kMoveColumn);
+    const ColumnView masks = rows.skip_columns(mask_column);
+    const std::size_t first_word = bitmap.first_board_word;
+    const std::size_t last_word = bitmap.last_board_word;
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      const Board changed = shape.find_changed_cells(Board::load_rows(moves, row)) & cells;
+      visit_board_words(first_word, last_word,
+                        [&](std::size_t word, std::size_t index) NEROLI_INLINE_LAMBDA {
+                          KeyWord* words = masks.get_column(index) + row;
+                          store_words(load_words(words) ^ changed.words[word], words);
+                        });
+    });
+  }
+
+  // Packs the bits at the cells of the masks, with scalar instructions. Returns the column of the
+  // results, which replace a column of the masks.
+  HWY_NOINLINE static const KeyWord* extract_values(const CarriedBitmap& carried, ColumnView rows,
+                                                    std::size_t row_count) {
+    const ColumnView bits = rows.skip_columns(carried.bit_column + carried.bitmap.first_board_word);
+    const ColumnView masks = rows.skip_columns(carried.mask_column);
+    std::size_t index = carried.bitmap.get_word_count() - 1;
+    KeyWord* values = masks.get_column(index);
+    combine_columns(bits.get_column(index), values, values, row_count,
+                    [](KeyWord word, KeyWord mask)
+                        NEROLI_INLINE_LAMBDA { return extract_bits(word, mask); });
+    while (kWordCount > 1 && index-- > 0) {
+      const KeyWord* word_masks = masks.get_column(index);
+      const KeyWord* words = bits.get_column(index);
+      HWY_UNROLL(4)
+      for (std::size_t row = 0; row < row_count; ++row) {
+        values[row] = (values[row] << hwy::PopCount(word_masks[row])) |
+                      extract_bits(words[row], word_masks[row]);
+      }
+    }
+    return values;
+  }
+
+  // Clears `cleared_bits` in each key, and toggles the bits of its shifted value.
+  HWY_NOINLINE static void merge_values(const KeyWord* values, int shift, KeyWord cleared_bits,
+                                        const KeyWord* keys, KeyWord* output,
+                                        std::size_t row_count) {
+    visit_vectors<4>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      store_words(hn::AndNot(broadcast_word(cleared_bits), load_words(keys + row)) ^
+                      shift_left(load_words(values + row), shift),
+                  output + row);
+    });
+  }
+
+  // Writes the key word of the last field to `output`, as update_ranks does.
+  void update_own_bitmaps(ColumnView rows, std::size_t row_count, KeyWord* output) const {
+    if (kHasVectorPopcount && own_bitmaps_.size() == 1) {
+      toggle_bitmap_bits(own_bitmaps_.front(), rows, row_count, output);
+      return;
+    }
+    for (const CarriedBitmap& bitmap : own_bitmaps_) {
+      KeyWord* keys = rows.get_column(bitmap.bitmap.field.word_index);
+      merge_values(extract_values(bitmap, rows, row_count), bitmap.bitmap.field.shift, 0, keys,
+                   &bitmap == &own_bitmaps_.back() ? output : keys, row_count);
+    }
+  }
+
+  // Precondition: the field has a bit for both anchors of each move.
+  HWY_NOINLINE static void toggle_bitmap_bits(const CarriedBitmap& carried, const ColumnView rows,
                                               std::size_t row_count, KeyWord* output) {
     const KeyWord* keys = rows.get_column(carried.bitmap.field.word_index);
     const WordVector first_bit = broadcast_word(KeyWord{1} << carried.bitmap.field.shift);
-    const Block cells = Block::broadcast_board(carried.bitmap.cells);
-    const ColumnView free_cells = rows.skip_columns(carried.free_column);
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      const Block set = Block::load_rows(rows, row);
-      const Block lower = set.find_lower_cells() & Block::load_rows(free_cells, row) & cells;
-      const Block anchor = set.keep_lowest_cells() & cells;
-      HWY_UNROLL(4)
-      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-        const std::size_t offset = row + (vector * kWordLaneCount);
-        const WordVector bit = hn::IfThenElseZero(is_nonzero(anchor.merge_words(vector)),
-                                                  hn::Shl(first_bit, lower.count_cells(vector)));
-        store_words(load_words(keys + offset) ^ bit, output + offset);
-      }
+    const ColumnView mask_columns = rows.skip_columns(carried.mask_column);
+    const std::size_t first_word = carried.bitmap.first_board_word;
+    const std::size_t last_word = carried.bitmap.last_board_word;
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      Board masks = Board::create_empty();
+      visit_board_words(first_word, last_word,
+                        [&](std::size_t word, std::size_t index) NEROLI_INLINE_LAMBDA {
+                          masks.words[word] = load_words(mask_columns.get_column(index) + row);
+                        });
+      Board higher = Board::load_rows(rows.skip_columns(kMoveColumn), row);
+      const Board lower = higher.remove_lowest_cell();
+      store_words(load_words(keys + row) ^ hn::Shl(first_bit, lower.count_lower_cells(masks)) ^
+                      hn::Shl(first_bit, higher.count_lower_cells(masks)),
+                  output + row);
+    });
+  }
+
+  void update_ranks(ColumnView rows, std::size_t row_count, KeyWord* output) const {
+    if (rank_fields_.size() == 1) {
+      replace_rank(rows, row_count, output);
+    } else if (board_class_.are_pieces_distinct) {
+      replace_matching_rank(rows, row_count, output);
+    } else if (rank_fields_.front().word_index != rank_fields_.back().word_index) {
+      replace_sorted_rank(rank_fields_.size(), rows, row_count, output);
+    } else {
+      dispatch_count<2, 4>(rank_fields_.size(), [&](auto count) NEROLI_INLINE_LAMBDA {
+        replace_sorted_rank(count, rows, row_count, output);
+      });
     }
   }
 
-  // Three passes, because the middle one has no vector instruction.
-  HWY_NOINLINE void encode_bitmap(const CarriedBitmap& carried, ColumnView rows,
-                                  std::size_t row_count) const {
-    const OffsetSet& shape = board_class_.shape;
-    const Block cells = Block::broadcast_board(carried.bitmap.cells);
-    const ColumnView free_cells = rows.skip_columns(carried.free_column);
-    const ColumnView masks = rows.skip_columns(get_column_count() - kWordCount);
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      const Block covered = Block::load_rows(rows, row).keep_lowest_cells().cover_shape(shape);
-      (Block::load_rows(free_cells, row).remove_cells(covered) & cells).store_rows(masks, row);
-    }
-    const ColumnView anchors = free_cells.skip_columns(kWordCount);
-    const std::size_t first_word = kWordCount == 1 ? 0 : carried.bitmap.first_board_word;
-    const std::size_t last_word = kWordCount == 1 ? 0 : carried.bitmap.last_board_word;
-    KeyWord* values = masks.get_column(last_word);
-    extract_column_bits(anchors.get_column(last_word), values, row_count);
-    for (std::size_t word = last_word; word-- > first_word;) {
-      const KeyWord* word_masks = masks.get_column(word);
-      const KeyWord* word_anchors = anchors.get_column(word);
-      for (std::size_t row = 0; row < row_count; ++row) {
-        values[row] = (values[row] << hwy::PopCount(word_masks[row])) |
-                      extract_bits(word_anchors[row], word_masks[row]);
-      }
-    }
-    const KeyField field = carried.bitmap.field;
-    KeyWord* keys = rows.get_column(field.word_index);
-    for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
-      const WordVector key =
-          hn::AndNot(broadcast_word(field.get_word_mask()), load_words(keys + row));
-      store_words(key | shift_left(load_words(values + row), field.shift), keys + row);
-    }
+  // Calls visit_ranks(row, source_rank, destination_rank) for each vector of rows.
+  template <typename Visitor>
+  HWY_INLINE void visit_move_ranks(const ColumnView rows, std::size_t row_count,
+                                   Visitor visit_ranks) const {
+    const Board anchors = Board::broadcast_board(board_class_.anchors);
+    const ColumnView moves = rows.skip_columns(kMoveColumn);
+    const ColumnView sources = rows.skip_columns(source_column_);
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      const Board move = Board::load_rows(moves, row);
+      const Board source = move & Board::load_rows(sources, row);
+      visit_ranks(row, source.count_lower_cells(anchors),
+                  (move ^ source).count_lower_cells(anchors));
+    });
   }
 
-  // Sets masks[i] to extract_bits(words[i], masks[i]), for whole vectors of rows.
-  static HWY_INLINE void extract_column_bits(const KeyWord* words, KeyWord* masks,
-                                             std::size_t row_count) {
-    for (const KeyWord* end = words + row_count; words < end;
-         words += kWordLaneCount, masks += kWordLaneCount) {
-      HWY_UNROLL(8)
-      for (std::size_t lane = 0; lane < kWordLaneCount; ++lane) {
-        masks[lane] = extract_bits(words[lane], masks[lane]);
-      }
-    }
+  // For a single piece, it does not matter which anchor is the source.
+  HWY_NOINLINE void replace_rank(const ColumnView rows, std::size_t row_count,
+                                 KeyWord* output) const {
+    const Board anchors = Board::broadcast_board(board_class_.anchors);
+    const int shift = rank_fields_.front().shift;
+    const KeyWord* keys = rows.get_column(rank_fields_.front().word_index);
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      Board higher = Board::load_rows(rows.skip_columns(kMoveColumn), row);
+      const Board lower = higher.remove_lowest_cell();
+      const WordVector change =
+          lower.count_lower_cells(anchors) ^ higher.count_lower_cells(anchors);
+      store_words(load_words(keys + row) ^ shift_left(change, shift), output + row);
+    });
   }
 
-  [[nodiscard]] HWY_INLINE std::array<RankVector, Block::kVectorCount> rank_anchors(
-      ColumnView rows, std::size_t row) const {
-    const Block lower = Block::load_rows(rows, row).find_lower_cells() &
-                        Block::broadcast_board(board_class_.anchors);
-    std::array<RankVector, Block::kVectorCount> ranks;
-    HWY_UNROLL(4)
-    for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-      ranks[vector] = hn::BitCast(RankTag{}, lower.count_cells(vector));
-    }
-    return ranks;
+  // Removes the source's rank from the list and inserts the destination's, in one pass of insertion
+  // sort. Precondition: if `field_count` is a Constant, the fields are in one key word.
+  template <typename Count>
+  HWY_NOINLINE void replace_sorted_rank(Count field_count, const ColumnView rows,
+                                        std::size_t row_count, KeyWord* output) const {
+    const auto fields = copy_if_constant(rank_fields_.data(), field_count);
+    visit_move_ranks(
+        rows, row_count,
+        [&](std::size_t row, WordVector source, WordVector destination) NEROLI_INLINE_LAMBDA {
+          const RankTag tag;
+          RankVector pending = hn::BitCast(tag, destination);
+          WordVector key = load_words(rows.get_column(fields[0].word_index) + row);
+          WordVector rank = read_field(key, fields[0]);
+          for (std::size_t index = 1; index < field_count; ++index) {
+            const KeyField& field = fields[index - 1];
+            const bool ends_word =
+                std::is_integral_v<Count> && fields[index].word_index != field.word_index;
+            const WordVector next_key =
+                ends_word ? load_words(rows.get_column(fields[index].word_index) + row) : key;
+            const WordVector next = read_field(next_key, fields[index]);
+            const RankVector kept =
+                hn::IfThenElse(hn::Lt(hn::BitCast(tag, rank), hn::BitCast(tag, source)),
+                               hn::BitCast(tag, rank), hn::BitCast(tag, next));
+            key ^= shift_left(rank ^ hn::BitCast(kWordTag, hn::Min(kept, pending)), field.shift);
+            pending = hn::Max(kept, pending);
+            rank = next;
+            if (ends_word) {
+              store_words(key, rows.get_column(field.word_index) + row);
+              key = next_key;
+            }
+          }
+          store_words(key ^ shift_left(rank ^ hn::BitCast(kWordTag, pending), fields.back().shift),
+                      output + row);
+        });
   }
 
-  static HWY_INLINE RankVector read_rank(WordVector key, const KeyField& field) {
-    return hn::BitCast(RankTag{}, shift_right(key, field.shift) & broadcast_word(field.value_mask));
-  }
-  static HWY_INLINE WordVector write_rank(WordVector key, const KeyField& field, RankVector rank) {
-    return hn::AndNot(broadcast_word(field.get_word_mask()), key) |
-           shift_left(hn::BitCast(kWordTag, rank), field.shift);
-  }
-
-  // Moves the ranks above the piece's one field towards the front. The last field is then unused.
-  HWY_NOINLINE void remove_ranks(ColumnView rows, std::size_t row_count) const {
-    const std::span<const KeyField> fields = rank_fields_;
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      const auto removed = rank_anchors(rows, row);
-      for (std::size_t index = 1; index < fields.size(); ++index) {
-        const KeyField field = fields[index - 1];
-        const KeyField next_field = fields[index];
-        KeyWord* keys = rows.get_column(field.word_index) + row;
-        const KeyWord* next_keys = rows.get_column(next_field.word_index) + row;
-        HWY_UNROLL(4)
-        for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-          const std::size_t offset = vector * kWordLaneCount;
-          const WordVector key = load_words(keys + offset);
-          const RankVector rank = read_rank(key, field);
-          const RankVector next = read_rank(load_words(next_keys + offset), next_field);
-          const RankVector kept = hn::IfThenElse(hn::Lt(rank, removed[vector]), rank, next);
-          store_words(write_rank(key, field, kept), keys + offset);
-        }
-      }
-    }
-  }
-
-  // One pass of insertion sort. Writes the key word of the last field to `output`.
-  HWY_NOINLINE void insert_ranks(ColumnView rows, std::size_t row_count, KeyWord* output) const {
-    const auto fields = std::span(rank_fields_).first(rank_fields_.size() - 1);
-    const KeyField last_field = rank_fields_.back();
-    const KeyWord* last_keys = rows.get_column(last_field.word_index);
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      auto pending = rank_anchors(rows, row);
-      for (const KeyField field : fields) {
-        KeyWord* keys = rows.get_column(field.word_index) + row;
-        HWY_UNROLL(4)
-        for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-          const std::size_t offset = vector * kWordLaneCount;
-          const WordVector key = load_words(keys + offset);
-          const RankVector rank = read_rank(key, field);
-          store_words(write_rank(key, field, hn::Min(rank, pending[vector])), keys + offset);
-          pending[vector] = hn::Max(rank, pending[vector]);
-        }
-      }
-      HWY_UNROLL(4)
-      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-        const std::size_t offset = row + (vector * kWordLaneCount);
-        store_words(write_rank(load_words(last_keys + offset), last_field, pending[vector]),
-                    output + offset);
-      }
-    }
-  }
-
-  // Clears the field that has the rank of the piece's anchor, and records the field's lowest bit.
-  HWY_NOINLINE void clear_matching_field(ColumnView rows, std::size_t row_count) const {
+  // For distinct pieces: replaces the field that has the source's rank.
+  HWY_NOINLINE void replace_matching_rank(const ColumnView rows, std::size_t row_count,
+                                          KeyWord* output) const {
     KeyWord unit_bits = 0;
     for (const KeyField& field : rank_fields_) unit_bits |= KeyWord{1} << field.shift;
     const int top_bit = std::popcount(rank_fields_.front().value_mask) - 1;
     const WordVector all_units = broadcast_word(unit_bits);
-    KeyWord* keys = rows.get_column(rank_fields_.front().word_index);
-    KeyWord* units = rows.get_column(field_unit_column_);
-    for (std::size_t row = 0; row < row_count;) {
-      for (const RankVector& ranks : rank_anchors(rows, row)) {
-        const WordVector key = load_words(keys + row);
-        const WordVector repeated_rank = hn::BitCast(kWordTag, ranks) * all_units;
-        const WordVector difference = key ^ repeated_rank;
-        // The lowest field whose top bit the subtraction sets is the one that is 0.
-        const WordVector borrows =
-            shift_right(hn::AndNot(difference, difference - all_units), top_bit) & all_units;
-        const WordVector unit = hn::AndNot(borrows - broadcast_word(1), borrows);
-        store_words(hn::AndNot(shift_left(unit, top_bit + 1) - unit, key), keys + row);
-        store_words(unit, units + row);
-        row += kWordLaneCount;
-      }
-    }
-  }
-
-  HWY_NOINLINE void fill_cleared_field(ColumnView rows, std::size_t row_count,
-                                       KeyWord* output) const {
     const KeyWord* keys = rows.get_column(rank_fields_.front().word_index);
-    const KeyWord* units = rows.get_column(field_unit_column_);
-    for (std::size_t row = 0; row < row_count;) {
-      for (const RankVector& ranks : rank_anchors(rows, row)) {
-        store_words(
-            load_words(keys + row) | (hn::BitCast(kWordTag, ranks) * load_words(units + row)),
-            output + row);
-        row += kWordLaneCount;
-      }
-    }
+    visit_move_ranks(
+        rows, row_count,
+        [&](std::size_t row, WordVector source, WordVector destination) NEROLI_INLINE_LAMBDA {
+          const WordVector key = load_words(keys + row);
+          const WordVector difference = key ^ (source * all_units);
+          // The lowest field whose top bit the subtraction sets is the one that is 0.
+          const WordVector borrows =
+              shift_right(hn::AndNot(difference, difference - all_units), top_bit) & all_units;
+          const WordVector unit = hn::AndNot(borrows - broadcast_word(1), borrows);
+          store_words(key ^ ((source ^ destination) * unit), output + row);
+        });
   }
 
   const BoardClass& board_class_;
-  bool is_key_wide_;
-  std::vector<std::size_t> changed_word_indices_;  // The key words in the first source columns.
-  std::vector<const KeyWord*> source_columns_;
+  std::size_t key_word_count_;
+  std::vector<std::size_t> changed_word_indices_;  // The key words in the first carried columns.
+  std::vector<const KeyWord*> carried_columns_;
+  // A board that contains the source of each move, but not its destination.
+  std::size_t source_column_ = kWordCount;
   std::vector<KeyField> rank_fields_;
-  std::size_t field_unit_column_ = 0;  // For distinct pieces: the lowest bit of the cleared field.
   std::vector<CarriedBitmap> own_bitmaps_;
   std::vector<CarriedBitmap> later_bitmaps_;
-  std::vector<std::size_t> later_free_columns_;
 };
 
 }  // namespace neroli::HWY_NAMESPACE

@@ -28,7 +28,7 @@ int get_rank_width(std::size_t value_count) {
 // Sets the cells of the class's bitmap fields and returns their widths.
 std::vector<int> plan_bitmap(BoardClass& board_class, int free_cell_count) {
   // The other cells of a piece follow its anchor, so the last free cells are never anchors.
-  const int max_width = free_cell_count + 1 - static_cast<int>(board_class.shape_offsets.size());
+  const int max_width = free_cell_count + 1 - static_cast<int>(board_class.shape.offsets.size());
   const std::span<const int> bits = board_class.anchor_bits;
   const std::size_t field_cell_count =
       free_cell_count <= kMaxBitmapWidth ? bits.size() : kSplitBitmapWidth;
@@ -77,7 +77,7 @@ std::vector<std::vector<int>> choose_codes(BoardLayout& layout, int word_bit_lim
       }
     }
     free_cell_count -=
-        static_cast<int>(board_class.piece_indices.size() * board_class.shape_offsets.size());
+        static_cast<int>(board_class.piece_indices.size() * board_class.shape.offsets.size());
   }
   // The last class keeps its shorter code, because dense low bits make the gaps in a run small.
   const std::size_t word_count = pack_classes(widths, word_bit_limit).word_count;

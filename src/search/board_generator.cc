@@ -5,6 +5,7 @@
 #define HWY_WANT_AVX3_DL
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
 #include <ranges>
 #include <vector>
@@ -18,6 +19,9 @@
 
 #include "search/board_decoder-inl.h"
 #include "search/board_encoder-inl.h"
+#include "search/board_goals-inl.h"
+#include "search/board_moves-inl.h"
+#include "search/board_steps-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -30,7 +34,10 @@ class BoardGenerator final : public MoveGenerator {
       : layout_(layout),
         batch_(layout.key_word_count, kMaxBatchSize),
         decoder_(layout, kMaxBatchSize),
+        goal_finder_(layout, decoder_),
+        step_finder_(layout, decoder_, kMaxBatchSize),
         encoders_(create_encoders()),
+        was_sparse_(layout.classes.size()),
         rows_(std::ranges::max(encoders_ | std::views::transform(&Encoder::get_column_count)),
               2 * kMaxBatchSize) {}
 
@@ -39,28 +46,22 @@ class BoardGenerator final : public MoveGenerator {
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
     decoder_.decode_keys(batch_);
-    for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
-      std::size_t row_count = find_movable_pieces(index);
-      if (row_count == 0) continue;
-      const Encoder& encoder = encoders_[index];
-      const std::size_t column_count = encoder.get_column_count();
-      if (layout_.classes[index].piece_indices.size() > 1) {
-        row_count = expand_set_rows<kWordCount>(rows_, column_count, row_count);
-      }
-      encoder.remove_pieces(rows_.get_view(), row_count);
-      find_destinations(index, row_count);
-      row_count = expand_set_rows<kWordCount>(rows_, column_count - kWordCount, row_count);
-      encoder.append_successors(rows_.get_view(), row_count, batch_);
+    goal_finder_.find_goals(batch_);
+    for (std::size_t index = layout_.classes.size(); index-- > 0;) {
+      if (!step_finder_.find_steps(batch_, index)) continue;
+      const std::size_t position_count = collect_positions(encoders_[index], was_sparse_[index]);
+      was_sparse_[index] = 3 * position_count < batch_.get_key_count();
+      if (position_count == 0) continue;
+      const std::size_t move_count = list_moves(index, position_count);
+      encoders_[index].append_successors(rows_.get_view(), move_count, batch_);
     }
     return batch_.get_expansion();
   }
 
  private:
-  using Block = BoardBlock<kWordCount>;
   using Encoder = MoveEncoder<kWordCount>;
-  using DirectionBlocks = std::array<Block, kDirectionCount>;
 
-  static constexpr std::size_t kMaxBatchSize = 512 / kWordCount;
+  static constexpr std::size_t kMaxBatchSize = 1024 / kWordCount;
 
   [[nodiscard]] std::vector<Encoder> create_encoders() const {
     std::vector<Encoder> encoders;
@@ -71,102 +72,63 @@ class BoardGenerator final : public MoveGenerator {
     return encoders;
   }
 
-  // Writes one row per position in which the class can move, with the anchors of the movable
-  // pieces as its set. Returns the row count.
-  HWY_NOINLINE std::size_t find_movable_pieces(std::size_t class_index) {
-    const BoardClass& board_class = layout_.classes[class_index];
-    const ColumnView anchors = decoder_.get_anchors(class_index);
-    const ColumnView empty_cells = decoder_.get_empty_cells();
+  // Calls `function` with the number of columns of a class's rows. One-word boards have their own
+  // loops for the common numbers.
+  template <typename Function>
+  static HWY_INLINE std::size_t dispatch_columns(const Encoder& encoder, const Function& function) {
+    return dispatch_count < 4, kWordCount == 1 ? 8 : 0 > (encoder.get_column_count(), function);
+  }
+
+  // Writes one row per position in which the class can move, and returns the row count. A row
+  // starts with the result of step_finder_, and the empty cells if that is one board.
+  std::size_t collect_positions(const Encoder& encoder, bool is_sparse) {
+    const bool is_step = layout_.metric == Metric::kStep;
+    const ColumnView result = step_finder_.get_result();
+    source_columns_.clear();
+    for (const ColumnView board :
+         {result, is_step ? result.skip_columns(kWordCount) : decoder_.get_empty_cells()}) {
+      for (std::size_t word = 0; word < kWordCount; ++word) {
+        source_columns_.push_back(board.get_column(word));
+      }
+    }
+    std::ranges::copy(encoder.get_carried_columns(), std::back_inserter(source_columns_));
     const ColumnView output = rows_.get_view();
-    const int stride = layout_.row_stride;
-    const std::size_t key_count = batch_.get_key_count();
-    const std::span<const KeyWord* const> sources = encoders_[class_index].get_source_columns();
-    std::size_t row_count = 0;
-    for (std::size_t row = 0; row < key_count; row += Block::kRowCount) {
-      const Block empty = Block::load_rows(empty_cells, row);
-      const auto find_steps = [&](DirectionIndex direction) HWY_ATTR
-          __attribute__((always_inline)) {
-            return empty.fit_offsets(
-                board_class.leading_edges[direction],
-                Block::broadcast_board(board_class.step_destinations[direction]));
-          };
-      const Block movable = Block::load_rows(anchors, row) &
-                            ((find_steps(kRight) >> 1) | (find_steps(kLeft) << 1) |
-                             (find_steps(kDown) >> stride) | (find_steps(kUp) << stride));
-      std::array<RowMask, Block::kVectorCount> can_move;
-      HWY_UNROLL(4)
-      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-        can_move[vector] = is_nonzero(movable.merge_words(vector));
-      }
-      const RowSelection<Block::kVectorCount> selection(can_move, row_count);
-      HWY_UNROLL(4)
-      for (std::size_t vector = 0; vector < Block::kVectorCount; ++vector) {
-        for (std::size_t word = 0; word < kWordCount; ++word) {
-          selection.store_vector(vector, movable.words[vector][word], output.get_column(word));
-        }
-      }
-      for (std::size_t index = 0; index < sources.size(); ++index) {
-        selection.copy_column(sources[index] + row, output.get_column(kWordCount + index));
-      }
-    }
-    return row_count;
+    return dispatch_columns(encoder, [&](auto count) NEROLI_INLINE_LAMBDA {
+      const KeyWord* const* sources = source_columns_.data();
+      return is_step ? compact_rows<2 * kWordCount, kMaxBatchSize>(
+                           sources, count, batch_.get_key_count(), is_sparse, output)
+                     : compact_rows<kWordCount, kMaxBatchSize>(
+                           sources, count, batch_.get_key_count(), is_sparse, output);
+    });
   }
 
-  // Returns the anchors that are one move from `source`. steps[d] has the anchors at which a step
-  // in direction d can end.
-  static HWY_INLINE Block follow_steps(const Block& source, const DirectionBlocks& steps,
-                                       int stride, Metric metric) {
-    DirectionBlocks ends{source, source, source, source};
-    const auto advance_ends = [&]() HWY_ATTR __attribute__((always_inline)) {
-      ends[kRight] = (ends[kRight] << 1) & steps[kRight];
-      ends[kLeft] = (ends[kLeft] >> 1) & steps[kLeft];
-      ends[kDown] = (ends[kDown] << stride) & steps[kDown];
-      ends[kUp] = (ends[kUp] >> stride) & steps[kUp];
-      return ends[kRight] | ends[kLeft] | ends[kDown] | ends[kUp];
-    };
-    Block frontier = advance_ends();
-    if (metric == Metric::kStep) return frontier;
-    Block reached = source;
-    do {
-      reached = reached | frontier;
-      if (metric == Metric::kPiece) ends = {frontier, frontier, frontier, frontier};
-      frontier = advance_ends().remove_cells(reached);
-    } while (frontier.has_any_cell());
-    return reached.remove_cells(source);
-  }
-
-  // Replaces the set of each row by the destinations of the piece at the set's lowest anchor.
-  HWY_NOINLINE void find_destinations(std::size_t class_index, std::size_t row_count) {
+  // Replaces the rows of collect_positions by one row per move, and returns the row count.
+  std::size_t list_moves(std::size_t class_index, std::size_t row_count) {
     const BoardClass& board_class = layout_.classes[class_index];
-    const Encoder& encoder = encoders_[class_index];
-    const ColumnView rows = rows_.get_view();
-    const ColumnView empty_cells = rows.skip_columns(encoder.get_column_count() - kWordCount);
-    const std::span<const std::size_t> free_columns = encoder.get_later_free_columns();
-    const int stride = layout_.row_stride;
-    const Metric metric = layout_.metric;
-    Block::create_empty().store_rows(rows, row_count);
-    for (std::size_t row = 0; row < row_count; row += Block::kRowCount) {
-      const Block source = Block::load_rows(rows, row).keep_lowest_cells();
-      const Block vacated_cells = source.cover_shape(board_class.shape);
-      for (const std::size_t column : free_columns) {
-        const ColumnView board = rows.skip_columns(column);
-        (Block::load_rows(board, row) | vacated_cells).store_rows(board, row);
-      }
-      const Block free_cells = Block::load_rows(empty_cells, row) | vacated_cells;
-      const Block fitting = free_cells.fit_offsets(board_class.shape, free_cells);
-      const auto& destinations = board_class.step_destinations;
-      const DirectionBlocks steps{fitting & Block::broadcast_board(destinations[kRight]),
-                                  fitting & Block::broadcast_board(destinations[kLeft]),
-                                  fitting & Block::broadcast_board(destinations[kDown]),
-                                  fitting & Block::broadcast_board(destinations[kUp])};
-      follow_steps(source, steps, stride, metric).store_rows(rows, row);
+    const auto expand_sets = [&](const auto& iterator) HWY_ATTR {
+      return dispatch_columns(encoders_[class_index], [&](auto count) NEROLI_INLINE_LAMBDA {
+        return expand_rows(iterator, rows_, count, row_count);
+      });
+    };
+    if (layout_.metric == Metric::kStep) {
+      return expand_sets(StepIterator<kWordCount>{board_class.vertical.distance});
     }
+    if (board_class.piece_indices.size() > 1) row_count = expand_sets(BitIterator<kWordCount>{});
+    dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
+        board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+          start_floods<kWordCount>(layout_, board_class, shape, rows_.get_view(), row_count);
+        });
+    return expand_sets(FloodIterator<kWordCount>(board_class));
   }
 
   const BoardLayout& layout_;
   KeyBatch batch_;
   BoardDecoder<kWordCount> decoder_;
+  GoalFinder<kWordCount> goal_finder_;
+  StepFinder<kWordCount> step_finder_;
   std::vector<Encoder> encoders_;
+  std::vector<bool> was_sparse_;  // By class: whether it rarely moved in the last batch.
+  std::vector<const KeyWord*> source_columns_;
   ColumnArray rows_;
 };
 

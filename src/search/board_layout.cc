@@ -11,7 +11,7 @@
 namespace neroli {
 namespace {
 
-constexpr std::array<CellOffset, kDirectionCount> kSteps{{{0, 1}, {0, -1}, {1, 0}, {-1, 0}}};
+constexpr std::array<CellOffset, 4> kSteps{{{0, 1}, {0, -1}, {1, 0}, {-1, 0}}};
 
 CellOffset add_offsets(CellOffset left, CellOffset right) {
   return {left.row + right.row, left.column + right.column};
@@ -39,7 +39,7 @@ std::optional<std::vector<int>> halve_offsets(const std::vector<int>& offsets, i
 
 // Precondition: `offsets` is ascending.
 OffsetSet factor_offsets(std::vector<int> offsets) {
-  OffsetSet set{.bases = std::move(offsets), .doublings = {}};
+  OffsetSet set{.offsets = offsets, .bases = std::move(offsets), .doublings = {}};
   // A doubling costs one shift, so it has to remove at least two bases.
   while (set.bases.size() >= 4) {
     std::vector<int> best_half;
@@ -87,6 +87,9 @@ class BoardPlanner {
   }
   [[nodiscard]] int get_cell_index(CellOffset cell) const {
     return (cell.row * puzzle_.column_count) + cell.column;
+  }
+  [[nodiscard]] int get_bit_distance(CellOffset offset) const {
+    return (offset.row * layout_.row_stride) + offset.column;
   }
   [[nodiscard]] int get_bit(CellOffset cell) const {
     return is_on_board(cell) ? layout_.bit_by_cell[get_cell_index(cell)] : -1;
@@ -142,6 +145,16 @@ class BoardPlanner {
       }
     }
     layout_.board_word_count = std::bit_ceil((layout_.cell_by_bit.size() + 63) / 64);
+    const int stride = layout_.row_stride;
+    for (int row = 0; row <= last.row - first.row; ++row) {
+      layout_.last_column.set_bit((row * stride) + stride - 1);
+    }
+    for (int filled_count = 0; filled_count < last.row - first.row;) {
+      // A longer shift would skip cells near the border, where one direction leaves the board.
+      const int row_count = std::min(filled_count + 1, 63 / stride);
+      layout_.column_shifts.push_back(row_count * stride);
+      filled_count += row_count;
+    }
   }
 
   void add_class(const PieceClass& piece_class, const std::vector<CellOffset>& anchors) {
@@ -151,41 +164,57 @@ class BoardPlanner {
               layout_.piece_count);
     first_piece_indices_.push_back(layout_.piece_count);
     layout_.piece_count += piece_class.pieces.size();
-    for (const CellOffset offset : piece_class.shape) {
-      board_class.shape_offsets.push_back((offset.row * layout_.row_stride) + offset.column);
-    }
-    board_class.shape = factor_offsets(board_class.shape_offsets);
+    std::vector<int> offsets;
+    for (const CellOffset offset : piece_class.shape) offsets.push_back(get_bit_distance(offset));
+    board_class.shape = factor_offsets(std::move(offsets));
     for (const CellOffset anchor : anchors) {
       const int bit = get_bit(anchor);
       board_class.anchor_bits.push_back(bit);
       board_class.anchors.set_bit(bit);
-      for (const int offset : board_class.shape_offsets) layout_.floor.set_bit(bit + offset);
+      for (const int offset : board_class.shape.offsets) layout_.floor.set_bit(bit + offset);
     }
-    for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
-      const CellOffset step = kSteps[direction];
-      if (!can_move(piece_class, step)) continue;
-      std::vector<int> leading_offsets;
-      for (std::size_t index = 0; index < piece_class.shape.size(); ++index) {
-        const CellOffset next = add_offsets(piece_class.shape[index], step);
-        if (std::ranges::binary_search(piece_class.shape, next)) continue;
-        leading_offsets.push_back(board_class.shape_offsets[index]);
-      }
-      // Assumes that one cell in four is empty.
-      board_class.mobility += 1U << (24 - 2 * std::min<std::size_t>(leading_offsets.size(), 12));
-      board_class.leading_edges[direction] = factor_offsets(std::move(leading_offsets));
-      for (const CellOffset anchor : anchors) {
-        const int bit = get_bit(add_offsets(anchor, step));
-        if (bit >= 0 && board_class.anchors.has_bit(bit)) {
-          board_class.step_destinations[direction].set_bit(bit);
-        }
-      }
+    board_class.reachable_anchors = board_class.anchors;
+    board_class.horizontal = plan_axis(piece_class, anchors, {0, 1}, board_class);
+    board_class.vertical = plan_axis(piece_class, anchors, {1, 0}, board_class);
+  }
+
+  // Returns the offsets of the cells of the shape whose neighbor at `step` is outside the shape.
+  [[nodiscard]] std::vector<int> find_leading_offsets(const PieceClass& piece_class,
+                                                      CellOffset step, int bias) const {
+    std::vector<int> offsets;
+    for (const CellOffset offset : piece_class.shape) {
+      if (std::ranges::binary_search(piece_class.shape, add_offsets(offset, step))) continue;
+      offsets.push_back(get_bit_distance(offset) + bias);
     }
+    return offsets;
+  }
+
+  // Also adds the axis to the mobility of `board_class`.
+  StepAxis plan_axis(const PieceClass& piece_class, const std::vector<CellOffset>& anchors,
+                     CellOffset step, BoardClass& board_class) const {
+    StepAxis axis{
+        .edges = {}, .forward_cells = factor_offsets({0}), .backward_cells = factor_offsets({0})};
+    if (!can_move(piece_class, step)) return axis;
+    const int distance = get_bit_distance(step);
+    std::vector<int> forward_offsets = find_leading_offsets(piece_class, step, distance);
+    // Assumes that one cell in four is empty.
+    board_class.mobility += 1U << (24 - 2 * std::min<std::size_t>(forward_offsets.size(), 12));
+    for (const CellOffset anchor : anchors) {
+      const int bit = get_bit(add_offsets(anchor, step));
+      if (bit >= 0 && board_class.anchors.has_bit(bit)) axis.edges.set_bit(get_bit(anchor));
+    }
+    if (axis.edges == Bitboard{}) return axis;
+    axis.distance = distance;
+    axis.forward_cells = factor_offsets(std::move(forward_offsets));
+    axis.backward_cells =
+        factor_offsets(find_leading_offsets(piece_class, {-step.row, -step.column}, 0));
+    return axis;
   }
 
   void order_classes() {
     std::ranges::sort(layout_.classes, {}, [](const BoardClass& board_class) {
       return std::make_tuple(board_class.mobility, board_class.piece_indices.size(),
-                             std::cref(board_class.shape_offsets),
+                             std::cref(board_class.shape.offsets),
                              board_class.piece_indices.front());
     });
   }
@@ -194,8 +223,9 @@ class BoardPlanner {
   void merge_distinct_pieces() {
     const auto can_merge = [](const BoardClass& group, const BoardClass& next) {
       return (group.are_pieces_distinct || group.piece_indices.size() == 1) &&
-             next.piece_indices.size() == 1 && group.shape_offsets == next.shape_offsets &&
-             group.anchors == next.anchors && group.step_destinations == next.step_destinations &&
+             next.piece_indices.size() == 1 && group.shape.offsets == next.shape.offsets &&
+             group.anchors == next.anchors && group.horizontal.edges == next.horizontal.edges &&
+             group.vertical.edges == next.vertical.edges &&
              group.rank_fields.back().word_index == next.rank_fields.back().word_index;
     };
     std::vector<BoardClass> classes;

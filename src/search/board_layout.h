@@ -22,17 +22,28 @@ struct Bitboard {
     return ((words[bit / 64] >> (bit % 64)) & 1) != 0;
   }
   void set_bit(std::size_t bit) { words[bit / 64] |= std::uint64_t{1} << (bit % 64); }
+  void clear_bit(std::size_t bit) { words[bit / 64] &= ~(std::uint64_t{1} << (bit % 64)); }
   bool operator==(const Bitboard&) const = default;
 };
 
 // A set of bit offsets, factored so that few shifts apply it: each element is one of `bases` plus
 // any subset of `doublings`. A 4x4 square has one base and four doublings.
 struct OffsetSet {
+  std::vector<int> offsets;    // All elements, ascending.
   std::vector<int> bases;      // Ascending.
   std::vector<int> doublings;  // Each under 64.
 };
 
-enum DirectionIndex : std::uint8_t { kRight, kLeft, kDown, kUp, kDirectionCount };
+// The steps of a class along one axis. An edge joins two anchors that are one step apart on a board
+// without other pieces, and is represented by the lower anchor.
+struct StepAxis {
+  Bitboard edges;
+  int distance = 0;  // From the lower anchor's bit to the higher one's. 0 if there are no edges.
+  // The cells that a step to the higher or to the lower anchor enters, relative to the lower one.
+  // The two sets have equally many elements, and are {0} if there are no edges.
+  OffsetSet forward_cells;
+  OffsetSet backward_cells;
+};
 
 // One bit per cell of `cells` that no earlier class covers: 1 if it is an anchor of the class.
 struct BitmapField {
@@ -40,6 +51,10 @@ struct BitmapField {
   Bitboard cells;
   std::size_t first_board_word = 0;  // The words in which `cells` is not 0.
   std::size_t last_board_word = 0;
+
+  [[nodiscard]] std::size_t get_word_count() const {
+    return last_board_word - first_board_word + 1;
+  }
 };
 
 // The geometry and the key fields of pieces that move alike: one class of identical pieces, or
@@ -48,15 +63,13 @@ struct BoardClass {
   std::vector<std::size_t> piece_indices;  // In a Position.
   // If true, rank_fields[i] belongs to piece i, and the fields are adjacent in one key word.
   bool are_pieces_distinct = false;
-  std::vector<int> shape_offsets;  // Bits relative to the anchor, ascending from 0.
-  OffsetSet shape;                 // The same offsets.
-  // By direction: the offsets of the cells that a step covers anew.
-  std::array<OffsetSet, kDirectionCount> leading_edges;
+  OffsetSet shape;  // Bits relative to the anchor. The first is 0.
+  StepAxis horizontal;
+  StepAxis vertical;
   std::uint32_t mobility = 0;  // Proportional to the probability that a piece can move.
-  // By direction: the anchors at which a step can end on a board without other pieces.
-  std::array<Bitboard, kDirectionCount> step_destinations;
 
-  // A superset of the possible anchors. The rank of an anchor is its index in `anchor_bits`.
+  Bitboard reachable_anchors;  // On a board without other pieces.
+  // A superset of those. The rank of an anchor is its index in `anchor_bits`.
   Bitboard anchors;
   std::vector<int> anchor_bits;
 
@@ -94,7 +107,10 @@ struct BoardLayout {
   std::size_t piece_count = 0;
   std::vector<int> bit_by_cell;  // -1 outside the cropped board.
   std::vector<CellIndex> cell_by_bit;
-  Bitboard floor;                   // The cells that some piece can cover.
+  Bitboard floor;  // The cells that some piece can cover.
+  Bitboard last_column;
+  // Joining a cell with its shifts in both directions, by each of these in turn, fills its column.
+  std::vector<int> column_shifts;
   std::vector<BoardClass> classes;  // In key order: the most significant first.
   std::vector<BoardGoal> goals;
 

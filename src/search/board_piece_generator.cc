@@ -16,6 +16,8 @@ namespace {
 
 using Rank = std::uint16_t;
 
+constexpr std::size_t kDirectionCount = 4;
+
 // Twice a Bitboard, so that a shape's words are in bounds at any anchor.
 using CoveredCells = std::array<std::uint64_t, 2 * Bitboard::kMaxWordCount>;
 
@@ -28,27 +30,28 @@ struct AnchorEntry {
 };
 
 struct ClassTables {
-  ClassTables(const BoardLayout& layout, const BoardClass& source)
+  explicit ClassTables(const BoardClass& source)
       : board_class(&source), ranks(source.piece_indices.size()) {
-    shape_word_count = ((source.shape_offsets.back() + 63) / 64) + 1;
+    shape_word_count = ((source.shape.offsets.back() + 63) / 64) + 1;
     shape_words.resize(64 * shape_word_count);
     for (std::size_t anchor = 0; anchor < 64; ++anchor) {
-      for (const int offset : source.shape_offsets) {
+      for (const int offset : source.shape.offsets) {
         const std::size_t bit = anchor + offset;
         shape_words[(anchor * shape_word_count) + (bit / 64)] |= std::uint64_t{1} << (bit % 64);
       }
     }
-    const std::array<int, kDirectionCount> steps{1, -1, layout.row_stride, -layout.row_stride};
     const std::vector<int>& bits = source.anchor_bits;
     for (const int bit : bits) {
       AnchorEntry entry{.bit = static_cast<std::uint16_t>(bit)};
       for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
-        const auto next = std::ranges::lower_bound(bits, bit + steps[direction]);
-        const bool is_step = next != bits.end() && *next == bit + steps[direction] &&
-                             source.step_destinations[direction].has_bit(*next);
+        const StepAxis& axis = direction < 2 ? source.horizontal : source.vertical;
+        const bool is_forward = direction % 2 == 0;
+        const int edge = is_forward ? bit : bit - axis.distance;
+        const bool is_step = edge >= 0 && axis.edges.has_bit(edge);
+        const auto next = std::ranges::lower_bound(bits, is_forward ? bit + axis.distance : edge);
+        const OffsetSet& entered = is_forward ? axis.forward_cells : axis.backward_cells;
         entry.neighbors[direction] = is_step ? next - bits.begin() : std::ssize(anchors);
-        entry.entered_bits[direction] =
-            is_step ? *next + source.leading_edges[direction].bases.front() : bit;
+        entry.entered_bits[direction] = is_step ? edge + entered.offsets.front() : bit;
       }
       anchors.push_back(entry);
     }
@@ -77,7 +80,7 @@ class PieceGenerator final : public MoveGenerator {
   PieceGenerator(const BoardLayout& layout, WordCount word_count)
       : layout_(layout), word_count_(word_count), key_(word_count) {
     classes_.reserve(layout.classes.size());
-    for (const BoardClass& board_class : layout.classes) classes_.emplace_back(layout, board_class);
+    for (const BoardClass& board_class : layout.classes) classes_.emplace_back(board_class);
     successors_.reserve_words(0);
     goal_keys_.reserve_words(0);
   }

@@ -6,6 +6,7 @@
 #include "search/column_array.h"
 #include "search/key_buffer.h"
 #include "search/key_cache.h"
+#include "search/key_packing.h"
 #include "search/position_space.h"
 
 namespace neroli {
@@ -28,6 +29,16 @@ class KeyBatch {
     return key_columns_.get_view().get_column(word_index);
   }
 
+  [[nodiscard]] ColumnView get_key_columns() const { return key_columns_.get_view(); }
+
+  // Returns whether all keys have the same value in `field`.
+  [[nodiscard]] bool is_constant(const KeyField& field) const {
+    return (varying_bits_[field.word_index] & field.get_word_mask()) == 0;
+  }
+  [[nodiscard]] KeyWord read_first_value(const KeyField& field) const {
+    return (get_key_column(field.word_index)[0] >> field.shift) & field.value_mask;
+  }
+
   // Returns the column of row indices: 0, 1, 2 and so on.
   [[nodiscard]] const KeyWord* get_index_column() const { return get_key_column(key_word_count_); }
 
@@ -42,8 +53,11 @@ class KeyBatch {
     return output;
   }
 
-  // For wider keys: appends one successor per element of `parent_indices`. It is the parent's key,
-  // with word changed_word_indices[i] replaced by column i of `changed_words`.
+  // For two-word keys: appends one successor per row of the two `columns`.
+  void append_word_pairs(ColumnView columns, std::size_t row_count);
+
+  // For keys of two or more words: appends one successor per element of `parent_indices`. It is the
+  // parent's key, with word changed_word_indices[i] replaced by column i of `changed_words`.
   void append_wide_successors(std::span<const KeyWord> parent_indices,
                               std::span<const std::size_t> changed_word_indices,
                               ColumnView changed_words);
@@ -60,8 +74,8 @@ class KeyBatch {
   std::size_t key_word_count_;
   std::size_t key_count_ = 0;
   std::span<const KeyWord> keys_;
-  KeyBuffer unhashed_keys_;
   ColumnArray key_columns_;
+  Key varying_bits_;
   KeyBuffer successors_;
   KeyBuffer goal_keys_;
   KeyBuffer cached_indices_;

@@ -45,13 +45,21 @@ inline KeyWord hash_words(std::span<const KeyWord> words) {
   return hash;
 }
 
-// XORs a 16-bit hash of the lower words into the prefix, so that a wide key has many prefixes even
-// if the pieces of its top word never move. The hash ignores the lowest 24 bits, so the most mobile
-// pieces keep the prefix. Is its own inverse, and leaves a one-word key unchanged.
-inline void toggle_prefix_hash(std::span<KeyWord> key) {
-  if (key.size() == 1) return;
+inline constexpr int kPrefixHashWidth = 16;
+inline constexpr int kUnhashedBitCount = 24;
+
+// Returns a hash of the lower words. It ignores their lowest bits, so the most mobile pieces do not
+// change it. Precondition: `key` has at least two words.
+inline KeyWord compute_prefix_hash(std::span<const KeyWord> key) {
   const KeyWord middle_hash = hash_words(key.subspan(1, key.size() - 2));
-  key.back() ^= ((middle_hash + (key.front() >> 24)) * kWordHashMultiplier) >> 48;
+  return ((middle_hash + (key.front() >> kUnhashedBitCount)) * kWordHashMultiplier) >>
+         (64 - kPrefixHashWidth);
+}
+
+// XORs that hash into the prefix, so that a wide key has many prefixes even if the pieces of its
+// top word never move. Is its own inverse, and leaves a one-word key unchanged.
+inline void toggle_prefix_hash(std::span<KeyWord> key) {
+  if (key.size() > 1) key.back() ^= compute_prefix_hash(key);
 }
 
 // Calls `function` with `word_count`, as a compile-time constant for the common values.

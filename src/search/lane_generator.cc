@@ -124,7 +124,7 @@ class LaneGenerator final : public MoveGenerator {
       if (field.value_mask == 0) continue;
       find_moves(index);
       const std::size_t row_count =
-          expand_set_rows<1>(rows_, kRowColumnCount, collect_moves(field));
+          expand_rows(BitIterator<1>{}, rows_, Constant<kRowColumnCount>{}, collect_moves(field));
       if (row_count == 0) continue;
       append_successors(field, row_count);
       // A field that is equal in all of the previous keys is above the block, so its moves leave
@@ -283,13 +283,13 @@ class LaneGenerator final : public MoveGenerator {
         const WordVector set =
             (hn::ShiftRightSame(low, 8 * byte) & broadcast_word(0xFF)) |
             (hn::ShiftLeft<8>(hn::ShiftRightSame(high, 8 * byte)) & broadcast_word(0xFF00));
-        const RowMask can_move = is_nonzero(set);
+        const LaneSelection selection(is_nonzero(set));
         const std::size_t offset = row + (byte * kWordLaneCount);
-        store_compressed(load_words(keys + offset), can_move,
-                         rows.get_column(kKeyColumn) + row_count);
-        store_compressed(load_words(indices + offset), can_move,
-                         rows.get_column(kIndexColumn) + row_count);
-        row_count += store_compressed(set, can_move, rows.get_column(kSetColumn) + row_count);
+        selection.store_lanes(load_words(keys + offset), rows.get_column(kKeyColumn) + row_count);
+        selection.store_lanes(load_words(indices + offset),
+                              rows.get_column(kIndexColumn) + row_count);
+        selection.store_lanes(set, rows.get_column(kSetColumn) + row_count);
+        row_count += selection.get_count();
       }
     }
     return row_count;
@@ -304,7 +304,7 @@ class LaneGenerator final : public MoveGenerator {
     const WordVector word_mask = broadcast_word(field.get_word_mask());
     for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
       const WordVector set = load_words(rows.get_column(kSetColumn) + row);
-      const WordVector state = hn::PopulationCount(hn::AndNot(set, set - broadcast_word(1)));
+      const WordVector state = count_bits<1>({hn::AndNot(set, set - broadcast_word(1))});
       const WordVector key = hn::AndNot(word_mask, load_words(rows.get_column(kKeyColumn) + row));
       store_words(key | shift_left(state, field.shift), output + row);
     }

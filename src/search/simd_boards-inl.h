@@ -61,155 +61,213 @@ HWY_INLINE WordVector shift_pair_right(WordVector high, WordVector low, int bit_
 #endif
 }
 
-// The bitboards of kRowCount consecutive rows. A block of one-word boards is several vectors long,
-// which amortizes the loops over a shape's cells.
+// Returns 1 << bit, or 0 if `bit` is 64 or more.
+HWY_INLINE WordVector create_bit(WordVector bit) {
+  // The instructions of AVX2 and later return that 0 by themselves.
+  if constexpr (HWY_ARCH_X86_64 && kWordLaneCount >= 4) return hn::Shl(broadcast_word(1), bit);
+  return hn::IfThenZeroElse(is_nonzero(bit & broadcast_word(~KeyWord{63})),
+                            hn::Shl(broadcast_word(1), bit & broadcast_word(63)));
+}
+
+HWY_INLINE WordVector read_field(WordVector key_word, const KeyField& field) {
+  return shift_right(key_word, field.shift) & broadcast_word(field.value_mask);
+}
+
+// Sets output[i] to function(first[i], second[i]) with scalar instructions, for whole groups of
+// eight rows.
+template <typename Function>
+HWY_INLINE void combine_columns(const KeyWord* first, const KeyWord* second, KeyWord* output,
+                                std::size_t row_count, Function function) {
+  constexpr std::size_t kGroupSize = 8;
+  for (const KeyWord* end = first + row_count; first < end;
+       first += kGroupSize, second += kGroupSize, output += kGroupSize) {
+    HWY_UNROLL(8)
+    for (std::size_t row = 0; row < kGroupSize; ++row)
+      output[row] = function(first[row], second[row]);
+  }
+}
+
+// One bitboard per lane.
 template <std::size_t kWordCount>
-struct BoardBlock {
-  static constexpr std::size_t kVectorCount =
-      std::max<std::size_t>(1, (kWordLaneCount >= 8 ? 4 : 2) / kWordCount);
-  static constexpr std::size_t kRowCount = kVectorCount * kWordLaneCount;
+struct BoardVector {
+  // For visit_vectors.
+  static constexpr std::size_t kUnrollCount = kWordCount == 1 ? 2 : 1;
 
-  WordVector words[kVectorCount][kWordCount];
+  std::array<WordVector, kWordCount> words;
 
-  // Returns the block of compute_word(vector_index, word_index), called in ascending word order.
+  // Returns the board of compute_word(word_index), called in ascending order.
   template <typename Function>
-  static HWY_INLINE BoardBlock generate_block(Function compute_word) {
-    BoardBlock block;
+  static HWY_INLINE BoardVector generate_words(Function compute_word) {
+    BoardVector board;
     HWY_UNROLL(4)
-    for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
-      HWY_UNROLL(4)
-      for (std::size_t word = 0; word < kWordCount; ++word) {
-        block.words[vector][word] = compute_word(vector, word);
-      }
-    }
-    return block;
+    for (std::size_t word = 0; word < kWordCount; ++word) board.words[word] = compute_word(word);
+    return board;
   }
 
-  static HWY_INLINE BoardBlock create_empty() {
-    return generate_block([](std::size_t, std::size_t) HWY_ATTR { return hn::Zero(kWordTag); });
+  static HWY_INLINE BoardVector create_empty() {
+    return generate_words([](std::size_t) NEROLI_INLINE_LAMBDA { return hn::Zero(kWordTag); });
   }
 
-  static HWY_INLINE BoardBlock broadcast_board(const Bitboard& board) {
-    return generate_block([&](std::size_t, std::size_t word)
-                              HWY_ATTR { return broadcast_word(board.words[word]); });
+  static HWY_INLINE BoardVector broadcast_words(std::span<const KeyWord> words) {
+    return generate_words([&](std::size_t word)
+                              NEROLI_INLINE_LAMBDA { return broadcast_word(words[word]); });
+  }
+  static HWY_INLINE BoardVector broadcast_board(const Bitboard& board) {
+    return broadcast_words(board.words);
   }
 
-  static HWY_INLINE BoardBlock load_rows(ColumnView columns, std::size_t row) {
-    return generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-      return load_words(columns.get_column(word) + row + (vector * kWordLaneCount));
+  static HWY_INLINE BoardVector load_rows(ColumnView columns, std::size_t row) {
+    return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
+      return load_words(columns.get_column(word) + row);
     });
   }
 
   HWY_INLINE void store_rows(ColumnView columns, std::size_t row) const {
     HWY_UNROLL(4)
-    for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
-      HWY_UNROLL(4)
-      for (std::size_t word = 0; word < kWordCount; ++word) {
-        store_words(words[vector][word],
-                    columns.get_column(word) + row + (vector * kWordLaneCount));
-      }
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      store_words(words[word], columns.get_column(word) + row);
     }
   }
 
-  HWY_INLINE BoardBlock operator&(const BoardBlock& other) const {
-    return generate_block([&](std::size_t vector, std::size_t word)
-                              HWY_ATTR { return words[vector][word] & other.words[vector][word]; });
+  HWY_INLINE BoardVector operator&(const BoardVector& other) const {
+    return generate_words([&](std::size_t word)
+                              NEROLI_INLINE_LAMBDA { return words[word] & other.words[word]; });
   }
 
-  HWY_INLINE BoardBlock operator|(const BoardBlock& other) const {
-    return generate_block([&](std::size_t vector, std::size_t word)
-                              HWY_ATTR { return words[vector][word] | other.words[vector][word]; });
+  HWY_INLINE BoardVector operator|(const BoardVector& other) const {
+    return generate_words([&](std::size_t word)
+                              NEROLI_INLINE_LAMBDA { return words[word] | other.words[word]; });
   }
 
-  [[nodiscard]] HWY_INLINE BoardBlock remove_cells(const BoardBlock& cells) const {
-    return generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-      return hn::AndNot(cells.words[vector][word], words[vector][word]);
+  HWY_INLINE BoardVector operator^(const BoardVector& other) const {
+    return generate_words([&](std::size_t word)
+                              NEROLI_INLINE_LAMBDA { return words[word] ^ other.words[word]; });
+  }
+
+  [[nodiscard]] HWY_INLINE BoardVector remove_cells(const BoardVector& cells) const {
+    return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
+      return hn::AndNot(cells.words[word], words[word]);
     });
   }
 
   // Precondition for both: 0 <= bit_count < 64.
-  HWY_INLINE BoardBlock operator<<(int bit_count) const {
-    return generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-      if (word == 0) return shift_left(words[vector][word], bit_count);
-      return shift_pair_left(words[vector][word], words[vector][word - 1], bit_count);
+  HWY_INLINE BoardVector operator<<(int bit_count) const {
+    return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
+      if (word == 0) return shift_left(words[word], bit_count);
+      return shift_pair_left(words[word], words[word - 1], bit_count);
     });
   }
-  HWY_INLINE BoardBlock operator>>(int bit_count) const {
-    return generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-      if (word + 1 == kWordCount) return shift_right(words[vector][word], bit_count);
-      return shift_pair_right(words[vector][word + 1], words[vector][word], bit_count);
+  HWY_INLINE BoardVector operator>>(int bit_count) const {
+    return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
+      if (word + 1 == kWordCount) return shift_right(words[word], bit_count);
+      return shift_pair_right(words[word + 1], words[word], bit_count);
     });
   }
 
-  // Returns the cells that `shape` covers from each anchor of this block. Its first base is 0.
-  [[nodiscard]] HWY_INLINE BoardBlock cover_shape(const OffsetSet& shape) const {
-    BoardBlock source = *this;
-    for (const int distance : shape.doublings) source = source | (source << distance);
-    BoardBlock cells = source;
-    int source_offset = 0;
-    for (const int offset : std::span(shape.bases).subspan(1)) {
-      for (; kWordCount > 1 && offset - source_offset >= 64; source_offset += 63) {
-        source = source << 63;
-      }
-      cells = cells | (source << (offset - source_offset));
+  // Removes the lowest cell of each board, and returns it.
+  HWY_INLINE BoardVector remove_lowest_cell() { return {remove_lowest_bit(words)}; }
+
+  // Returns an empty board in the other rows.
+  [[nodiscard]] HWY_INLINE BoardVector keep_rows(RowMask is_kept) const {
+    return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
+      return hn::IfThenElseZero(is_kept, words[word]);
+    });
+  }
+
+  // Returns all cells below the only cell of each board.
+  [[nodiscard]] HWY_INLINE BoardVector find_lower_cells() const { return {decrement_words(words)}; }
+
+  // Returns the number of `cells` below the only cell of each board.
+  [[nodiscard]] HWY_INLINE WordVector count_lower_cells(const BoardVector& cells) const {
+    return count_bits((find_lower_cells() & cells).words);
+  }
+};
+
+// Applies kCount offsets to one-word boards, with one shift each.
+template <std::size_t kCount>
+struct FixedOffsets {
+  std::array<int, kCount> offsets;
+
+  HWY_INLINE explicit FixedOffsets(const OffsetSet& set)
+      : offsets(copy_if_constant(set.offsets.data(), Constant<kCount>{})) {}
+
+  // Returns the cells that pieces of this shape cover, or toggle if they overlap.
+  // Precondition: the first offset is 0.
+  [[nodiscard]] HWY_INLINE BoardVector<1> cover_cells(BoardVector<1> anchors) const {
+    BoardVector<1> cells = anchors;
+    for (std::size_t index = 1; index < kCount; ++index)
+      cells = cells ^ (anchors << offsets[index]);
+    return cells;
+  }
+
+  // Returns the cells that a move between the two anchors of `move` enters or vacates.
+  [[nodiscard]] HWY_INLINE BoardVector<1> find_changed_cells(BoardVector<1> move) const {
+    return cover_cells(move);
+  }
+
+  // Returns those `anchors` from which every offset is one of `cells`.
+  [[nodiscard]] HWY_INLINE BoardVector<1> fit_anchors(BoardVector<1> anchors,
+                                                      BoardVector<1> cells) const {
+    for (const int offset : offsets) anchors = anchors & (cells >> offset);
+    return anchors;
+  }
+};
+
+// The functions of FixedOffsets for any set and any board, by the set's factors. The pieces of
+// cover_cells must not overlap.
+template <std::size_t kWordCount>
+struct FactoredOffsets {
+  using Board = BoardVector<kWordCount>;
+
+  std::span<const int> bases;
+  std::span<const int> doublings;
+
+  HWY_INLINE explicit FactoredOffsets(const OffsetSet& set)
+      : bases(set.bases), doublings(set.doublings) {}
+
+  [[nodiscard]] HWY_INLINE Board cover_cells(Board anchors) const {
+    for (const int distance : doublings) anchors = anchors | (anchors << distance);
+    Board cells = anchors;
+    int shift = 0;
+    for (const int offset : bases.subspan(1)) {
+      for (; kWordCount > 1 && offset - shift >= 64; shift += 63) anchors = anchors << 63;
+      cells = cells | (anchors << (offset - shift));
     }
     return cells;
   }
 
-  // Returns those `anchors` from which all of `offsets` are cells of this block.
-  [[nodiscard]] HWY_INLINE BoardBlock fit_offsets(const OffsetSet& offsets,
-                                                  BoardBlock anchors) const {
-    BoardBlock source = *this;
-    for (const int distance : offsets.doublings) source = source & (source >> distance);
-    int source_offset = 0;
-    for (const int offset : offsets.bases) {
-      for (; kWordCount > 1 && offset - source_offset >= 64; source_offset += 63) {
-        source = source >> 63;
-      }
-      anchors = anchors & (source >> (offset - source_offset));
+  [[nodiscard]] HWY_INLINE Board find_changed_cells(Board move) const {
+    const Board lower_anchor = move.remove_lowest_cell();
+    return cover_cells(lower_anchor) ^ cover_cells(move);
+  }
+
+  [[nodiscard]] HWY_INLINE Board fit_anchors(Board anchors, Board cells) const {
+    for (const int distance : doublings) cells = cells & (cells >> distance);
+    int shift = 0;
+    for (const int offset : bases) {
+      for (; kWordCount > 1 && offset - shift >= 64; shift += 63) cells = cells >> 63;
+      anchors = anchors & (cells >> (offset - shift));
     }
     return anchors;
   }
-
-  // Returns each board minus 1, as an integer: its lowest cell is replaced by all lower cells.
-  [[nodiscard]] HWY_INLINE BoardBlock decrement_boards() const {
-    WordVector borrow = hn::Zero(kWordTag);
-    return generate_block([&](std::size_t vector, std::size_t word) HWY_ATTR {
-      borrow = word == 0 ? broadcast_word(1)
-                         : hn::IfThenZeroElse(is_nonzero(words[vector][word - 1]), borrow);
-      return words[vector][word] - borrow;
-    });
-  }
-
-  [[nodiscard]] HWY_INLINE BoardBlock keep_lowest_cells() const {
-    return remove_cells(decrement_boards());
-  }
-
-  // Returns all cells below the lowest cell of each board.
-  [[nodiscard]] HWY_INLINE BoardBlock find_lower_cells() const {
-    return decrement_boards().remove_cells(*this);
-  }
-
-  // Returns, for one vector of rows, the number of cells of each board.
-  [[nodiscard]] HWY_INLINE WordVector count_cells(std::size_t vector) const {
-    WordVector counts = hn::Zero(kWordTag);
-    for (const WordVector& word : words[vector]) counts += hn::PopulationCount(word);
-    return counts;
-  }
-
-  // Returns, for one vector of rows, a word that is 0 only where the board is empty.
-  [[nodiscard]] HWY_INLINE WordVector merge_words(std::size_t vector) const {
-    WordVector any_bits = hn::Zero(kWordTag);
-    for (const WordVector& word : words[vector]) any_bits |= word;
-    return any_bits;
-  }
-
-  [[nodiscard]] HWY_INLINE bool has_any_cell() const {
-    WordVector any_bits = hn::Zero(kWordTag);
-    for (std::size_t vector = 0; vector < kVectorCount; ++vector) any_bits |= merge_words(vector);
-    return !hn::AllFalse(kWordTag, is_nonzero(any_bits));
-  }
 };
+
+// Calls `function` with `set` as FixedOffsets if it has at most kMaxCount elements and the board
+// has one word, and otherwise as FactoredOffsets.
+template <std::size_t kWordCount, std::size_t kMaxCount, typename Function>
+HWY_INLINE void dispatch_offsets(const OffsetSet& set, const Function& function) {
+  dispatch_count<1, kWordCount == 1 ? kMaxCount : 0>(
+      set.offsets.size(), [&]<typename Count>(Count) NEROLI_INLINE_LAMBDA {
+        if constexpr (std::is_integral_v<Count>) {
+          function(FactoredOffsets<kWordCount>(set));
+        } else {
+          function(FixedOffsets<Count::value>(set));
+        }
+      });
+}
+
+// The largest shape that has its own loops.
+inline constexpr std::size_t kMaxFixedShapeSize = 4;
 
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

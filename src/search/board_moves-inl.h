@@ -1,0 +1,140 @@
+// Highway includes this file once per target.
+
+#if defined(NEROLI_SEARCH_BOARD_MOVES_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_BOARD_MOVES_INL_H
+#undef NEROLI_SEARCH_BOARD_MOVES_INL_H
+#else
+#define NEROLI_SEARCH_BOARD_MOVES_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <array>
+#include <vector>
+
+#include "search/board_layout.h"
+#include "search/simd_boards-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+// This file has the iterators for expand_rows that enumerate the moves of one class. Their state is
+// the first two boards of a row. They replace the first by the row's move: a set of two anchors,
+// the source and the destination.
+template <std::size_t kWordCount>
+using BoardPair = std::array<WordVector, 2 * kWordCount>;
+
+template <std::size_t kWordCount>
+HWY_INLINE BoardVector<kWordCount> get_board(const BoardPair<kWordCount>& pair, std::size_t index) {
+  return BoardVector<kWordCount>::generate_words(
+      [&](std::size_t word) NEROLI_INLINE_LAMBDA { return pair[(index * kWordCount) + word]; });
+}
+
+// The step metric. The state is the horizontal and the vertical edges along which a piece can move.
+template <std::size_t kWordCount>
+struct StepIterator {
+  using Board = BoardVector<kWordCount>;
+  static constexpr std::size_t kStateColumnCount = 2 * kWordCount;
+
+  int vertical_distance;
+
+  HWY_INLINE WordVector advance_state(BoardPair<kWordCount>& state, ColumnView rows,
+                                      std::size_t row) const {
+    const auto edge = remove_lowest_bit(state);
+    const Board horizontal = get_board<kWordCount>(edge, 0);
+    const Board vertical = get_board<kWordCount>(edge, 1);
+    (horizontal | vertical | (horizontal << 1) | (vertical << vertical_distance))
+        .store_rows(rows, row);
+    return merge_words(state);
+  }
+};
+
+// The other metrics: a flood fill from one piece that advances by one anchor per row. The state is
+// the anchors that are reached but not yet returned, and those that fit but are not yet reached.
+// The source is the only anchor that is in both boards.
+template <std::size_t kWordCount>
+class FloodIterator {
+ public:
+  using Board = BoardVector<kWordCount>;
+  static constexpr std::size_t kStateColumnCount = 2 * kWordCount;
+
+  HWY_INLINE explicit FloodIterator(const BoardClass& board_class)
+      : horizontal_edges_(Board::broadcast_board(board_class.horizontal.edges)),
+        vertical_distance_(board_class.vertical.distance) {}
+
+  // Returns those `targets` that are one step from `anchor`. They must be anchors of the class.
+  [[nodiscard]] HWY_INLINE Board find_neighbors(const Board& anchor, const Board& targets) const {
+    return targets & (((anchor & horizontal_edges_) << 1) | ((anchor >> 1) & horizontal_edges_) |
+                      (anchor << vertical_distance_) | (anchor >> vertical_distance_));
+  }
+
+  HWY_INLINE WordVector advance_state(BoardPair<kWordCount>& state, ColumnView rows,
+                                      std::size_t row) const {
+    const Board first = get_board<kWordCount>(state, 0);
+    const Board second = get_board<kWordCount>(state, 1);
+    Board pending = first.remove_cells(second);
+    const Board destination = pending.remove_lowest_cell();
+    ((first & second) | destination).store_rows(rows, row);
+    const Board reached = find_neighbors(destination, second.remove_cells(first));
+    HWY_UNROLL(4)
+    for (std::size_t word = 0; word < kWordCount; ++word) {
+      state[word] ^= destination.words[word] ^ reached.words[word];
+      state[kWordCount + word] ^= reached.words[word];
+    }
+    return merge_words((pending | reached).words);
+  }
+
+ private:
+  Board horizontal_edges_;
+  int vertical_distance_;
+};
+
+// Returns the row and the column of the only cell of each board.
+template <std::size_t kWordCount>
+HWY_INLINE BoardVector<kWordCount> find_cross(const BoardVector<kWordCount>& cell,
+                                              const BoardVector<kWordCount>& last_column,
+                                              int row_stride, std::span<const int> column_shifts) {
+  using Board = BoardVector<kWordCount>;
+  Board column = cell;
+  for (const int shift : column_shifts) column = column | (column << shift) | (column >> shift);
+  const Board row_end = last_column.remove_cells(cell.find_lower_cells()).remove_lowest_cell();
+  const Board row_start = row_end >> (row_stride - 1);
+  return column | row_end | (row_end.find_lower_cells() ^ row_start.find_lower_cells());
+}
+
+// Sets the first state of a FloodIterator in each row. Before, the lowest anchor of the first board
+// is the row's piece, and the second board is the empty cells.
+template <std::size_t kWordCount, typename Shape>
+HWY_NOINLINE void start_floods(const BoardLayout& layout, const BoardClass& board_class,
+                               const Shape shape, const ColumnView rows, std::size_t row_count) {
+  using Board = BoardVector<kWordCount>;
+  const FloodIterator<kWordCount> iterator(board_class);
+  const Board anchors = Board::broadcast_board(board_class.reachable_anchors);
+  const ColumnView second_boards = rows.skip_columns(kWordCount);
+  const auto start_rows = [&](auto find_targets) NEROLI_INLINE_LAMBDA {
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      const Board source = Board::load_rows(rows, row).remove_lowest_cell();
+      const Board free_cells = Board::load_rows(second_boards, row) | shape.cover_cells(source);
+      const Board fitting = shape.fit_anchors(find_targets(source), free_cells);
+      const Board reached = iterator.find_neighbors(source, fitting);
+      (source | reached).store_rows(rows, row);
+      (source | (fitting ^ reached)).store_rows(second_boards, row);
+    });
+  };
+  if (layout.metric == Metric::kPiece) {
+    start_rows([&](const Board&) NEROLI_INLINE_LAMBDA { return anchors; });
+    return;
+  }
+  // No step joins the row and the column except at the source, so a flood fill within them slides.
+  const Board last_column = Board::broadcast_board(layout.last_column);
+  const int row_stride = layout.row_stride;
+  const std::span<const int> column_shifts = layout.column_shifts;
+  start_rows([&](const Board& source) NEROLI_INLINE_LAMBDA {
+    return anchors & find_cross(source, last_column, row_stride, column_shifts);
+  });
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
