@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
-#include <thread>
 
 #include "api/http_server.h"
 #include "api/router.h"
@@ -43,35 +42,26 @@ struct NodeServer::Parts {
         router(create_router(node, api_executor, http_server->get_counters(),
                              read_api_token(node.get_options().config))) {}
 
-  void run_event_loop() {
-    request_low_thread_latency();
-    node.start_protocols();
-    http_server->start_serving(*router);
-    io_context.run();
-    spdlog::info("node {} stops", node.get_options().node_id);
-  }
-
   boost::asio::io_context io_context{1};
   Node node;
   std::unique_ptr<HttpServer> http_server;
   ThreadPool api_executor;
   std::unique_ptr<HttpHandler> router;
-  std::jthread event_thread;
 };
 
 NodeServer::NodeServer(NodeOptions options) : parts_(std::make_unique<Parts>(std::move(options))) {}
 
-NodeServer::~NodeServer() { request_stop(); }
+NodeServer::~NodeServer() = default;
 
 void NodeServer::run_in_foreground() {
   boost::asio::signal_set signals(parts_->io_context, SIGTERM, SIGINT);
   signals.async_wait(
       [this](boost::system::error_code /*error*/, int /*signal*/) { request_stop(); });
-  parts_->run_event_loop();
-}
-
-void NodeServer::start_in_background() {
-  parts_->event_thread = std::jthread([&parts = *parts_] { parts.run_event_loop(); });
+  request_low_thread_latency();
+  parts_->node.start_protocols();
+  parts_->http_server->start_serving(*parts_->router);
+  parts_->io_context.run();
+  spdlog::info("node {} stops", parts_->node.get_options().node_id);
 }
 
 void NodeServer::request_stop() { parts_->io_context.stop(); }

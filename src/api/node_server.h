@@ -14,16 +14,13 @@ class NodeServer {
   // a port or data directory that is in use, or a data directory of another cluster or node, and
   // StorageError.
   explicit NodeServer(NodeOptions options);
-  // Stops the node and joins its threads.
+  // Joins the node's threads. Precondition: run_in_foreground is not running.
   ~NodeServer();
   NodeServer(const NodeServer&) = delete;
   NodeServer& operator=(const NodeServer&) = delete;
 
-  // Call one of these two, once.
-  // Runs the node on the calling thread until SIGTERM, SIGINT or request_stop.
+  // Runs the node on the calling thread until SIGTERM, SIGINT or request_stop. Call it once.
   void run_in_foreground();
-  // Runs the node on a thread of its own, and installs no signal handler.
-  void start_in_background();
 
   // Thread-safe; returns at once.
   void request_stop();

@@ -28,6 +28,17 @@ std::string read_workload(const std::string& name) {
 
 void sleep_briefly() { std::this_thread::sleep_for(std::chrono::milliseconds(2)); }
 
+class BackgroundNode {
+ public:
+  explicit BackgroundNode(NodeOptions options)
+      : server_(std::move(options)), thread_(&NodeServer::run_in_foreground, &server_) {}
+  ~BackgroundNode() { server_.request_stop(); }
+
+ private:
+  NodeServer server_;
+  std::jthread thread_;
+};
+
 class NodeServerTest : public ::testing::Test {
  protected:
   NodeServerTest() {
@@ -49,9 +60,7 @@ class NodeServerTest : public ::testing::Test {
     return options;
   }
 
-  void start_node(NodeId node_id) {
-    servers_.at(node_id).emplace(create_options(node_id)).start_in_background();
-  }
+  void start_node(NodeId node_id) { servers_.at(node_id).emplace(create_options(node_id)); }
 
   [[nodiscard]] std::string format_request(const std::string& target,
                                            const std::string& body) const {
@@ -80,7 +89,7 @@ class NodeServerTest : public ::testing::Test {
   std::array<ReservedPort, kNodeCount> peer_ports_;
   std::array<ReservedPort, kNodeCount> http_ports_;
   ClusterConfig config_;
-  std::array<std::optional<NodeServer>, kNodeCount> servers_;
+  std::array<std::optional<BackgroundNode>, kNodeCount> servers_;
 };
 
 TEST_F(NodeServerTest, SolvesAJobAndKeepsItAcrossARestartOfAllNodes) {
@@ -89,7 +98,7 @@ TEST_F(NodeServerTest, SolvesAJobAndKeepsItAcrossARestartOfAllNodes) {
   EXPECT_EQ(
       job.at("result").at("depth_histogram"),
       json::parse(read_workload("small-huarong-dao-piece.expected.json")).at("depth_histogram"));
-  for (std::optional<NodeServer>& server : servers_) server.reset();
+  for (std::optional<BackgroundNode>& server : servers_) server.reset();
   for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) start_node(node_id);
   const std::string target = "GET /v1/jobs/" + job.at("id").get<std::string>();
   EXPECT_EQ(wait_for_job(2, "complete", target).at("result"), job.at("result"));
@@ -102,7 +111,7 @@ TEST_F(NodeServerTest, StopsDuringASearchAndALongPoll) {
   RawClient client(http_ports_[1]);
   client.send_bytes(format_request(target + "?wait=60", ""));
   wait_for_job(1, "running", target + "?wait=0.3");
-  for (std::optional<NodeServer>& server : servers_) server.reset();
+  for (std::optional<BackgroundNode>& server : servers_) server.reset();
   EXPECT_TRUE(run_until(sleep_briefly, [&] { return client.is_closed(); }));
 }
 
