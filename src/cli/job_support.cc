@@ -92,7 +92,10 @@ std::vector<JobReply> submit_entries(client::JobClient& client,
          {"force", options.forces_search}});
     entry_indices.push_back(index);
   }
-  std::vector<JobReply> submitted = client.submit_jobs(submissions);
+  std::vector<JobReply> submitted = client.submit_jobs(submissions, [&](std::size_t count) {
+    show_progress(fmt::format("submitted {}/{}", count, submissions.size()));
+  });
+  clear_progress();
   std::vector<JobReply> replies(entries.size());
   for (std::size_t index = 0; index < submitted.size(); ++index) {
     replies[entry_indices[index]] = std::move(submitted[index]);

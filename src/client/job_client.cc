@@ -84,7 +84,8 @@ bool JobReply::is_pending() const {
 
 JobClient::JobClient(ClusterAccess access) : cluster_(std::move(access)) {}
 
-std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions) {
+std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions,
+                                             const std::function<void(std::size_t)>& on_progress) {
   std::vector<JobReply> replies(submissions.size(), JobReply{kStatusUnavailable, nullptr, ""});
   RetryPolicy retry_policy(cluster_);
   std::size_t resolved_count = 0;
@@ -110,6 +111,7 @@ std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions) 
           retry_policy.record_progress();
         }
       }
+      on_progress(resolved_count);
       if (retry_reason) retry_policy.prepare_retry(*retry_reason);
     }
   } catch (const UnavailableError& error) {

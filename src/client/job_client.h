@@ -31,7 +31,9 @@ class JobClient {
   // is accepted or refused, or no entry was resolved for retry_timeout. If the cluster becomes
   // unavailable after the first batch, the remaining replies have status 503.
   // Precondition: each submission has an "idempotency_key".
-  std::vector<JobReply> submit_jobs(std::span<const Json> submissions);
+  // Calls `on_progress` with the number of resolved entries after each batch.
+  std::vector<JobReply> submit_jobs(std::span<const Json> submissions,
+                                    const std::function<void(std::size_t)>& on_progress);
 
   // Updates `replies` until none is pending. Calls `on_update` first, and then at least once per
   // `poll_interval` while the cluster answers. Tolerates outages of at least two minutes.
