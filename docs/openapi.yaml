@@ -607,6 +607,7 @@ components:
         coordinator_id: {type: integer, nullable: true}
         is_healthy: {type: boolean}
         version: {type: string}
+        wire_protocol_version: {type: integer, description: Only nodes of one version connect.}
         nodes:
           type: array
           items:

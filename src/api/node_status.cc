@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/api_error.h"
+#include "net/frame.h"
 #include "node/process.h"
 
 namespace neroli {
@@ -137,6 +138,7 @@ HttpResponse create_cluster_response(const Node& node) {
             {"coordinator_id", status.coordinator_id ? Json(*status.coordinator_id) : Json()},
             {"is_healthy", node.get_job_service().is_healthy()},
             {"version", NEROLI_VERSION},
+            {"wire_protocol_version", kProtocolVersion},
             {"nodes", std::move(nodes)}});
 }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/process.h"
+#include "net/frame.h"
 
 namespace neroli::cli {
 namespace {
@@ -25,6 +26,8 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
     status.state = body.at("is_healthy") == true ? NodeState::kHealthy : NodeState::kUnhealthy;
     if (status.state == NodeState::kUnhealthy) status.detail = "catching up, or without a majority";
     status.version = body.value("version", "");
+    // Release 0.1.0 has version 1 and does not report it.
+    status.has_other_wire_protocol = body.value("wire_protocol_version", 1) != kProtocolVersion;
     if (!body.at("coordinator_id").is_null()) {
       status.coordinator_id = body.at("coordinator_id").get<NodeId>();
     }

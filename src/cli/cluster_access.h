@@ -24,6 +24,7 @@ struct NodeStatus {
   NodeState state = NodeState::kUnreachable;
   std::string detail;  // Why the node is not healthy.
   std::string version;
+  bool has_other_wire_protocol = false;  // It cannot connect to a node that this program runs.
   std::optional<NodeId> coordinator_id;
 };
 

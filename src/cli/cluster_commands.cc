@@ -67,6 +67,32 @@ std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeI
                                [&](const NodeStatus& status) { return status.state >= state; });
 }
 
+// Returns true if a running node cannot connect to the nodes that this program would start.
+bool has_incompatible_node(const ClusterConfig& config) {
+  return std::ranges::any_of(probe_nodes(config, select_nodes(config, {})),
+                             &NodeStatus::has_other_wire_protocol);
+}
+
+void require_compatible_nodes(const ClusterConfig& config) {
+  if (!has_incompatible_node(config)) return;
+  throw InputError(
+      "running nodes use another wire protocol version than this program: upgrade them all with "
+      "`cluster restart`, without --id");
+}
+
+// Returns false, and prints the causes, if a node does not stop or start.
+bool restart_nodes(NodeLauncher& launcher, const ClusterConfig& config,
+                   std::span<const NodeId> node_ids) {
+  // One unreachable host must not leave the nodes of the others stopped.
+  const bool has_stopped = report_failures(launcher.stop_nodes(node_ids));
+  const bool has_started = report_failures(launcher.start_nodes(node_ids));
+  if (!has_stopped || !has_started) return false;
+  wait_until_healthy(config, {node_ids.begin(), node_ids.end()});
+  fmt::print("Restarted node {}.\n", fmt::join(node_ids, ", "));
+  std::fflush(stdout);
+  return true;
+}
+
 std::string format_config_path(const Options& options) {
   return escape_for_terminal(
       (std::filesystem::path(options.cluster.directory) / kClusterConfigFileName).string());
@@ -124,6 +150,7 @@ ExitStatus run_cluster_up(const Options& options) {
       exists ? open_managed_cluster(options) : create_managed_cluster(options);
   const ClusterConfig& config = cluster.config;
   const std::vector<NodeId> node_ids = select_nodes(config, options.cluster);
+  if (exists && !options.cluster.is_this_host) require_compatible_nodes(config);
   if (!report_failures(create_launcher(cluster)->start_nodes(node_ids))) {
     return ExitStatus::kUnavailable;
   }
@@ -172,6 +199,13 @@ ExitStatus run_cluster_restart(const Options& options) {
   }
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
   const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
+  if (node_ids.size() < node_count) {
+    require_compatible_nodes(cluster.config);
+  } else if (has_incompatible_node(cluster.config)) {
+    print_warning("the wire protocol version changes, so all nodes restart at once");
+    return restart_nodes(*launcher, cluster.config, node_ids) ? ExitStatus::kSuccess
+                                                              : ExitStatus::kUnavailable;
+  }
   for (std::size_t first = 0; first < node_ids.size(); first += batch_size) {
     const auto batch =
         std::span(node_ids).subspan(first, std::min(batch_size, node_ids.size() - first));
@@ -182,13 +216,7 @@ ExitStatus run_cluster_restart(const Options& options) {
           fmt::format("the healthy nodes other than {} are not a majority: run `cluster up` first",
                       fmt::join(batch, ", ")));
     }
-    if (!report_failures(launcher->stop_nodes(batch)) ||
-        !report_failures(launcher->start_nodes(batch))) {
-      return ExitStatus::kUnavailable;
-    }
-    wait_until_healthy(cluster.config, {batch.begin(), batch.end()});
-    fmt::print("Restarted node {}.\n", fmt::join(batch, ", "));
-    std::fflush(stdout);
+    if (!restart_nodes(*launcher, cluster.config, batch)) return ExitStatus::kUnavailable;
   }
   return ExitStatus::kSuccess;
 }

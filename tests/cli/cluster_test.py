@@ -5,7 +5,9 @@ import signal
 import socket
 import stat
 import subprocess
+import threading
 import tomllib
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from support import (
     BINARY,
@@ -123,6 +125,17 @@ class RunningClusterTest(CommandTest):
         self.assertEqual(len(self.run_json("jobs")), 2)
 
 
+class OldNodeHandler(BaseHTTPRequestHandler):
+    """Answers /v1/cluster like node 0 of release 0.1.0."""
+
+    def do_GET(self):  # noqa: N802
+        if getattr(self.server, "is_last_request", False):
+            self.server.server_close()  # Frees the port for the new node.
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b'{"node_id": 0, "is_healthy": true, "coordinator_id": 0}')
+
+
 class StoppedClusterTest(CommandTest):
     def setUp(self):
         super().setUp()
@@ -136,6 +149,22 @@ class StoppedClusterTest(CommandTest):
             process = self.run_neroli("cluster", "up", "--dir", "main", expected_status=3)
         self.assertRegex(process.stderr, f"node 1 did not start.*{port}")
         self.assertEqual(find_processes(self.directory / "main"), [])
+
+    def test_restart_replaces_nodes_of_another_wire_protocol_at_once(self):
+        nodes = tomllib.loads((self.directory / "main/cluster.toml").read_text())["nodes"]
+        host, port = nodes[0]["http_address"].split(":")
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "main")
+        old_node = HTTPServer((host, int(port)), OldNodeHandler)
+        self.addCleanup(old_node.server_close)
+        for arguments in (["up"], ["restart", "--id", 1]):
+            threading.Thread(target=old_node.handle_request, daemon=True).start()
+            process = self.run_neroli("cluster", *arguments, "--dir", "main", expected_status=2)
+            self.assertIn("another wire protocol version", process.stderr)
+
+        old_node.is_last_request = True
+        threading.Thread(target=old_node.handle_request, daemon=True).start()
+        process = self.run_neroli("cluster", "restart", "--dir", "main")
+        self.assertEqual(process.stdout, "Restarted node 0, 1, 2.\n")
 
     def test_down_ignores_a_stale_pid_file(self):
         with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as unrelated_process:
