@@ -52,6 +52,8 @@ class Disk::MemoryFile final : public File {
     contents_ = std::move(contents);
   }
 
+  void zero_contents() { std::ranges::fill(contents_, 0); }
+
   void damage_contents(Random& random) {
     if (contents_.empty()) return;
     std::string contents = contents_;
@@ -126,6 +128,10 @@ void Disk::restore_snapshot(const DiskSnapshot& snapshot) {
     files_[name] = std::make_shared<MemoryFile>(*this);
     files_[name]->set_contents(contents);
   }
+}
+
+void Disk::zero_file(const std::string& name) {
+  if (const auto file = files_.find(name); file != files_.end()) file->second->zero_contents();
 }
 
 void Disk::damage_random_file(Random& random) {

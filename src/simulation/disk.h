@@ -41,6 +41,8 @@ class Disk {
   // Every operation on a faulty disk throws StorageError.
   void set_faulty(bool is_faulty) { is_faulty_ = is_faulty; }
 
+  // Zeroes all bytes of the file `name`, if it exists.
+  void zero_file(const std::string& name);
   // Flips one bit of, truncates, zeroes a suffix of, or removes one random named file, if any.
   // Does the same, short of removal, to one random temporary file.
   void damage_random_file(Random& random);

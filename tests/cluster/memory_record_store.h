@@ -15,6 +15,15 @@ class MemoryRecordStore final : public RecordStore {
   // Every write to a faulty store throws StorageError.
   void set_faulty(bool is_faulty) { is_faulty_ = is_faulty; }
 
+  // Flips one bit, which `selector` chooses, of the bytes of one record, if there is any.
+  void corrupt_record(std::uint64_t selector) {
+    if (records_.empty()) return;
+    std::string& bytes =
+        std::next(records_.begin(), static_cast<std::ptrdiff_t>(selector % records_.size()))
+            ->second.bytes;
+    bytes[selector / records_.size() % bytes.size()] ^= 1;
+  }
+
   void write_records(const std::vector<StoredRecord>& records) override {
     if (is_faulty_) throw StorageError("the simulated job store is faulty");
     for (const StoredRecord& record : records) {

@@ -74,7 +74,10 @@ void Clients::send_random_request(NodeId node_id) {
 std::size_t Clients::create_job() {
   const std::size_t index = jobs_.size();
   const bool repeats_puzzle = index > 0 && random_.draw_boolean(0.1);
-  const SolvedPuzzle& puzzle = repeats_puzzle ? *jobs_.back().puzzle : draw_puzzle(random_);
+  // Only a long solution leaves time to lose a retained depth before the trace reads it.
+  const bool loses_shards = std::ranges::count(scenario_.fault_kinds, FaultKind::kShardLoss) > 0;
+  const auto draw = loses_shards && random_.draw_boolean(0.5) ? draw_deep_puzzle : draw_puzzle;
+  const SolvedPuzzle& puzzle = repeats_puzzle ? *jobs_.back().puzzle : draw(random_);
   JobSubmission submission{.name = fmt::format("job{}/{}", index, puzzle.name),
                            .canonical_puzzle = puzzle.canonical_puzzle,
                            .idempotency_key = std::to_string(index),

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "tests/simulation/parcel_loss.h"
 
 namespace neroli::simulation {
 namespace {
@@ -18,7 +19,8 @@ namespace {
 constexpr Duration kRecoveryDelay = 1s;
 
 bool loses_records(FaultKind kind) {
-  return kind == FaultKind::kEmptyDisk || kind == FaultKind::kOldDisk;
+  return kind == FaultKind::kEmptyDisk || kind == FaultKind::kOldDisk ||
+         kind == FaultKind::kRecordDamage;
 }
 
 std::vector<NodeId> list_nodes_except(std::size_t node_count, const std::vector<NodeId>& excluded) {
@@ -46,7 +48,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario)
     }
   }
   simulator_.get_network().set_message_hook(
-      [this](const Message& message) { return intercept_message(message); });
+      [this](Message& message) { return intercept_message(message); });
 }
 
 void FaultInjector::stop_injection() {
@@ -87,12 +89,13 @@ void FaultInjector::schedule_timed_fault() {
   });
 }
 
-MessageAction FaultInjector::intercept_message(const Message& message) {
+MessageAction FaultInjector::intercept_message(Message& message) {
   count_message(message);
   MessageAction action;
   if (message.sender == 0) action.extra_delay = slow_write_delays_[message.receiver];
   if (message.channel == Channel::kSearchData) {
     action.copy_count = std::exchange(next_frame_copy_count_, std::nullopt).value_or(1);
+    is_parcel_loss_due_ = is_parcel_loss_due_ && !remove_parcel(message.payload);
   }
   return action;
 }
@@ -204,6 +207,21 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
     case FaultKind::kFrameLoss:
       next_frame_copy_count_ = random_.draw_boolean(0.5) ? 0 : 2;
       return [] {};
+    case FaultKind::kParcelLoss:
+      is_parcel_loss_due_ = true;
+      return [] {};
+    case FaultKind::kShardLoss:
+      damage_all_copies(node_id);
+      return [] {};
+    case FaultKind::kRecordDamage:
+      cluster_.stores[node_id].corrupt_record(random_.draw_bits());
+      cluster_.stale_nodes.insert(node_id);
+      // The node finds the damage when it reads the row, and at the latest when it starts.
+      damaged_store_nodes_.insert(node_id);
+      return [=, this] {
+        simulator_.restart_node(node_id);
+        damaged_store_nodes_.erase(node_id);
+      };
     case FaultKind::kFileDamage:
       for (std::size_t count = draw_log_uniform(random_, 1, 20); count > 0; --count) {
         disk.damage_random_file(random_);
@@ -259,6 +277,15 @@ std::function<void()> FaultInjector::cut_links(const std::vector<NodeId>& side,
       network.set_link_state(sender, receiver, LinkState::kUp);
     }
   };
+}
+
+void FaultInjector::damage_all_copies(NodeId node_id) {
+  for (const auto& [name, contents] : simulator_.get_disk(node_id).take_snapshot()) {
+    if (random_.draw_boolean(0.7)) continue;
+    for (NodeId holder_id = 0; holder_id < cluster_.get_node_count(); ++holder_id) {
+      simulator_.get_disk(holder_id).zero_file(name);
+    }
+  }
 }
 
 void FaultInjector::replace_disk(NodeId node_id, const Backup& backup) {
@@ -319,7 +346,8 @@ bool FaultInjector::is_minority_with(const std::vector<NodeId>& nodes) const {
 
 void FaultInjector::release_recovered_nodes() {
   std::erase_if(cluster_.stale_nodes, [this](NodeId node_id) {
-    return simulator_.is_running(node_id) && cluster_.get_service(node_id).is_healthy();
+    return !damaged_store_nodes_.contains(node_id) && simulator_.is_running(node_id) &&
+           cluster_.get_service(node_id).is_healthy();
   });
   // A catch-up takes time, and every node that is absent during a part of it counts.
   if (!cluster_.stale_nodes.empty()) return;

@@ -41,7 +41,7 @@ class FaultInjector {
 
   void schedule_timed_fault();
   void draw_next_trigger();
-  MessageAction intercept_message(const Message& message);
+  MessageAction intercept_message(Message& message);
   void count_message(const Message& message);
   void inject_fault(NodeId node_id, NodeId peer_id);
   // Returns the action that ends the fault.
@@ -49,6 +49,7 @@ class FaultInjector {
   std::function<void()> cut_links(const std::vector<NodeId>& side,
                                   const std::vector<NodeId>& other_side);
   std::function<void()> cut_all_power();
+  void damage_all_copies(NodeId node_id);
   void replace_disk(NodeId node_id, const Backup& backup);
   void schedule_fault_end(std::uint64_t fault_id, Duration delay);
   void end_fault(std::uint64_t fault_id);
@@ -65,10 +66,12 @@ class FaultInjector {
   std::uint64_t messages_until_fault_ = 0;
   std::map<std::uint64_t, ActiveFault> active_faults_;
   std::set<NodeId> affected_nodes_;
+  std::set<NodeId> damaged_store_nodes_;
   std::size_t failed_disk_count_ = 0;
   std::vector<Duration> fault_end_times_;    // By node.
   std::vector<Duration> slow_write_delays_;  // By receiver.
   std::optional<std::size_t> next_frame_copy_count_;
+  bool is_parcel_loss_due_ = false;
   std::map<NodeId, Backup> backups_;
 };
 

@@ -54,4 +54,13 @@ const SolvedPuzzle& draw_puzzle(Random& random) {
                            [seed] { return generate_random_puzzle(seed); });
 }
 
+const SolvedPuzzle& draw_deep_puzzle(Random& random) {
+  const SolvedPuzzle* deepest = &draw_puzzle(random);
+  for (int count = 1; count < 8; ++count) {
+    const SolvedPuzzle& puzzle = draw_puzzle(random);
+    if (puzzle.result.optimal_moves > deepest->result.optimal_moves) deepest = &puzzle;
+  }
+  return *deepest;
+}
+
 }  // namespace neroli::simulation

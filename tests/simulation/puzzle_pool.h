@@ -19,6 +19,8 @@ struct SolvedPuzzle {
 // Returns one of a fixed pool of random puzzles and small workloads. Each is solved at its first
 // use, and lives until the process ends. Not thread-safe.
 const SolvedPuzzle& draw_puzzle(Random& random);
+// Returns the one with the longest solution among several draws.
+const SolvedPuzzle& draw_deep_puzzle(Random& random);
 // Returns the puzzle of workloads/`name`.toml, in the same way.
 const SolvedPuzzle& get_workload(const std::string& name);
 

@@ -68,7 +68,10 @@ const char* get_fault_name(FaultKind kind) {
                                                                "fault.link_cut",
                                                                "fault.connection_reset",
                                                                "fault.frame_loss",
-                                                               "fault.total_power_loss"};
+                                                               "fault.total_power_loss",
+                                                               "fault.parcel_loss",
+                                                               "fault.shard_loss",
+                                                               "fault.record_damage"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -89,6 +92,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
   scenario.client_count = random.draw_integer(1, 4);
   scenario.max_job_count = random.draw_integer(2, 8);
   scenario.workload_duration = draw_log_uniform(random, 2s, 30s);
+  scenario.imports_conflicting_results = random.draw_boolean(0.1);
   if (random.draw_boolean(0.15)) return scenario;
 
   for (std::size_t count = draw_log_uniform(random, 1, kFaultKindCount); count > 0; --count) {

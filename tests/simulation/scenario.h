@@ -28,8 +28,11 @@ enum class FaultKind : std::uint8_t {
   kConnectionReset,
   kFrameLoss,  // Drops or duplicates one search message, which a working network never does.
   kTotalPowerLoss,
+  kParcelLoss,    // Removes one run from a frame, as only a bug or faulty memory does.
+  kShardLoss,     // Zeroes every copy of some shards.
+  kRecordDamage,  // Corrupts a row of the job store. The node restarts at the fault's end.
 };
-inline constexpr std::size_t kFaultKindCount = 16;
+inline constexpr std::size_t kFaultKindCount = 19;
 
 const char* get_fault_name(FaultKind kind);
 
@@ -49,6 +52,7 @@ struct Scenario {
   std::size_t client_count = 1;
   std::size_t max_job_count = 1;
   Duration workload_duration{};
+  bool imports_conflicting_results = false;
 
   // Empty in a fault-free run. A few kinds at a time reach deeper states than all at once.
   std::vector<FaultKind> fault_kinds;

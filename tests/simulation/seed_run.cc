@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "tests/simulation/clients.h"
+#include "tests/simulation/conflicting_results.h"
 #include "tests/simulation/fault_injector.h"
 
 namespace neroli::simulation {
@@ -50,6 +51,7 @@ class SeedRun {
       wait_until_healthy();
     }
     Clients clients(cluster_, scenario_);
+    ConflictingResults conflicts(cluster_, scenario_);
     FaultInjector injector(cluster_, scenario_);
     for (Duration elapsed{}; elapsed < scenario_.workload_duration; elapsed += 50ms) {
       run_for(50ms);
@@ -71,7 +73,7 @@ class SeedRun {
     wait_until_healthy();
     cluster_.stale_nodes.clear();
     check_final_reads(clients);
-    check_idle_nodes();
+    check_idle_nodes(conflicts);
     if (scenario_.fault_kinds.empty()) check_search_count(clients.get_jobs().size());
     return {cluster_.violation,         clients.get_jobs().size(),
             injector.get_fault_count(), simulator_.get_event_count(),
@@ -137,13 +139,18 @@ class SeedRun {
     });
   }
 
-  void check_idle_nodes() {
+  void check_idle_nodes(const ConflictingResults& conflicts) {
     wait_for_all_nodes("no node has an unfinished job", kFileRemovalTimeout, [&](NodeId node_id) {
       const JobMetrics metrics = cluster_.get_service(node_id).get_metrics();
-      cluster_.expect_true(metrics.quarantined_job_count == 0,
+      cluster_.expect_true(metrics.quarantined_job_count <= conflicts.get_max_quarantine_count(),
                            "result: node {} has a quarantined job", node_id);
       return metrics.unfinished_job_count == 0 && metrics.running_search_count == 0;
     });
+    wait_for_all_nodes("every node quarantines conflicting results", kHealthTimeout,
+                       [&](NodeId node_id) {
+                         return cluster_.get_service(node_id).get_metrics().quarantined_job_count >=
+                                conflicts.get_min_quarantine_count();
+                       });
     wait_for_all_nodes("every position file is removed", kFileRemovalTimeout, [&](NodeId node_id) {
       const Disk& disk = simulator_.get_disk(node_id);
       return disk.get_used_bytes() == 0 && disk.take_snapshot().empty();
