@@ -12,6 +12,9 @@ namespace {
 // On a grid, where a round involves hundreds of nodes, a new job's record waits this long for the
 // result of its search: a small job then needs one write instead of two.
 constexpr Duration kGridSubmissionDelay = std::chrono::milliseconds(25);
+// A driver gets blocks of consecutive jobs, so that a batch of its results rewrites few pages of
+// each job store.
+constexpr std::size_t kJobsPerBlock = 16;
 
 bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& submission) {
   const JobOptions& options = submission.options;
@@ -117,7 +120,8 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
         !new_ids.insert(id).second) {
       continue;
     }
-    new_records.push_back(create_record(*batch, index, id, drivers[job_count % drivers.size()]));
+    new_records.push_back(
+        create_record(*batch, index, id, drivers[job_count / kJobsPerBlock % drivers.size()]));
     if (new_records.back()->version.state == RecordState::kSubmitted) {
       ++job_count;
       byte_count += new_records.back()->bytes.size();

@@ -1,6 +1,7 @@
 #include "cluster/job_record.h"
 
 #include <fmt/core.h>
+#include <google/protobuf/arena.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
@@ -173,7 +174,9 @@ Record encode_record(stored::JobRecord fields, RecordState state) {
 }
 
 Record decode_record(std::string bytes) {
-  stored::JobRecord fields;
+  // Every node decodes every record, and each move of a solution is several allocations.
+  google::protobuf::Arena arena;
+  auto& fields = *google::protobuf::Arena::CreateMessage<stored::JobRecord>(&arena);
   if (!fields.ParseFromString(bytes)) throw CorruptDataError("job record is not valid protobuf");
   if (fields.state() < static_cast<std::uint32_t>(RecordState::kSubmitted) ||
       fields.state() > static_cast<std::uint32_t>(RecordState::kQuarantined)) {

@@ -40,6 +40,8 @@ std::vector<StoredRecord> write_merges(RecordStore& store, const std::map<JobId,
     }
     if (record->version > merge.stored_version) rows.push_back(*record);
   }
+  // Jobs end in about the order of their submission, so their later writes then share pages.
+  std::ranges::sort(rows, {}, &StoredRecord::submitted_at_us);
   if (!rows.empty()) store.write_records(rows);
   return rows;
 }

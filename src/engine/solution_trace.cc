@@ -8,7 +8,6 @@
 #include "base/errors.h"
 #include "base/probe.h"
 #include "engine/key_set.h"
-#include "search/run.h"
 
 namespace neroli {
 namespace {
@@ -22,10 +21,6 @@ void append_keys(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys
   keys.insert(keys.end(), added_keys.begin(), added_keys.end());
 }
 
-void remove_duplicates(std::vector<KeyWord>& keys, std::size_t key_word_count) {
-  keys.resize(sort_unique_keys(keys, key_word_count).size());
-}
-
 }  // namespace
 
 SolutionTrace::SolutionTrace(std::shared_ptr<const PositionSpace> space,
@@ -33,10 +28,15 @@ SolutionTrace::SolutionTrace(std::shared_ptr<const PositionSpace> space,
     : space_(std::move(space)),
       generator_(space_->create_move_generator()),
       key_word_count_(space_->get_key_word_count()),
+      sorter_(key_word_count_),
       max_bytes_(max_bytes),
       layers_(state.trace_layers().begin(), state.trace_layers().end()),
       path_{Key(state.goal_key().begin(), state.goal_key().end())},
       depth_(state.goal_depth()) {}
+
+void SolutionTrace::remove_duplicates(std::vector<KeyWord>& keys) {
+  keys.resize(sorter_.sort_unique_keys(keys).size());
+}
 
 std::uint64_t SolutionTrace::get_radius() const {
   return depth_ - (layers_.empty() ? 0 : layers_.back().depth());
@@ -63,7 +63,7 @@ std::vector<KeyWord> SolutionTrace::take_neighbors(std::span<const KeyWord>& key
       append_keys(neighbors, generator_->expand_keys(keys.first(size)).successors);
       keys = keys.subspan(size);
     } while (!keys.empty() && neighbors.size() < sort_size);
-    remove_duplicates(neighbors, key_word_count_);
+    remove_duplicates(neighbors);
   } while (!keys.empty() && 4 * neighbors.size() < 3 * max_word_count);
   return neighbors;
 }
@@ -74,7 +74,7 @@ std::vector<KeyWord> SolutionTrace::select_neighbors(std::span<const KeyWord> ke
   std::vector<KeyWord> selected;
   while (!keys.empty()) {
     append_keys(selected, intersect_keys(take_neighbors(keys), candidates, key_word_count_));
-    remove_duplicates(selected, key_word_count_);
+    remove_duplicates(selected);
   }
   return selected;
 }
@@ -101,7 +101,7 @@ void SolutionTrace::pop_sphere() {
   spheres_.pop_back();
   Sphere& inner = spheres_.back();
   append_keys(inner.marked_keys, select_neighbors(outer.marked_keys, inner.keys));
-  remove_duplicates(inner.marked_keys, key_word_count_);
+  remove_duplicates(inner.marked_keys);
   inner.marked_keys.shrink_to_fit();
   if (outer.is_whole) whole_marks_.push_back(std::move(outer.marked_keys));
 }
@@ -139,7 +139,7 @@ std::span<const KeyWord> SolutionTrace::prepare_query() {
 
 void SolutionTrace::apply_query_result(std::vector<KeyWord> found_keys) {
   Sphere& sphere = spheres_.back();
-  remove_duplicates(found_keys, key_word_count_);
+  remove_duplicates(found_keys);
   sphere.marked_keys = intersect_keys(found_keys, sphere.keys, key_word_count_);
   sphere.expanded_word_count = sphere.keys.size();
 }

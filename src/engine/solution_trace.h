@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/engine.pb.h"
+#include "search/key_sorter.h"
 #include "search/position_space.h"
 
 namespace neroli {
@@ -44,6 +45,7 @@ class SolutionTrace {
     std::vector<KeyWord> marked_keys = {};
   };
 
+  void remove_duplicates(std::vector<KeyWord>& keys);
   // Returns the distance from path_.back() to the next retained depth, or to the start.
   [[nodiscard]] std::uint64_t get_radius() const;
   [[nodiscard]] std::size_t get_max_sphere_word_count() const;
@@ -58,6 +60,7 @@ class SolutionTrace {
   std::shared_ptr<const PositionSpace> space_;
   std::unique_ptr<MoveGenerator> generator_;
   std::size_t key_word_count_;
+  KeySorter sorter_;
   std::uint64_t max_bytes_;
   std::vector<wire::ShardSet> layers_;  // Those below depth_, ascending by depth.
   std::vector<Key> path_;               // From the goal to the position of depth_.

@@ -54,7 +54,15 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
     environment_.machines.push_back(node.machine);
   environment_.memory_limit_bytes = options_.memory_limit_bytes;
   environment_.generate_random = [this] { return random_generator_(); };
-  environment_.get_peak_memory_bytes = [] { return get_process_usage().peak_resident_bytes; };
+  environment_.get_peak_memory_bytes = [this, bytes = std::uint64_t{0},
+                                        expiry_time = TimePoint::min()]() mutable {
+    // Reading /proc costs as much as several depths of a small search.
+    if (const TimePoint now = clock_->get_time(); now >= expiry_time) {
+      bytes = get_process_usage().peak_resident_bytes;
+      expiry_time = now + std::chrono::milliseconds(10);
+    }
+    return bytes;
+  };
   environment_.clock = clock_.get();
   environment_.network = network_.get();
   environment_.compute_executor = &compute_executor_;

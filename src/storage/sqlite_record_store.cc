@@ -147,7 +147,12 @@ class SqliteRecordStore final : public RecordStore {
  public:
   explicit SqliteRecordStore(const std::filesystem::path& path)
       : database_(open_database(path)),
-        write_(database_.get(), "INSERT OR REPLACE INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?)"),
+        // An update keeps the rowid, and so leaves the pages of the ID index unchanged.
+        write_(
+            database_.get(),
+            "INSERT INTO jobs VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT (id) DO UPDATE SET "
+            "state = ?2, generation = ?3, digest = ?4, submitted_at_us = ?5, puzzle_hash = ?6, "
+            "record = ?7"),
         read_(database_.get(), "SELECT * FROM jobs WHERE id = ?"),
         find_(database_.get(), "SELECT * FROM jobs WHERE puzzle_hash = ? AND state = 4 LIMIT 1"),
         list_keys_(database_.get(),
