@@ -65,9 +65,9 @@ RoundRecord LockstepSearch::run_round() {
   visit_slots(width, [&](Slot slot) { run_tasks(members_[slot], record.members[slot]); });
 
   wire::RoundSummary summary;
-  for (Member& member : std::span(members_).first(width)) {
-    merge_summary(summary, member.table->get_report());
-    deliver_parcels(member);
+  for (Slot slot = 0; slot < width; ++slot) {
+    merge_summary(summary, members_[slot].table->get_report());
+    deliver_parcels(slot, record.members[slot]);
   }
   const std::string serialized_summary = summary.SerializeAsString();
   record.summary_size = serialized_summary.size();
@@ -99,7 +99,6 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
     measure_time(record.task_time, [&] { result = execute_task(*plan.input, task); });
     measure_time(record.balancing_time, [&] { table.add_result(result); });
     for (auto& [destination, parcels] : result.parcels) {
-      record.sent_bytes += parcels.size();
       member.parcels.emplace_back(destination, std::move(parcels));
     }
   }
@@ -111,11 +110,15 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
   measure_time(record.balancing_time, [&] { table.complete_report(busy_time, member.speed); });
 }
 
-void LockstepSearch::deliver_parcels(Member& sender) {
-  for (const auto& [destination, parcels] : std::exchange(sender.parcels, {})) {
+void LockstepSearch::deliver_parcels(Slot source, MemberRound& record) {
+  const ExchangeGrid& grid = members_[source].table->get_layout().grid;
+  for (const auto& [destination, parcels] : std::exchange(members_[source].parcels, {})) {
+    std::size_t hop_count = 0;
+    for (Slot slot = source; slot != destination; slot = grid.get_next_hop(slot, destination)) ++hop_count;
     for (std::string_view rest = parcels; !rest.empty();) {
       const auto trailer = take_trailer<ParcelTrailer>(rest);
       std::string_view run = take_suffix(rest, trailer.size);
+      (trailer.role == kCandidateRole ? record.candidate_bytes : record.migrated_bytes) += hop_count * (run.size() + sizeof(trailer));
       members_[destination].table->add_run(kRunRoles[trailer.role],
                                            context_->node.run_store->add_run(parse_run(run)));
     }

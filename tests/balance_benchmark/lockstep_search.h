@@ -16,7 +16,8 @@ namespace neroli {
 // What one member did in one round. Only the durations, which are CPU times, vary between runs.
 struct MemberRound {
   std::uint64_t expanded_count = 0;
-  std::uint64_t sent_bytes = 0;
+  std::uint64_t candidate_bytes = 0;  // Sent, counted once per hop.
+  std::uint64_t migrated_bytes = 0;   // The same for the other roles.
   Duration task_time{};
   Duration balancing_time{};  // All other time in MemberTable, and parsing the merged report.
 };
@@ -51,7 +52,7 @@ class LockstepSearch {
 
   void visit_slots(std::size_t width, const std::function<void(Slot)>& visit) const;
   void run_tasks(Member& member, MemberRound& record);
-  void deliver_parcels(Member& sender);
+  void deliver_parcels(Slot source, MemberRound& record);
   void adjust_width();
 
   std::size_t thread_count_;

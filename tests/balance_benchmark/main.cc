@@ -6,7 +6,6 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <filesystem>
-#include <random>
 
 #include "engine/search_state.h"
 #include "lockstep_search.h"
@@ -22,40 +21,40 @@ struct Options {
   SearchTuning tuning;
 };
 
-// The busiest member's value over the mean, with each round weighted by its sum.
+// The busiest member's positions over the mean, with each round weighted by its sum.
 struct Imbalance {
   double sum = 0;
   double padded_sum = 0;
 
-  void add_round(const RoundRecord& round, const auto& get_value) {
-    double max_value = 0;
-    for (const MemberRound& member : round.members) {
-      const auto value = static_cast<double>(std::invoke(get_value, member));
-      sum += value;
-      max_value = std::max(max_value, value);
-    }
-    padded_sum += max_value * static_cast<double>(round.members.size());
+  void add_round(const RoundRecord& round) {
+    for (const MemberRound& member : round.members) sum += static_cast<double>(member.expanded_count);
+    const MemberRound busiest = std::ranges::max(round.members, {}, &MemberRound::expanded_count);
+    padded_sum += static_cast<double>(busiest.expanded_count * round.members.size());
   }
+  [[nodiscard]] double get_ratio() const { return sum == 0 ? 0 : padded_sum / sum; }
 };
 
 // Sums over the rounds of several members.
 struct Totals {
   Imbalance positions;
   Imbalance steady_positions;  // Without the rounds that widen.
-  Imbalance task_time;
-  Imbalance sent_bytes;
-  Imbalance balancing_time;
+  double candidate_bytes = 0;
+  double migrated_bytes = 0;
+  std::chrono::duration<double, std::nano> task_time{};
+  std::chrono::duration<double, std::micro> balancing_time{};
   double member_round_count = 0;
   double summary_bytes = 0;  // Summed over the members, like range_count.
   double range_count = 0;
 
   void add_round(const RoundRecord& round) {
-    positions.add_round(round, &MemberRound::expanded_count);
-    if (!round.is_widening) steady_positions.add_round(round, &MemberRound::expanded_count);
-    sent_bytes.add_round(round, &MemberRound::sent_bytes);
-    task_time.add_round(round, [](const auto& member) { return member.task_time.count(); });
-    balancing_time.add_round(round,
-                             [](const auto& member) { return member.balancing_time.count(); });
+    positions.add_round(round);
+    if (!round.is_widening) steady_positions.add_round(round);
+    for (const MemberRound& member : round.members) {
+      candidate_bytes += static_cast<double>(member.candidate_bytes);
+      migrated_bytes += static_cast<double>(member.migrated_bytes);
+      task_time += member.task_time;
+      balancing_time += member.balancing_time;
+    }
     const auto width = static_cast<double>(round.members.size());
     member_round_count += width;
     summary_bytes += width * static_cast<double>(round.summary_size);
@@ -63,12 +62,10 @@ struct Totals {
   }
 
   void print_row(const std::string& name) const {
-    fmt::print("{:24} {:9.3f} {:6.3f} {:6.3f} {:9.2f} {:7.1f} {:7.0f} {:8.0f} {:10.0f}\n", name,
-               positions.padded_sum / positions.sum,
-               steady_positions.padded_sum / steady_positions.sum,
-               task_time.padded_sum / task_time.sum, sent_bytes.sum / positions.sum,
-               task_time.sum / positions.sum, range_count / member_round_count,
-               summary_bytes / member_round_count, balancing_time.sum / member_round_count / 1e3);
+    fmt::print("{:24} {:9.3f} {:6.3f} {:11.2f} {:10.2f} {:7.1f} {:6.0f} {:8.0f} {:12.0f}\n", name,
+               positions.get_ratio(), steady_positions.get_ratio(), candidate_bytes / positions.sum, migrated_bytes / positions.sum,
+               task_time.count() / positions.sum, range_count / member_round_count,
+               summary_bytes / member_round_count, balancing_time.count() / member_round_count);
   }
 };
 
@@ -103,7 +100,7 @@ int run_benchmarks(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--depths", options.prints_depths, "Print a row per depth");
   CLI11_PARSE(app, argument_count, arguments);
-  fmt::print("{:24} positions steady   time bytes/pos  ns/pos  ranges report_B balance_us\n", "");
+  fmt::print("{:24} imbalance steady candidate_B migrated_B task_ns ranges report_B balancing_us\n", "");
   for (const std::string& path : paths) run_benchmark(path, options);
   return 0;
 }
