@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <numeric>
-#include <queue>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/probe.h"
+#include "engine/offer_assignment.h"
 #include "engine/round_width.h"
 
 namespace neroli {
@@ -91,14 +91,15 @@ void assign_offers(const Layout& layout, const wire::RoundSummary& summary, Layo
   next.incoming_shares.assign(next.output_width, 0);
   if (!summary.has_offers() && next.output_width >= next.input_width) return;
 
-  std::priority_queue<std::pair<std::int64_t, Slot>> deficits;
+  std::vector<std::int64_t> deficits(next.output_width);
   for (Slot slot = 0; slot < next.output_width; ++slot) {
     const auto index = static_cast<int>(slot);
     const std::int64_t share =
         index < summary.retained_shares_size() ? summary.retained_shares(index) : 0;
     const std::int64_t target_share = layout.target_shares[slot] * next.total_share / kWholeShare;
-    deficits.emplace(target_share - share, slot);
+    deficits[slot] = target_share - share;
   }
+  OfferAssignment assignment(std::move(deficits), next.grid);
   const PartitionMap& map = *next.input_map;
   std::vector<Assignment> offers = list_assignments(summary.offers());
   std::ranges::stable_sort(offers, std::greater<>(), &Assignment::value);
@@ -107,13 +108,10 @@ void assign_offers(const Layout& layout, const wire::RoundSummary& summary, Layo
       value = kPrecedingOwner;
       continue;
     }
-    const auto [deficit, slot] = deficits.top();
-    deficits.pop();
-    deficits.emplace(deficit - value, slot);
     const auto range = std::ranges::upper_bound(map.first_prefixes, interval.first);
-    if (slot != map.owners[range - map.first_prefixes.begin() - 1]) {
-      next.incoming_shares[slot] += value;
-    }
+    const Slot owner = map.owners[range - map.first_prefixes.begin() - 1];
+    const Slot slot = assignment.assign_offer(owner, value);
+    if (slot != owner) next.incoming_shares[slot] += value;
     value = slot;
   }
   record_probe("engine.rebalance");
@@ -160,11 +158,11 @@ Layout advance_layout(const Layout& layout, const wire::RoundSummary& summary,
   next.input_width = layout.output_width;
   next.output_width = static_cast<std::uint32_t>(layout.target_shares.size());
   next.total_share = compute_total_share(summary);
-  assign_offers(layout, summary, next);
   next.target_shares =
       compute_target_shares(choose_width(next.output_width, input, tuning), summary, input, tuning);
   next.grid = choose_exchange_grid(std::max(next.input_width, next.output_width),
                                    input.bytes_per_member, input.node_count, tuning);
+  assign_offers(layout, summary, next);
   return next;
 }
 

@@ -43,7 +43,7 @@ struct LayoutInput {
   bool is_driver_diskless = false;
 };
 
-// Returns the next round's layout: the offered ranges go to the slots that are furthest below
+// Returns the next round's layout: the offered ranges go to nearby slots that are below
 // their targets, and the targets follow the frontier's size and the members' capacities.
 // Throws CorruptDataError if the claims of a load round do not cover all prefixes.
 Layout advance_layout(const Layout& layout, const wire::RoundSummary& summary,

@@ -22,7 +22,7 @@ struct SearchTuning {
   std::uint64_t max_task_key_count = 2'000'000;
 
   // A member gives up ranges when its load exceeds its target by this much.
-  std::uint32_t imbalance_tolerance_percent = 2;
+  std::uint32_t imbalance_tolerance_percent = 3;
   // A worker's speed counts only up to this multiple of the median, because a lead over the others
   // on a shared host ends without notice.
   std::uint32_t max_speed_percent = 110;
