@@ -171,7 +171,7 @@ void MemberTable::add_result(TaskResult& result) {
 
 void MemberTable::complete_report(Duration busy_time, SpeedEstimate& speed) {
   const std::size_t worker_count = context_->node.memory.worker_count;
-  speed.add_round(load_, busy_time * worker_count);
+  speed.add_round(load_, busy_time * worker_count, context_->node.tuning);
   report_.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
   report_.add_expanded_counts(get_sum(report_.counters(), kExpandedCounter));
   report_.add_worker_speeds(speed.get_speed());

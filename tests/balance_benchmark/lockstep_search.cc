@@ -114,11 +114,13 @@ void LockstepSearch::deliver_parcels(Slot source, MemberRound& record) {
   const ExchangeGrid& grid = members_[source].table->get_layout().grid;
   for (const auto& [destination, parcels] : std::exchange(members_[source].parcels, {})) {
     std::size_t hop_count = 0;
-    for (Slot slot = source; slot != destination; slot = grid.get_next_hop(slot, destination)) ++hop_count;
+    for (Slot slot = source; slot != destination; slot = grid.get_next_hop(slot, destination))
+      ++hop_count;
     for (std::string_view rest = parcels; !rest.empty();) {
       const auto trailer = take_trailer<ParcelTrailer>(rest);
       std::string_view run = take_suffix(rest, trailer.size);
-      (trailer.role == kCandidateRole ? record.candidate_bytes : record.migrated_bytes) += hop_count * (run.size() + sizeof(trailer));
+      (trailer.role == kCandidateRole ? record.candidate_bytes : record.migrated_bytes) +=
+          hop_count * (run.size() + sizeof(trailer));
       members_[destination].table->add_run(kRunRoles[trailer.role],
                                            context_->node.run_store->add_run(parse_run(run)));
     }

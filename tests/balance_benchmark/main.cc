@@ -27,7 +27,8 @@ struct Imbalance {
   double padded_sum = 0;
 
   void add_round(const RoundRecord& round) {
-    for (const MemberRound& member : round.members) sum += static_cast<double>(member.expanded_count);
+    for (const MemberRound& member : round.members)
+      sum += static_cast<double>(member.expanded_count);
     const MemberRound busiest = std::ranges::max(round.members, {}, &MemberRound::expanded_count);
     padded_sum += static_cast<double>(busiest.expanded_count * round.members.size());
   }
@@ -63,9 +64,10 @@ struct Totals {
 
   void print_row(const std::string& name) const {
     fmt::print("{:24} {:9.3f} {:6.3f} {:11.2f} {:10.2f} {:7.1f} {:6.0f} {:8.0f} {:12.0f}\n", name,
-               positions.get_ratio(), steady_positions.get_ratio(), candidate_bytes / positions.sum, migrated_bytes / positions.sum,
-               task_time.count() / positions.sum, range_count / member_round_count,
-               summary_bytes / member_round_count, balancing_time.count() / member_round_count);
+               positions.get_ratio(), steady_positions.get_ratio(), candidate_bytes / positions.sum,
+               migrated_bytes / positions.sum, task_time.count() / positions.sum,
+               range_count / member_round_count, summary_bytes / member_round_count,
+               balancing_time.count() / member_round_count);
   }
 };
 
@@ -100,7 +102,8 @@ int run_benchmarks(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--depths", options.prints_depths, "Print a row per depth");
   CLI11_PARSE(app, argument_count, arguments);
-  fmt::print("{:24} imbalance steady candidate_B migrated_B task_ns ranges report_B balancing_us\n", "");
+  fmt::print("{:24} imbalance steady candidate_B migrated_B task_ns ranges report_B balancing_us\n",
+             "");
   for (const std::string& path : paths) run_benchmark(path, options);
   return 0;
 }
