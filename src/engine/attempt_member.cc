@@ -47,6 +47,9 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (failure_) return;
   failure_ = std::make_unique<wire::Failure>(failure);
   if (round_) counters_->unreported = table_->get_report().counters();
+  if (table_ && !is_table_in_use_) {
+    counters_->late_expansion_counts[driver_id_] += table_->get_lookahead().count_expansions();
+  }
   links_.close_links(failure);
   round_ = nullptr;
   table_ = nullptr;
@@ -104,6 +107,7 @@ bool AttemptMember::advance_once() {
   }
   if (is_table_in_use_ || is_paused_) return false;
   if (!round_) {
+    if (running_lookahead_count_ > 0) return false;
     begin_round();
     return true;
   }
@@ -115,7 +119,11 @@ bool AttemptMember::advance_once() {
   const std::optional<wire::RoundSummary> summary = round_->exchange->advance_stages();
   if (unspilled_bytes_ > node_.memory.queue_bytes) return false;
   round_->exchange->grant_credits();
-  if (summary) end_round(*summary);
+  if (summary) {
+    end_round(*summary);
+  } else {
+    start_lookahead_tasks();
+  }
   return summary.has_value();
 }
 
@@ -144,7 +152,9 @@ void AttemptMember::begin_round() {
     return;
   }
   round_ = std::make_unique<Round>();
-  round_->start_time = environment_.clock->get_time();
+  // The rest of a lookahead step counts toward this round.
+  const bool has_run_ahead = lookahead_time_ > Duration::zero();
+  round_->start_time = has_run_ahead ? round_end_time_ : environment_.clock->get_time();
   round_->plan = table_->plan_round();
   for (RoundTask& task : std::exchange(load_tasks_, {}))
     round_->plan.tasks.push_back(std::move(task));
@@ -196,18 +206,49 @@ void AttemptMember::start_tasks() {
   while (round.started_task_count < round.plan.tasks.size() &&
          round.started_task_count < round.finished_task_count + max_task_count &&
          links_.get_queued_bytes() <= node_.memory.queue_bytes) {
-    const auto run = std::make_shared<TaskRun>();
-    run->task = std::move(round.plan.tasks[round.started_task_count++]);
-    environment_.compute_executor->submit_work(
-        [run, input = round.plan.input, node_id = node_.node_id] {
-          run->failure =
-              capture_failure(node_id, [&] { run->result = execute_task(*input, run->task); });
-        },
-        [this, run, self = shared_from_this()] { finish_task(*run); });
+    submit_task(round.plan.input, std::move(round.plan.tasks[round.started_task_count++]),
+                [this](TaskRun& run) {
+                  ++round_->finished_task_count;
+                  table_->add_result(run.result);
+                  for (const auto& [destination, parcels] : run.result.parcels) {
+                    round_->exchange->send_parcels(destination, parcels);
+                  }
+                });
   }
 }
 
-void AttemptMember::finish_task(TaskRun& run) {
+void AttemptMember::start_lookahead_tasks() {
+  MemberTable::RoundPlan& plan = round_->lookahead_plan;
+  while (round_->started_lookahead_count < plan.tasks.size() &&
+         running_lookahead_count_ < node_.memory.worker_count) {
+    ++running_lookahead_count_;
+    submit_task(plan.input, std::move(plan.tasks[round_->started_lookahead_count++]),
+                [this, table = table_, start_time = environment_.clock->get_time()](TaskRun& run) {
+                  --running_lookahead_count_;
+                  const TimePoint end_time =
+                      round_ ? environment_.clock->get_time() : round_end_time_;
+                  lookahead_time_ += end_time - start_time;
+                  table->get_lookahead().add_step(std::move(std::get<StepTask>(run.task).intervals),
+                                                  std::move(run.result));
+                });
+  }
+}
+
+void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTask task,
+                                std::function<void(TaskRun&)> handle_result) {
+  const auto run = std::make_shared<TaskRun>();
+  run->task = std::move(task);
+  environment_.compute_executor->submit_work(
+      [run, input = std::move(input), node_id = node_.node_id] {
+        run->failure =
+            capture_failure(node_id, [&] { run->result = execute_task(*input, run->task); });
+      },
+      [this, run, handle_result = std::move(handle_result), self = shared_from_this()] {
+        finish_task(*run, handle_result);
+      });
+}
+
+void AttemptMember::finish_task(TaskRun& run, const std::function<void(TaskRun&)>& handle_result) {
   if (run.failure) {
     const auto* load_task = std::get_if<LoadTask>(&run.task);
     if (load_task != nullptr && run.failure->cause() == wire::FAILURE_CAUSE_CORRUPT) {
@@ -220,13 +261,7 @@ void AttemptMember::finish_task(TaskRun& run) {
     counters_->late_expansion_counts[driver_id_] +=
         get_sum(run.result.summary.counters(), kExpandedCounter);
   }
-  run_and_advance([&] {
-    ++round_->finished_task_count;
-    table_->add_result(run.result);
-    for (const auto& [destination, parcels] : run.result.parcels) {
-      round_->exchange->send_parcels(destination, parcels);
-    }
-  });
+  run_and_advance([&] { handle_result(run); });
 }
 
 void AttemptMember::receive_parcel(RunRole role, Run run) {
@@ -254,11 +289,13 @@ void AttemptMember::receive_parcel(RunRole role, Run run) {
 
 void AttemptMember::send_report() {
   round_->has_reported = true;
-  table_->complete_report(environment_.clock->get_time() - round_->start_time, speed_);
+  table_->complete_report(environment_.clock->get_time() - round_->start_time,
+                          std::exchange(lookahead_time_, {}) / node_.memory.worker_count, speed_);
   wire::RoundSummary& report = table_->get_report();
   merge_summary(report, collect_node_report());
   round_->exchange->send_report(report);
   round_->plan.input = nullptr;
+  if (table_->get_layout().grid.get_width() > 1) round_->lookahead_plan = table_->plan_lookahead();
 }
 
 wire::RoundSummary AttemptMember::collect_node_report() {
@@ -274,7 +311,8 @@ wire::RoundSummary AttemptMember::collect_node_report() {
 }
 
 void AttemptMember::end_round(const wire::RoundSummary& summary) {
-  const Duration elapsed = environment_.clock->get_time() - round_->start_time;
+  round_end_time_ = environment_.clock->get_time();
+  const Duration elapsed = round_end_time_ - round_->start_time;
   const std::uint32_t old_width = table_->get_layout().grid.get_width();
   table_->end_round(summary);
   round_ = nullptr;

@@ -62,6 +62,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     std::size_t started_task_count = 0;
     std::size_t finished_task_count = 0;
     bool has_reported = false;
+    MemberTable::RoundPlan lookahead_plan;
+    std::size_t started_lookahead_count = 0;
   };
 
   struct TaskRun {
@@ -79,7 +81,11 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void start_thin_rounds();
   void read_frames();
   void start_tasks();
-  void finish_task(TaskRun& run);
+  void start_lookahead_tasks();
+  // Runs `handle_result` unless the task or the attempt has failed.
+  void submit_task(std::shared_ptr<const RoundInput> input, RoundTask task,
+                   std::function<void(TaskRun&)> handle_result);
+  void finish_task(TaskRun& run, const std::function<void(TaskRun&)>& handle_result);
   void receive_parcel(RunRole role, Run run);
   void send_report();
   wire::RoundSummary collect_node_report();
@@ -110,6 +116,9 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::deque<std::pair<NodeId, Frame>> unread_frames_;  // Of this round or a later one.
   bool is_table_in_use_ = false;                        // A worker runs thin rounds on table_.
   bool is_paused_ = false;
+  std::size_t running_lookahead_count_ = 0;  // The next round begins when this is zero.
+  Duration lookahead_time_{};                // Of all workers, since the last report.
+  TimePoint round_end_time_;
   std::uint64_t unspilled_bytes_ = 0;
   std::uint64_t swept_checkpoint_id_ = 0;
   SpeedEstimate speed_;

@@ -51,21 +51,24 @@ bool MemberTable::can_spill() const {
   return slot_ != 0 || !state_.is_driver_diskless() || state_.members_size() == 1;
 }
 
-MemberTable::RoundPlan MemberTable::plan_round() {
+std::shared_ptr<RoundInput> MemberTable::create_round_input(bool is_recount) const {
   auto input = std::make_shared<RoundInput>();
   input->context = context_;
   input->steppers = steppers_;
   input->slot = slot_;
   input->output_map = layout_.output_map;
-  const bool counts_goals = !state_.is_measuring_distance() && !state_.is_recount();
+  const bool counts_goals = !state_.is_measuring_distance() && !is_recount;
   input->has_single_source = !state_.is_measuring_distance();
   input->finds_smallest_goal = counts_goals && state_.goal_count() == 0;
   input->collects_goals = counts_goals && context_->invite.find_hardest_start();
   input->samples_neighbors = is_sampling_round(state_);
   input->can_spill = can_spill();
+  return input;
+}
 
+MemberTable::RoundPlan MemberTable::plan_round() {
   RoundPlan plan;
-  plan.input = input;
+  plan.input = create_round_input(state_.is_recount());
   report_.Clear();
   load_ = 0;
   const RunTable runs = std::exchange(runs_, {});
@@ -78,7 +81,6 @@ MemberTable::RoundPlan MemberTable::plan_round() {
 }
 
 void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs) {
-  const NodeResources& node = context_->node;
   const std::vector<PrefixInterval> intervals = list_owned_intervals(*layout_.input_map, slot_);
   const std::vector<PrefixInterval> next_intervals =
       list_owned_intervals(*layout_.output_map, slot_);
@@ -89,24 +91,55 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs) {
   plan_migration(plan, runs[kPreviousRole], kOlderRole, lost_intervals);
   plan_migration(plan, runs[kAcceptedRole], kPreviousRole, lost_intervals);
   plan_migration(plan, runs[kGoalRole], kGoalRole, lost_intervals);
-  const auto add_step_tasks = [&](std::vector<std::vector<PrefixInterval>> interval_lists) {
-    for (StepTask& task : create_step_tasks(runs, std::move(interval_lists))) {
-      plan.tasks.emplace_back(std::move(task));
-    }
-  };
-  if (intervals.empty()) return;
-
-  const std::vector<WeightedRuns> weighted_runs = weight_runs(runs);
-  load_ = compute_load(weighted_runs);
-  const std::uint64_t max_load = node.memory.task_key_count * kLoadPerKey;
-  if (is_thin_round() || (node.memory.worker_count == 1 && load_ <= max_load)) {
-    add_step_tasks({intervals});
-    return;
+  load_ = compute_load(weight_runs(runs));
+  Lookahead lookahead = std::exchange(lookahead_, Lookahead());
+  add_step_tasks(plan, runs, subtract_intervals(intervals, lookahead.list_intervals()),
+                 context_->node.memory.task_key_count * kLoadPerKey);
+  for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
+    plan.tasks.emplace_back(std::move(task));
   }
-  const std::uint64_t part_count = load_ / max_load + 6 * node.memory.worker_count;
-  add_step_tasks(divide_intervals(LoadProfile(weighted_runs, count_samples(part_count)), intervals,
-                                  node.memory.worker_count,
-                                  node.tuning.min_task_key_count * kLoadPerKey, max_load));
+}
+
+MemberTable::RoundPlan MemberTable::plan_lookahead() {
+  const NodeResources& node = context_->node;
+  // Accepted keys prove that a next round exists. Parity keeps their successors out of their own
+  // depth, which is still incomplete.
+  const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
+  if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
+      state_.action() != wire::ROUND_ACTION_STEP || node.run_store->is_over_limit() ||
+      !context_->space->is_bipartite() || state_.is_measuring_distance()) {
+    return {};
+  }
+  const std::shared_ptr<RoundInput> input = create_round_input(/*is_recount=*/false);
+  input->is_lookahead = true;
+  RoundPlan plan;
+  plan.input = input;
+  lookahead_ = Lookahead(runs_[kCandidateRole].size());
+  // The next round waits for the running steps, so they are small.
+  const std::uint64_t step_load = compute_load(weight_runs(runs_)) /
+                                  node.tuning.lookahead_step_count / node.memory.worker_count;
+  add_step_tasks(plan, runs_, kept_intervals_,
+                 std::clamp<std::uint64_t>(step_load, 1, node.memory.task_key_count * kLoadPerKey));
+  return plan;
+}
+
+void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
+                                 const std::vector<PrefixInterval>& intervals,
+                                 std::uint64_t max_load) const {
+  if (intervals.empty()) return;
+  const NodeResources& node = context_->node;
+  const std::vector<WeightedRuns> weighted_runs = weight_runs(runs);
+  const std::uint64_t load = compute_load(weighted_runs);
+  std::vector<std::vector<PrefixInterval>> interval_lists{intervals};
+  if (!is_thin_round() && (node.memory.worker_count > 1 || load > max_load)) {
+    const std::uint64_t part_count = load / max_load + 6 * node.memory.worker_count;
+    interval_lists = divide_intervals(LoadProfile(weighted_runs, count_samples(part_count)),
+                                      intervals, node.memory.worker_count,
+                                      node.tuning.min_task_key_count * kLoadPerKey, max_load);
+  }
+  for (StepTask& task : create_step_tasks(runs, std::move(interval_lists))) {
+    plan.tasks.emplace_back(std::move(task));
+  }
 }
 
 void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
@@ -169,9 +202,12 @@ void MemberTable::add_result(TaskResult& result) {
   merge_summary(report_, result.summary);
 }
 
-void MemberTable::complete_report(Duration busy_time, SpeedEstimate& speed) {
+void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
+                                  SpeedEstimate& speed) {
   const std::size_t worker_count = context_->node.memory.worker_count;
-  speed.add_round(load_, busy_time * worker_count, context_->node.tuning);
+  speed.add_round(load_, (busy_time + lookahead_time) * worker_count, context_->node.tuning);
+  add_sum(*report_.mutable_counters(), kLookaheadMicrosecondCounter,
+          lookahead_time / std::chrono::microseconds(1));
   report_.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
   report_.add_expanded_counts(get_sum(report_.counters(), kExpandedCounter));
   report_.add_worker_speeds(speed.get_speed());

@@ -6,6 +6,7 @@
 
 #include "engine/attempt_context.h"
 #include "engine/layout.h"
+#include "engine/lookahead.h"
 #include "engine/round_task.h"
 #include "engine/shard.h"
 #include "engine/speed_estimate.h"
@@ -43,7 +44,13 @@ class MemberTable {
   void add_run(RunRole role, std::shared_ptr<StoredRun> run);
   void add_result(TaskResult& result);
   // Adds the member's speed and its offers to the report, after its last task. Thin rounds omit it.
-  void complete_report(Duration busy_time, SpeedEstimate& speed);
+  // The lookahead took `lookahead_time` before the round began.
+  void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed);
+  // Returns steps of the next round that can run now, or none. Any of them may run, and their
+  // results must be in get_lookahead() before the next plan_round. Precondition: the report is
+  // complete.
+  RoundPlan plan_lookahead();
+  [[nodiscard]] Lookahead& get_lookahead() { return lookahead_; }
   // Takes the merged reports of all members. Throws CorruptDataError.
   void end_round(const wire::RoundSummary& summary);
 
@@ -51,6 +58,9 @@ class MemberTable {
   void release_steppers() { steppers_ = std::make_shared<StepperPool>(); }
 
  private:
+  [[nodiscard]] std::shared_ptr<RoundInput> create_round_input(bool is_recount) const;
+  void add_step_tasks(RoundPlan& plan, const RunTable& runs,
+                      const std::vector<PrefixInterval>& intervals, std::uint64_t max_load) const;
   void plan_step(RoundPlan& plan, const RunTable& runs);
   void plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
                       std::span<const PrefixInterval> lost_intervals);
@@ -64,6 +74,7 @@ class MemberTable {
   wire::SearchState state_;
   Layout layout_;
   RunTable runs_;  // Input of the next round.
+  Lookahead lookahead_;
   // The rest describes the current round.
   std::uint64_t load_ = 0;
   std::vector<PrefixInterval> kept_intervals_;  // Owned under both maps.

@@ -19,7 +19,7 @@ void store_local_run(Run run, RunRole role, const RoundInput& input, TaskResult&
 }
 
 void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult& result) {
-  if (owned.owner == input.slot) {
+  if (owned.owner == input.slot || input.is_lookahead) {
     store_local_run(std::move(owned.run), role, input, result);
     return;
   }
@@ -59,9 +59,7 @@ StepOutput run_step(const RoundInput& input, const StepTask& task) {
   return input.steppers->run_step(*input.context, step);
 }
 
-void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
-  StepOutput output = run_step(input, task);
-  task.runs = {};
+void record_output(const RoundInput& input, StepOutput output, TaskResult& result) {
   SumList& counters = *result.summary.mutable_counters();
   add_sum(counters, kGoalCounter, output.goal_count);
   add_sum(counters, kSuccessorCounter, output.successor_count);
@@ -84,18 +82,50 @@ void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
   route_runs(output.next_candidates, kCandidateRole);
   route_runs(output.next_accepted, kAcceptedRole);
   route_runs(output.admitted, kPreviousRole);
-  result.admitted_runs = result.local_runs[kPreviousRole];
   route_runs(output.goals, kGoalRole);
+}
+
+void route_to_owners(const RoundInput& input, const RunList& runs, RunRole role,
+                     TaskResult& result) {
+  const std::size_t key_word_count = input.context->space->get_key_word_count();
+  for (const auto& run : runs) {
+    for (OwnedRun& part : split_run(*run->load_run(), *input.output_map, key_word_count)) {
+      route_run(std::move(part), role, input, result);
+    }
+  }
+}
+
+void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
+  StepOutput output = run_step(input, task);
+  task.runs = {};
+  record_output(input, std::move(output), result);
+  result.admitted_runs = result.local_runs[kPreviousRole];
+}
+
+void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) {
+  result.summary = std::move(task.lookahead.summary);
+  if (!task.step.runs[kCandidateRole].empty()) {
+    record_probe("engine.complete_lookahead");
+    StepOutput output = run_step(input, task.step);
+    // The lookahead has reported these depths.
+    output.older_digest = {};
+    output.previous_digest = {};
+    // It can also have found the same successors, so the next round must check them.
+    std::ranges::move(std::exchange(output.next_accepted, {}),
+                      std::back_inserter(output.next_candidates));
+    record_output(input, std::move(output), result);
+  }
+  task.step.runs = {};
+  for (const RunRole role : kRunRoles) {
+    route_to_owners(input, std::exchange(task.lookahead.local_runs[role], {}), role, result);
+  }
+  task.lookahead = {};
+  result.admitted_runs = result.local_runs[kPreviousRole];
 }
 
 void execute(const RoundInput& input, const MigrationTask& task, TaskResult& result) {
   record_probe("engine.migrate_runs");
-  const std::size_t key_word_count = input.context->space->get_key_word_count();
-  for (const auto& run : task.runs) {
-    for (OwnedRun& part : split_run(*run->load_run(), *input.output_map, key_word_count)) {
-      route_run(std::move(part), task.role, input, result);
-    }
-  }
+  route_to_owners(input, task.runs, task.role, result);
 }
 
 void execute(const RoundInput& input, const SelectionTask& task, TaskResult& result) {

@@ -34,6 +34,14 @@ struct RoundInput {
   bool collects_goals = false;
   bool samples_neighbors = false;
   bool can_spill = true;
+  bool is_lookahead = false;  // All output stays local, because its owners are not yet known.
+};
+
+struct TaskResult {
+  RunTable local_runs;                  // Input of the next round.
+  RunList admitted_runs;                // Those of local_runs that hold StepOutput::admitted.
+  std::map<Slot, std::string> parcels;  // By destination.
+  wire::RoundSummary summary;
 };
 
 // Completes and expands the depth inside `intervals`.
@@ -41,6 +49,11 @@ struct StepTask {
   std::vector<PrefixInterval> intervals;
   // The runs that have a chunk between the intervals' ends. The last task to read one frees it.
   RunTable runs;
+};
+// Adds the late candidates to a step that ran ahead of its round, and routes the output of both.
+struct CompletionTask {
+  StepTask step;
+  TaskResult lookahead;
 };
 // Sends the keys of `runs` to their new owners, who read them in `role`.
 struct MigrationTask {
@@ -55,14 +68,7 @@ struct SelectionTask {
 struct LoadTask {
   std::shared_ptr<const Shard> shard;
 };
-using RoundTask = std::variant<StepTask, MigrationTask, SelectionTask, LoadTask>;
-
-struct TaskResult {
-  RunTable local_runs;                  // Input of the next round.
-  RunList admitted_runs;                // Those of local_runs that hold StepOutput::admitted.
-  std::map<Slot, std::string> parcels;  // By destination.
-  wire::RoundSummary summary;
-};
+using RoundTask = std::variant<StepTask, CompletionTask, MigrationTask, SelectionTask, LoadTask>;
 
 // Returns one task per list of intervals. Precondition: the lists are ascending and disjoint.
 std::vector<StepTask> create_step_tasks(const RunTable& runs,

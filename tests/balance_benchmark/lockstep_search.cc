@@ -107,7 +107,7 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
   const auto load = static_cast<double>(compute_total_load(report.read_digests()));
   const Duration busy_time(
       static_cast<Duration::rep>(load * kNanosecondsPerLoad * member.slowdown));
-  measure_time(record.balancing_time, [&] { table.complete_report(busy_time, member.speed); });
+  measure_time(record.balancing_time, [&] { table.complete_report(busy_time, {}, member.speed); });
 }
 
 void LockstepSearch::deliver_parcels(Slot source, MemberRound& record) {

@@ -29,6 +29,8 @@ SearchTuning draw_tuning(Random& random) {
   tuning.max_waiting_frontier = draw_log_uniform(random, 1, 1000);
   tuning.min_task_key_count = draw_log_uniform(random, 4, 500);
   tuning.max_task_key_count = tuning.min_task_key_count * draw_log_uniform(random, 1, 16);
+  tuning.min_lookahead_key_count = draw_log_uniform(random, 1, 20);
+  tuning.lookahead_step_count = draw_log_uniform(random, 1, 4);
   tuning.imbalance_tolerance_percent = draw_log_uniform(random, 1, 50);
   tuning.segments_per_member = draw_log_uniform(random, 2, 8);
   tuning.max_ranges_per_member = draw_log_uniform(random, 3, 40);
