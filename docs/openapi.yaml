@@ -595,6 +595,9 @@ components:
               exchange_seconds: {type: number}
               waiting_seconds: {type: number}
               checkpoint_seconds: {type: number}
+              lookahead_seconds:
+                type: number
+                description: Search for this depth that ran while the nodes waited for the previous one.
               slowest_node_id: {type: integer}
               bytes_sent: {type: integer}
     Cluster:

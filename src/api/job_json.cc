@@ -40,6 +40,7 @@ Json encode_timing(const DepthTiming& timing) {
           {"search_seconds", timing.search_seconds},
           {"exchange_seconds", timing.exchange_seconds},
           {"waiting_seconds", timing.waiting_seconds},
+          {"lookahead_seconds", timing.lookahead_seconds},
           {"checkpoint_seconds", timing.checkpoint_seconds},
           {"slowest_node_id", timing.slowest_node_id},
           {"bytes_sent", timing.bytes_sent}};

@@ -60,6 +60,7 @@ Record index_record(const stored::JobRecord& fields, std::string bytes) {
   APPLY(elapsed_seconds)            \
   APPLY(search_seconds)             \
   APPLY(checkpoint_seconds)         \
+  APPLY(lookahead_seconds)          \
   APPLY(exchange_seconds)           \
   APPLY(waiting_seconds)            \
   APPLY(slowest_node_id)            \

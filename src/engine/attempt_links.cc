@@ -13,6 +13,7 @@ namespace {
 
 // An overloaded peer is slow to acknowledge. It may be silent for this many mean delays longer.
 constexpr int kSilentDelayFactor = 20;
+constexpr Duration kMaxExtraSilence = std::chrono::seconds(2);
 
 bool needs_credit(FrameKind kind) {
   return kind == FrameKind::kParcels || kind == FrameKind::kEndMarker;
@@ -160,6 +161,10 @@ void AttemptLinks::grant_credit(NodeId peer, std::uint64_t byte_count) {
   }
 }
 
+Duration AttemptLinks::get_mean_delay(NodeId peer) const {
+  return links_.at(peer).hedge_buffer.get_mean_delay();
+}
+
 std::uint64_t AttemptLinks::get_queued_bytes(NodeId peer) const {
   return links_.at(peer).queued_bytes;
 }
@@ -173,7 +178,8 @@ std::optional<wire::Failure> AttemptLinks::handle_tick() {
   for (auto& [peer, link] : links_) {
     link.silent_tick_count = link.is_awaited() ? link.silent_tick_count + 1 : 0;
     const auto extra_tick_count =
-        kSilentDelayFactor * link.hedge_buffer.get_mean_delay() / node_.tuning.tick_interval;
+        std::min(kSilentDelayFactor * link.hedge_buffer.get_mean_delay(), kMaxExtraSilence) /
+        node_.tuning.tick_interval;
     if (link.silent_tick_count > node_.tuning.max_silent_tick_count + extra_tick_count) {
       record_probe("engine.silent_peer");
       return suspect_peer(peer, "no answer to a ping");

@@ -36,6 +36,8 @@ class AttemptLinks {
   // Lets `peer` send `byte_count` more payload bytes.
   void grant_credit(NodeId peer, std::uint64_t byte_count);
 
+  // Returns the mean time until `peer` acknowledges a frame.
+  [[nodiscard]] Duration get_mean_delay(NodeId peer) const;
   [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const;
   [[nodiscard]] std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] bool has_queued_frames() const { return queued_frame_count_ > 0; }

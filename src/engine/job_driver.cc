@@ -276,11 +276,16 @@ wire::RoundSummary JobDriver::take_directives() {
 bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::RoundSummary& summary,
                                  Duration elapsed) {
   const std::shared_ptr<JobDriver> self = shared_from_this();
-  state_ = state;
   width_ = std::max(summary.busy_microseconds_size(), 1);
   if (width_ > 1 && timeline_.size() < kMaxTimelineSize) {
-    timeline_.push_back(describe_depth(state, summary, elapsed));
+    timeline_.push_back(describe_depth(state_, summary, elapsed));
   }
+  retire_straggler(summary, elapsed);
+  if (state.retiring_slot() != state_.retiring_slot() && state.retiring_slot() != 0) {
+    spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
+                 state.members(static_cast<int>(state.retiring_slot())).node_id());
+  }
+  state_ = state;
   if (state.progress() > max_progress_) {
     max_progress_ = state.progress();
     failed_attempt_count_ = 0;
@@ -313,6 +318,19 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   if (turn_ == Turn::kGranted || frontier_size < tuning_.max_waiting_frontier) return true;
   wait_for_turn([this] { attempt_->member->resume(); });
   return false;
+}
+
+void JobDriver::retire_straggler(const wire::RoundSummary& summary, Duration elapsed) {
+  for (const auto& [node_id, duration] :
+       attempt_->straggler_detector.add_round(state_, summary, elapsed)) {
+    if (node_id != environment_.node_id) {
+      if (duration >= tuning_.straggler_timeout) attempt_->directives.add_retired_node_ids(node_id);
+    } else if (duration >= tuning_.driver_straggler_timeout) {
+      spdlog::info("job {}: this node delays every depth, and hands the job over", request_.job_id);
+      attempt_->straggler_detector = {};
+      resign_job();
+    }
+  }
 }
 
 void JobDriver::start_trace() {
@@ -360,7 +378,10 @@ void JobDriver::resign_if_faulty(const wire::Failure& failure) {
   if (failure.cause() != wire::FAILURE_CAUSE_LINK || link_ends.erase(environment_.node_id) == 0)
     return;
   lost_peer_ids_.merge(link_ends);
-  if (lost_peer_ids_.size() < kLostPeerCountToResign) return;
+  if (lost_peer_ids_.size() >= kLostPeerCountToResign) resign_job();
+}
+
+void JobDriver::resign_job() {
   host_.replace_driver(request_.job_id, environment_.node_id,
                        attempt_->invite_call.invite().attempt_id());
 }

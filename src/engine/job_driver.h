@@ -12,6 +12,7 @@
 #include "engine/search_node.h"
 #include "engine/search_service.h"
 #include "engine/solution_tracer.h"
+#include "engine/straggler_detector.h"
 
 namespace neroli {
 
@@ -39,6 +40,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::shared_ptr<SolutionTracer> tracer;
     std::set<NodeId> member_ids;
     wire::RoundSummary directives;
+    StragglerDetector straggler_detector;
     std::uint64_t checkpoint_id = 0;  // The checkpoint that it resumed from.
     std::function<void()> continue_on_turn;
     TimePoint next_invite_time;
@@ -69,7 +71,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::vector<wire::MemberId> enroll_members(const GatherReplies& replies);
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
   [[nodiscard]] bool is_checkpoint_due() const;
+  void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
   void start_trace();
+  void resign_job();
   void resign_if_faulty(const wire::Failure& failure);
   void handle_disk_failure(const wire::Failure& failure);
   void schedule_recovery(Duration delay);

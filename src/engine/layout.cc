@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/probe.h"
 #include "engine/offer_assignment.h"
+#include "engine/round_summary.h"
 #include "engine/round_width.h"
 
 namespace neroli {
@@ -123,19 +124,14 @@ std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
                                                  const wire::RoundSummary& summary,
                                                  const LayoutInput& input,
                                                  const SearchTuning& tuning) {
-  std::vector<std::uint64_t> speeds(summary.worker_speeds().begin(), summary.worker_speeds().end());
-  std::erase(speeds, 0);
-  if (speeds.empty()) speeds.push_back(1);
-  const auto median = speeds.begin() + std::ssize(speeds) / 2;
-  std::ranges::nth_element(speeds, median);
-
-  std::vector<std::uint64_t> capacities(width, *median * input.thread_count);
+  const std::uint64_t median = find_median(summary.worker_speeds());
+  std::vector<std::uint64_t> capacities(width, median * input.thread_count);
   for (int slot = 0; slot < std::min(summary.worker_speeds_size(), static_cast<int>(width));
        ++slot) {
     const std::uint64_t speed =
-        summary.worker_speeds(slot) == 0 ? *median : summary.worker_speeds(slot);
+        summary.worker_speeds(slot) == 0 ? median : summary.worker_speeds(slot);
     capacities[slot] =
-        std::min(speed, *median * tuning.max_speed_percent / 100) * summary.worker_counts(slot);
+        std::min(speed, median * tuning.max_speed_percent / 100) * summary.worker_counts(slot);
   }
   if (input.is_driver_diskless && width > 1) capacities[0] = 0;
 

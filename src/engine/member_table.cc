@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "engine/load_profile.h"
+#include "engine/member_retirement.h"
 #include "engine/range_offers.h"
 #include "engine/round_summary.h"
 #include "engine/search_state.h"
@@ -241,11 +242,12 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
       .frontier_size = std::max(get_frontier_size(state_),
                                 get_digest(state_.expected_digests(), kAcceptedRole).count),
       .bytes_per_member = estimate_bytes_per_member(summary, layout_.input_width),
-      .member_count = static_cast<std::size_t>(state_.members_size()),
+      .member_count = count_usable_members(state_),
       .node_count = context_->node.node_count,
       .thread_count = state_.thread_count(),
       .is_driver_diskless = state_.is_driver_diskless()};
   layout_ = advance_layout(layout_, summary, input, context_->node.tuning);
+  slot_ = advance_retirement(summary, state_, layout_, slot_);
   report_.Clear();
   admitted_runs_.clear();
 }

@@ -46,7 +46,18 @@ void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_s
   links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_parcels, {})});
 }
 
-void RoundExchange::send_report(wire::RoundSummary report) { summary_ = std::move(report); }
+void RoundExchange::send_report(wire::RoundSummary report) {
+  if (!peers_.empty()) {
+    Duration delay = Duration::max();
+    for (const auto& [slot, peer] : peers_) {
+      delay = std::min(delay, links_.get_mean_delay(peer.node_id));
+    }
+    // An acknowledgement can take one interval on any link, which the ticks do not resolve.
+    delay = std::max(delay, node_.tuning.acknowledgement_interval);
+    report.add_link_milliseconds(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
+  }
+  summary_ = std::move(report);
+}
 
 void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
   const auto sender_slot = slots_by_node_.find(sender);

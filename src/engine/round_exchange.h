@@ -28,6 +28,7 @@ class RoundExchange {
 
   // Precondition: send_report has not been called.
   void send_parcels(Slot destination, std::string_view parcels);
+  // Adds the delay of this member's links to `report`.
   void send_report(wire::RoundSummary report);
 
   // Takes a kParcels or kEndMarker frame of this round. Throws CorruptDataError.

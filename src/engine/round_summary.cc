@@ -33,11 +33,21 @@ void append_interval(wire::IntervalList& list, const PrefixInterval& interval,
   list.add_values(value);
 }
 
+std::uint64_t find_median(const google::protobuf::RepeatedField<std::uint32_t>& values) {
+  std::vector<std::uint32_t> measured(values.begin(), values.end());
+  std::erase(measured, 0);
+  if (measured.empty()) return 1;
+  const auto median = measured.begin() + std::ssize(measured) / 2;
+  std::ranges::nth_element(measured, median);
+  return *median;
+}
+
 void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later) {
   add_sums(*summary.mutable_counters(), later.counters());
   add_sums(*summary.mutable_read_digests(), later.read_digests());
   add_sums(*summary.mutable_written_digests(), later.written_digests());
   summary.set_peak_memory_bytes(std::max(summary.peak_memory_bytes(), later.peak_memory_bytes()));
+  summary.mutable_link_milliseconds()->MergeFrom(later.link_milliseconds());
   summary.mutable_retained_shares()->MergeFrom(later.retained_shares());
   summary.mutable_worker_speeds()->MergeFrom(later.worker_speeds());
   summary.mutable_worker_counts()->MergeFrom(later.worker_counts());
@@ -48,6 +58,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_selected_keys()->MergeFrom(later.selected_keys());
   summary.mutable_added_members()->MergeFrom(later.added_members());
   summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
+  summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
   summary.set_requests_checkpoint(summary.requests_checkpoint() || later.requests_checkpoint());
 }
 

@@ -42,6 +42,9 @@ void add_digest(SumList& digests, RunRole role, const KeyDigest& digest);
 
 void append_interval(wire::IntervalList& list, const PrefixInterval& interval, std::uint32_t value);
 
+// Ignores zeros, which mean "not measured". Returns 1 if there is no other value.
+std::uint64_t find_median(const google::protobuf::RepeatedField<std::uint32_t>& values);
+
 // Merges the report of later slots into `summary`.
 void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later);
 

@@ -41,13 +41,15 @@ DepthTiming describe_depth(const wire::SearchState& state, const wire::RoundSumm
   const auto& busy_times = summary.busy_microseconds();
   const auto slowest = std::max_element(busy_times.begin(), busy_times.end());
   DepthTiming timing;
-  timing.depth = state.depth() - std::min<std::uint64_t>(state.depth(), 1);
+  timing.depth = state.depth();
   timing.node_count = busy_times.size();
   timing.elapsed_seconds = std::chrono::duration<double>(elapsed).count();
   timing.search_seconds = convert_to_seconds(
       std::accumulate(busy_times.begin(), busy_times.end(), std::uint64_t{0}) / timing.node_count);
   timing.checkpoint_seconds =
       convert_to_seconds(get_sum(summary.counters(), kSaveMicrosecondCounter) / timing.node_count);
+  timing.lookahead_seconds = convert_to_seconds(
+      get_sum(summary.counters(), kLookaheadMicrosecondCounter) / timing.node_count);
   timing.waiting_seconds = convert_to_seconds(*slowest) - timing.search_seconds;
   timing.exchange_seconds = std::max(0.0, timing.elapsed_seconds - convert_to_seconds(*slowest));
   timing.slowest_node_id = state.members(static_cast<int>(slowest - busy_times.begin())).node_id();

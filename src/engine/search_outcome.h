@@ -8,6 +8,7 @@
 
 namespace neroli {
 
+// `state` is the one with which the round began.
 // Precondition: `summary` has a busy time for at least one member.
 DepthTiming describe_depth(const wire::SearchState& state, const wire::RoundSummary& summary,
                            Duration elapsed);

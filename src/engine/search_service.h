@@ -36,6 +36,7 @@ struct DepthTiming {
   double waiting_seconds = 0;   // For the slowest node.
   NodeId slowest_node_id = 0;
   std::uint64_t bytes_sent = 0;
+  double lookahead_seconds = 0;  // Search for this depth that overlapped the previous one.
 };
 
 struct SearchStatistics {

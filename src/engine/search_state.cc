@@ -149,6 +149,7 @@ wire::SearchState create_resumed_state(wire::SearchState manifest) {
   state.set_saves_trace_layer(false);
   state.set_saves_checkpoint(false);
   state.clear_members();
+  state.clear_retiring_slot();
   return state;
 }
 

@@ -63,6 +63,10 @@ struct SearchTuning {
   // later if that peer has been slow to acknowledge.
   Duration tick_interval = std::chrono::milliseconds(100);
   std::uint32_t max_silent_tick_count = 10;
+  // A member that delays every round for this long leaves the attempt.
+  Duration straggler_timeout = std::chrono::milliseconds(500);
+  // The driver can leave only through a recovery, which costs more.
+  Duration driver_straggler_timeout = std::chrono::seconds(3);
   Duration gather_timeout = std::chrono::seconds(3);
   // A suspected node stays out for this long, doubled with each further suspicion.
   Duration min_exclusion = std::chrono::seconds(4);

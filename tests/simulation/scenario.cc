@@ -46,6 +46,7 @@ SearchTuning draw_tuning(Random& random) {
   tuning.acknowledgement_interval = draw_log_uniform(random, 200us, 10ms);
   tuning.min_hedge_timeout = draw_log_uniform(random, 10us, 20ms);
   tuning.tick_interval = random.draw_duration(100ms, 250ms);
+  tuning.straggler_timeout = draw_log_uniform(random, 1ms, 500ms);
   tuning.min_exclusion = draw_log_uniform(random, 100ms, 4s);
   if (random.draw_boolean(0.3)) tuning.run_memory_bytes = draw_log_uniform(random, 1, 20'000);
   if (random.draw_boolean(0.3)) tuning.trace_memory_bytes = draw_log_uniform(random, 3000, 30'000);
