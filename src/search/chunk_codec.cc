@@ -23,6 +23,8 @@ namespace neroli::HWY_NAMESPACE {
 // Values are processed in groups that share one byte of a bitmap.
 constexpr std::size_t kGroupSize = 8;
 constexpr std::size_t kMaxPlaneCount = sizeof(KeyWord);
+// The decoder handles this many groups at once, and may read and write past the last value.
+constexpr std::size_t kUnrollCount = 2;
 using ValueArray = std::array<KeyWord, kMaxChunkWordCount + (2 * kGroupSize)>;
 
 constexpr std::size_t count_groups(std::size_t value_count) {
@@ -91,11 +93,12 @@ template <bool kHasBytes>
 HWY_INLINE void decode_plane(Plane plane, const KeyWord* remainders, const auto& consume) {
   const std::size_t group_count = count_groups(plane.count);
   const std::uint8_t* bytes = plane.bitmap + group_count;
-  for (std::size_t group = 0; group < group_count; ++group) {
-    const unsigned group_bits = plane.bitmap[group];
-    for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
-      const unsigned bits = (group_bits >> lane) & ((1U << kWordLaneCount) - 1);
-      const std::size_t index = (group * kGroupSize) + lane;
+  for (std::size_t first_group = 0; first_group < group_count; first_group += kUnrollCount) {
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kUnrollCount * kGroupSize; lane += kWordLaneCount) {
+      const unsigned bits =
+          (plane.bitmap[first_group + (lane / kGroupSize)] >> (lane % kGroupSize)) & kAllLaneBits;
+      const std::size_t index = (first_group * kGroupSize) + lane;
       auto words = load_expanded(remainders, static_cast<std::uint8_t>(bits));
       remainders += std::popcount(bits);
       if constexpr (kHasBytes) words = hn::Or(hn::ShiftLeft<8>(words), load_bytes(bytes + index));
@@ -115,22 +118,26 @@ HWY_INLINE std::size_t count_remainders(Plane plane) {
   return count;
 }
 
-template <std::size_t kDistance = 1>
+// In each group of 2 * kHalf lanes, adds the last sum of the lower half to the upper half.
+template <std::size_t kHalf = 1>
 HWY_INLINE hn::Vec<WordTag> compute_prefix_sums(hn::Vec<WordTag> words) {
-  if constexpr (kDistance >= kWordLaneCount) {
+  const WordTag tag;
+  if constexpr (kHalf >= kWordLaneCount) {
     return words;
+#if HWY_TARGET != HWY_SCALAR
+  } else if constexpr (kHalf == 1) {
+    return compute_prefix_sums<2>(hn::Add(words, hn::ShiftLeftLanes<1>(tag, words)));
+#endif
   } else {
-    const WordTag tag;
-    const auto indexes = hn::And(hn::Sub(hn::Iota(tag, 0), hn::Set(tag, kDistance)),
-                                 hn::Set(tag, kWordLaneCount - 1));
-    const auto shifted = hn::TableLookupLanes(words, hn::IndicesFromVec(tag, indexes));
-    return compute_prefix_sums<2 * kDistance>(
-        hn::Add(words, hn::IfThenElseZero(hn::Not(hn::FirstN(tag, kDistance)), shifted)));
+    const auto sums = shuffle_lanes(words, hn::Zero(tag), [](std::size_t lane) {
+      return (lane & kHalf) != 0 ? (lane & ~(kHalf - 1)) - 1 : kWordLaneCount + lane;
+    });
+    return compute_prefix_sums<2 * kHalf>(hn::Add(words, sums));
   }
 }
 
 // Returns false if the planes do not fill `payload` exactly. Precondition: 16 readable bytes follow
-// `payload`, 8 writable words follow `keys`, and keys.size() <= kMaxChunkWordCount.
+// `payload`, 16 writable words follow `keys`, and keys.size() <= kMaxChunkWordCount.
 bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
                     std::size_t key_word_count, std::span<KeyWord> keys) {
   const WordTag tag;
@@ -174,12 +181,11 @@ bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
   }
   keys[0] = first_prefix;
   if (plane_count == 0) return true;
-  const auto last_lane = hn::IndicesFromVec(tag, hn::Set(tag, kWordLaneCount - 1));
   auto base = hn::Set(tag, first_prefix);
   decode_plane<true>(planes[0], values[1].data(), [&](std::size_t index, auto gaps) HWY_ATTR {
     const auto sums = compute_prefix_sums(gaps);
     hn::StoreU(hn::Add(base, sums), tag, keys.data() + 1 + index);
-    base = hn::Add(base, hn::TableLookupLanes(sums, last_lane));
+    base = hn::Add(base, permute_lanes(sums, [](std::size_t) { return kWordLaneCount - 1; }));
   });
   return true;
 }
@@ -230,6 +236,11 @@ void decode_chunk(const RunSlice& slice, const Chunk& chunk, std::size_t key_wor
     throw_corrupt_chunk(chunk, "key_count or payload_size is out of range");
   }
   const auto* payload = reinterpret_cast<const std::uint8_t*>(slice.payload.data()) + offset;
+  // The next chunk is likely to be in main memory.
+  const std::size_t prefetch_end = std::min(offset + (2 * size) + 64, slice.payload.size());
+  for (std::size_t next = offset + size; next < prefetch_end; next += 64) {
+    __builtin_prefetch(&slice.payload[next]);
+  }
   std::array<std::uint8_t, kChunkBufferSize + kPayloadPaddingSize> padded_payload;
   if (offset + size + kPayloadPaddingSize > slice.payload.size()) {
     std::fill_n(std::copy_n(payload, size, padded_payload.begin()), kPayloadPaddingSize, 0);

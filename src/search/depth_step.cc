@@ -1,13 +1,16 @@
 #include "search/depth_step.h"
 
 #include <algorithm>
-#include <initializer_list>
+#include <bit>
+#include <iterator>
 #include <utility>
 
 #include "search/block_plan.h"
-#include "search/block_table.h"
+#include "search/duplicate_filter.h"
 #include "search/key_array.h"
 #include "search/key_buffer.h"
+#include "search/key_difference.h"
+#include "search/key_segments.h"
 #include "search/key_sorter.h"
 #include "search/run_writer.h"
 #include "search/slice_reader.h"
@@ -17,8 +20,14 @@ namespace {
 
 constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
 
-// Input keys of a block whose table fills about two thirds of a 1 MiB cache.
-constexpr std::size_t kBlockWordCount = 32 << 10;
+// Input keys of a block. journal/block-table.md has the measurements of these sizes.
+constexpr std::size_t kBlockWordCount = 48 << 10;
+constexpr std::size_t kMaxFilterWordCount = 32 << 10;
+// The filter receives the known positions this far ahead of the expansion.
+constexpr std::size_t kLookaheadKeyCount = 256;
+// The granularity at which segments are interleaved.
+constexpr std::size_t kLoadKeyCount = 64;
+constexpr std::size_t kExpandKeyCount = 16;
 // Cross-block successors per sort. Each sort adds a run per owner that later tasks must read.
 constexpr std::size_t kRemoteWordLimit = 256 << 10;
 // An upper estimate of all scratch memory per input word of a block.
@@ -36,8 +45,8 @@ class BlockStepper final : public DepthStepper {
         generator_(space_->create_move_generator()),
         key_word_count_(space_->get_key_word_count()),
         is_bipartite_(space_->is_bipartite()),
-        block_key_count_(std::min(kBlockWordCount * (is_bipartite_ ? 2 : 1),
-                                  scratch_byte_limit / kScratchBytesPerWord) /
+        batch_size_(generator_->get_max_batch_size() * key_word_count_),
+        block_key_count_(std::min(kBlockWordCount, scratch_byte_limit / kScratchBytesPerWord) /
                          key_word_count_),
         remote_word_limit_(std::min(kRemoteWordLimit, scratch_byte_limit / kScratchBytesPerWord)) {}
 
@@ -49,8 +58,7 @@ class BlockStepper final : public DepthStepper {
     candidate_reader_.open_slices(input.candidates);
     remote_keys_.clear();
     for (const PrefixInterval& block : plan_blocks(input, block_key_count_)) {
-      read_block(block, task.output);
-      complete_block(task);
+      complete_block(block, task);
       expand_block(block, task);
     }
     flush_remote_keys(task);
@@ -82,75 +90,105 @@ class BlockStepper final : public DepthStepper {
     RunWriter accepted_writer;
     RunWriter candidate_writer;
     RunWriter goal_writer;
+    bool has_filter = false;
   };
 
-  void read_block(PrefixInterval block, StepOutput& output) {
-    older_keys_.clear();
-    previous_keys_.clear();
-    current_keys_.clear();
-    candidate_keys_.clear();
-    output.older_digest += older_reader_.read_keys(block, older_keys_);
-    output.previous_digest += previous_reader_.read_keys(block, previous_keys_);
-    generator_->set_previous_depth(previous_keys_.get_words());
-    output.accepted_digest += accepted_reader_.read_keys(block, current_keys_);
-    output.candidate_digest += candidate_reader_.read_keys(block, candidate_keys_);
+  // Parity keeps candidates out of depth d - 1, and successors out of depth d.
+  [[nodiscard]] bool has_parity(const Task& task) const {
+    return is_bipartite_ && task.input.has_single_source;
   }
 
-  // Leaves the positions of depth d in current_keys_, and in the table every known position that
-  // can be one of their successors.
-  void complete_block(Task& task) {
-    const bool has_candidates = candidate_keys_.get_size() > 0;
-    if (is_bipartite_ && task.input.has_single_source) {
-      // Parity keeps candidates out of depth d - 1 and successors out of depth d, so two tables of
-      // half the size suffice.
-      if (has_candidates) {
-        load_table({&older_keys_, &current_keys_}, candidate_keys_.get_size() / 4);
-        admit_candidates(task);
-      }
-      load_table({&previous_keys_}, current_keys_.get_size() * 5 / 4);
-    } else if (has_candidates) {
-      load_table({&older_keys_, &previous_keys_, &current_keys_},
-                 std::max(current_keys_.get_size(), candidate_keys_.get_size() / 4));
-      admit_candidates(task);
-    } else {
-      load_table({&previous_keys_, &current_keys_}, current_keys_.get_size() * 5 / 4);
-    }
+  // Reads the block. Leaves its positions of depth d in current_segments_, and in known_segments_
+  // every known position that can be one of their successors.
+  void complete_block(PrefixInterval block, Task& task) {
+    task.output.candidate_digest += candidate_reader_.read_keys(block, candidates_);
+    std::span<KeyWord> keys = candidates_.buffer.get_words();
+    if (candidates_.segments.size() > 1) keys = sorter_.sort_unique_keys(keys);
+    // Depth d - 2 borrows the memory of depth d - 1, which is then already in the cache.
+    task.output.older_digest += older_reader_.read_keys(block, previous_);
+    keys = subtractor_.subtract_keys(keys, previous_.segments);
+    task.output.accepted_digest += accepted_reader_.read_keys(block, accepted_);
+    keys = subtractor_.subtract_keys(keys, accepted_.segments);
+    task.output.previous_digest += previous_reader_.read_keys(block, previous_);
+    if (!has_parity(task)) keys = subtractor_.subtract_keys(keys, previous_.segments);
+    task.admitted_writer.append_keys(keys);
+
+    current_segments_ = accepted_.segments;
+    if (!keys.empty()) current_segments_.emplace_back(keys);
+    known_segments_ = previous_.segments;
+    if (!has_parity(task))
+      std::ranges::copy(current_segments_, std::back_inserter(known_segments_));
   }
 
-  void load_table(std::initializer_list<const KeyBuffer*> buffers,
-                  std::size_t expected_new_word_count) {
-    std::size_t word_count = expected_new_word_count;
-    for (const KeyBuffer* buffer : buffers) word_count += buffer->get_size();
-    table_.reset_keys(word_count / key_word_count_);
-    for (const KeyBuffer* buffer : buffers) table_.load_keys(buffer->get_words());
-  }
-
-  void admit_candidates(Task& task) {
-    const std::size_t accepted_size = current_keys_.get_size();
-    table_.insert_keys(candidate_keys_.get_words(), current_keys_);
-    const auto admitted_keys =
-        sorter_.sort_unique_keys(current_keys_.get_words().subspan(accepted_size));
-    current_keys_.truncate_words(accepted_size + admitted_keys.size());
-    task.admitted_writer.append_keys(admitted_keys);
-  }
-
+  // Most successors are near their parent in key order. So depth d is expanded in nearly ascending
+  // order, and the filter receives each known position shortly before its neighbors are expanded.
   void expand_block(PrefixInterval block, Task& task) {
+    if (current_segments_.empty()) return;
+    if (!std::exchange(task.has_filter, true)) reset_filter(task.input);
+    generator_->set_previous_depth(previous_.buffer.get_words());
     next_keys_.clear();
     goal_keys_.clear();
-    const std::size_t batch_word_count = generator_->get_max_batch_size() * key_word_count_;
-    for (std::span<const KeyWord> keys = current_keys_.get_words(); !keys.empty();) {
-      const auto batch = keys.first(std::min(keys.size(), batch_word_count));
-      keys = keys.subspan(batch.size());
-      const auto [successors, goal_keys] = generator_->expand_keys(batch);
-      task.output.expanded_count += batch.size() / key_word_count_;
-      task.output.successor_count += successors.size() / key_word_count_;
-      goal_keys_.append_words(goal_keys);
-      table_.insert_keys(partition_keys(successors, key_word_count_, block, remote_keys_),
-                         next_keys_);
-      if (remote_keys_.get_size() >= remote_word_limit_) flush_remote_keys(task);
+    batch_keys_.clear();
+    next_word_limit_ = remote_word_limit_;
+    unloaded_segments_ = known_segments_;
+    while (!current_segments_.empty()) {
+      const auto find_bound = [&](std::size_t lookahead_key_count) {
+        const std::size_t free_size = batch_size_ - batch_keys_.get_size();
+        return find_least_key_at(current_segments_,
+                                 free_size + (lookahead_key_count * key_word_count_),
+                                 key_word_count_);
+      };
+      take_keys_below(unloaded_segments_, find_bound(kLookaheadKeyCount), kLoadKeyCount,
+                      key_word_count_, [&](auto keys) { filter_.load_keys(keys); });
+      take_keys_below(current_segments_, find_bound(0), kExpandKeyCount, key_word_count_,
+                      [&](auto keys) { add_parents(keys, block, task); });
     }
-    task.accepted_writer.append_keys(sorter_.sort_unique_keys(next_keys_.get_words()));
+    if (batch_keys_.get_size() > 0) expand_batch(block, task);
+    const auto keys = sorter_.sort_unique_keys(next_keys_.get_words());
+    task.accepted_writer.append_keys(subtractor_.subtract_keys(keys, known_segments_));
     record_goals(task);
+  }
+
+  // For the rest of the task, the filter has only keys that are known or already in the output.
+  void reset_filter(const StepInput& input) {
+    std::size_t key_count = 1;
+    for (const auto* slices : {&input.accepted, &input.candidates}) {
+      for (const RunSlice& slice : *slices) {
+        for (const Chunk& chunk : slice.chunks) key_count += chunk.key_count;
+      }
+    }
+    filter_.reset_keys(
+        current_segments_.front().first(key_word_count_),
+        std::bit_floor(std::min(32 * key_count, kMaxFilterWordCount / key_word_count_)));
+  }
+
+  // Expands every full batch.
+  void add_parents(std::span<const KeyWord> keys, PrefixInterval block, Task& task) {
+    while (!keys.empty()) {
+      const auto part = keys.first(std::min(keys.size(), batch_size_ - batch_keys_.get_size()));
+      keys = keys.subspan(part.size());
+      batch_keys_.append_words(part);
+      if (batch_keys_.get_size() == batch_size_) expand_batch(block, task);
+    }
+  }
+
+  void expand_batch(PrefixInterval block, Task& task) {
+    const auto [successors, goal_keys] = generator_->expand_keys(batch_keys_.get_words());
+    task.output.expanded_count += batch_keys_.get_size() / key_word_count_;
+    batch_keys_.clear();
+    task.output.successor_count += successors.size() / key_word_count_;
+    goal_keys_.append_words(goal_keys);
+    const std::size_t initial_size = next_keys_.get_size();
+    filter_.filter_keys(successors, next_keys_);
+    const auto inside_keys = partition_keys(next_keys_.get_words().subspan(initial_size),
+                                            key_word_count_, block, remote_keys_);
+    next_keys_.truncate_words(initial_size + inside_keys.size());
+    if (remote_keys_.get_size() >= remote_word_limit_) flush_remote_keys(task);
+    if (next_keys_.get_size() >= next_word_limit_) {
+      // The filter can pass any number of duplicates, which must not exhaust the scratch memory.
+      next_keys_.truncate_words(sorter_.sort_unique_keys(next_keys_.get_words()).size());
+      next_word_limit_ = std::max(next_word_limit_, 2 * next_keys_.get_size());
+    }
   }
 
   void flush_remote_keys(Task& task) {
@@ -175,18 +213,24 @@ class BlockStepper final : public DepthStepper {
   std::unique_ptr<MoveGenerator> generator_;
   std::size_t key_word_count_;
   bool is_bipartite_;
+  std::size_t batch_size_;  // In words.
   std::size_t block_key_count_;
   std::size_t remote_word_limit_;
   SliceReader older_reader_{key_word_count_};
   SliceReader previous_reader_{key_word_count_};
   SliceReader accepted_reader_{key_word_count_};
   SliceReader candidate_reader_{key_word_count_};
-  BlockTable table_{key_word_count_};
+  DuplicateFilter filter_{key_word_count_};
   KeySorter sorter_{key_word_count_};
-  KeyBuffer older_keys_;
-  KeyBuffer previous_keys_;
-  KeyBuffer candidate_keys_;
-  KeyBuffer current_keys_;
+  KeySubtractor subtractor_{key_word_count_};
+  KeySegments current_segments_;
+  KeySegments known_segments_;
+  KeySegments unloaded_segments_;
+  DecodedKeys previous_;
+  DecodedKeys accepted_;
+  DecodedKeys candidates_;
+  std::size_t next_word_limit_ = 0;
+  KeyBuffer batch_keys_;
   KeyBuffer next_keys_;
   KeyBuffer remote_keys_;
   KeyBuffer goal_keys_;

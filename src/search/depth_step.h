@@ -54,8 +54,9 @@ struct StepOutput {
 };
 
 // Completes one depth of the transposition table and expands it, in cache-sized blocks of adjacent
-// prefixes. A successor inside its parent's block is deduplicated at once; any other becomes a
-// candidate. Owns scratch memory, so only one thread may use it at a time.
+// prefixes. A new successor is accepted at once if it is inside its parent's block, and is
+// otherwise, or if it is already among the step's candidates, a candidate. Owns scratch memory, so
+// only one thread may use it at a time.
 class DepthStepper {
  public:
   virtual ~DepthStepper() = default;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <type_traits>
 
@@ -38,7 +39,38 @@ inline std::uint64_t hash_key(std::span<const KeyWord> key) {
 
 // Precondition: the two keys are the same or do not overlap.
 inline void copy_key(const KeyWord* source, std::size_t key_word_count, KeyWord* destination) {
-  for (std::size_t word = 0; word < key_word_count; ++word) destination[word] = source[word];
+  if (key_word_count % 2 != 0) destination[key_word_count - 1] = source[key_word_count - 1];
+  for (std::size_t word = 0; word + 2 <= key_word_count; word += 2) {
+    std::memmove(destination + word, source + word, 2 * sizeof(KeyWord));
+  }
+}
+
+// Has no branch if `key_word_count` is a constant.
+[[gnu::always_inline]] inline bool is_key_less(const KeyWord* left, const KeyWord* right,
+                                               std::size_t key_word_count) {
+  bool is_less = left[0] < right[0];
+  for (std::size_t word = 1; word < key_word_count; ++word) {
+    is_less = (left[word] < right[word]) | ((left[word] == right[word]) & is_less);
+  }
+  return is_less;
+}
+
+// Returns the number of words in the keys that are less than `bound`, in time logarithmic in the
+// result. Precondition: `keys` is ascending.
+[[gnu::always_inline]] inline std::size_t count_words_below(std::span<const KeyWord> keys,
+                                                            std::size_t key_word_count,
+                                                            const KeyWord* bound) {
+  const auto is_within_result = [&](std::size_t size) {
+    return size <= keys.size() && is_key_less(&keys[size - key_word_count], bound, key_word_count);
+  };
+  std::size_t size = 0;
+  std::size_t stride = key_word_count;
+  for (; is_within_result(size + stride); stride *= 2) size += stride;
+  while (stride > key_word_count) {
+    stride /= 2;
+    size += stride * static_cast<std::size_t>(is_within_result(size + stride));
+  }
+  return size;
 }
 
 KeyDigest compute_digest(std::span<const KeyWord> keys, std::size_t key_word_count);

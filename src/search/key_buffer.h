@@ -28,7 +28,7 @@ class KeyBuffer {
   void commit_words(std::size_t word_count) { size_ += word_count; }
 
   void append_words(std::span<const KeyWord> words) {
-    std::ranges::copy(words, reserve_words(words.size()));
+    std::copy(words.begin(), words.end(), reserve_words(words.size()));
     commit_words(words.size());
   }
 

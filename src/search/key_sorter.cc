@@ -1,92 +1,143 @@
+// Wide keys are sorted as single words that hold only the bits in which the keys differ.
+
 #include "search/key_sorter.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <numeric>
-#include <ranges>
+#include <type_traits>
+#include <vector>
 
 #include "search/key_array.h"
 #include "search/run.h"
 #include "search/word_sort.h"
 
-namespace neroli {
-namespace {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/key_sorter.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
-constexpr std::size_t kMaxComparisonSortSize = 8;
+#include "search/simd_boards-inl.h"
 
-// Each entry is the index of a key. Packs as many of the keys' most significant varying bits as fit
-// above the index, sorts those single words, and recurses on ties. Writes the distinct keys to
-// `output` and returns their end.
-KeyWord* sort_wide_keys(std::span<KeyWord> entries, std::span<const KeyWord> keys,
-                        auto key_word_count, SortScratch& scratch, KeyWord* output) {
-  const int index_bit_count = std::bit_width(keys.size() / key_word_count);
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+constexpr std::size_t kMaxInsertionSortSize = 12;
+// sort_unique_words is fastest for words of at most this many bits.
+constexpr int kPackedBitCount = 61;
+
+// Returns a key of zeros, which stays in registers if `word_count` is a constant.
+template <typename WordCount>
+HWY_INLINE auto create_zero_key(WordCount word_count) {
+  if constexpr (std::is_integral_v<WordCount>) {
+    return Key(word_count);
+  } else {
+    return std::array<KeyWord, WordCount::value>{};
+  }
+}
+
+// Sorts each key into the array at `output`, and returns the end of that array.
+HWY_INLINE KeyWord* sort_by_insertion(std::span<const KeyWord> keys, auto word_count,
+                                      KeyWord* output) {
+  KeyWord* end = output;
+  for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
+    const KeyWord* key = &keys[offset];
+    KeyWord* slot = end;
+    while (slot != output && is_key_less(key, slot - word_count, word_count)) slot -= word_count;
+    if (slot != output && !is_key_less(slot - word_count, key, word_count)) continue;
+    for (KeyWord* target = end; target != slot; target -= word_count) {
+      copy_key(target - word_count, word_count, target);
+    }
+    copy_key(key, word_count, slot);
+    end += word_count;
+  }
+  return end;
+}
+
+// Clears all but the `bit_count` most significant bits of `masks`.
+HWY_INLINE void keep_top_bits(auto& masks, int bit_count) {
+  for (std::size_t word = masks.size(); word-- > 0;) {
+    while (std::popcount(masks[word]) > bit_count) masks[word] &= masks[word] - 1;
+    bit_count -= std::popcount(masks[word]);
+  }
+}
+
+// Writes the distinct `keys`, ascending, to `output`, and returns their end. `spare` and `entries`
+// are scratch memory for as many keys and words. `output` may start at or before `keys`.
+KeyWord* sort_wide_keys(std::span<KeyWord> keys, auto word_count, KeyWord* spare, KeyWord* entries,
+                        SortScratch& scratch, KeyWord* output) {
+  const std::size_t key_count = keys.size() / word_count;
+  auto first_key = create_zero_key(word_count);
+  copy_key(keys.data(), word_count, first_key.data());
+  auto masks = create_zero_key(word_count);
+  for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
+    for (std::size_t word = 0; word < word_count; ++word) {
+      masks[word] |= keys[offset + word] ^ first_key[word];
+    }
+  }
+  int varying_bit_count = 0;
+  for (const KeyWord mask : masks) varying_bit_count += std::popcount(mask);
+  // If the varying bits do not fit, an entry has the most significant ones, then the key's index.
+  const int index_bit_count = varying_bit_count > kPackedBitCount ? std::bit_width(key_count) : 0;
   const KeyWord index_mask = (KeyWord{1} << index_bit_count) - 1;
-  const auto get_key = [&](KeyWord entry) {
-    return keys.subspan((entry & index_mask) * key_word_count, key_word_count);
-  };
+  keep_top_bits(masks, kPackedBitCount - index_bit_count);
+  for (std::size_t index = 0; index < key_count; ++index) {
+    KeyWord entry = 0;
+    for (std::size_t word = word_count; word-- > 0;) {
+      entry = (entry << std::popcount(masks[word])) |
+              extract_bits(keys[(index * word_count) + word], masks[word]);
+    }
+    entries[index] = (entry << index_bit_count) | (index & index_mask);
+  }
+  const auto sorted_entries = sort_unique_words({entries, key_count}, scratch);
 
-  if (entries.size() <= kMaxComparisonSortSize) {
-    const auto is_less = [&](KeyWord left, KeyWord right) {
-      return std::ranges::lexicographical_compare(std::views::reverse(get_key(left)),
-                                                  std::views::reverse(get_key(right)));
-    };
-    std::ranges::sort(entries, is_less);
-    for (std::size_t index = 0; index < entries.size(); ++index) {
-      if (index > 0 && !is_less(entries[index - 1], entries[index])) continue;
-      copy_key(get_key(entries[index]).data(), key_word_count, output);
-      output += key_word_count;
+  if (index_bit_count == 0) {
+    for (KeyWord entry : sorted_entries) {
+      for (std::size_t word = 0; word < word_count; ++word) {
+        *output++ = (first_key[word] & ~masks[word]) | deposit_bits(entry, masks[word]);
+        entry >>= std::popcount(masks[word]);
+      }
     }
     return output;
   }
-
-  int free_bit_count = 64 - index_bit_count;
-  bool has_unpacked_bits = false;
-  for (std::size_t word_index = key_word_count; word_index-- > 0 && !has_unpacked_bits;) {
-    const KeyWord first_word = get_key(entries[0])[word_index];
-    KeyWord varying_bits = 0;
-    for (const KeyWord entry : entries) varying_bits |= get_key(entry)[word_index] ^ first_word;
-    if (varying_bits == 0) continue;
-    const int end_bit = std::bit_width(varying_bits);
-    const int varying_bit_count = end_bit - std::countr_zero(varying_bits);
-    const int bit_count = std::min(varying_bit_count, free_bit_count);
-    has_unpacked_bits = bit_count < varying_bit_count;
-    free_bit_count -= bit_count;
-    if (bit_count == 0) break;
-    for (KeyWord& entry : entries) {
-      const KeyWord bits = get_key(entry)[word_index] << (64 - end_bit) >> (64 - bit_count);
-      entry |= bits << (index_bit_count + free_bit_count);
-    }
+  for (std::size_t index = 0; index < key_count; ++index) {
+    copy_key(&keys[(entries[index] & index_mask) * word_count], word_count,
+             spare + (index * word_count));
   }
-
-  sort_unique_words(entries, scratch);
-  for (std::size_t first = 0, end = 1; first < entries.size(); first = end++) {
-    while (end < entries.size() && (entries[end] ^ entries[first]) <= index_mask) ++end;
-    if (has_unpacked_bits && end - first > 1) {
-      const auto ties = entries.subspan(first, end - first);
-      for (KeyWord& entry : ties) entry &= index_mask;
-      output = sort_wide_keys(ties, keys, key_word_count, scratch, output);
-    } else {
-      copy_key(get_key(entries[first]).data(), key_word_count, output);
-      output += key_word_count;
+  for (std::size_t first = 0, end = 1; first < key_count; first = end++) {
+    while (end < key_count && (entries[end] ^ entries[first]) <= index_mask) ++end;
+    const std::span ties(spare + (first * word_count), (end - first) * word_count);
+    if (end - first <= kMaxInsertionSortSize) {
+      output = sort_by_insertion(ties, word_count, output);
+      continue;
     }
+    const std::span copies(output, std::ranges::copy(ties, output).out);
+    output = sort_wide_keys(copies, word_count, ties.data(), entries + first, scratch, output);
   }
   return output;
 }
 
-}  // namespace
+std::size_t sort_and_count_keys(std::span<KeyWord> keys, std::size_t key_word_count, KeyWord* spare,
+                                KeyWord* entries, SortScratch& scratch) {
+  return specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+    return sort_wide_keys(keys, word_count, spare, entries, scratch, keys.data()) - keys.data();
+  });
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neroli {
+
+HWY_EXPORT(sort_and_count_keys);
 
 std::span<KeyWord> KeySorter::sort_unique_keys(std::span<KeyWord> keys) {
   if (keys.size() <= key_word_count_) return keys;
   if (key_word_count_ == 1) return sort_unique_words(keys, scratch_);
-  const std::size_t key_count = keys.size() / key_word_count_;
-  const std::span<KeyWord> entries(entries_.reserve_words(key_count), key_count);
-  std::iota(entries.begin(), entries.end(), 0);
-  KeyWord* sorted_keys = sorted_keys_.reserve_words(keys.size());
-  const KeyWord* end = specialize_word_count(key_word_count_, [&](auto word_count) {
-    return sort_wide_keys(entries, keys, word_count, scratch_, sorted_keys);
-  });
-  std::copy_n(sorted_keys, end - sorted_keys, keys.begin());
-  return keys.first(end - sorted_keys);
+  return keys.first(HWY_DYNAMIC_DISPATCH(sort_and_count_keys)(
+      keys, key_word_count_, spare_keys_.reserve_words(keys.size()),
+      entries_.reserve_words(keys.size() / key_word_count_), scratch_));
 }
 
 std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys, std::size_t key_word_count) {
@@ -94,3 +145,4 @@ std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys, std::size_t key_wor
 }
 
 }  // namespace neroli
+#endif

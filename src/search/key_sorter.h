@@ -20,7 +20,7 @@ class KeySorter {
   std::size_t key_word_count_;
   SortScratch scratch_;
   KeyBuffer entries_;
-  KeyBuffer sorted_keys_;
+  KeyBuffer spare_keys_;
 };
 
 }  // namespace neroli

@@ -6,13 +6,15 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <map>
 #include <random>
 #include <set>
 
 #include "base/errors.h"
-#include "search/block_table.h"
+#include "search/duplicate_filter.h"
 #include "search/key_array.h"
+#include "search/key_difference.h"
 #include "search/run_writer.h"
 
 namespace neroli {
@@ -109,20 +111,69 @@ TEST_P(KeyPropertyTest, SortHandlesEveryNetworkShape) {
   }
 }
 
-TEST_P(KeyPropertyTest, TableReportsAbsentKeysWhateverItsSizeEstimate) {
+Words filter_keys(const Words& words, std::size_t key_word_count, std::size_t slot_count) {
+  DuplicateFilter filter(key_word_count);
+  filter.reset_keys(std::span(words).first(key_word_count), slot_count);
+  KeyBuffer passed_keys;
+  filter.filter_keys(words, passed_keys);
+  return {passed_keys.get_words().begin(), passed_keys.get_words().end()};
+}
+
+TEST_P(KeyPropertyTest, FilterPassesEveryNewKeyWhateverItsSize) {
   for_each_key_array(
       [&](const Words& words, const Words& sorted_words, std::size_t key_word_count) {
-        KeyBuffer keys;
-        keys.append_words(words);
-        BlockTable table(key_word_count);
-        table.reset_keys(random() % (words.size() * 2));
-        KeyBuffer new_keys;
-        table.insert_keys(keys.get_words(), new_keys);
-        const std::size_t first_call_size = new_keys.get_size();
-        table.insert_keys(keys.get_words(), new_keys);
-        EXPECT_EQ(new_keys.get_size(), first_call_size);
-        EXPECT_EQ(sort_with_standard_set(new_keys.get_words(), key_word_count), sorted_words);
+        Words passed_words = filter_keys(words, key_word_count, 2 << (random() % 12));
+        passed_words.insert(passed_words.end(), words.data(), words.data() + key_word_count);
+        EXPECT_EQ(sort_with_standard_set(passed_words, key_word_count), sorted_words);
       });
+}
+
+TEST_P(KeyPropertyTest, FilterDoesNotDependOnTarget) {
+  for_each_key_array([&](const Words& words, const Words&, std::size_t key_word_count) {
+    hwy::SetSupportedTargetsForTest(0);
+    const Words expected_words = filter_keys(words, key_word_count, 64);
+    hwy::SetSupportedTargetsForTest(GetParam());
+    EXPECT_EQ(filter_keys(words, key_word_count, 64), expected_words);
+  });
+}
+
+TEST_P(KeyPropertyTest, FilterRemovesMostLoadedKeys) {
+  for (const std::size_t key_word_count : kKeyWordCounts) {
+    Words words(100 * key_word_count);
+    std::ranges::generate(words, std::ref(random));
+    DuplicateFilter filter(key_word_count);
+    filter.reset_keys(Words(key_word_count), 4096);
+    filter.load_keys(words);
+    KeyBuffer passed_keys;
+    filter.filter_keys(words, passed_keys);
+    EXPECT_LT(passed_keys.get_size(), words.size() / 8) << "key_word_count=" << key_word_count;
+  }
+}
+
+TEST_P(KeyPropertyTest, SubtractionMatchesStandardSet) {
+  for_each_key_array([&](const Words&, const Words& sorted_words, std::size_t key_word_count) {
+    // Array 0 is the minuend. Each array has its own density, which changes now and then.
+    std::vector<Words> arrays(2 + (random() % 3));
+    std::vector<std::uint64_t> periods(arrays.size(), 1);
+    Words expected_words;
+    for (auto key = sorted_words.begin(); key != sorted_words.end();) {
+      const auto key_end = key + static_cast<std::ptrdiff_t>(key_word_count);
+      bool is_expected = true;
+      for (std::size_t index = 0; index < arrays.size(); ++index) {
+        if (key == sorted_words.begin() || random() % 1000 == 0)
+          periods[index] = 1 << (random() % 7);
+        const bool is_member = random() % periods[index] == 0;
+        if (is_member) arrays[index].insert(arrays[index].end(), key, key_end);
+        is_expected = is_expected && is_member == (index == 0);
+      }
+      if (is_expected) expected_words.insert(expected_words.end(), key, key_end);
+      key = key_end;
+    }
+    KeySegments segments(arrays.begin() + 1, arrays.end());
+    std::erase_if(segments, [](const auto& segment) { return segment.empty(); });
+    EXPECT_TRUE(std::ranges::equal(KeySubtractor(key_word_count).subtract_keys(arrays[0], segments),
+                                   expected_words));
+  });
 }
 
 TEST_P(KeyPropertyTest, RunSurvivesSerialization) {

@@ -11,6 +11,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -18,6 +19,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 using WordTag = hn::CappedTag<std::uint64_t, 8>;
 inline constexpr std::size_t kWordLaneCount = hn::MaxLanes(WordTag());
+inline constexpr unsigned kAllLaneBits = (1U << kWordLaneCount) - 1;
 
 #if HWY_TARGET > HWY_AVX3 && HWY_TARGET != HWY_SCALAR
 using HalfWordTag = hn::Repartition<std::uint32_t, WordTag>;
@@ -47,6 +49,24 @@ HWY_INLINE hn::Vec<WordTag> permute_words(hn::Vec<WordTag> words, Permutation pe
 }
 #endif
 
+// Returns a vector whose lane i is lane get_index(i) of `low` followed by `high`. The compiler
+// selects the cheapest instruction for the constant indexes.
+template <typename Vector, typename GetIndex>
+HWY_INLINE Vector shuffle_lanes(Vector low, Vector high, GetIndex /*get_index*/) {
+  using Lane = hn::TFromV<Vector>;
+  using Raw [[gnu::vector_size(sizeof(Vector))]] = Lane;
+  const auto shuffled = [&]<std::size_t... kLanes>(std::index_sequence<kLanes...>) HWY_ATTR {
+    return __builtin_shufflevector(__builtin_bit_cast(Raw, low), __builtin_bit_cast(Raw, high),
+                                   GetIndex()(kLanes)...);
+  }(std::make_index_sequence<sizeof(Vector) / sizeof(Lane)>());
+  return __builtin_bit_cast(Vector, shuffled);
+}
+
+template <typename Vector>
+HWY_INLINE Vector permute_lanes(Vector lanes, auto get_index) {
+  return shuffle_lanes(lanes, lanes, get_index);
+}
+
 // Returns `mask` with one bit per lane.
 HWY_INLINE std::uint8_t get_mask_bits(hn::Mask<WordTag> mask) {
   std::array<std::uint8_t, 8> bits{};
@@ -54,17 +74,23 @@ HWY_INLINE std::uint8_t get_mask_bits(hn::Mask<WordTag> mask) {
   return bits[0];
 }
 
-// Writes a whole vector to `output` that starts with the selected lanes, and returns their count.
+// Writes a whole vector to `output` that starts with the lanes in `mask_bits`, and returns their
+// count. Precondition: mask_bits <= kAllLaneBits.
+HWY_INLINE std::size_t store_selected(hn::Vec<WordTag> words, unsigned mask_bits,
+                                      std::uint64_t* output) {
+#if HWY_TARGET <= HWY_AVX3
+  words.raw = _mm512_mask_compress_epi64(words.raw, static_cast<__mmask8>(mask_bits), words.raw);
+#elif HWY_TARGET != HWY_SCALAR
+  words = permute_words(words, load_permutation<false>(mask_bits));
+#endif
+  hn::StoreU(words, WordTag(), output);
+  return hwy::PopCount(mask_bits);
+}
+
 // Replaces hn::CompressStore, whose lookup table g++ 12 copies to the stack on every call.
 HWY_INLINE std::size_t store_compressed(hn::Vec<WordTag> words, hn::Mask<WordTag> is_selected,
                                         std::uint64_t* output) {
-#if HWY_TARGET <= HWY_AVX3
-  words.raw = _mm512_mask_compress_epi64(words.raw, is_selected.raw, words.raw);
-#elif HWY_TARGET != HWY_SCALAR
-  words = permute_words(words, load_permutation<false>(get_mask_bits(is_selected)));
-#endif
-  hn::StoreU(words, WordTag(), output);
-  return hn::CountTrue(WordTag(), is_selected);
+  return store_selected(words, get_mask_bits(is_selected), output);
 }
 
 // store_compressed for several vectors with one mask: each costs a permutation and a store.
@@ -100,8 +126,8 @@ class LaneSelection {
 #endif
 };
 
-// The inverse of store_compressed: reads a whole vector and moves its first lanes to the lanes in
-// `mask_bits`. The other lanes are 0. Precondition: mask_bits < 2^kWordLaneCount.
+// The inverse of store_selected: reads a whole vector and moves its first lanes to the lanes in
+// `mask_bits`. The other lanes are 0. Precondition: mask_bits <= kAllLaneBits.
 HWY_INLINE hn::Vec<WordTag> load_expanded(const std::uint64_t* input, std::uint8_t mask_bits) {
   auto words = hn::LoadU(WordTag(), input);
 #if HWY_TARGET <= HWY_AVX3
@@ -110,22 +136,31 @@ HWY_INLINE hn::Vec<WordTag> load_expanded(const std::uint64_t* input, std::uint8
   words.raw = _mm512_maskz_mov_epi64(mask_bits, words.raw);
   return words;
 #else
+  alignas(64) static constexpr auto kLaneMasks = [] {
+    std::array<std::array<std::uint64_t, kWordLaneCount>, kAllLaneBits + 1> masks{};
+    for (std::size_t bits = 0; bits < masks.size(); ++bits) {
+      for (std::size_t lane = 0; lane < kWordLaneCount; ++lane) {
+        masks[bits][lane] = -(bits >> lane & 1);
+      }
+    }
+    return masks;
+  }();
 #if HWY_TARGET != HWY_SCALAR
   words = permute_words(words, load_permutation<true>(mask_bits));
 #endif
-  const std::array<std::uint8_t, 8> bits{mask_bits};
-  return hn::IfThenElseZero(hn::LoadMaskBits(WordTag(), bits.data()), words);
+  return hn::And(words, hn::Load(WordTag(), kLaneMasks[mask_bits].data()));
 #endif
 }
 
 // Reads one byte per lane.
 HWY_INLINE hn::Vec<WordTag> load_bytes(const std::uint8_t* bytes) {
+  const auto lanes = hn::LoadU(hn::Rebind<std::uint8_t, WordTag>(), bytes);
 #if HWY_TARGET <= HWY_AVX3
-  return {_mm512_cvtepu8_epi64(hn::LoadU(hn::Rebind<std::uint8_t, WordTag>(), bytes).raw)};
+  return {_mm512_cvtepu8_epi64(lanes.raw)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_cvtepu8_epi64(lanes.raw)};
 #else
-  return hn::PromoteTo(WordTag(),
-                       hn::PromoteTo(hn::Rebind<std::uint32_t, WordTag>(),
-                                     hn::LoadU(hn::Rebind<std::uint8_t, WordTag>(), bytes)));
+  return hn::PromoteTo(WordTag(), hn::PromoteTo(hn::Rebind<std::uint32_t, WordTag>(), lanes));
 #endif
 }
 

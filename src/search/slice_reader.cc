@@ -17,13 +17,17 @@ void SliceReader::open_slices(std::span<const RunSlice> slices) {
   }
 }
 
-KeyDigest SliceReader::read_keys(PrefixInterval interval, KeyBuffer& keys) {
-  const std::size_t initial_size = keys.get_size();
+KeyDigest SliceReader::read_keys(PrefixInterval interval, DecodedKeys& output) {
+  KeyBuffer& keys = output.buffer;
+  keys.clear();
+  segment_sizes_.clear();
   for (std::size_t index = 0; index < next_prefixes_.size(); ++index) {
     KeyWord& next_prefix = next_prefixes_[index];
     if (next_prefix > interval.last) continue;
     Cursor& cursor = cursors_[index];
+    const std::size_t initial_size = keys.get_size();
     read_slice(cursor, interval, keys);
+    if (keys.get_size() > initial_size) segment_sizes_.push_back(keys.get_size() - initial_size);
     if (!cursor.unread_keys.empty()) {
       next_prefix = cursor.unread_keys[key_word_count_ - 1];
     } else {
@@ -31,7 +35,13 @@ KeyDigest SliceReader::read_keys(PrefixInterval interval, KeyBuffer& keys) {
           cursor.unread_chunks.empty() ? kMaxPrefix : cursor.unread_chunks.front().first_prefix;
     }
   }
-  return compute_digest(keys.get_words().subspan(initial_size), key_word_count_);
+  output.segments.clear();
+  const KeyWord* segment = keys.get_words().data();
+  for (const std::size_t size : segment_sizes_) {
+    output.segments.emplace_back(segment, size);
+    segment += size;
+  }
+  return compute_digest(keys.get_words(), key_word_count_);
 }
 
 void SliceReader::read_slice(Cursor& cursor, PrefixInterval interval, KeyBuffer& keys) const {

@@ -6,9 +6,15 @@
 
 #include "search/depth_step.h"
 #include "search/key_buffer.h"
+#include "search/key_segments.h"
 #include "search/run.h"
 
 namespace neroli {
+
+struct DecodedKeys {
+  KeyBuffer buffer;
+  KeySegments segments;  // The parts of `buffer`, one per slice.
+};
 
 // Reads a set of slices one prefix interval at a time, and decodes each chunk at most once.
 class SliceReader {
@@ -18,9 +24,9 @@ class SliceReader {
   // The memory that `slices` refers to must stay valid while read_keys is called.
   void open_slices(std::span<const RunSlice> slices);
 
-  // Appends the keys inside `interval` to `keys`, slice by slice, and returns their digest.
+  // Replaces `output` with the keys inside `interval`, and returns their digest.
   // Precondition: `interval` follows every interval since open_slices. Throws CorruptDataError.
-  KeyDigest read_keys(PrefixInterval interval, KeyBuffer& keys);
+  KeyDigest read_keys(PrefixInterval interval, DecodedKeys& output);
 
  private:
   struct Cursor {
@@ -38,6 +44,7 @@ class SliceReader {
   std::vector<Cursor> cursors_;  // Never shrinks, so that the buffers are reused.
   // By open slice: a lower bound of its unread prefixes. Most slices have none in most intervals.
   std::vector<KeyWord> next_prefixes_;
+  std::vector<std::size_t> segment_sizes_;
 };
 
 }  // namespace neroli

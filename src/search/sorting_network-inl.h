@@ -18,6 +18,8 @@
 #include <bit>
 #include <limits>
 
+#include "search/simd_compress.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
@@ -63,12 +65,7 @@ class SortingNetwork {
   // Moves lane i to lane i ^ kMask.
   template <std::size_t kMask>
   static HWY_INLINE Vector swap_lanes(Vector row) {
-    if constexpr (kMask == 0) {
-      return row;
-    } else {
-      const auto indexes = hn::Xor(hn::Iota(kTag, 0), hn::Set(kTag, kMask));
-      return hn::TableLookupLanes(row, hn::IndicesFromVec(kTag, indexes));
-    }
+    return permute_lanes(row, [](std::size_t lane) { return lane ^ kMask; });
   }
 
   // Runs the stages of a balanced merge that stay inside one row.
@@ -78,11 +75,11 @@ class SortingNetwork {
       return row;
     } else {
       constexpr std::size_t kTopBit = std::bit_floor(kMask);
-      const Vector other = swap_lanes<kMask>(row);
-      const Vector minimum = hn::Min(row, other);
-      const auto is_high = hn::TestBit(hn::Iota(kTag, 0), hn::Set(kTag, kTopBit));
-      return merge_lanes<kMask - kTopBit>(
-          hn::IfThenElse(is_high, hn::Xor3(row, other, minimum), minimum));
+      Vector high = swap_lanes<kMask>(row);
+      order_pair(row, high);
+      return merge_lanes<kMask - kTopBit>(shuffle_lanes(row, high, [](std::size_t lane) {
+        return (lane & kTopBit) == 0 ? lane : lane + kLaneCount;
+      }));
     }
   }
 

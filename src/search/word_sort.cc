@@ -21,58 +21,66 @@ namespace neroli::HWY_NAMESPACE {
 
 constexpr std::size_t kMaxNetworkSize = 1024;
 
-// Sorts the offsets of `words` from a base as values of type Lane, which is signed because AVX2 has
-// no unsigned 64-bit comparison.
+// Words that differ only in the bits of kVaryingMask<Lane> are sorted as values of type Lane. AVX2
+// has no minimum of 64-bit integers, but positive doubles are ordered like their bit patterns.
 template <typename Lane>
-HWY_INLINE std::size_t sort_unique_offsets(std::span<const KeyWord> words, KeyWord minimum,
-                                           KeyWord* output, KeyBuffer& scratch) {
+constexpr KeyWord kVaryingMask = (KeyWord{1} << (sizeof(Lane) == 4 ? 32 : 61)) - 1;
+
+// Writes the distinct words, ascending, to `output`, which may overlap them. Returns their count.
+template <typename Lane>
+HWY_INLINE std::size_t sort_with_network(std::span<const KeyWord> words, KeyWord* output,
+                                         KeyBuffer& scratch) {
   using Network = SortingNetwork<Lane>;
+  using Bits = hwy::MakeUnsigned<Lane>;
   constexpr std::size_t kTileSize = Network::kTileRowCount * Network::kLaneCount;
-  const KeyWord base = minimum - static_cast<KeyWord>(std::numeric_limits<Lane>::min());
+  // The high bits of a double become 001, so that it is not subnormal, infinite or NaN.
+  constexpr KeyWord kHighBits = sizeof(Lane) == 4 ? 0 : kVaryingMask<Lane> + 1;
+  const KeyWord flipped_bits = (words[0] & ~kVaryingMask<Lane>)^kHighBits;
   const std::size_t size = words.size();
   const std::size_t padded_size = hwy::RoundUpTo(size, kTileSize);
-  Lane* lanes = reinterpret_cast<Lane*>(scratch.reserve_words(padded_size));
-  for (std::size_t index = 0; index < size; ++index) {
-    lanes[index] = static_cast<Lane>(words[index] - base);
+  Lane* lanes = reinterpret_cast<Lane*>(scratch.reserve_words(padded_size + kTileSize));
+  const WordTag tag;
+  const hn::Rebind<Lane, WordTag> lane_tag;
+  const auto flipped_lanes = hn::Set(tag, flipped_bits);
+  std::size_t index = 0;
+  for (; index + kWordLaneCount <= size; index += kWordLaneCount) {
+    const auto bits = hn::Xor(hn::LoadU(tag, &words[index]), flipped_lanes);
+    if constexpr (sizeof(Lane) == 4) {
+      hn::Store(hn::TruncateTo(lane_tag, bits), lane_tag, lanes + index);
+    } else {
+      hn::Store(hn::BitCast(lane_tag, bits), lane_tag, lanes + index);
+    }
   }
-  std::fill(lanes + size, lanes + padded_size, std::numeric_limits<Lane>::max());
+  for (; index < size; ++index) {
+    lanes[index] = std::bit_cast<Lane>(static_cast<Bits>(words[index] ^ flipped_bits));
+  }
+  std::fill_n(lanes + size, kTileSize, std::numeric_limits<Lane>::max());
   Network::sort_rows(lanes, padded_size / Network::kLaneCount);
 
-  const WordTag tag;
-  const hn::Rebind<Lane, decltype(tag)> lane_tag;
   const auto load_words = [&](std::size_t index) HWY_ATTR {
-    if constexpr (sizeof(Lane) == sizeof(KeyWord)) {
-      return hn::BitCast(tag, hn::LoadU(lane_tag, lanes + index));
+    if constexpr (sizeof(Lane) == 4) {
+      return hn::PromoteTo(tag, hn::LoadU(lane_tag, lanes + index));
     } else {
-      return hn::BitCast(
-          tag, hn::PromoteTo(hn::RebindToSigned<WordTag>(), hn::LoadU(lane_tag, lanes + index)));
+      return hn::BitCast(tag, hn::LoadU(lane_tag, lanes + index));
     }
   };
   std::size_t count = 0;
-  std::size_t index = 0;
-  for (; index + hn::Lanes(tag) < size; index += hn::Lanes(tag)) {
-    const auto offsets = load_words(index);
-    const auto is_last = hn::Ne(offsets, load_words(index + 1));
-    count += store_compressed(hn::Add(offsets, hn::Set(tag, base)), is_last, output + count);
+  for (index = 0; index + kWordLaneCount < size; index += kWordLaneCount) {
+    const auto bits = load_words(index);
+    const auto is_last = hn::Ne(bits, load_words(index + 1));
+    count += store_compressed(hn::Xor(bits, flipped_lanes), is_last, output + count);
   }
   for (; index < size; ++index) {
-    output[count] = base + static_cast<KeyWord>(lanes[index]);
+    output[count] = std::bit_cast<Bits>(lanes[index]) ^ flipped_bits;
     count += index + 1 == size || lanes[index] != lanes[index + 1] ? 1 : 0;
   }
   return count;
 }
 
-// Writes the distinct words, ascending, to `output`, which may overlap them. Returns their count.
-std::size_t sort_with_network(std::span<const KeyWord> words, KeyWord* output, KeyBuffer& scratch) {
-  KeyWord minimum = words[0];
-  KeyWord maximum = words[0];
-  for (const KeyWord word : words) {
-    minimum = std::min(minimum, word);
-    maximum = std::max(maximum, word);
-  }
-  return maximum - minimum <= std::numeric_limits<std::uint32_t>::max()
-             ? sort_unique_offsets<std::int32_t>(words, minimum, output, scratch)
-             : sort_unique_offsets<std::int64_t>(words, minimum, output, scratch);
+HWY_INLINE KeyWord find_varying_bits(std::span<const KeyWord> words) {
+  KeyWord varying_bits = 0;
+  for (const KeyWord word : words) varying_bits |= word ^ words[0];
+  return varying_bits;
 }
 
 // Returns the median of evenly spaced samples.
@@ -152,9 +160,22 @@ std::size_t partition_around(std::span<const KeyWord> words, KeyWord pivot, KeyW
 std::size_t sort_part(std::span<KeyWord> words, KeyWord* spare, int level_limit, KeyWord* output,
                       KeyBuffer& scratch) {
   if (words.empty()) return 0;
-  if (words.size() <= kMaxNetworkSize || level_limit == 0)
-    return sort_with_network(words, output, scratch);
-  const std::size_t low_count = partition_around(words, choose_pivot(words), spare);
+  KeyWord pivot = 0;
+  if (words.size() > kMaxNetworkSize && level_limit > 0) {
+    pivot = choose_pivot(words);
+  } else {
+    const KeyWord varying_bits = find_varying_bits(words);
+    if (varying_bits <= kVaryingMask<std::uint32_t>) {
+      return sort_with_network<std::uint32_t>(words, output, scratch);
+    }
+    if (varying_bits <= kVaryingMask<double>) {
+      return sort_with_network<double>(words, output, scratch);
+    }
+    // Neither part will vary in the top bit.
+    const KeyWord top_bit = std::bit_floor(varying_bits);
+    pivot = (words[0] & ~top_bit) | (top_bit - 1);
+  }
+  const std::size_t low_count = partition_around(words, pivot, spare);
   const std::span<KeyWord> parts(spare, words.size());
   const std::size_t count =
       sort_part(parts.first(low_count), words.data(), level_limit - 1, output, scratch);

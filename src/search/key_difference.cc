@@ -1,0 +1,231 @@
+// Each segment clears the bits of its keys in a bitmap, and one pass then compacts the array.
+
+#include "search/key_difference.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "search/key_array.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/key_difference.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "search/simd_compress.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+constexpr std::size_t kGroupSize = KeySubtractor::kGroupSize;
+// Beyond this ratio of two arrays' sizes, long stretches of the larger one can be skipped.
+constexpr std::size_t kMinSkewedRatio = 4;
+
+// Returns one bit for each key of the group `keys` that is not in the group `known_keys`.
+template <std::size_t kWordCount>
+HWY_INLINE unsigned compare_groups(const KeyWord* keys, const KeyWord* known_keys) {
+  const WordTag tag;
+  unsigned known_bits = 0;
+#pragma GCC unroll 8
+  for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
+    hn::Vec<WordTag> columns[kWordCount];
+    const KeyWord* words = keys + (lane * kWordCount);
+    if constexpr (kWordCount == 1) {
+      columns[0] = hn::LoadU(tag, words);
+    } else if constexpr (kWordCount == 2) {
+      hn::LoadInterleaved2(tag, words, columns[0], columns[1]);
+    } else {
+      hn::LoadInterleaved4(tag, words, columns[0], columns[1], columns[2], columns[3]);
+    }
+    const auto compute_difference = [&](std::size_t index) HWY_ATTR {
+      const KeyWord* known_key = known_keys + (index * kWordCount);
+      auto difference = hn::Xor(columns[0], hn::Set(tag, known_key[0]));
+      for (std::size_t word = 1; word < kWordCount; ++word) {
+        difference = hn::Or(difference, hn::Xor(columns[word], hn::Set(tag, known_key[word])));
+      }
+      return difference;
+    };
+#if HWY_TARGET <= HWY_AVX3
+    // Comparisons into mask registers have a long latency.
+    auto minimum = compute_difference(0);
+#pragma GCC unroll 8
+    for (std::size_t index = 1; index < kGroupSize; ++index) {
+      minimum = hn::Min(minimum, compute_difference(index));
+    }
+    const auto is_known = hn::Eq(minimum, hn::Zero(tag));
+#else
+    const auto compare_key = [&](std::size_t index) HWY_ATTR {
+      return kWordCount == 1 ? hn::Eq(columns[0], hn::Set(tag, known_keys[index]))
+                             : hn::Eq(compute_difference(index), hn::Zero(tag));
+    };
+    auto is_known = compare_key(0);
+#pragma GCC unroll 8
+    for (std::size_t index = 1; index < kGroupSize; ++index) {
+      is_known = hn::Or(is_known, compare_key(index));
+    }
+#endif
+    known_bits |= unsigned{get_mask_bits(is_known)} << lane;
+  }
+  return ~known_bits;
+}
+
+// Clears the bit of each key from word `offset` on that is in `known_keys`. Searches the longer
+// array for each key of the shorter one.
+HWY_INLINE void mark_by_search(std::span<const KeyWord> keys, std::size_t offset,
+                               std::span<const KeyWord> known_keys, auto word_count,
+                               std::uint8_t* bitmap) {
+  const bool has_fewer_known = known_keys.size() < keys.size() - offset;
+  const auto short_keys = has_fewer_known ? known_keys : keys.subspan(offset);
+  auto long_keys = has_fewer_known ? keys.subspan(offset) : known_keys;
+  for (std::size_t start = 0; start < short_keys.size(); start += word_count) {
+    const KeyWord* key = &short_keys[start];
+    long_keys = long_keys.subspan(count_words_below(long_keys, word_count, key));
+    if (long_keys.empty()) return;
+    if (is_key_less(key, long_keys.data(), word_count)) continue;
+    const std::size_t index =
+        ((has_fewer_known ? long_keys.data() : key) - keys.data()) / word_count;
+    bitmap[index / kGroupSize] &= ~(1U << (index % kGroupSize));
+  }
+}
+
+// Clears the bits of the keys from word `offset` to `size` that are in [known_keys, known_end).
+template <std::size_t kWordCount>
+struct Merge {
+  static constexpr std::integral_constant<std::size_t, kWordCount> kWords{};
+  static constexpr std::size_t kGroupWordCount = kGroupSize * kWordCount;
+
+  const KeyWord* keys;
+  std::uint8_t* bitmap;
+  const KeyWord* known_keys;
+  const KeyWord* known_end;
+  std::size_t offset;
+  std::size_t size;
+
+  [[nodiscard]] HWY_INLINE bool has_groups() const {
+    return offset + kGroupWordCount <= size &&
+           known_end - known_keys >= static_cast<std::ptrdiff_t>(kGroupWordCount);
+  }
+
+  // Compares a group of each array, and advances the lesser one.
+  HWY_INLINE void advance_group() {
+    constexpr std::size_t kLastKey = kGroupWordCount - kWordCount;
+    bitmap[offset / kGroupWordCount] &= compare_groups<kWordCount>(keys + offset, known_keys);
+    // A branch would be unpredictable.
+    const std::size_t advance =
+        kGroupWordCount & -static_cast<std::size_t>(
+                              is_key_less(keys + offset + kLastKey, known_keys + kLastKey, kWords));
+    offset += advance;
+    known_keys += advance ^ kGroupWordCount;
+  }
+
+  // Precondition: has_groups(), which remains true.
+  HWY_INLINE void skip_groups() {
+    constexpr std::size_t kSkipSize = 4 * kGroupWordCount;
+    while (known_end - known_keys >= static_cast<std::ptrdiff_t>(kSkipSize + kGroupWordCount) &&
+           is_key_less(known_keys + kSkipSize - kWordCount, keys + offset, kWords)) {
+      known_keys += kSkipSize;
+    }
+    while (offset + kSkipSize + kGroupWordCount <= size &&
+           is_key_less(keys + offset + kSkipSize - kWordCount, known_keys, kWords)) {
+      offset += kSkipSize;
+    }
+  }
+
+  HWY_INLINE void finish_merge() {
+    while (has_groups()) {
+      skip_groups();
+      advance_group();
+    }
+    mark_by_search({keys, size}, offset, {known_keys, known_end}, kWords, bitmap);
+  }
+};
+
+// Like mark_by_search, for all keys.
+template <std::size_t kWordCount>
+HWY_INLINE void mark_by_merge(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
+                              std::uint8_t* bitmap) {
+  using Part = Merge<kWordCount>;
+  Part high{keys.data(), bitmap,     known_keys.data(), known_keys.data() + known_keys.size(),
+            0,           keys.size()};
+  const auto [min_size, max_size] = std::minmax({keys.size(), known_keys.size()});
+  if (min_size >= 32 * Part::kGroupWordCount && max_size < kMinSkewedRatio * min_size) {
+    // Each step waits for the loads of the one before, so two halves are merged side by side.
+    Part low = high;
+    low.size = high.offset = keys.size() / Part::kGroupWordCount / 2 * Part::kGroupWordCount;
+    low.known_end = high.known_keys += count_words_below(known_keys, kWordCount, &keys[low.size]);
+    while (low.has_groups() && high.has_groups()) {
+      low.advance_group();
+      high.advance_group();
+    }
+    low.finish_merge();
+  }
+  high.finish_merge();
+}
+
+void mark_known_keys(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
+                     std::size_t key_word_count, std::uint8_t* bitmap) {
+  switch (key_word_count) {
+    case 1:
+      return mark_by_merge<1>(keys, known_keys, bitmap);
+    case 2:
+      return mark_by_merge<2>(keys, known_keys, bitmap);
+    case 4:
+      return mark_by_merge<4>(keys, known_keys, bitmap);
+    default:
+      return mark_by_search(keys, 0, known_keys, key_word_count, bitmap);
+  }
+}
+
+// Moves the keys whose bit is set to the front, and returns their word count.
+std::size_t compact_keys(std::span<KeyWord> keys, std::size_t key_word_count,
+                         const std::uint8_t* bitmap) {
+  std::size_t size = 0;
+  std::size_t index = 0;
+  if (key_word_count == 1) {
+    for (; index + kGroupSize <= keys.size(); index += kGroupSize) {
+      const unsigned bits = bitmap[index / kGroupSize];
+      for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
+        size += store_selected(hn::LoadU(WordTag(), &keys[index + lane]),
+                               (bits >> lane) & kAllLaneBits, &keys[size]);
+      }
+    }
+  }
+  specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+    for (; index * word_count < keys.size(); ++index) {
+      copy_key(&keys[index * word_count], word_count, &keys[size]);
+      size += ((bitmap[index / kGroupSize] >> (index % kGroupSize)) & 1) * word_count;
+    }
+  });
+  return size;
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neroli {
+
+HWY_EXPORT(mark_known_keys);
+HWY_EXPORT(compact_keys);
+
+std::span<KeyWord> KeySubtractor::subtract_keys(std::span<KeyWord> keys,
+                                                const KeySegments& segments) {
+  if (keys.empty() || segments.empty()) return keys;
+  const std::size_t group_word_count = kGroupSize * key_word_count_;
+  survivor_bitmap_.assign((keys.size() / group_word_count) + 1, 0xFF);
+  for (const std::span<const KeyWord> segment : segments) {
+    const std::size_t group =
+        count_words_below(keys, key_word_count_, segment.data()) / group_word_count;
+    const auto rest = keys.subspan(group * group_word_count);
+    const auto overlap = rest.first(count_words_up_to(rest, key_word_count_, segment.back()));
+    if (overlap.empty()) continue;
+    HWY_DYNAMIC_DISPATCH(mark_known_keys)(overlap, segment, key_word_count_,
+                                          &survivor_bitmap_[group]);
+  }
+  return keys.first(
+      HWY_DYNAMIC_DISPATCH(compact_keys)(keys, key_word_count_, survivor_bitmap_.data()));
+}
+
+}  // namespace neroli
+#endif
