@@ -17,6 +17,22 @@ code and ISA-L have neither.
 | A `$ORIGIN` run path | Not built: a binary in `/tmp` would load libraries from a world-writable directory. |
 | The launcher copies them and sets `LD_LIBRARY_PATH` | Chosen. The two files have 39 KB and 331 KB. |
 
+## Compiling fmt and spdlog once
+
+In a fresh root file system, building the program took 1,250 s of CPU at af1c36a, and even small files
+that only log took over 10 s: header-only mode compiles both libraries again in every file.
+
+| file, `-O3`, both ways at the same time | header-only | compiled once |
+| --- | --- | --- |
+| `cluster/replica.cc` | 20.6 s | 10.8 s |
+| `cli/job_table.cc` | 11.8 s | 7.8 s |
+| `puzzle/resolver.cc` | 10.3 s | 6.1 s |
+| `engine/layout.cc`, which uses neither | 4.1 s | 4.4 s |
+
+Linking Debian's shared libraries would gain the same with less code, but adds two files that a copied
+binary needs. The release preset now compiles them in `cmake/static_libraries/`. `-fdelayed-template-parsing`
+was tried for clang-tidy and gained 3 to 10% on two files, too little to skip the bodies of templates.
+
 ## clang-tidy
 
 It costs about 10 s per file, and no check dominates: the slowest takes about 1 s. Checks removed after
@@ -50,3 +66,7 @@ were not timed separately.
 Both README commands ran in a `debootstrap --variant=minbase` tree as a user with sudo. The page test
 failed there at first: Selenium reaches ChromeDriver through the name `localhost`, and the tree has no
 `/etc/hosts`. The first guess, Chromium's sandbox, was wrong. The test now connects by address.
+
+At af1c36a a later test, which dials a peer named `localhost`, failed there for the same reason. That one
+was a fault of the product: a listener took the name for 127.0.0.1 and served plain HTTP, while peers and
+clients asked the resolver. All three now replace the name themselves.
