@@ -15,7 +15,7 @@ struct MemoryPlan {
   std::size_t scratch_bytes = 0;     // Per worker.
   std::uint64_t task_key_count = 0;  // Input keys per task, which bounds its output.
   std::uint64_t run_bytes = 0;       // All jobs' runs; the excess spills to disk.
-  std::uint64_t max_run_bytes = 0;   // Including the indices of spilled runs.
+  std::uint64_t max_run_bytes = 0;   // Including the sparse indices of spilled runs.
   std::uint64_t trace_bytes = 0;     // The solution trace of one search.
   std::size_t frame_size = 0;
   std::size_t hedge_bytes = 0;          // Copies of the unacknowledged frames of one link.

@@ -36,22 +36,21 @@ void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult
 StepOutput run_step(const RoundInput& input, const StepTask& task) {
   const PrefixInterval bounds{task.intervals.front().first, task.intervals.back().last};
   std::vector<StoredRun::LoadedSlice> loaded_slices;
-  const auto load_slices = [&](RunRole role) {
-    std::vector<RunSlice> slices;
-    for (const auto& run : task.runs[role]) {
+  const auto load_slices = [&](const RunList& runs, std::vector<RunSlice>& slices) {
+    for (const auto& run : runs) {
       StoredRun::LoadedSlice loaded = run->load_slice(bounds);
       if (loaded.slice.chunks.empty()) continue;
       slices.push_back(loaded.slice);
       loaded_slices.push_back(std::move(loaded));
     }
-    return slices;
   };
   StepInput step;
   step.intervals = task.intervals;
-  step.older = load_slices(kOlderRole);
-  step.previous = load_slices(kPreviousRole);
-  step.accepted = load_slices(kAcceptedRole);
-  step.candidates = load_slices(kCandidateRole);
+  load_slices(task.runs[kOlderRole], step.older);
+  load_slices(task.runs[kPreviousRole], step.previous);
+  load_slices(task.runs[kAcceptedRole], step.accepted);
+  load_slices(task.runs[kCandidateRole], step.candidates);
+  load_slices(*task.shared_candidates, step.candidates);
   step.partition_map = input.output_map.get();
   step.has_single_source = input.has_single_source;
   step.find_smallest_goal = input.finds_smallest_goal;
@@ -98,13 +97,14 @@ void route_to_owners(const RoundInput& input, const RunList& runs, RunRole role,
 void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
   StepOutput output = run_step(input, task);
   task.runs = {};
+  task.shared_candidates = nullptr;
   record_output(input, std::move(output), result);
   result.admitted_runs = result.local_runs[kPreviousRole];
 }
 
 void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) {
   result.summary = std::move(task.lookahead.summary);
-  if (!task.step.runs[kCandidateRole].empty()) {
+  if (!task.step.runs[kCandidateRole].empty() || !task.step.shared_candidates->empty()) {
     record_probe("engine.complete_lookahead");
     StepOutput output = run_step(input, task.step);
     // The lookahead has reported these depths.
@@ -115,7 +115,7 @@ void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) 
                       std::back_inserter(output.next_candidates));
     record_output(input, std::move(output), result);
   }
-  task.step.runs = {};
+  task.step = {};
   for (const RunRole role : kRunRoles) {
     route_to_owners(input, std::exchange(task.lookahead.local_runs[role], {}), role, result);
   }
@@ -152,9 +152,10 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
                                         std::vector<std::vector<PrefixInterval>> interval_lists) {
   std::vector<StepTask> tasks;
   std::vector<KeyWord> last_prefixes;
+  const auto shared_candidates = std::make_shared<RunList>();
   for (std::vector<PrefixInterval>& intervals : interval_lists) {
     last_prefixes.push_back(intervals.back().last);
-    tasks.push_back({std::move(intervals), {}});
+    tasks.push_back({std::move(intervals), {}, shared_candidates});
   }
   // The bounds of a candidate run cover most tasks, but its chunks touch few of them.
   for (const RunRole role : {kOlderRole, kPreviousRole, kAcceptedRole, kCandidateRole}) {
@@ -163,6 +164,10 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
       // Most other runs lie inside one task, and reading their indices would miss the cache.
       if (last_prefix != last_prefixes.end() && run->get_bounds().last <= *last_prefix) {
         tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run);
+        continue;
+      }
+      if (role == kCandidateRole && run->is_index_spilled()) {
+        shared_candidates->push_back(run);
         continue;
       }
       const std::shared_ptr<const Run> index = run->get_index();

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/crc32c.h"
@@ -16,6 +17,24 @@ constexpr std::size_t kPageSize = 4096;
 // A spill file's space is freed with its last run, so a file holds runs of about the same age.
 constexpr std::uint64_t kMaxSpillFileSize = std::uint64_t{32} << 20;
 
+constexpr std::size_t kChunksPerSparseEntry = 64;
+
+std::vector<Chunk> create_sparse_index(const std::vector<Chunk>& chunks) {
+  std::vector<Chunk> entries((chunks.size() + kChunksPerSparseEntry - 1) / kChunksPerSparseEntry);
+  for (std::size_t index = 0; index < chunks.size(); ++index) {
+    Chunk& entry = entries[index / kChunksPerSparseEntry];
+    if (index % kChunksPerSparseEntry == 0) entry.first_prefix = chunks[index].first_prefix;
+    entry.last_prefix = chunks[index].last_prefix;
+  }
+  return entries;
+}
+
+std::span<const Chunk> find_overlap(std::span<const Chunk> chunks, const PrefixInterval& interval) {
+  const auto first = std::ranges::lower_bound(chunks, interval.first, {}, &Chunk::last_prefix);
+  return {first,
+          std::ranges::upper_bound(first, chunks.end(), interval.last, {}, &Chunk::first_prefix)};
+}
+
 std::uint64_t get_resident_size(const Run& run) {
   constexpr std::uint64_t kObjectBytes = 320;
   return kObjectBytes + run.chunks.capacity() * sizeof(Chunk) + run.payload.capacity();
@@ -23,10 +42,12 @@ std::uint64_t get_resident_size(const Run& run) {
 
 }  // namespace
 
+// The bytes of a run in a spill file: its payload, then its chunks if the index is spilled too.
 struct StoredRun::SpillLocation {
   std::shared_ptr<File> file;
   std::uint64_t offset = 0;
   std::size_t size = 0;
+  std::size_t chunk_count = 0;  // 0 unless the index is spilled.
   std::vector<std::uint32_t> page_checksums;
 
   // Reads the whole pages from `begin`, which starts a page, until they include byte `end` - 1.
@@ -41,6 +62,19 @@ struct StoredRun::SpillLocation {
       }
     }
     return pages;
+  }
+
+  // Reads the chunks of `entry_count` entries of the sparse index, from `first_entry` on.
+  [[nodiscard]] std::vector<Chunk> read_chunks(std::size_t first_entry,
+                                               std::size_t entry_count) const {
+    const std::size_t first_chunk = first_entry * kChunksPerSparseEntry;
+    std::vector<Chunk> chunks(
+        std::min(entry_count * kChunksPerSparseEntry, chunk_count - first_chunk));
+    const std::size_t begin = size - (chunk_count - first_chunk) * sizeof(Chunk);
+    const std::size_t byte_count = chunks.size() * sizeof(Chunk);
+    const std::string pages = read_pages(begin - begin % kPageSize, begin + byte_count);
+    std::memcpy(chunks.data(), pages.data() + begin % kPageSize, byte_count);
+    return chunks;
   }
 };
 
@@ -59,10 +93,16 @@ std::shared_ptr<const Run> StoredRun::get_index() const {
   return run_;
 }
 
+bool StoredRun::is_index_spilled() const {
+  const std::scoped_lock lock(mutex_);
+  return spill_ && spill_->chunk_count > 0;
+}
+
 std::shared_ptr<const Run> StoredRun::load_run() const {
   LoadedSlice loaded = load_slice({});
   if (!loaded.pages) return std::move(loaded.run);
-  return std::make_shared<const Run>(Run{digest_, loaded.run->chunks, *loaded.pages});
+  return std::make_shared<const Run>(
+      Run{digest_, loaded.run->chunks, std::string(loaded.slice.payload)});
 }
 
 StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) const {
@@ -71,13 +111,16 @@ StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) con
   const std::shared_ptr<const SpillLocation> spill = spill_;
   lock.unlock();
 
-  const std::vector<Chunk>& chunks = loaded.run->chunks;
-  const auto first = std::ranges::lower_bound(chunks, interval.first, {}, &Chunk::last_prefix);
-  const auto last =
-      std::ranges::upper_bound(first, chunks.end(), interval.last, {}, &Chunk::first_prefix);
-  if (first == last) return loaded;
+  std::span<const Chunk> overlap = find_overlap(loaded.run->chunks, interval);
+  if (!overlap.empty() && spill && spill->chunk_count > 0) {
+    loaded.run = std::make_shared<const Run>(
+        Run{digest_,
+            spill->read_chunks(overlap.data() - loaded.run->chunks.data(), overlap.size()),
+            {}});
+    overlap = find_overlap(loaded.run->chunks, interval);
+  }
+  if (overlap.empty()) return loaded;
 
-  const std::span<const Chunk> overlap(first, last);
   const std::size_t begin = overlap.front().payload_offset;
   const std::size_t end = std::size_t{overlap.back().payload_offset} + overlap.back().payload_size;
   if (spill) {
@@ -104,27 +147,43 @@ std::shared_ptr<StoredRun> RunStore::add_run(Run run) {
 std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
   if (!is_over_limit()) return 0;
   if (*used_bytes_ > hard_byte_limit_) {
-    throw StorageError(fmt::format(
-        "the index of the spilled positions needs more than the {} MiB that --memory leaves for it",
-        hard_byte_limit_ >> 20));
+    throw StorageError(
+        fmt::format("the sparse index of the spilled positions needs more than the {} MiB that "
+                    "--memory leaves for it",
+                    hard_byte_limit_ >> 20));
   }
   const std::shared_ptr<const Run> resident = run.get_index();
-  const std::string_view payload = resident->payload;
-  if (payload.empty()) return 0;
+  if (resident->payload.empty()) return 0;
 
   auto spill = std::make_shared<StoredRun::SpillLocation>();
-  spill->file = get_spill_file();
-  spill->offset = spill->file->append_bytes(payload);
-  spill->size = payload.size();
-  for (std::size_t start = 0; start < payload.size(); start += kPageSize) {
-    spill->page_checksums.push_back(compute_crc32c(payload.substr(start, kPageSize)));
+  std::string_view bytes = resident->payload;
+  std::string bytes_with_index;
+  // The limit leaves this run out, so that a large run does not spill its index by its own size.
+  const bool spills_index =
+      *used_bytes_ - get_resident_size(*resident) > byte_limit_ + byte_limit_ / 4;
+  if (spills_index) {
+    record_probe("engine.spill_index");
+    spill->chunk_count = resident->chunks.size();
+    bytes_with_index = resident->payload;
+    bytes_with_index.append(reinterpret_cast<const char*>(resident->chunks.data()),
+                            spill->chunk_count * sizeof(Chunk));
+    bytes = bytes_with_index;
   }
-  auto index = std::make_shared<const Run>(Run{resident->digest, resident->chunks, {}});
+  spill->file = get_spill_file();
+  spill->offset = spill->file->append_bytes(bytes);
+  spill->size = bytes.size();
+  for (std::size_t start = 0; start < bytes.size(); start += kPageSize) {
+    spill->page_checksums.push_back(compute_crc32c(bytes.substr(start, kPageSize)));
+  }
+  auto index = std::make_shared<const Run>(
+      Run{resident->digest,
+          spills_index ? create_sparse_index(resident->chunks) : resident->chunks,
+          {}});
   *used_bytes_ -= get_resident_size(*resident) - get_resident_size(*index);
   const std::scoped_lock lock(run.mutex_);
   run.run_ = std::move(index);
   run.spill_ = std::move(spill);
-  return payload.size();
+  return bytes.size();
 }
 
 std::shared_ptr<File> RunStore::get_spill_file() {

@@ -20,7 +20,7 @@ inline constexpr std::array kRunRoles{kOlderRole, kPreviousRole, kAcceptedRole, 
 
 class RunStore;
 
-// A run whose payload is in memory or in a spill file. Its index is always in memory. Thread-safe.
+// A run whose payload, and at need also its index, is in memory or in a spill file. Thread-safe.
 class StoredRun {
  public:
   // A slice, with the buffers that it points into.
@@ -37,8 +37,9 @@ class StoredRun {
 
   [[nodiscard]] const KeyDigest& get_digest() const { return digest_; }
   [[nodiscard]] const PrefixInterval& get_bounds() const { return bounds_; }
-  // The returned run's payload can be empty.
+  // Only the prefixes of the returned run's chunks are valid, and each can span several chunks.
   [[nodiscard]] std::shared_ptr<const Run> get_index() const;
+  [[nodiscard]] bool is_index_spilled() const;
 
   // Both can block, and throw CorruptDataError or StorageError.
   [[nodiscard]] std::shared_ptr<const Run> load_run() const;
@@ -63,7 +64,8 @@ using RunTable = std::array<RunList, kRunRoles.size()>;
 // Accounts for the memory of a node's runs, and spills the excess. Thread-safe.
 class RunStore {
  public:
-  // Indices do not spill, so the use can grow past `byte_limit`, up to `hard_byte_limit`.
+  // A spilled run keeps an index in memory, so the use can grow past `byte_limit`, up to
+  // `hard_byte_limit`. A quarter above `byte_limit`, that index is only a sparse one.
   RunStore(FileSystem& file_system, std::uint64_t byte_limit,
            std::uint64_t hard_byte_limit = ~std::uint64_t{0});
 

@@ -42,6 +42,27 @@ TEST_F(RunStoreTest, RefusesToSpillPastHardLimit) {
   EXPECT_THROW(strict_store.spill_if_over_limit(*large_run), StorageError);
 }
 
+TEST_F(RunStoreTest, SpillsIndicesThatWouldExceedTheHardLimit) {
+  const auto source = encode_run(create_keys(5, 100'000, 1000), 1);
+  const std::uint64_t index_bytes = source.chunks.size() * sizeof(Chunk);
+  RunStore strict_store(*test_store.file_system, 1000, source.payload.size() + 20 * index_bytes);
+  const auto resident_run = store.add_run(source);
+  RunList runs;
+  while (runs.size() < 100) {
+    strict_store.spill_if_over_limit(*runs.emplace_back(strict_store.add_run(source)));
+  }
+  EXPECT_EQ(runs.back()->load_run()->payload, source.payload);
+  EXPECT_EQ(runs.back()->load_run()->chunks.size(), source.chunks.size());
+  for (KeyWord first = 0; first < 101'000'000; first += 999'983) {
+    for (const KeyWord span : {0, 700'000, 40'000'000}) {
+      const PrefixInterval interval{first, first + span};
+      EXPECT_EQ(decode_keys(runs.back()->load_slice(interval).slice),
+                decode_keys(resident_run->load_slice(interval).slice))
+          << "first=" << first << " span=" << span;
+    }
+  }
+}
+
 TEST_F(RunStoreTest, SliceIsEqualBeforeAndAfterSpill) {
   const PrefixInterval interval{keys[7000], keys[7099]};
   const StoredRun::LoadedSlice resident = run->load_slice(interval);
