@@ -82,13 +82,6 @@ class ReplicatedJobService final : public JobService {
                               }));
   }
 
-  void submit_job(JobSubmission submission, ServiceCallback<Job> callback) override {
-    submit_jobs({std::move(submission)},
-                forward_errors<std::vector<Job>>(callback, [callback](std::vector<Job> jobs) {
-                  callback(std::move(jobs.front()));
-                }));
-  }
-
   void get_jobs(std::vector<std::string> job_ids, Duration wait_timeout,
                 ServiceCallback<std::vector<std::optional<Job>>> callback) override {
     // No job has the ID of zeros, which replaces a malformed one.

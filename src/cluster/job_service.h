@@ -90,7 +90,6 @@ class JobService {
   // exceed a queue limit is refused as a whole.
   virtual void submit_jobs(std::vector<JobSubmission> submissions,
                            ServiceCallback<std::vector<Job>> callback) = 0;
-  virtual void submit_job(JobSubmission submission, ServiceCallback<Job> callback) = 0;
 
   // Returns the jobs in input order, with std::nullopt for an unknown or malformed ID, as soon as
   // all of them have ended or `wait_timeout` has passed.

@@ -53,9 +53,9 @@ TEST(JobServiceTest, ConcurrentSubmissionsOfOneJobHaveOneSearchAndOneSubmissionT
     std::set<std::chrono::system_clock::time_point> submission_times;
     std::size_t reply_count = 0;
     for (NodeId node = 0; node < 5; ++node) {
-      cluster.get_service(node).submit_job(
-          {"name", seed % 3 == 0 ? "small" : "held", "key", {}}, [&](ServiceResult<Job> result) {
-            submission_times.insert(get_value(std::move(result)).submitted_at);
+      cluster.get_service(node).submit_jobs(
+          {{"name", seed % 3 == 0 ? "small" : "held", "key", {}}}, [&](const auto& result) {
+            submission_times.insert(get_value(result).at(0).submitted_at);
             ++reply_count;
           });
       cluster.simulator.run_for(seed * 50us);

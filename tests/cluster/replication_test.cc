@@ -46,9 +46,10 @@ TEST(ReplicationTest, DoesNotCountAnAcknowledgementOfAnEarlierBoot) {
   auto& network = cluster.simulator.get_network();
   const auto submit = [&](std::optional<std::size_t>& holder_count) {
     // Without a key there is no claim, so only offers carry the job.
-    cluster.get_service(0).submit_job({"", "held", "", {}}, [&](const ServiceResult<Job>& result) {
-      const Job* job = std::get_if<Job>(&result);
-      holder_count = job != nullptr ? cluster.count_holders(job->id, RecordState::kSubmitted) : 0;
+    cluster.get_service(0).submit_jobs({{"", "held", "", {}}}, [&](const auto& result) {
+      const auto* jobs = std::get_if<std::vector<Job>>(&result);
+      holder_count =
+          jobs != nullptr ? cluster.count_holders(jobs->at(0).id, RecordState::kSubmitted) : 0;
     });
   };
   // Nodes 2 to 4 answer node 1 as usual, but hear the job from no one for now.

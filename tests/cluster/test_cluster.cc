@@ -71,8 +71,7 @@ ServiceResult<Job> TestCluster::cancel_job(NodeId node, const std::string& id) {
 }
 
 Job TestCluster::submit_job(NodeId node, const std::string& puzzle) {
-  return get_value(
-      call_service<Job>(node, &JobService::submit_job, JobSubmission{"", puzzle, "", {}}));
+  return get_value(submit_jobs(node, {{"", puzzle, "", {}}})).at(0);
 }
 
 Job TestCluster::solve_job(NodeId node, const std::string& puzzle) {

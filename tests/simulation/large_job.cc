@@ -13,10 +13,10 @@ constexpr Duration kWaitTimeout = 10min;
 constexpr Duration kPollInterval = 10ms;
 
 // Runs the simulation until `call` has passed a result to its callback.
-template <typename Call>
-ServiceResult<Job> wait_for_result(Simulator& simulator, Call call) {
-  const auto result = std::make_shared<std::optional<ServiceResult<Job>>>();
-  call([result](ServiceResult<Job> value) { *result = std::move(value); });
+template <typename Value, typename Call>
+ServiceResult<Value> wait_for_result(Simulator& simulator, Call call) {
+  const auto result = std::make_shared<std::optional<ServiceResult<Value>>>();
+  call([result](ServiceResult<Value> value) { *result = std::move(value); });
   simulator.run_until([&] { return result->has_value(); }, kWaitTimeout);
   if (!*result) throw std::runtime_error("the job service does not answer");
   return std::move(**result);
@@ -47,18 +47,19 @@ LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle)
 }
 
 void LargeJob::submit_job(NodeId node_id) {
-  const ServiceResult<Job> result = wait_for_result(cluster.simulator, [&](const auto& callback) {
-    cluster.get_service(node_id).submit_job({puzzle_.name, puzzle_.canonical_puzzle, "", {}},
-                                            callback);
-  });
-  job_id_ = std::get<Job>(result).id;
+  const auto result =
+      wait_for_result<std::vector<Job>>(cluster.simulator, [&](const auto& callback) {
+        cluster.get_service(node_id).submit_jobs({{puzzle_.name, puzzle_.canonical_puzzle, "", {}}},
+                                                 callback);
+      });
+  job_id_ = std::get<std::vector<Job>>(result).at(0).id;
 }
 
 Job LargeJob::wait_for_job(NodeId node_id, const std::function<bool(const Job&)>& predicate) {
   Simulator& simulator = cluster.simulator;
   const Duration deadline = simulator.get_time() + kWaitTimeout;
   for (; simulator.get_time() < deadline; simulator.run_for(kPollInterval)) {
-    const ServiceResult<Job> result = wait_for_result(simulator, [&](const auto& callback) {
+    const ServiceResult<Job> result = wait_for_result<Job>(simulator, [&](const auto& callback) {
       cluster.get_service(node_id).get_job(job_id_, {}, callback);
     });
     const Job* job = std::get_if<Job>(&result);
