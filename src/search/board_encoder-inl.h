@@ -44,7 +44,9 @@ class MoveEncoder {
         add_key_column(bitmap.field, batch);
       }
     }
-    if (key_word_count_ > 2) carried_columns_.push_back(batch.get_index_column());
+    if (key_word_count_ > 2 || (layout.metric == Metric::kStep && class_index > 0)) {
+      carried_columns_.push_back(batch.get_index_column());
+    }
     if (layout.metric == Metric::kStep && rank_fields_.size() > 1) {
       source_column_ = add_columns(decoder.get_anchors(class_index), kWordCount);
     }
@@ -70,7 +72,13 @@ class MoveEncoder {
     return kKeyColumn + carried_columns_.size();
   }
 
-  // Overwrites the carried columns.
+  // Returns the index of each row's position. Precondition: the key has over two words, or the
+  // metric is `step` and the class is not the first.
+  [[nodiscard]] const KeyWord* get_position_indices(ColumnView rows) const {
+    return rows.get_column(kKeyColumn + changed_word_indices_.size());
+  }
+
+  // Overwrites the carried columns, except for the indices.
   void append_successors(ColumnView rows, std::size_t row_count, KeyBatch& batch) const {
     for (const CarriedBitmap& bitmap : later_bitmaps_) {
       dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
@@ -94,8 +102,7 @@ class MoveEncoder {
     if (key_word_count_ == 2) {
       batch.append_word_pairs(rows.skip_columns(kKeyColumn), row_count);
     } else if (key_word_count_ > 2) {
-      const KeyWord* parent_indices = rows.get_column(kKeyColumn + changed_word_indices_.size());
-      batch.append_wide_successors({parent_indices, row_count}, changed_word_indices_,
+      batch.append_wide_successors({get_position_indices(rows), row_count}, changed_word_indices_,
                                    rows.skip_columns(kKeyColumn));
     }
   }

@@ -17,6 +17,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/board_back_moves-inl.h"
 #include "search/board_decoder-inl.h"
 #include "search/board_encoder-inl.h"
 #include "search/board_goals-inl.h"
@@ -35,7 +36,8 @@ class BoardGenerator final : public MoveGenerator {
         batch_(layout.key_word_count, kMaxBatchSize),
         decoder_(layout, kMaxBatchSize),
         goal_finder_(layout, decoder_),
-        step_finder_(layout, decoder_, kMaxBatchSize),
+        back_moves_(kMaxBatchSize),
+        step_finder_(layout, decoder_, back_moves_, kMaxBatchSize),
         encoders_(create_encoders()),
         was_sparse_(layout.classes.size()),
         rows_(std::ranges::max(encoders_ | std::views::transform(&Encoder::get_column_count)),
@@ -43,10 +45,18 @@ class BoardGenerator final : public MoveGenerator {
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
 
+  [[nodiscard]] bool can_omit_successors() const override {
+    return layout_.metric == Metric::kStep && layout_.classes.size() > 1;
+  }
+  void set_previous_depth(const DuplicateFilter* filter) override {
+    if (can_omit_successors()) previous_depth_ = filter;
+  }
+
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
     decoder_.decode_keys(batch_);
     goal_finder_.find_goals(batch_);
+    back_moves_.clear_moves();
     for (std::size_t index = layout_.classes.size(); index-- > 0;) {
       if (!step_finder_.find_steps(batch_, index)) continue;
       const std::size_t position_count = collect_positions(encoders_[index], was_sparse_[index]);
@@ -54,6 +64,14 @@ class BoardGenerator final : public MoveGenerator {
       if (position_count == 0) continue;
       const std::size_t move_count = list_moves(index, position_count);
       encoders_[index].append_successors(rows_.get_view(), move_count, batch_);
+      // The moves of a constant class lead far from the batch, and so from the filter's keys.
+      if (previous_depth_ != nullptr &&
+          index >= std::max<std::size_t>(1, decoder_.get_constant_class_count())) {
+        const ColumnView rows = rows_.get_view();
+        back_moves_.record_moves(
+            layout_.classes[index], rows, move_count, encoders_[index].get_position_indices(rows),
+            batch_.remove_known_successors(move_count, *previous_depth_), batch_.get_key_count());
+      }
     }
     return batch_.get_expansion();
   }
@@ -76,7 +94,7 @@ class BoardGenerator final : public MoveGenerator {
   // loops for the common numbers.
   template <typename Function>
   static HWY_INLINE std::size_t dispatch_columns(const Encoder& encoder, const Function& function) {
-    return dispatch_count < 4, kWordCount == 1 ? 8 : 0 > (encoder.get_column_count(), function);
+    return dispatch_count < 4, kWordCount == 1 ? 9 : 0 > (encoder.get_column_count(), function);
   }
 
   // Writes one row per position in which the class can move, and returns the row count. A row
@@ -125,6 +143,8 @@ class BoardGenerator final : public MoveGenerator {
   KeyBatch batch_;
   BoardDecoder<kWordCount> decoder_;
   GoalFinder<kWordCount> goal_finder_;
+  const DuplicateFilter* previous_depth_ = nullptr;
+  BackMoves<kWordCount> back_moves_;
   StepFinder<kWordCount> step_finder_;
   std::vector<Encoder> encoders_;
   std::vector<bool> was_sparse_;  // By class: whether it rarely moved in the last batch.

@@ -12,6 +12,7 @@
 #include <array>
 #include <vector>
 
+#include "search/board_back_moves-inl.h"
 #include "search/board_decoder-inl.h"
 #include "search/board_layout.h"
 #include "search/key_batch.h"
@@ -26,8 +27,11 @@ template <std::size_t kWordCount>
 class StepFinder {
  public:
   StepFinder(const BoardLayout& layout, const BoardDecoder<kWordCount>& decoder,
-             std::size_t max_key_count)
-      : layout_(layout), decoder_(decoder), boards_(2 * kWordCount, max_key_count) {}
+             const BackMoves<kWordCount>& back_moves, std::size_t max_key_count)
+      : layout_(layout),
+        decoder_(decoder),
+        back_moves_(back_moves),
+        boards_(2 * kWordCount, max_key_count) {}
 
   [[nodiscard]] ColumnView get_result() const { return boards_.get_view(); }
 
@@ -63,6 +67,12 @@ class StepFinder {
       return edges & (forward_cells.fit_anchors(anchors, empty_cells) |
                       backward_cells.fit_anchors(anchors >> distance, empty_cells));
     }
+    // Removes the edges whose steps enter only `cells`.
+    [[nodiscard]] HWY_INLINE Board remove_edges(const Board& found_edges,
+                                                const Board& cells) const {
+      return found_edges.remove_cells(
+          backward_cells.fit_anchors(forward_cells.fit_anchors(found_edges, cells), cells));
+    }
     // Returns a set that contains a piece's anchor if and only if that piece can move.
     [[nodiscard]] HWY_INLINE Board find_sources(const Board& empty_cells) const {
       return forward_cells.fit_anchors(edges, empty_cells) |
@@ -92,12 +102,28 @@ class StepFinder {
     const ColumnView empty_columns = decoder_.get_empty_cells();
     const ColumnView result = get_result();
     if (layout_.metric == Metric::kStep) {
-      visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        const Board anchors = Board::load_rows(anchor_columns, row);
-        const Board empty_cells = Board::load_rows(empty_columns, row);
-        horizontal.find_edges(anchors, empty_cells).store_rows(result, row);
-        vertical.find_edges(anchors, empty_cells).store_rows(result.skip_columns(kWordCount), row);
-      });
+      const auto store_edges = [&](auto filter_edges) NEROLI_INLINE_LAMBDA {
+        visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+          const Board anchors = Board::load_rows(anchor_columns, row);
+          const Board empty_cells = Board::load_rows(empty_columns, row);
+          const Board horizontal_edges =
+              filter_edges(horizontal, horizontal.find_edges(anchors, empty_cells), row);
+          const Board vertical_edges =
+              filter_edges(vertical, vertical.find_edges(anchors, empty_cells), row);
+          horizontal_edges.store_rows(result, row);
+          vertical_edges.store_rows(result.skip_columns(kWordCount), row);
+        });
+      };
+      if (back_moves_.has_moves()) {
+        const ColumnView unchanged_cells = back_moves_.get_unchanged_cells();
+        store_edges([&](const auto& axis, const Board& edges, std::size_t row)
+                        NEROLI_INLINE_LAMBDA {
+                          return axis.remove_edges(edges, Board::load_rows(unchanged_cells, row));
+                        });
+      } else {
+        store_edges([](const auto&, const Board& edges, std::size_t)
+                        NEROLI_INLINE_LAMBDA { return edges; });
+      }
       return;
     }
     visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
@@ -138,16 +164,22 @@ class StepFinder {
     }
     if (constant_steps_[0].empty() && constant_steps_[1].empty()) return false;
     for (std::size_t index = 0; index < (has_two_results ? 2 : 1); ++index) {
-      test_constant_steps(constant_steps_[index], get_result().skip_columns(index * kWordCount),
-                          batch.get_key_count());
+      const ColumnView result = get_result().skip_columns(index * kWordCount);
+      if (back_moves_.has_moves()) {
+        test_constant_steps<true>(constant_steps_[index], result, batch.get_key_count());
+      } else {
+        test_constant_steps<false>(constant_steps_[index], result, batch.get_key_count());
+      }
     }
     return true;
   }
 
+  template <bool kHasBackMoves>
   HWY_NOINLINE void test_constant_steps(const std::span<const ConstantStep> steps,
                                         const ColumnView result, std::size_t row_count) const {
     constexpr std::size_t kVectorCount = 4 / kWordCount;
     const ColumnView empty_columns = decoder_.get_empty_cells();
+    const ColumnView unchanged_columns = back_moves_.get_unchanged_cells();
     for (std::size_t row = 0; row < row_count; row += kVectorCount * kWordLaneCount) {
       std::array<Board, kVectorCount> empty_cells;
       std::array<Board, kVectorCount> found;
@@ -161,9 +193,16 @@ class StepFinder {
         const Board result_bit = Board::broadcast_words(step.result_bit);
         HWY_UNROLL(4)
         for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
-          const RowMask is_legal =
+          RowMask is_legal =
               hn::Eq(merge_words(entered_cells.remove_cells(empty_cells[vector]).words),
                      hn::Zero(kWordTag));
+          if constexpr (kHasBackMoves) {
+            const Board unchanged_cells =
+                Board::load_rows(unchanged_columns, row + (vector * kWordLaneCount));
+            is_legal =
+                hn::And(is_legal,
+                        is_nonzero(merge_words(entered_cells.remove_cells(unchanged_cells).words)));
+          }
           found[vector] = found[vector] | result_bit.keep_rows(is_legal);
         }
       }
@@ -176,6 +215,7 @@ class StepFinder {
 
   const BoardLayout& layout_;
   const BoardDecoder<kWordCount>& decoder_;
+  const BackMoves<kWordCount>& back_moves_;
   ColumnArray boards_;
   std::array<std::vector<ConstantStep>, 2> constant_steps_;  // By board of the result.
 };

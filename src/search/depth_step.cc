@@ -22,7 +22,7 @@ constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
 
 // Input keys of a block. journal/block-table.md has the measurements of these sizes.
 constexpr std::size_t kBlockWordCount = 48 << 10;
-constexpr std::size_t kMaxFilterWordCount = 32 << 10;
+constexpr std::size_t kMaxFilterWordCount = 32 << 10;  // Of all filters together.
 // The filter receives the known positions this far ahead of the expansion.
 constexpr std::size_t kLookaheadKeyCount = 256;
 // The granularity at which segments are interleaved.
@@ -57,6 +57,7 @@ class BlockStepper final : public DepthStepper {
     accepted_reader_.open_slices(input.accepted);
     candidate_reader_.open_slices(input.candidates);
     remote_keys_.clear();
+    generator_->set_previous_depth(nullptr);
     for (const PrefixInterval& block : plan_blocks(input, block_key_count_)) {
       complete_block(block, task);
       expand_block(block, task);
@@ -91,6 +92,7 @@ class BlockStepper final : public DepthStepper {
     RunWriter candidate_writer;
     RunWriter goal_writer;
     bool has_filter = false;
+    bool has_previous_filter = false;
   };
 
   // Parity keeps candidates out of depth d - 1, and successors out of depth d.
@@ -124,13 +126,17 @@ class BlockStepper final : public DepthStepper {
   // order, and the filter receives each known position shortly before its neighbors are expanded.
   void expand_block(PrefixInterval block, Task& task) {
     if (current_segments_.empty()) return;
-    if (!std::exchange(task.has_filter, true)) reset_filter(task.input);
-    generator_->set_previous_depth(previous_.buffer.get_words());
+    if (!std::exchange(task.has_filter, true)) {
+      reset_filter(filter_, current_segments_, task.input);
+    }
+    unloaded_segments_ = known_segments_;
+    unloaded_previous_segments_.clear();
+    if (generator_->can_omit_successors() && !previous_.segments.empty())
+      share_previous_depth(task);
     next_keys_.clear();
     goal_keys_.clear();
     batch_keys_.clear();
     next_word_limit_ = remote_word_limit_;
-    unloaded_segments_ = known_segments_;
     while (!current_segments_.empty()) {
       const auto find_bound = [&](std::size_t lookahead_key_count) {
         const std::size_t free_size = batch_size_ - batch_keys_.get_size();
@@ -140,6 +146,8 @@ class BlockStepper final : public DepthStepper {
       };
       take_keys_below(unloaded_segments_, find_bound(kLookaheadKeyCount), kLoadKeyCount,
                       key_word_count_, [&](auto keys) { filter_.load_keys(keys); });
+      take_keys_below(unloaded_previous_segments_, find_bound(kLookaheadKeyCount), kLoadKeyCount,
+                      key_word_count_, [&](auto keys) { previous_filter_.load_keys(keys); });
       take_keys_below(current_segments_, find_bound(0), kExpandKeyCount, key_word_count_,
                       [&](auto keys) { add_parents(keys, block, task); });
     }
@@ -149,17 +157,30 @@ class BlockStepper final : public DepthStepper {
     record_goals(task);
   }
 
-  // For the rest of the task, the filter has only keys that are known or already in the output.
-  void reset_filter(const StepInput& input) {
+  // The generator removes the successors in depth d - 1 itself, so that depth gets its own filter.
+  void share_previous_depth(Task& task) {
+    if (!std::exchange(task.has_previous_filter, true)) {
+      reset_filter(previous_filter_, previous_.segments, task.input);
+      generator_->set_previous_depth(&previous_filter_);
+    }
+    unloaded_previous_segments_ = previous_.segments;
+    unloaded_segments_.erase(unloaded_segments_.begin(),
+                             unloaded_segments_.begin() + std::ssize(previous_.segments));
+  }
+
+  // For the rest of the task, `filter` has only keys that are known or already in the output.
+  void reset_filter(DuplicateFilter& filter, const KeySegments& segments,
+                    const StepInput& input) const {
     std::size_t key_count = 1;
     for (const auto* slices : {&input.accepted, &input.candidates}) {
       for (const RunSlice& slice : *slices) {
         for (const Chunk& chunk : slice.chunks) key_count += chunk.key_count;
       }
     }
-    filter_.reset_keys(
-        current_segments_.front().first(key_word_count_),
-        std::bit_floor(std::min(32 * key_count, kMaxFilterWordCount / key_word_count_)));
+    const std::size_t max_word_count =
+        kMaxFilterWordCount / (generator_->can_omit_successors() ? 2 : 1);
+    filter.reset_keys(segments.front().first(key_word_count_),
+                      std::bit_floor(std::min(32 * key_count, max_word_count / key_word_count_)));
   }
 
   // Expands every full batch.
@@ -221,10 +242,12 @@ class BlockStepper final : public DepthStepper {
   SliceReader accepted_reader_{key_word_count_};
   SliceReader candidate_reader_{key_word_count_};
   DuplicateFilter filter_{key_word_count_};
+  DuplicateFilter previous_filter_{key_word_count_};
   KeySorter sorter_{key_word_count_};
   KeySubtractor subtractor_{key_word_count_};
   KeySegments current_segments_;
   KeySegments known_segments_;
+  KeySegments unloaded_previous_segments_;
   KeySegments unloaded_segments_;
   DecodedKeys previous_;
   DecodedKeys accepted_;

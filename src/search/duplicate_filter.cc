@@ -22,10 +22,9 @@ namespace neroli::HWY_NAMESPACE {
 
 constexpr std::size_t kBatchKeyCount = 256;
 
-// Stores each of at most kBatchKeyCount one-word keys in its slot, after calling `visit_slot` with
-// the key's index and the slot's previous value.
-HWY_INLINE void exchange_words(std::span<const KeyWord> keys, KeyWord* slots, int slot_bit_count,
-                               const auto& visit_slot) {
+// Calls visit_slot(index, slot) for each of at most kBatchKeyCount one-word keys.
+HWY_INLINE void visit_slots(std::span<const KeyWord> keys, auto* slots, int slot_bit_count,
+                            const auto& visit_slot) {
   // The compiler vectorizes this loop. AVX2 has no 64-bit multiplication.
   HWY_ALIGN std::array<std::uint32_t, kBatchKeyCount> slot_indexes;
   const std::size_t key_count = keys.size();
@@ -36,15 +35,22 @@ HWY_INLINE void exchange_words(std::span<const KeyWord> keys, KeyWord* slots, in
   }
 #pragma GCC unroll 8
   for (std::size_t index = 0; index < key_count; ++index) {
-    KeyWord& slot = slots[slot_indexes[index]];
-    const KeyWord key = keys[index];
-    visit_slot(index, slot);
-    slot = key;
+    visit_slot(index, slots[slot_indexes[index]]);
   }
 }
 
-HWY_INLINE KeyWord* find_wide_slot(const KeyWord* key, auto key_word_count, KeyWord* slots,
-                                   int slot_bit_count) {
+// Stores each key in its slot, after calling `visit_slot` with its index and the slot's old value.
+HWY_INLINE void exchange_words(std::span<const KeyWord> keys, KeyWord* slots, int slot_bit_count,
+                               const auto& visit_slot) {
+  visit_slots(keys, slots, slot_bit_count, [&](std::size_t index, KeyWord& slot) {
+    const KeyWord key = keys[index];
+    visit_slot(index, slot);
+    slot = key;
+  });
+}
+
+HWY_INLINE auto* find_wide_slot(const KeyWord* key, auto key_word_count, auto* slots,
+                                int slot_bit_count) {
   KeyWord hash = 0;
   KeyWord multiplier = kHashMultiplier;
   for (std::size_t word = 0; word < key_word_count; ++word, multiplier *= kHashMultiplier) {
@@ -110,6 +116,55 @@ KeyWord* filter_through_slots(std::span<const KeyWord> keys, std::size_t key_wor
   return output;
 }
 
+std::size_t remove_known_words(std::span<KeyWord> keys, const KeyWord* slots, int slot_bit_count,
+                               KeyWord* known_indexes) {
+  const WordTag tag;
+  std::size_t kept_count = 0;
+  auto indexes = hn::Iota(tag, 0);
+  for (std::size_t first = 0; first < keys.size(); first += kBatchKeyCount) {
+    const auto batch = keys.subspan(first, std::min(keys.size() - first, kBatchKeyCount));
+    HWY_ALIGN std::array<KeyWord, kBatchKeyCount + kWordLaneCount> old_keys;
+    visit_slots(batch, slots, slot_bit_count,
+                [&](std::size_t index, KeyWord slot) { old_keys[index] = slot; });
+    // The lanes after the last key count as known, so they only add indexes beyond the result.
+    hn::StoreU(hn::LoadU(tag, batch.data() + batch.size()), tag, &old_keys[batch.size()]);
+#pragma GCC unroll 2
+    for (std::size_t index = 0; index < batch.size(); index += kWordLaneCount) {
+      const auto words = hn::LoadU(tag, &batch[index]);
+      const auto is_known = hn::Eq(words, hn::Load(tag, &old_keys[index]));
+      store_compressed(indexes, is_known, known_indexes + (first + index - kept_count));
+      kept_count += store_compressed(words, hn::Not(is_known), &keys[kept_count]);
+      indexes = hn::Add(indexes, hn::Set(tag, kWordLaneCount));
+    }
+  }
+  return keys.size() - kept_count;
+}
+
+std::size_t remove_keys_in_slots(std::span<KeyWord> keys, std::size_t key_word_count,
+                                 const KeyWord* slots, int slot_bit_count, KeyWord* known_indexes) {
+  if (key_word_count == 1) return remove_known_words(keys, slots, slot_bit_count, known_indexes);
+  return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
+    // Two passes, so that the address of a store never waits for the load of a slot.
+    const std::size_t key_count = keys.size() / word_count;
+    for (std::size_t index = 0; index < key_count; ++index) {
+      const KeyWord* key = &keys[index * word_count];
+      const KeyWord* slot = find_wide_slot(key, word_count, slots, slot_bit_count);
+      KeyWord difference = 0;
+      for (std::size_t word = 0; word < word_count; ++word) difference |= key[word] ^ slot[word];
+      known_indexes[index] = difference;
+    }
+    std::size_t known_count = 0;
+    for (std::size_t index = 0; index < key_count; ++index) {
+      const bool is_known = known_indexes[index] == 0;
+      known_indexes[known_count] = index;
+      std::memmove(&keys[(index - known_count) * word_count], &keys[index * word_count],
+                   word_count * sizeof(KeyWord));
+      known_count += is_known ? 1 : 0;
+    }
+    return known_count;
+  });
+}
+
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -117,6 +172,7 @@ HWY_AFTER_NAMESPACE();
 namespace neroli {
 
 HWY_EXPORT(load_slots);
+HWY_EXPORT(remove_keys_in_slots);
 HWY_EXPORT(filter_through_slots);
 
 void DuplicateFilter::reset_keys(std::span<const KeyWord> key, std::size_t slot_count) {
@@ -139,6 +195,12 @@ void DuplicateFilter::filter_keys(std::span<const KeyWord> keys, KeyBuffer& pass
   const KeyWord* end = HWY_DYNAMIC_DISPATCH(filter_through_slots)(
       keys, key_word_count_, slots_.get_words().data(), slot_bit_count_, output);
   passed_keys.commit_words(end - output);
+}
+
+std::size_t DuplicateFilter::remove_known_keys(std::span<KeyWord> keys,
+                                               KeyWord* known_indexes) const {
+  return HWY_DYNAMIC_DISPATCH(remove_keys_in_slots)(
+      keys, key_word_count_, slots_.get_words().data(), slot_bit_count_, known_indexes);
 }
 
 }  // namespace neroli

@@ -22,6 +22,11 @@ class DuplicateFilter {
   // Loads `keys` in order, and appends those that were absent to `passed_keys`.
   void filter_keys(std::span<const KeyWord> keys, KeyBuffer& passed_keys);
 
+  // Moves the absent keys to the front of `keys` without loading them, and returns the number of
+  // the others. Writes the original indexes of those to `known_indexes`, which has one element per
+  // key. Precondition: 64 writable bytes follow both arrays.
+  std::size_t remove_known_keys(std::span<KeyWord> keys, KeyWord* known_indexes) const;
+
  private:
   std::size_t key_word_count_;
   int slot_bit_count_ = 0;

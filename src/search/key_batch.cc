@@ -154,14 +154,13 @@ void KeyBatch::append_word_pairs(ColumnView columns, std::size_t row_count) {
   successors_.commit_words(2 * row_count);
 }
 
-std::span<const KeyWord> KeyBatch::remove_cached_successors(std::size_t count,
-                                                            const KeyCache& cache) {
-  KeyWord* indices = cached_indices_.reserve_words(count);
-  const std::size_t cached_count =
-      count -
-      cache.remove_cached_keys(successors_.get_words().last(count * key_word_count_), indices);
-  successors_.truncate_words(successors_.get_size() - (cached_count * key_word_count_));
-  return {indices, cached_count};
+std::span<const KeyWord> KeyBatch::remove_known_successors(std::size_t count,
+                                                           const DuplicateFilter& filter) {
+  KeyWord* indices = known_indices_.reserve_words(count);
+  const std::size_t known_count =
+      filter.remove_known_keys(successors_.get_words().last(count * key_word_count_), indices);
+  successors_.truncate_words(successors_.get_size() - (known_count * key_word_count_));
+  return {indices, known_count};
 }
 
 }  // namespace neroli

@@ -4,8 +4,8 @@
 #include <span>
 
 #include "search/column_array.h"
+#include "search/duplicate_filter.h"
 #include "search/key_buffer.h"
-#include "search/key_cache.h"
 #include "search/key_packing.h"
 #include "search/position_space.h"
 
@@ -62,9 +62,10 @@ class KeyBatch {
                               std::span<const std::size_t> changed_word_indices,
                               ColumnView changed_words);
 
-  // Removes those of the last `count` successors that are in `cache`. Returns their indices among
+  // Removes those of the last `count` successors that are in `filter`. Returns their indices among
   // these `count`, valid until the next call.
-  std::span<const KeyWord> remove_cached_successors(std::size_t count, const KeyCache& cache);
+  std::span<const KeyWord> remove_known_successors(std::size_t count,
+                                                   const DuplicateFilter& filter);
 
   [[nodiscard]] MoveGenerator::Expansion get_expansion() const {
     return {successors_.get_words(), goal_keys_.get_words()};
@@ -78,7 +79,7 @@ class KeyBatch {
   Key varying_bits_;
   KeyBuffer successors_;
   KeyBuffer goal_keys_;
-  KeyBuffer cached_indices_;
+  KeyBuffer known_indices_;
 };
 
 }  // namespace neroli

@@ -101,22 +101,25 @@ class LaneGenerator final : public MoveGenerator {
   explicit LaneGenerator(const LaneLayout& layout)
       : layout_(layout),
         batch_(layout.key_word_count, kMaxBatchSize),
-        previous_keys_(layout.key_word_count),
         rows_(kRowColumnCount, 4 * kMaxBatchSize),
         states_(state_storage_.reserve_words(layout.groups.size() * kColumnWordCount)),
         cells_(cell_storage_.reserve_words(layout.shared_cell_count * 2 * kColumnWordCount)) {}
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
 
-  void set_previous_depth(std::span<const KeyWord> keys) override {
-    previous_keys_.assign_keys(keys);
-  }
+  [[nodiscard]] bool can_omit_successors() const override { return true; }
+  void set_previous_depth(const DuplicateFilter* filter) override { previous_depth_ = filter; }
 
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
     word_count_ = hwy::DivCeil(batch_.get_key_count(), 8 * kSliceWordCount) * kSliceWordCount;
     std::fill_n(cells_, layout_.shared_cell_count * 2 * kColumnWordCount, 0);
     has_parent_.fill(0);
+    const std::size_t constant_count =
+        std::ranges::find_if_not(
+            layout_.groups,
+            [&](const LaneGroup& group) { return batch_.is_constant(group.field); }) -
+        layout_.groups.begin();
     for (std::size_t index = 0; index < layout_.groups.size(); ++index) decode_group(index);
     for (std::size_t row = 0; row < batch_.get_key_count(); row += kBlockKeyCount) find_goals(row);
     for (std::size_t index = layout_.groups.size(); index-- > 0;) {
@@ -127,11 +130,9 @@ class LaneGenerator final : public MoveGenerator {
           expand_rows(BitIterator<1>{}, rows_, Constant<kRowColumnCount>{}, collect_moves(field));
       if (row_count == 0) continue;
       append_successors(field, row_count);
-      // A field that is equal in all of the previous keys is above the block, so its moves leave
-      // it.
-      if ((previous_keys_.get_varying_bits(field.word_index) & field.get_word_mask()) == 0)
-        continue;
-      const auto parent_rows = batch_.remove_cached_successors(row_count, previous_keys_);
+      // The moves of the leading constant groups end far from the batch and the filter's keys.
+      if (previous_depth_ == nullptr || index < constant_count) continue;
+      const auto parent_rows = batch_.remove_known_successors(row_count, *previous_depth_);
       if (!parent_rows.empty()) record_parents(index, parent_rows);
     }
     return batch_.get_expansion();
@@ -316,7 +317,7 @@ class LaneGenerator final : public MoveGenerator {
 
   const LaneLayout& layout_;
   KeyBatch batch_;
-  KeyCache previous_keys_;
+  const DuplicateFilter* previous_depth_ = nullptr;
   ColumnArray rows_;
   KeyBuffer state_storage_;
   KeyBuffer cell_storage_;

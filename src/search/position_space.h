@@ -16,6 +16,8 @@ namespace neroli {
 using KeyWord = std::uint64_t;
 using Key = std::vector<KeyWord>;
 
+class DuplicateFilter;
+
 // Generates moves for arrays of keys. Owns scratch memory, so only one thread may use it at a time.
 class MoveGenerator {
  public:
@@ -24,10 +26,13 @@ class MoveGenerator {
   // Returns the number of keys per call that keeps the scratch memory in the CPU's cache.
   [[nodiscard]] virtual std::size_t get_max_batch_size() const = 0;
 
-  // Declares that the keys expanded until the next call have depth d, and that `keys` are some
-  // positions of depth d - 1. If there are any, the generator may omit successors, but expanding
+  // Returns whether the generator makes use of set_previous_depth.
+  [[nodiscard]] virtual bool can_omit_successors() const { return false; }
+
+  // Declares that the keys expanded until the next call have depth d, and that `filter` has only
+  // positions of depth d - 1. Unless it is null, the generator may omit successors, but expanding
   // all of depth d still returns each position of depth d + 1 at least once (docs/keys.md).
-  virtual void set_previous_depth(std::span<const KeyWord> /*keys*/) {}
+  virtual void set_previous_depth(const DuplicateFilter* /*filter*/) {}
 
   struct Expansion {
     // Every key that is one move from an input key, in any order: one per (input, neighbor) pair,

@@ -5,13 +5,16 @@
 #include <hwy/targets.h>
 
 #include <algorithm>
+#include <bit>
 #include <filesystem>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "puzzle/position.h"
 #include "puzzle/puzzle_file.h"
 #include "reference/move_generator.h"
+#include "search/duplicate_filter.h"
 #include "search/position_space.h"
 #include "unbounded_puzzle.h"
 
@@ -52,6 +55,15 @@ class PruningTest : public testing::Test {
         keys[depth].push_back(space->encode_position(position));
       }
     }
+    // Sorted batches, as in a search, have constant fields.
+    if (random_() % 2 == 0) {
+      for (std::vector<Key>& depth_keys : keys) {
+        std::ranges::sort(depth_keys, [](const Key& left, const Key& right) {
+          return std::ranges::lexicographical_compare(left | std::views::reverse,
+                                                      right | std::views::reverse);
+        });
+      }
+    }
     for (std::int64_t targets = supported_targets_; targets != 0; targets &= targets - 1) {
       hwy::SetSupportedTargetsForTest(targets & -targets);
       const auto generator = space->create_move_generator();
@@ -70,14 +82,14 @@ class PruningTest : public testing::Test {
     const std::size_t word_count = current.front().size();
     std::set<Key> successors;
     while (!current.empty()) {
-      const std::size_t batch_size =
-          std::min(current.size(), 1 + (random_() % generator.get_max_batch_size()));
+      const std::size_t max_size = random_() % 2 == 0 ? 16 : generator.get_max_batch_size();
+      const std::size_t batch_size = std::min(current.size(), 1 + (random_() % max_size));
       Key batch;
       for (const Key& key : current.first(batch_size)) {
         batch.insert(batch.end(), key.begin(), key.end());
       }
       current = current.subspan(batch_size);
-      generator.set_previous_depth({});
+      generator.set_previous_depth(nullptr);
       const auto all_words = generator.expand_keys(batch).successors;
       const std::set<Key> neighbors = split_keys(all_words, word_count);
       neighbor_count_ += all_words.size() / word_count;
@@ -87,7 +99,10 @@ class PruningTest : public testing::Test {
       for (const Key& key : previous) {
         if (random_() % 100 >= omitted_percent) hints.insert(hints.end(), key.begin(), key.end());
       }
-      generator.set_previous_depth(hints);
+      DuplicateFilter filter(word_count);
+      filter.reset_keys(previous.front(), std::bit_ceil(4 * previous.size()));
+      filter.load_keys(hints);
+      generator.set_previous_depth(&filter);
       const auto words = generator.expand_keys(batch).successors;
       successor_count_ += words.size() / word_count;
       std::set<Key> batch_successors = split_keys(words, word_count);
@@ -115,7 +130,7 @@ TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOnRandomPuzzles) {
   for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const Puzzle puzzle = generate_unbounded_puzzle(seed);
-    if (puzzle.terrain.size() <= 121) check_puzzle(puzzle, 800);
+    if (puzzle.terrain.size() <= 256) check_puzzle(puzzle, 800);
   }
   EXPECT_LT(successor_count_, neighbor_count_);
 }
@@ -124,6 +139,17 @@ TEST_F(PruningTest, OmitsOverAThirdOfTheSuccessorsOfADenseParkingLot) {
   const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
   check_puzzle(read_single_puzzle(directory / "parking-slide-70m.toml").puzzle, 20'000);
   EXPECT_LT(3 * successor_count_, 2 * neighbor_count_);
+}
+
+TEST_F(PruningTest, OmitsOverAQuarterOfTheSuccessorsOfSlidingPuzzlesInTheStepMetric) {
+  const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
+  for (const char* name : {"sliding-step-40g.toml", "sliding-step-2g.toml",
+                           "untuned-sliding-wide-key.toml", "untuned-sliding-10x10.toml"}) {
+    SCOPED_TRACE(name);
+    neighbor_count_ = successor_count_ = 0;
+    check_puzzle(read_single_puzzle(directory / name).puzzle, 10'000);
+    EXPECT_LT(4 * successor_count_, 3 * neighbor_count_);
+  }
 }
 
 }  // namespace

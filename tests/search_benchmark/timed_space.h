@@ -45,10 +45,11 @@ class TimedSpace final : public PositionSpace {
       return generator_->get_max_batch_size();
     }
 
-    void set_previous_depth(std::span<const KeyWord> keys) override {
-      const auto start_time = std::chrono::steady_clock::now();
-      generator_->set_previous_depth(keys);
-      total_time_ += std::chrono::steady_clock::now() - start_time;
+    [[nodiscard]] bool can_omit_successors() const override {
+      return generator_->can_omit_successors();
+    }
+    void set_previous_depth(const DuplicateFilter* filter) override {
+      generator_->set_previous_depth(filter);
     }
 
     Expansion expand_keys(std::span<const KeyWord> keys) override {
