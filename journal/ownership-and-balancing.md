@@ -85,7 +85,147 @@ Those figures weight a depth by its mean per node, so the few depths in which th
 1 to 8 nodes count as much as wide ones. The reported statistic now weights a depth by its
 positions. The guess that this would lower it was wrong: `sliding-skewed` on 64 machines gave 1.44
 to 1.52 before that change and the finer ranges, and 1.40 to 1.48 after both. The excess is in the
-wide depths, and its cause is not isolated.
+wide depths; the next section isolates its cause.
+
+## The cause: ranges that grow exponentially
+
+The figures from here on are from `balance_benchmark`, which runs the members in lockstep at equal
+speeds and repeats exactly. "Before" is the balancing of `af1c36a` under that benchmark. It
+reproduced the fault in a few seconds: 1.35 on `sliding-skewed` and 1.87 on `parking-slide-70m`, with
+64 members. A dump of the busiest member's ranges at each depth showed the cause. At depth 54 of
+`sliding-skewed`, where the mean is 80,000 positions, half of its load was one range:
+
+| depth | 50 | 51 | 52 | 53 | 54 |
+| --- | --- | --- | --- | --- | --- |
+| positions in that range | 8,455 | 14,996 | 25,256 | 40,862 | 63,993 |
+
+The whole frontier grew by 2% per depth there. Three things combined:
+
+- The trend was linear, and came from depths three and four before the one that it predicted.
+- A member cut its offers from the front of a range, with one growth rate for the whole range. It
+  gave away the mature part and kept the growing end, depth after depth.
+- The load counted retained depths and candidates, of which a growing range has few. The busiest
+  member had 1.24 times the mean load, but 1.35 times the positions. A regression of task time on
+  the roles' counts gave about 90 to 130 ns per expanded position and nothing consistent for the others.
+
+The rounds that widen added only 0.03. The tolerance, the merges and the sample count matter little;
+see the variants below.
+
+## Decision: a geometric forecast per segment, at the end of the round
+
+Commit `024a481`. When its tasks end, a member knows depth d and the accepted part of depth d+1, so
+the forecast spans one depth instead of two. It counts positions only. It builds two profiles, of
+disjoint runs except for the admitted ones. The profile at the start of a round is built only if
+there are tasks to divide.
+
+Imbalance with 64 members. The variants were parameters of one prototype, and were not committed.
+
+| forecast of depth d+2 | `sliding-skewed` | `parking-slide-70m` | `sliding-step-100m` |
+| --- | --- | --- | --- |
+| before | 1.349 | 1.873 | 1.195 |
+| geometric per segment, from depths d-1 and d only | 1.184 | 1.778 | 1.187 |
+| from the accepted keys of d+1, scaled by the global accepted fraction | 1.196 | 1.468 | 1.112 |
+| from the accepted keys plus the grown admitted count, two growth factors blended | 1.118 | 1.510 | 1.123 |
+| the same, last growth factor only | 1.113 | 1.473 | 1.122 |
+| the same, without growing the admitted count (chosen) | 1.111 | 1.459 | 1.118 |
+
+Each change by itself, against the 1.113, 1.473 and 1.122 of the fifth row:
+
+| variant | imbalance | other effect |
+| --- | --- | --- |
+| offers without regard to growth | 1.109, 1.439, 1.113 | 4% more bytes on parking |
+| ends of ranges first (kept) | 1.114, 1.473, 1.126 | up to 18% fewer ranges, up to 7% fewer bytes |
+| segments twice as large | 1.131, 1.475, 1.129 | half the ranges, 3 to 11% fewer bytes; a size between was kept |
+| segments half as large | 1.146, 1.478, 1.189 | 4 to 17% more bytes |
+| a second-order term | 1.119, 1.460, 1.130 | |
+| tolerance 1.5% or 6% instead of 3% | 1.108 or 1.133 on `sliding-skewed` | 1 or 2% in bytes |
+| 32 or 128 ranges before merging; a quarter of the samples | within 0.01 | |
+
+Wrong guesses: that finer interleaving would help, and that spreading the growing segments would.
+A segment of a few chunks has a noisy forecast, and finer ones only add cuts. Growing segments go
+first because they are cheaper to move.
+
+Parking stays near 1.45. None of these lowered it by more than 0.05: a growth bound of 8 or 20, other
+priors, exponents above 1, counting local candidates, and growing the share of a range in transit by
+another depth. The remaining error is not isolated.
+
+## Decision: offers go to nearby slots
+
+Commit `88449b6`. A byte costs about 14 ns per hop and a position 80 ns, so 0.06 bytes per position
+weigh as much as 1% of imbalance. After the new forecast, nine tenths of the bytes were candidates, which
+cross a cut at every depth, so the distance between the old and the new owner matters for as long as the
+cut exists. `sliding-step-2g`, 144 members:
+
+| assignment | imbalance | bytes per position, times hops |
+| --- | --- | --- |
+| greatest deficit anywhere | 1.051 | 1.90 |
+| one hop if it fits 3/4 of the offer, two hops if all | 1.059 | 1.67 |
+| the second row, with owners of adjacent ranges first | 1.063 | 1.65, with 21% fewer ranges; not kept |
+| the second row, with segments twice as large | 1.130 | 1.54 |
+| the second row, with tolerance 4% instead of 2% | 1.062 | 1.60 |
+| one hop if it fits 1/2, two hops if 3/4; greedy search; tolerance 3% (chosen) | 1.068 | 1.55 |
+
+Both decisions together, before and at `73b72ce`, with the width rule of `39291b1`. That rule alone had
+moved `sliding-skewed` from 1.35 to 1.27. The `untuned` designs were first run for this table.
+
+| workload, members | imbalance | bytes per position, times hops |
+| --- | --- | --- |
+| `sliding-skewed`, 64 | 1.27 to 1.12 | 4.2 to 2.5 |
+| `parking-slide-70m`, 64 | 1.88 to 1.46 | 5.2 to 2.6 |
+| `sliding-piece-150m`, 64 | 1.16 to 1.10 | 3.5 to 1.9 |
+| `sliding-step-2g`, 600 | 1.22 to 1.11 | 4.8 to 2.5 |
+| `untuned-parking-9x9`, 64 | 1.87 to 1.45 | 2.9 to 1.1 |
+| `untuned-parking-12x12`, 64 | 2.02 to 1.64 | 3.1 to 1.1 |
+| `untuned-sliding-wide-key`, 64 | 1.16 to 1.09 | 4.1 to 0.8 |
+| `untuned-sliding-14x14`, 64 | 1.38 to 1.35 | 31 to 24 |
+| `untuned-sliding-ten-empty`, 64 | 8.4 to 6.5 | 10.8 to 7.5 |
+
+The last design has six wide depths. It widens from 1 to 8 to 62 members in consecutive rounds, and
+ranges in transit cannot be offered, so the second step takes effect a depth late. Its frontier then
+collapses faster than the forecast follows. This was left.
+
+64 local processes, with the speed weights of a busy machine, gave 1.23 to 1.25 on `sliding-skewed` in six runs.
+
+## Work that grows with the width
+
+Every member receives every report and keeps the whole map. `sliding-step-2g`, mean per member and
+depth, with the CPU time measured on a loaded machine:
+
+| members | merged report | ranges | CPU outside the tasks |
+| --- | --- | --- | --- |
+| 600, before | 15.2 KB | 16,800 | 0.69 ms |
+| 600, after | 10.4 KB | 6,600 | 0.40 ms |
+| 1,000 (width up to 864), before | 22.5 KB | 21,900 | 0.88 ms |
+| 1,000, after | 14.9 KB | 8,800 | 0.53 ms |
+
+With 14 ns per byte, that is about 0.55 ms of a depth at 600 members, or 1%. The round before a
+narrowing is the worst: 125 KB and 4 ms, a few times per job. This remains linear. A hierarchical assignment would
+shrink the report, but not the map, because a sender must know each successor's owner. Sums in place of the
+per-slot times and counts would save about 3.6 KB, or 0.05 ms, and lose the per-node view. Neither was built.
+
+## Speed estimate
+
+Commit `73b72ce`. Per-node times of 219 wide depths on 64 machines were replayed against estimators,
+assuming that a node's time is proportional to its positions. This is a replay, not a new run.
+
+| estimator | slowest node over the mean, in time | imbalance from the targets alone |
+| --- | --- | --- |
+| moving average of weight 0.12, capped at 1.1 times the median | 1.73 | 1.12 |
+| weight 0.05, 0.25 or 0.5 | 1.76, 1.75, 1.79 | 1.12 to 1.13 |
+| cap 1.0, 1.2 or 1.5 | 1.77, 1.71, 1.70 | 1.06, 1.20, 1.46 |
+| one round less of lag (not built) | 1.71 | 1.12 |
+| cost times (1 + mean deviation) (chosen) | 1.67 | 1.13 |
+| twice that deviation | 1.65 | 1.14 |
+| jump, up or down, after two rounds at 2 or at 3 times the cost | 1.79, 1.73 | 1.12 |
+
+The single deviation was chosen because the lookahead absorbs part of the variation, which the replay
+omits. A second, much noisier log (3.1 times the mean) gave the same 3% for the deviation, but 3% more time
+for the two-way jump at 3 times. Only the jump to a lower speed was kept: a starved process can look fast
+on a small task, and each wrong guess would cost four slow depths. A recovered node has 70% of its share
+after 35 depths. In the simulator, with one of six nodes at a tenth of its speed, the five depths after
+the first five take 1.8 to 1.9 times as long as without the fault, against 3.3 to 3.5 without the jump.
+
+The simulator had never measured a speed before, because its rounds were below a fixed minimum load.
 
 Not tried: work stealing inside a depth. A block's input is about 5 bytes per position, which costs
 as much CPU to send and receive on these machines as to search.
