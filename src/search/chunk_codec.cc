@@ -72,11 +72,16 @@ std::size_t encode_payload(std::span<const KeyWord> keys, std::size_t key_word_c
   } else {
     std::copy_n(keys.begin(), key_word_count - 1, values.begin());
     values[key_word_count - 1] = 0;
-    for (std::size_t index = key_word_count; index < count; ++index)
-      values[index] = keys[index] ^ keys[index - key_word_count];
-    for (std::size_t index = (2 * key_word_count) - 1; index < count; index += key_word_count) {
-      values[index] = keys[index] - keys[index - key_word_count];
-    }
+    specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+      for (std::size_t offset = word_count; offset < keys.size(); offset += word_count) {
+        for (std::size_t word = 0; word < word_count; ++word) {
+          const KeyWord value = keys[offset + word];
+          const KeyWord previous_value = keys[offset + word - word_count];
+          values[offset + word] =
+              word + 1 < word_count ? value ^ previous_value : value - previous_value;
+        }
+      }
+    });
     output = encode_plane<false>(values.data(), count, output);
   }
   while (count > 0) output = encode_plane<true>(values.data(), count, output);
@@ -136,6 +141,24 @@ HWY_INLINE hn::Vec<WordTag> compute_prefix_sums(hn::Vec<WordTag> words) {
   }
 }
 
+// For two-word keys: XORs the lower words and adds the prefixes.
+HWY_INLINE hn::Vec<WordTag> combine_pairs(hn::Vec<WordTag> left, hn::Vec<WordTag> right) {
+  return hn::OddEven(hn::Add(left, right), hn::Xor(left, right));
+}
+
+// Like compute_prefix_sums, for two-word keys.
+template <std::size_t kHalf = 2>
+HWY_INLINE hn::Vec<WordTag> accumulate_pairs(hn::Vec<WordTag> words) {
+  if constexpr (kHalf >= kWordLaneCount) {
+    return words;
+  } else {
+    const auto sums = shuffle_lanes(words, hn::Zero(WordTag()), [](std::size_t lane) {
+      return (lane & kHalf) != 0 ? (lane & ~(kHalf - 1)) - 2 + (lane % 2) : kWordLaneCount + lane;
+    });
+    return accumulate_pairs<2 * kHalf>(combine_pairs(words, sums));
+  }
+}
+
 // Returns false if the planes do not fill `payload` exactly. Precondition: 16 readable bytes follow
 // `payload`, 16 writable words follow `keys`, and keys.size() <= kMaxChunkWordCount.
 bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
@@ -164,6 +187,18 @@ bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
                            HWY_ATTR { hn::StoreU(words, tag, output + index); });
   }
 
+  if (key_word_count == 2 && kWordLaneCount > 1) {
+    const std::array<KeyWord, 2> first_key{0, first_prefix};
+    auto base = hn::LoadDup128(tag, first_key.data());
+    decode_plane<false>(planes[0], values[1].data(), [&](std::size_t index, auto words) HWY_ATTR {
+      const auto sums = accumulate_pairs(words);
+      hn::StoreU(combine_pairs(base, sums), tag, keys.data() + index);
+      base = combine_pairs(base, permute_lanes(sums, [](std::size_t lane) {
+                             return (lane | ~std::size_t{1}) % kWordLaneCount;
+                           }));
+    });
+    return true;
+  }
   if (is_wide) {
     decode_plane<false>(planes[0], values[1].data(), [&](std::size_t index, auto words) HWY_ATTR {
       hn::StoreU(words, tag, keys.data() + index);

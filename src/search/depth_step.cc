@@ -136,7 +136,7 @@ class BlockStepper final : public DepthStepper {
     next_keys_.clear();
     goal_keys_.clear();
     batch_keys_.clear();
-    next_word_limit_ = remote_word_limit_;
+    next_word_limit_ = 4 * block_key_count_ * key_word_count_;
     while (!current_segments_.empty()) {
       const auto find_bound = [&](std::size_t lookahead_key_count) {
         const std::size_t free_size = batch_size_ - batch_keys_.get_size();

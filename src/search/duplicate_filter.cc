@@ -21,147 +21,133 @@ HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
 constexpr std::size_t kBatchKeyCount = 256;
+using OffsetArray = std::array<std::uint32_t, kBatchKeyCount>;
 
-// Calls visit_slot(index, slot) for each of at most kBatchKeyCount one-word keys.
-HWY_INLINE void visit_slots(std::span<const KeyWord> keys, auto* slots, int slot_bit_count,
-                            const auto& visit_slot) {
-  // The compiler vectorizes this loop. AVX2 has no 64-bit multiplication.
-  HWY_ALIGN std::array<std::uint32_t, kBatchKeyCount> slot_indexes;
-  const std::size_t key_count = keys.size();
+struct Slots {
+  KeyWord* words;
+  int index_bit_count;
+};
+
+// The compiler vectorizes this loop. AVX2 has no 64-bit multiplication.
+HWY_INLINE void compute_slot_offsets(const KeyWord* keys, std::size_t key_count, auto word_count,
+                                     Slots slots, OffsetArray& slot_offsets) {
   for (std::size_t index = 0; index < key_count; ++index) {
-    const auto low = static_cast<std::uint32_t>(keys[index]);
-    const auto high = static_cast<std::uint32_t>(keys[index] >> 32);
-    slot_indexes[index] = ((low * 0x9E3779B1) + (high * 0x85EBCA6B)) >> (32 - slot_bit_count);
+    std::uint32_t hash = 0;
+    std::uint32_t low_multiplier = 0x9E3779B1;
+    std::uint32_t high_multiplier = 0x85EBCA6B;
+    for (std::size_t word = 0; word < word_count; ++word) {
+      const KeyWord value = keys[(index * word_count) + word];
+      hash += static_cast<std::uint32_t>(value) * low_multiplier;
+      hash += static_cast<std::uint32_t>(value >> 32) * high_multiplier;
+      low_multiplier *= 0xC2B2AE35;
+      high_multiplier *= 0xC2B2AE35;
+    }
+    slot_offsets[index] =
+        (hash >> (32 - slots.index_bit_count)) * static_cast<std::uint32_t>(word_count);
   }
+}
+
+HWY_INLINE void store_batch(const KeyWord* keys, std::size_t key_count, auto word_count,
+                            Slots slots) {
+  HWY_ALIGN OffsetArray slot_offsets;
+  compute_slot_offsets(keys, key_count, word_count, slots, slot_offsets);
 #pragma GCC unroll 8
   for (std::size_t index = 0; index < key_count; ++index) {
-    visit_slot(index, slots[slot_indexes[index]]);
+    copy_key(keys + (index * word_count), word_count, slots.words + slot_offsets[index]);
   }
 }
 
-// Stores each key in its slot, after calling `visit_slot` with its index and the slot's old value.
-HWY_INLINE void exchange_words(std::span<const KeyWord> keys, KeyWord* slots, int slot_bit_count,
-                               const auto& visit_slot) {
-  visit_slots(keys, slots, slot_bit_count, [&](std::size_t index, KeyWord& slot) {
-    const KeyWord key = keys[index];
-    visit_slot(index, slot);
-    slot = key;
-  });
-}
-
-HWY_INLINE auto* find_wide_slot(const KeyWord* key, auto key_word_count, auto* slots,
-                                int slot_bit_count) {
-  KeyWord hash = 0;
-  KeyWord multiplier = kHashMultiplier;
-  for (std::size_t word = 0; word < key_word_count; ++word, multiplier *= kHashMultiplier) {
-    hash += key[word] * multiplier;
-  }
-  return slots + ((hash >> (64 - slot_bit_count)) * key_word_count);
-}
-
-void load_slots(std::span<const KeyWord> keys, std::size_t key_word_count, KeyWord* slots,
-                int slot_bit_count) {
-  if (key_word_count == 1) {
-    for (std::size_t offset = 0; offset < keys.size(); offset += kBatchKeyCount) {
-      exchange_words(keys.subspan(offset, std::min(kBatchKeyCount, keys.size() - offset)), slots,
-                     slot_bit_count, [](std::size_t, KeyWord) {});
+// Writes the keys that differ from their slots to `output`, which may start at or before `keys`,
+// and returns their word count. If kListsHits, writes `first_index` plus the index of each other
+// key to `hit_indexes`.
+template <bool kListsHits>
+HWY_INLINE std::size_t find_misses(const KeyWord* keys, std::size_t key_count, auto word_count,
+                                   Slots slots, KeyWord* output, std::size_t first_index = 0,
+                                   KeyWord* hit_indexes = nullptr) {
+  HWY_ALIGN OffsetArray slot_offsets;
+  compute_slot_offsets(keys, key_count, word_count, slots, slot_offsets);
+  std::size_t size = 0;
+  std::size_t index = 0;
+  if (word_count <= std::min<std::size_t>(2, kWordLaneCount)) {
+    const WordTag tag;
+    // Gather instructions are slower than these copies.
+    HWY_ALIGN std::array<KeyWord, 2 * kBatchKeyCount> slot_keys;
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < key_count; ++row) {
+      copy_key(slots.words + slot_offsets[row], word_count, &slot_keys[row * word_count]);
     }
-    return;
-  }
-  specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
-    for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
-      const KeyWord* key = &keys[offset];
-      copy_key(key, word_count, find_wide_slot(key, word_count, slots, slot_bit_count));
-    }
-  });
-}
-
-// Writes the keys that pass to `output`, and returns their end.
-KeyWord* filter_through_slots(std::span<const KeyWord> keys, std::size_t key_word_count,
-                              KeyWord* slots, int slot_bit_count, KeyWord* output) {
-  if (key_word_count > 1) {
-    return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
-      KeyWord* end = output;
-      for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
-        const KeyWord* key = &keys[offset];
-        KeyWord* slot = find_wide_slot(key, word_count, slots, slot_bit_count);
-        KeyWord difference = 0;
-        for (std::size_t word = 0; word < word_count; ++word) difference |= key[word] ^ slot[word];
-        copy_key(key, word_count, slot);
-        copy_key(key, word_count, end);
-        end += static_cast<std::size_t>(difference != 0) * word_count;
-      }
-      return end;
-    });
-  }
-  const WordTag tag;
-  while (!keys.empty()) {
-    const auto batch = keys.first(std::min(keys.size(), kBatchKeyCount));
-    keys = keys.subspan(batch.size());
-    HWY_ALIGN std::array<KeyWord, kBatchKeyCount> old_keys;
-    exchange_words(batch, slots, slot_bit_count,
-                   [&](std::size_t index, KeyWord old_key) { old_keys[index] = old_key; });
-    std::size_t index = 0;
-    const std::size_t vector_end = batch.size() / kWordLaneCount * kWordLaneCount;
+    const std::size_t vector_end = key_count * word_count / kWordLaneCount * kWordLaneCount;
+    auto indexes = hn::Add(hn::Set(tag, first_index),
+                           hn::ShiftRightSame(hn::Iota(tag, 0), word_count == 2 ? 1 : 0));
 #pragma GCC unroll 4
-    for (; index < vector_end; index += kWordLaneCount) {
-      const auto words = hn::LoadU(tag, &batch[index]);
-      output += store_compressed(words, hn::Ne(words, hn::Load(tag, &old_keys[index])), output);
+    for (std::size_t offset = 0; offset < vector_end; offset += kWordLaneCount) {
+      const auto words = hn::LoadU(tag, keys + offset);
+      auto differences = hn::Xor(words, hn::Load(tag, &slot_keys[offset]));
+      if (word_count == 2) {
+        differences = hn::Or(differences, permute_lanes(differences, [](std::size_t lane) {
+                               return (lane ^ 1) % kWordLaneCount;
+                             }));
+      }
+      const unsigned hit_bits = get_mask_bits(hn::Eq(differences, hn::Zero(tag)));
+      size += store_selected(words, hit_bits ^ kAllLaneBits, output + size);
+      if constexpr (kListsHits) {
+        hit_indexes +=
+            store_selected(indexes, word_count == 2 ? hit_bits & 0x55 : hit_bits, hit_indexes);
+        indexes = hn::Add(indexes, hn::Set(tag, kWordLaneCount / word_count));
+      }
     }
-    for (; index < batch.size(); ++index) {
-      *output = batch[index];
-      output += static_cast<std::size_t>(batch[index] != old_keys[index]);
+    index = vector_end / word_count;
+  }
+  for (; index < key_count; ++index) {
+    const KeyWord* key = keys + (index * word_count);
+    const KeyWord* slot = slots.words + slot_offsets[index];
+    KeyWord difference = 0;
+    for (std::size_t word = 0; word < word_count; ++word) difference |= key[word] ^ slot[word];
+    copy_key(key, word_count, output + size);
+    size += static_cast<std::size_t>(difference != 0) * word_count;
+    if constexpr (kListsHits) {
+      *hit_indexes = first_index + index;
+      hit_indexes += static_cast<std::size_t>(difference == 0);
     }
   }
-  return output;
+  return size;
 }
 
-std::size_t remove_known_words(std::span<KeyWord> keys, const KeyWord* slots, int slot_bit_count,
-                               KeyWord* known_indexes) {
-  const WordTag tag;
-  std::size_t kept_count = 0;
-  auto indexes = hn::Iota(tag, 0);
-  for (std::size_t first = 0; first < keys.size(); first += kBatchKeyCount) {
-    const auto batch = keys.subspan(first, std::min(keys.size() - first, kBatchKeyCount));
-    HWY_ALIGN std::array<KeyWord, kBatchKeyCount + kWordLaneCount> old_keys;
-    visit_slots(batch, slots, slot_bit_count,
-                [&](std::size_t index, KeyWord slot) { old_keys[index] = slot; });
-    // The lanes after the last key count as known, so they only add indexes beyond the result.
-    hn::StoreU(hn::LoadU(tag, batch.data() + batch.size()), tag, &old_keys[batch.size()]);
-#pragma GCC unroll 2
-    for (std::size_t index = 0; index < batch.size(); index += kWordLaneCount) {
-      const auto words = hn::LoadU(tag, &batch[index]);
-      const auto is_known = hn::Eq(words, hn::Load(tag, &old_keys[index]));
-      store_compressed(indexes, is_known, known_indexes + (first + index - kept_count));
-      kept_count += store_compressed(words, hn::Not(is_known), &keys[kept_count]);
-      indexes = hn::Add(indexes, hn::Set(tag, kWordLaneCount));
-    }
-  }
-  return keys.size() - kept_count;
-}
-
-std::size_t remove_keys_in_slots(std::span<KeyWord> keys, std::size_t key_word_count,
-                                 const KeyWord* slots, int slot_bit_count, KeyWord* known_indexes) {
-  if (key_word_count == 1) return remove_known_words(keys, slots, slot_bit_count, known_indexes);
+// Stores `keys` in their slots. Unless `output` is null, first writes those that are absent there,
+// and returns their word count.
+std::size_t insert_keys(std::span<const KeyWord> keys, std::size_t key_word_count,
+                        KeyWord* slot_words, int index_bit_count, KeyWord* output) {
   return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
-    // Two passes, so that the address of a store never waits for the load of a slot.
+    const Slots slots{slot_words, index_bit_count};
     const std::size_t key_count = keys.size() / word_count;
-    for (std::size_t index = 0; index < key_count; ++index) {
-      const KeyWord* key = &keys[index * word_count];
-      const KeyWord* slot = find_wide_slot(key, word_count, slots, slot_bit_count);
-      KeyWord difference = 0;
-      for (std::size_t word = 0; word < word_count; ++word) difference |= key[word] ^ slot[word];
-      known_indexes[index] = difference;
+    std::size_t size = 0;
+    for (std::size_t index = 0; index < key_count; index += kBatchKeyCount) {
+      const KeyWord* batch = &keys[index * word_count];
+      std::size_t count = std::min(kBatchKeyCount, key_count - index);
+      if (output != nullptr) {
+        count = find_misses<false>(batch, count, word_count, slots, output + size) / word_count;
+        batch = output + size;
+        size += count * word_count;
+      }
+      store_batch(batch, count, word_count, slots);
     }
-    std::size_t known_count = 0;
-    for (std::size_t index = 0; index < key_count; ++index) {
-      const bool is_known = known_indexes[index] == 0;
-      known_indexes[known_count] = index;
-      std::memmove(&keys[(index - known_count) * word_count], &keys[index * word_count],
-                   word_count * sizeof(KeyWord));
-      known_count += is_known ? 1 : 0;
+    return size;
+  });
+}
+
+std::size_t remove_hits(std::span<KeyWord> keys, std::size_t key_word_count, KeyWord* slot_words,
+                        int index_bit_count, KeyWord* hit_indexes) {
+  return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
+    const std::size_t key_count = keys.size() / word_count;
+    std::size_t miss_count = 0;
+    for (std::size_t index = 0; index < key_count; index += kBatchKeyCount) {
+      miss_count += find_misses<true>(&keys[index * word_count],
+                                      std::min(kBatchKeyCount, key_count - index), word_count,
+                                      {slot_words, index_bit_count}, &keys[miss_count * word_count],
+                                      index, hit_indexes + (index - miss_count)) /
+                    word_count;
     }
-    return known_count;
+    return key_count - miss_count;
   });
 }
 
@@ -171,9 +157,8 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace neroli {
 
-HWY_EXPORT(load_slots);
-HWY_EXPORT(remove_keys_in_slots);
-HWY_EXPORT(filter_through_slots);
+HWY_EXPORT(insert_keys);
+HWY_EXPORT(remove_hits);
 
 void DuplicateFilter::reset_keys(std::span<const KeyWord> key, std::size_t slot_count) {
   slot_bit_count_ = std::countr_zero(slot_count);
@@ -186,21 +171,20 @@ void DuplicateFilter::reset_keys(std::span<const KeyWord> key, std::size_t slot_
 }
 
 void DuplicateFilter::load_keys(std::span<const KeyWord> keys) {
-  HWY_DYNAMIC_DISPATCH(load_slots)
-  (keys, key_word_count_, slots_.get_words().data(), slot_bit_count_);
+  HWY_DYNAMIC_DISPATCH(insert_keys)(keys, key_word_count_, slots_.get_words().data(),
+                                    slot_bit_count_, nullptr);
 }
 
 void DuplicateFilter::filter_keys(std::span<const KeyWord> keys, KeyBuffer& passed_keys) {
-  KeyWord* output = passed_keys.reserve_words(keys.size());
-  const KeyWord* end = HWY_DYNAMIC_DISPATCH(filter_through_slots)(
-      keys, key_word_count_, slots_.get_words().data(), slot_bit_count_, output);
-  passed_keys.commit_words(end - output);
+  passed_keys.commit_words(
+      HWY_DYNAMIC_DISPATCH(insert_keys)(keys, key_word_count_, slots_.get_words().data(),
+                                        slot_bit_count_, passed_keys.reserve_words(keys.size())));
 }
 
 std::size_t DuplicateFilter::remove_known_keys(std::span<KeyWord> keys,
                                                KeyWord* known_indexes) const {
-  return HWY_DYNAMIC_DISPATCH(remove_keys_in_slots)(
-      keys, key_word_count_, slots_.get_words().data(), slot_bit_count_, known_indexes);
+  return HWY_DYNAMIC_DISPATCH(remove_hits)(keys, key_word_count_, slots_.get_words().data(),
+                                           slot_bit_count_, known_indexes);
 }
 
 }  // namespace neroli

@@ -14,12 +14,12 @@ class DuplicateFilter {
   explicit DuplicateFilter(std::size_t key_word_count) : key_word_count_(key_word_count) {}
 
   // Leaves only `key` in the filter. Must precede the other calls.
-  // Precondition: `slot_count` is a power of two from 2 to 2^31.
+  // Precondition: `slot_count` is a power of two from 2 to 2^20.
   void reset_keys(std::span<const KeyWord> key, std::size_t slot_count);
 
   void load_keys(std::span<const KeyWord> keys);
 
-  // Loads `keys` in order, and appends those that were absent to `passed_keys`.
+  // Appends the absent `keys` to `passed_keys`, and loads them.
   void filter_keys(std::span<const KeyWord> keys, KeyBuffer& passed_keys);
 
   // Moves the absent keys to the front of `keys` without loading them, and returns the number of

@@ -18,10 +18,11 @@ namespace neroli {
 inline constexpr KeyWord kMaxPrefix = ~KeyWord{0};
 inline constexpr std::uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
 
-// Calls `function` with `key_word_count`, as a compile-time constant for the common wide keys, so
+// Calls `function` with `key_word_count`, as a compile-time constant for the common widths, so
 // that the loops over the words of one key unroll.
 [[gnu::always_inline]] inline auto specialize_word_count(std::size_t key_word_count,
                                                          const auto& function) {
+  if (key_word_count == 1) return function(std::integral_constant<std::size_t, 1>());
   if (key_word_count == 2) return function(std::integral_constant<std::size_t, 2>());
   if (key_word_count == 4) return function(std::integral_constant<std::size_t, 4>());
   return function(key_word_count);
@@ -48,6 +49,10 @@ inline void copy_key(const KeyWord* source, std::size_t key_word_count, KeyWord*
 // Has no branch if `key_word_count` is a constant.
 [[gnu::always_inline]] inline bool is_key_less(const KeyWord* left, const KeyWord* right,
                                                std::size_t key_word_count) {
+  if (key_word_count == 2) {
+    __extension__ using Pair = unsigned __int128;
+    return ((Pair{left[1]} << 64) | left[0]) < ((Pair{right[1]} << 64) | right[0]);
+  }
   bool is_less = left[0] < right[0];
   for (std::size_t word = 1; word < key_word_count; ++word) {
     is_less = (left[word] < right[word]) | ((left[word] == right[word]) & is_less);

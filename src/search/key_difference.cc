@@ -13,6 +13,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/simd_bits.h"
 #include "search/simd_compress.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -40,7 +41,8 @@ HWY_INLINE unsigned compare_groups(const KeyWord* keys, const KeyWord* known_key
     }
     const auto compute_difference = [&](std::size_t index) HWY_ATTR {
       const KeyWord* known_key = known_keys + (index * kWordCount);
-      auto difference = hn::Xor(columns[0], hn::Set(tag, known_key[0]));
+      // Unlike Highway's XOR, a subtraction can broadcast its operand from memory.
+      auto difference = hn::Sub(columns[0], hn::Set(tag, known_key[0]));
       for (std::size_t word = 1; word < kWordCount; ++word) {
         difference = hn::Or(difference, hn::Xor(columns[word], hn::Set(tag, known_key[word])));
       }
@@ -180,24 +182,24 @@ void mark_known_keys(std::span<const KeyWord> keys, std::span<const KeyWord> kno
 // Moves the keys whose bit is set to the front, and returns their word count.
 std::size_t compact_keys(std::span<KeyWord> keys, std::size_t key_word_count,
                          const std::uint8_t* bitmap) {
-  std::size_t size = 0;
-  std::size_t index = 0;
-  if (key_word_count == 1) {
-    for (; index + kGroupSize <= keys.size(); index += kGroupSize) {
-      const unsigned bits = bitmap[index / kGroupSize];
-      for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
-        size += store_selected(hn::LoadU(WordTag(), &keys[index + lane]),
+  return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
+    std::size_t size = 0;
+    std::size_t index = 0;
+    for (; word_count <= 2 && (index + kGroupSize) * word_count <= keys.size();
+         index += kGroupSize) {
+      unsigned bits = bitmap[index / kGroupSize];
+      if (word_count == 2) bits = 3 * deposit_bits(bits, 0x5555);
+      for (std::size_t lane = 0; lane < kGroupSize * word_count; lane += kWordLaneCount) {
+        size += store_selected(hn::LoadU(WordTag(), &keys[(index * word_count) + lane]),
                                (bits >> lane) & kAllLaneBits, &keys[size]);
       }
     }
-  }
-  specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
     for (; index * word_count < keys.size(); ++index) {
       copy_key(&keys[index * word_count], word_count, &keys[size]);
       size += ((bitmap[index / kGroupSize] >> (index % kGroupSize)) & 1) * word_count;
     }
+    return size;
   });
-  return size;
 }
 
 }  // namespace neroli::HWY_NAMESPACE

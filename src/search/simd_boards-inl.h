@@ -14,34 +14,11 @@
 #include <span>
 
 #include "search/board_layout.h"
+#include "search/simd_bits.h"
 #include "search/simd_rows-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
-
-// Returns the bits of `word` at the set bits of `mask`, packed into the low bits (x86 pext).
-HWY_INLINE KeyWord extract_bits(KeyWord word, KeyWord mask) {
-#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
-  return _pext_u64(word, mask);
-#else
-  KeyWord result = 0;
-  for (word &= mask; word != 0; word &= word - 1) {
-    result |= KeyWord{1} << hwy::PopCount(mask & ~word & (word - 1));
-  }
-  return result;
-#endif
-}
-
-// The inverse of extract_bits (x86 pdep).
-HWY_INLINE KeyWord deposit_bits(KeyWord word, KeyWord mask) {
-#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
-  return _pdep_u64(word, mask);
-#else
-  KeyWord result = 0;
-  for (; word != 0; word >>= 1, mask &= mask - 1) result |= mask & -mask & -(word & 1);
-  return result;
-#endif
-}
 
 // Returns the high word of the 128-bit integer high:low after a left shift by 0 to 63 bits.
 HWY_INLINE WordVector shift_pair_left(WordVector high, WordVector low, int bit_count) {

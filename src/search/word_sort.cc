@@ -137,15 +137,25 @@ std::size_t partition_around(std::span<const KeyWord> words, KeyWord pivot, KeyW
   KeyWord* low_end = output;
   KeyWord* high_start = output + words.size();
   std::size_t index = 0;
-#pragma GCC unroll 2
-  for (; index + (2 * kWordLaneCount) <= words.size(); index += kWordLaneCount) {
-    const auto lanes = hn::LoadU(tag, &words[index]);
-    const unsigned high_bits = get_mask_bits(hn::Gt(lanes, hn::Set(tag, pivot)));
-    const auto partitioned = partition_lanes(lanes, high_bits);
-    hn::StoreU(partitioned, tag, low_end);
-    hn::StoreU(partitioned, tag, high_start - kWordLaneCount);
-    low_end += kWordLaneCount - std::popcount(high_bits);
-    high_start -= std::popcount(high_bits);
+  // Consecutive stores to one side are faster than alternating ones.
+  constexpr std::size_t kVectorCount = 4;
+  for (; index + ((kVectorCount + 1) * kWordLaneCount) <= words.size();) {
+    hn::Vec<WordTag> vectors[kVectorCount];
+    std::array<std::size_t, kVectorCount> high_counts;
+#pragma GCC unroll 4
+    for (std::size_t vector = 0; vector < kVectorCount; ++vector, index += kWordLaneCount) {
+      const auto lanes = hn::LoadU(tag, &words[index]);
+      const unsigned high_bits = get_mask_bits(hn::Gt(lanes, hn::Set(tag, pivot)));
+      vectors[vector] = partition_lanes(lanes, high_bits);
+      high_counts[vector] = std::popcount(high_bits);
+      hn::StoreU(vectors[vector], tag, low_end);
+      low_end += kWordLaneCount - high_counts[vector];
+    }
+#pragma GCC unroll 4
+    for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
+      hn::StoreU(vectors[vector], tag, high_start - kWordLaneCount);
+      high_start -= high_counts[vector];
+    }
   }
   for (const KeyWord word : words.subspan(index)) {
     *low_end = high_start[-1] = word;
