@@ -57,8 +57,7 @@ class SortingNetwork {
 
   static HWY_INLINE void order_pair(Vector& low, Vector& high) {
     const Vector minimum = hn::Min(low, high);
-    // AVX-512 has more ports for logic than for 64-bit comparisons.
-    high = HWY_TARGET <= HWY_AVX3 ? hn::Xor3(low, high, minimum) : hn::Max(low, high);
+    high = hn::Max(low, high);
     low = minimum;
   }
 

@@ -19,7 +19,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-constexpr std::size_t kMaxNetworkSize = 1024;
+constexpr std::size_t kMaxNetworkSize = 2048;
 
 // Words that differ only in the bits of kVaryingMask<Lane> are sorted as values of type Lane. AVX2
 // has no minimum of 64-bit integers, but positive doubles are ordered like their bit patterns.
