@@ -70,8 +70,37 @@ class BackMoves {
     }
   }
 
+  // Removes, from the horizontal and the vertical edges of each position, the steps that commute
+  // with its back move. Precondition: has_moves().
+  void remove_commuting_edges(const BoardClass& board_class, ColumnView edges,
+                              std::size_t key_count) const {
+    dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
+        board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+          remove_unchanged_edges(shape, board_class.vertical.distance, edges, key_count);
+        });
+  }
+
  private:
   using Board = BoardVector<kWordCount>;
+
+  // Removes the edges at both ends of which `shape` covers only unchanged cells.
+  template <typename Shape>
+  HWY_NOINLINE void remove_unchanged_edges(const Shape shape, int vertical_distance,
+                                           const ColumnView horizontal,
+                                           std::size_t key_count) const {
+    const ColumnView vertical = horizontal.skip_columns(kWordCount);
+    const ColumnView unchanged_cells = get_unchanged_cells();
+    visit_vectors<Board::kUnrollCount>(key_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      const Board cells = Board::load_rows(unchanged_cells, row);
+      const Board anchors = shape.fit_anchors(cells, cells);
+      Board::load_rows(horizontal, row)
+          .remove_cells(anchors & (anchors >> 1))
+          .store_rows(horizontal, row);
+      Board::load_rows(vertical, row)
+          .remove_cells(anchors & (anchors >> vertical_distance))
+          .store_rows(vertical, row);
+    });
+  }
 
   template <typename Shape>
   HWY_NOINLINE static void find_changed_cells(const Shape shape, const ColumnView rows,

@@ -61,8 +61,7 @@ KeyPacking pack_classes(const std::vector<std::vector<int>>& class_widths, int w
 // Chooses the shorter code for each class, and then the faster one where the key has spare bits.
 // Returns the field widths of each class.
 std::vector<std::vector<int>> choose_codes(BoardLayout& layout, int word_bit_limit) {
-  int free_cell_count = 0;
-  for (const std::uint64_t word : layout.floor.words) free_cell_count += std::popcount(word);
+  auto free_cell_count = static_cast<int>(layout.floor.count_bits());
   std::vector<std::vector<int>> widths;
   for (BoardClass& board_class : layout.classes) {
     widths.push_back(plan_rank_list(board_class));

@@ -38,22 +38,29 @@ std::optional<std::vector<int>> halve_offsets(const std::vector<int>& offsets, i
 }
 
 // Precondition: `offsets` is ascending.
-OffsetSet factor_offsets(std::vector<int> offsets) {
-  OffsetSet set{.offsets = offsets, .bases = std::move(offsets), .doublings = {}};
+OffsetSet factor_offsets(const std::vector<int>& offsets) {
+  OffsetSet set{.offsets = offsets, .doublings = {}, .base_steps = {}};
+  std::vector<int> bases = offsets;
   // A doubling costs one shift, so it has to remove at least two bases.
-  while (set.bases.size() >= 4) {
+  while (bases.size() >= 4) {
     std::vector<int> best_half;
     int best_distance = 0;
     for (int distance = 1; distance < 64; ++distance) {
-      auto half = halve_offsets(set.bases, distance);
-      if (half && half->size() < (best_distance == 0 ? set.bases.size() - 1 : best_half.size())) {
+      auto half = halve_offsets(bases, distance);
+      if (half && half->size() < (best_distance == 0 ? bases.size() - 1 : best_half.size())) {
         best_half = std::move(*half);
         best_distance = distance;
       }
     }
     if (best_distance == 0) break;
-    set.bases = std::move(best_half);
+    bases = std::move(best_half);
     set.doublings.push_back(best_distance);
+  }
+  std::uint64_t offset = 0;
+  for (const std::uint64_t base : bases) {
+    for (; base - offset >= 64; offset += 63) set.base_steps.push_back({63, false});
+    if (base > 0) set.base_steps.push_back({base - offset, true});
+    offset = base;
   }
   return set;
 }
@@ -166,7 +173,7 @@ class BoardPlanner {
     layout_.piece_count += piece_class.pieces.size();
     std::vector<int> offsets;
     for (const CellOffset offset : piece_class.shape) offsets.push_back(get_bit_distance(offset));
-    board_class.shape = factor_offsets(std::move(offsets));
+    board_class.shape = factor_offsets(offsets);
     for (const CellOffset anchor : anchors) {
       const int bit = get_bit(anchor);
       board_class.anchor_bits.push_back(bit);
@@ -196,7 +203,7 @@ class BoardPlanner {
         .edges = {}, .forward_cells = factor_offsets({0}), .backward_cells = factor_offsets({0})};
     if (!can_move(piece_class, step)) return axis;
     const int distance = get_bit_distance(step);
-    std::vector<int> forward_offsets = find_leading_offsets(piece_class, step, distance);
+    const std::vector<int> forward_offsets = find_leading_offsets(piece_class, step, distance);
     // Assumes that one cell in four is empty.
     board_class.mobility += 1U << (24 - 2 * std::min<std::size_t>(forward_offsets.size(), 12));
     for (const CellOffset anchor : anchors) {
@@ -205,7 +212,7 @@ class BoardPlanner {
     }
     if (axis.edges == Bitboard{}) return axis;
     axis.distance = distance;
-    axis.forward_cells = factor_offsets(std::move(forward_offsets));
+    axis.forward_cells = factor_offsets(forward_offsets);
     axis.backward_cells =
         factor_offsets(find_leading_offsets(piece_class, {-step.row, -step.column}, 0));
     return axis;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -23,15 +24,27 @@ struct Bitboard {
   }
   void set_bit(std::size_t bit) { words[bit / 64] |= std::uint64_t{1} << (bit % 64); }
   void clear_bit(std::size_t bit) { words[bit / 64] &= ~(std::uint64_t{1} << (bit % 64)); }
+  [[nodiscard]] std::size_t count_bits() const {
+    std::size_t count = 0;
+    for (const std::uint64_t word : words) count += std::popcount(word);
+    return count;
+  }
   bool operator==(const Bitboard&) const = default;
 };
 
-// A set of bit offsets, factored so that few shifts apply it: each element is one of `bases` plus
-// any subset of `doublings`. A 4x4 square has one base and four doublings.
+// A set of bit offsets, factored so that few shifts apply it: each element is a base plus any
+// subset of `doublings`. A 4x4 square has one base and four doublings. Every distance is under 64,
+// and is a whole word so that one load broadcasts it.
 struct OffsetSet {
-  std::vector<int> offsets;    // All elements, ascending.
-  std::vector<int> bases;      // Ascending.
-  std::vector<int> doublings;  // Each under 64.
+  struct BaseStep {
+    std::uint64_t distance = 0;
+    bool is_base = true;  // False for the first parts of a longer distance.
+  };
+
+  std::vector<int> offsets;  // All elements, ascending.
+  std::vector<std::uint64_t> doublings;
+  // The steps from offset 0 through the other bases, ascending.
+  std::vector<BaseStep> base_steps;
 };
 
 // The steps of a class along one axis. An edge joins two anchors that are one step apart on a board

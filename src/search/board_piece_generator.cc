@@ -1,5 +1,6 @@
-// The move generator for a BoardLayout with many cells. It handles one piece of one position at a
-// time and touches only the board words under that piece, so its cost does not grow with the board.
+// The move generator for a BoardLayout with many cells. It touches only the board words under a
+// piece, so its cost does not grow with the board. Each pass handles one piece in all positions of
+// the batch, and appends its results without a branch.
 
 #include <algorithm>
 #include <array>
@@ -8,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "puzzle/definition.h"
 #include "search/board_layout.h"
 #include "search/key_buffer.h"
 
@@ -16,45 +18,47 @@ namespace {
 
 using Rank = std::uint16_t;
 
+constexpr std::size_t kMaxBatchSize = 64;
 constexpr std::size_t kDirectionCount = 4;
 
-// Twice a Bitboard, so that a shape's words are in bounds at any anchor.
-using CoveredCells = std::array<std::uint64_t, 2 * Bitboard::kMaxWordCount>;
+// One position of the batch.
+struct Board {
+  // The cells follow a word of ones. Words are read at any byte offset, up to the padding's end.
+  static constexpr std::size_t kFirstCellByte = 8;
+  static_assert(std::endian::native == std::endian::little);
+  std::array<std::uint8_t, kFirstCellByte + (8 * (Bitboard::kMaxWordCount + 2))> bytes{};
+  std::size_t index = 0;
+};
 
-struct AnchorEntry {
-  std::uint16_t bit = 0;
-  // By direction: the anchor after a step, and one cell that the step enters. Where no step is
-  // possible, these are the anchor itself and its own cell.
+std::uint64_t load_word(const std::uint8_t* bytes) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return word;
+}
+
+struct alignas(32) AnchorEntry {
+  const std::uint64_t* shape_words = nullptr;
+  std::uint16_t byte_offset = 0;  // Of the first word under the piece, in Board::bytes.
+  // By direction: the anchor after a step, and one bit of Board::bytes that the step enters. Where
+  // no step is possible, both refer to the word of ones.
   std::array<Rank, kDirectionCount> neighbors{};
   std::array<std::uint16_t, kDirectionCount> entered_bits{};
 };
 
 struct ClassTables {
   explicit ClassTables(const BoardClass& source)
-      : board_class(&source), ranks(source.piece_indices.size()) {
-    shape_word_count = ((source.shape.offsets.back() + 63) / 64) + 1;
-    shape_words.resize(64 * shape_word_count);
-    for (std::size_t anchor = 0; anchor < 64; ++anchor) {
+      : board_class(&source),
+        shape_word_count(((source.shape.offsets.back() + 7) / 64) + 1),
+        shape_words(8 * shape_word_count),
+        ranks(source.piece_indices.size()) {
+    for (std::size_t anchor = 0; anchor < 8; ++anchor) {
       for (const int offset : source.shape.offsets) {
         const std::size_t bit = anchor + offset;
         shape_words[(anchor * shape_word_count) + (bit / 64)] |= std::uint64_t{1} << (bit % 64);
       }
     }
-    const std::vector<int>& bits = source.anchor_bits;
-    for (const int bit : bits) {
-      AnchorEntry entry{.bit = static_cast<std::uint16_t>(bit)};
-      for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
-        const StepAxis& axis = direction < 2 ? source.horizontal : source.vertical;
-        const bool is_forward = direction % 2 == 0;
-        const int edge = is_forward ? bit : bit - axis.distance;
-        const bool is_step = edge >= 0 && axis.edges.has_bit(edge);
-        const auto next = std::ranges::lower_bound(bits, is_forward ? bit + axis.distance : edge);
-        const OffsetSet& entered = is_forward ? axis.forward_cells : axis.backward_cells;
-        entry.neighbors[direction] = is_step ? next - bits.begin() : std::ssize(anchors);
-        entry.entered_bits[direction] = is_step ? edge + entered.offsets.front() : bit;
-      }
-      anchors.push_back(entry);
-    }
+    for (const int bit : source.anchor_bits) anchors.push_back(create_entry(bit));
+    anchors.push_back({.shape_words = shape_words.data()});
     for (const BitmapField& bitmap : source.bitmap_fields) {
       for (int bit = 0; bit < std::popcount(bitmap.field.value_mask); ++bit) {
         bitmap_bits.push_back({bitmap.field.word_index, bitmap.field.shift + bit, 1});
@@ -62,171 +66,324 @@ struct ClassTables {
     }
   }
 
-  [[nodiscard]] std::span<const std::uint64_t> get_shape_words(std::size_t anchor_bit) const {
-    return {&shape_words[anchor_bit % 64 * shape_word_count], shape_word_count};
+  [[nodiscard]] AnchorEntry create_entry(int bit) const {
+    const std::vector<int>& bits = board_class->anchor_bits;
+    AnchorEntry entry{.shape_words = &shape_words[bit % 8 * shape_word_count],
+                      .byte_offset = static_cast<std::uint16_t>(Board::kFirstCellByte + (bit / 8))};
+    for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
+      const StepAxis& axis = direction < 2 ? board_class->horizontal : board_class->vertical;
+      const bool is_forward = direction % 2 == 0;
+      const int edge = is_forward ? bit : bit - axis.distance;
+      const bool is_step = edge >= 0 && axis.edges.has_bit(edge);
+      const int next = is_forward ? bit + axis.distance : edge;
+      const OffsetSet& entered = is_forward ? axis.forward_cells : axis.backward_cells;
+      entry.neighbors[direction] =
+          (is_step ? std::ranges::lower_bound(bits, next) : bits.end()) - bits.begin();
+      entry.entered_bits[direction] =
+          is_step ? (8 * Board::kFirstCellByte) + edge + entered.offsets.front() : 0;
+    }
+    return entry;
   }
 
   const BoardClass* board_class;
-  std::vector<AnchorEntry> anchors;  // By rank.
-  std::size_t shape_word_count = 0;
-  std::vector<std::uint64_t> shape_words;  // By the anchor's bit in its word.
+  std::size_t shape_word_count;
+  std::vector<std::uint64_t> shape_words;  // By the anchor's bit in its byte.
+  std::vector<AnchorEntry> anchors;        // By rank, then one that is never free.
   std::vector<KeyField> bitmap_bits;       // By rank, for a bitmap class.
-  std::vector<Rank> ranks;                 // Of the current position's pieces.
+  // By piece, then by position of the batch.
+  std::vector<std::array<Rank, kMaxBatchSize>> ranks;
 };
 
+// One piece at one anchor in one position.
+struct Placement {
+  Board* board;
+  std::size_t rank;
+};
+
+// Moves the pieces of one class. Passed by value, so that loops keep it in registers. `WordCount`
+// is as in dispatch_word_count.
 template <typename WordCount>
+struct ShapeView {
+  WordCount word_count;
+  const AnchorEntry* anchors;
+
+  void toggle_piece(Placement placement) const {
+    const AnchorEntry& anchor = anchors[placement.rank];
+    std::uint8_t* bytes = &placement.board->bytes[anchor.byte_offset];
+    const std::uint64_t* shape = anchor.shape_words;
+    for (std::size_t index = 0; index < word_count; ++index, bytes += 8) {
+      const std::uint64_t word = load_word(bytes) ^ shape[index];
+      std::memcpy(bytes, &word, sizeof(word));
+    }
+  }
+
+  [[nodiscard]] bool is_free(Placement placement) const {
+    const AnchorEntry& anchor = anchors[placement.rank];
+    const std::uint8_t* bytes = &placement.board->bytes[anchor.byte_offset];
+    std::uint64_t overlap = 0;
+    for (std::size_t index = 0; index < word_count; ++index) {
+      overlap |= load_word(bytes + (8 * index)) & anchor.shape_words[index];
+    }
+    return overlap == 0;
+  }
+
+  // A quick test that rejects most pieces of a crowded board.
+  [[nodiscard]] bool is_enclosed(Placement placement) const {
+    unsigned is_covered = 1;
+    for (const std::size_t bit : anchors[placement.rank].entered_bits) {
+      is_covered &= placement.board->bytes[bit / 8] >> (bit % 8);
+    }
+    return is_covered != 0;
+  }
+
+  [[nodiscard]] Placement take_step(Placement placement, std::size_t direction) const {
+    return {placement.board, anchors[placement.rank].neighbors[direction]};
+  }
+};
+
 class PieceGenerator final : public MoveGenerator {
  public:
-  PieceGenerator(const BoardLayout& layout, WordCount word_count)
-      : layout_(layout), word_count_(word_count), key_(word_count) {
+  explicit PieceGenerator(const BoardLayout& layout) : layout_(layout) {
+    std::size_t max_rank_count = 0;
+    std::size_t covered_count = 0;
     classes_.reserve(layout.classes.size());
-    for (const BoardClass& board_class : layout.classes) classes_.emplace_back(board_class);
+    for (const BoardClass& board_class : layout.classes) {
+      classes_.emplace_back(board_class);
+      max_rank_count = std::max(max_rank_count, board_class.anchor_bits.size());
+      covered_count += board_class.piece_indices.size() * board_class.shape.offsets.size();
+    }
+    is_crowded_ = 2 * covered_count > layout.floor.count_bits();
+    // The source and at most two lines, or every anchor; and a rejected placement is written too.
+    const std::size_t max_line_rank_count = (2 * kMaxBoardSide) + 1;
+    placements_.resize(
+        kMaxBatchSize * (layout.metric == Metric::kPiece ? max_rank_count : max_line_rank_count) +
+        1);
+    if (layout.metric == Metric::kPiece) is_reached_.resize(kMaxBatchSize * (max_rank_count + 1));
+    for (std::size_t index = 0; index < kMaxBatchSize; ++index) {
+      std::fill_n(boards_[index].bytes.begin(), Board::kFirstCellByte, 0xFF);
+      boards_[index].index = index;
+    }
     successors_.reserve_words(0);
     goal_keys_.reserve_words(0);
   }
 
-  [[nodiscard]] std::size_t get_max_batch_size() const override { return 128; }
+  [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
 
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     successors_.clear();
     goal_keys_.clear();
-    for (; !keys.empty(); keys = keys.subspan(word_count_)) {
-      decode_key(keys.data());
+    decode_keys(keys);
+    const std::size_t word_count = layout_.key_word_count;
+    for (std::size_t index = 0; index < key_count_; ++index) {
       if (std::ranges::any_of(layout_.goals,
-                              [&](const BoardGoal& goal) { return test_goal(goal); })) {
-        goal_keys_.append_words(keys.first(word_count_));
+                              [&](const BoardGoal& goal) { return test_goal(goal, index); })) {
+        goal_keys_.append_words(keys.subspan(index * word_count, word_count));
       }
-      for (const ClassTables& tables : classes_) {
-        for (std::size_t piece = 0; piece < tables.ranks.size(); ++piece) move_piece(tables, piece);
+    }
+    for (const ClassTables& tables : classes_) {
+      for (std::size_t piece = 0; piece < tables.ranks.size(); ++piece) {
+        append_successors(tables, piece, dispatch_shape(tables, [&](auto shape) {
+                            return find_destinations(shape, tables.ranks[piece]);
+                          }));
       }
     }
     return {successors_.get_words(), goal_keys_.get_words()};
   }
 
  private:
-  void decode_key(const KeyWord* words) {
-    std::memcpy(key_.data(), words, word_count_ * sizeof(KeyWord));
-    toggle_prefix_hash({key_.data(), word_count_});
-    std::fill_n(covered_cells_.begin(), Bitboard::kMaxWordCount, 0);
+  template <typename Function>
+  static auto dispatch_shape(const ClassTables& tables, Function function)
+      -> std::invoke_result_t<Function, ShapeView<std::size_t>> {
+    return dispatch_word_count(tables.shape_word_count, [&]<typename WordCount>(WordCount count) {
+      return function(ShapeView<WordCount>{count, tables.anchors.data()});
+    });
+  }
+
+  [[nodiscard]] std::span<KeyWord> get_key(std::size_t index) const {
+    return keys_.get_words().subspan(index * layout_.key_word_count, layout_.key_word_count);
+  }
+
+  void decode_keys(std::span<const KeyWord> keys) {
+    const std::size_t key_count = key_count_ = keys.size() / layout_.key_word_count;
+    keys_.clear();
+    keys_.append_words(keys);
+    for (std::size_t index = 0; index < key_count; ++index) toggle_prefix_hash(get_key(index));
+    for (Board& board : std::span(boards_).first(key_count)) {
+      std::fill_n(&board.bytes[Board::kFirstCellByte], sizeof(Bitboard), 0);
+    }
     for (ClassTables& tables : classes_) {
-      auto rank = tables.ranks.begin();
-      for (const KeyField& field : tables.board_class->rank_fields)
-        *rank++ = field.read_value(key_);
-      int first_rank = 0;
-      for (const BitmapField& bitmap : tables.board_class->bitmap_fields) {
-        for (KeyWord bits = bitmap.field.read_value(key_); bits != 0; bits &= bits - 1) {
-          *rank++ = first_rank + std::countr_zero(bits);
+      decode_ranks(tables);
+      dispatch_shape(tables, [&](auto shape) {
+        for (const auto& ranks : tables.ranks) {
+          for (std::size_t index = 0; index < key_count; ++index) {
+            shape.toggle_piece({&boards_[index], ranks[index]});
+          }
         }
-        first_rank += std::countr_one(bitmap.field.value_mask);
-      }
-      for (const Rank piece_rank : tables.ranks) toggle_piece(tables, piece_rank);
+      });
     }
   }
 
-  [[nodiscard]] bool test_goal(const BoardGoal& goal) const {
+  void decode_ranks(ClassTables& tables) const {
+    const std::span<const KeyField> fields = tables.board_class->rank_fields;
+    for (std::size_t piece = 0; piece < fields.size(); ++piece) {
+      for (std::size_t index = 0; index < key_count_; ++index) {
+        tables.ranks[piece][index] = fields[piece].read_value(get_key(index));
+      }
+    }
+    if (!fields.empty()) return;
+    for (std::size_t index = 0; index < key_count_; ++index) {
+      auto ranks = tables.ranks.begin();
+      int first_rank = 0;
+      for (const BitmapField& bitmap : tables.board_class->bitmap_fields) {
+        for (KeyWord bits = bitmap.field.read_value(get_key(index)); bits != 0; bits &= bits - 1) {
+          (*ranks++)[index] = first_rank + std::countr_zero(bits);
+        }
+        first_rank += std::countr_one(bitmap.field.value_mask);
+      }
+    }
+  }
+
+  [[nodiscard]] bool test_goal(const BoardGoal& goal, std::size_t index) const {
     for (const BoardGoal::FieldPlacement& placement : goal.field_placements) {
-      if (std::ranges::count(placement.ranks, placement.field.read_value(key_)) == 0) return false;
+      const KeyWord rank = placement.field.read_value(get_key(index));
+      if (std::ranges::find(placement.ranks, rank) == placement.ranks.end()) return false;
     }
     for (const BoardGoal::Placement& placement : goal.placements) {
       const ClassTables& tables = classes_[placement.class_index];
-      const auto is_placed = [&](Rank rank) {
-        return placement.anchors.has_bit(tables.board_class->anchor_bits[rank]);
+      const auto is_placed = [&](const auto& ranks) {
+        return placement.anchors.has_bit(tables.board_class->anchor_bits[ranks[index]]);
       };
       if (std::ranges::none_of(tables.ranks, is_placed)) return false;
     }
     for (std::size_t word = 0; word < Bitboard::kMaxWordCount; ++word) {
-      if ((goal.empty_cells.words[word] & covered_cells_[word]) != 0) return false;
+      if ((goal.empty_cells.words[word] &
+           load_word(&boards_[index].bytes[Board::kFirstCellByte + (8 * word)])) != 0)
+        return false;
     }
     return true;
   }
 
-  void toggle_piece(const ClassTables& tables, Rank rank) {
-    const std::size_t bit = tables.anchors[rank].bit;
-    std::uint64_t* cells = &covered_cells_[bit / 64];
-    for (const std::uint64_t word : tables.get_shape_words(bit)) *cells++ ^= word;
-  }
-
-  [[nodiscard]] bool is_free(const ClassTables& tables, Rank rank) const {
-    const std::size_t bit = tables.anchors[rank].bit;
-    const std::uint64_t* cells = &covered_cells_[bit / 64];
-    std::uint64_t overlap = 0;
-    for (const std::uint64_t word : tables.get_shape_words(bit)) overlap |= *cells++ & word;
-    return overlap == 0;
-  }
-
-  // A quick test that rejects most pieces of a crowded board.
-  [[nodiscard]] bool is_enclosed(const AnchorEntry& anchor) const {
-    std::uint64_t is_covered = 1;
-    for (const std::size_t bit : anchor.entered_bits) {
-      is_covered &= covered_cells_[bit / 64] >> (bit % 64);
+  // Returns the destinations of the piece that has `ranks`, valid until the next call.
+  template <typename Shape>
+  std::span<const Placement> find_destinations(const Shape shape, std::span<const Rank> ranks) {
+    Placement* const first = placements_.data();
+    Placement* end = first;
+    const bool is_crowded = is_crowded_;
+    for (std::size_t index = 0, key_count = key_count_; index < key_count; ++index) {
+      const Placement source{&boards_[index], ranks[index]};
+      *end = source;
+      end += is_crowded && shape.is_enclosed(source) ? 0 : 1;
     }
-    return is_covered != 0;
+    const std::span sources(first, end);
+    for (const Placement source : sources) shape.toggle_piece(source);
+    end = layout_.metric == Metric::kPiece ? append_floods(shape, sources)
+                                           : append_rays(shape, sources);
+    for (const Placement source : sources) shape.toggle_piece(source);
+    return {first + sources.size(), end};
   }
 
-  void move_piece(const ClassTables& tables, std::size_t piece) {
-    const Rank source = tables.ranks[piece];
-    if (is_enclosed(tables.anchors[source])) return;
-    toggle_piece(tables, source);
-    // A breadth-first search for the piece metric. The other metrics expand only the source.
-    const Metric metric = layout_.metric;
-    std::size_t reached_count = 1;
-    reached_ranks_[0] = source;
-    is_reached_[source] = true;
-    for (std::size_t index = 0; index < (metric == Metric::kPiece ? reached_count : 1); ++index) {
-      const AnchorEntry& anchor = tables.anchors[reached_ranks_[index]];
-      for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
-        Rank rank = anchor.neighbors[direction];
-        while (!is_reached_[rank] && is_free(tables, rank)) {
-          is_reached_[rank] = true;
-          reached_ranks_[reached_count++] = rank;
-          if (metric != Metric::kSlide) break;
-          rank = tables.anchors[rank].neighbors[direction];
-        }
-      }
+  // These two write the destinations after `sources`, as a queue, and return their end.
+  template <typename Shape>
+  Placement* append_rays(const Shape shape, std::span<Placement> sources) const {
+    Placement* end = sources.data() + sources.size();
+    for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
+      const auto append_step = [&](Placement placement) {
+        const Placement next = shape.take_step(placement, direction);
+        const bool is_free = shape.is_free(next);
+        *end = next;
+        end += static_cast<std::size_t>(is_free);
+      };
+      const Placement* unexpanded = end;
+      for (const Placement source : sources) append_step(source);
+      if (layout_.metric == Metric::kStep) continue;
+      while (unexpanded < end) append_step(*unexpanded++);
     }
-    toggle_piece(tables, source);
-    is_reached_[source] = false;
-    if (reached_count == 1) return;
-    KeyWord* output = successors_.reserve_words(reached_count * word_count_);
-    for (std::size_t index = 1; index < reached_count; ++index, output += word_count_) {
-      is_reached_[reached_ranks_[index]] = false;
-      std::memcpy(output, key_.data(), word_count_ * sizeof(KeyWord));
-      replace_rank(tables, piece, reached_ranks_[index], output);
-      toggle_prefix_hash({output, word_count_});
-    }
-    successors_.commit_words((reached_count - 1) * word_count_);
+    return end;
   }
 
-  static void replace_rank(const ClassTables& tables, std::size_t piece, Rank destination,
-                           KeyWord* key) {
-    const auto toggle_bits = [&](const KeyField& field, KeyWord bits) {
-      key[field.word_index] ^= bits << field.shift;
+  template <typename Shape>
+  Placement* append_floods(const Shape shape, std::span<Placement> sources) {
+    const auto get_flag = [flags = is_reached_.data()](Placement placement) -> std::uint8_t& {
+      return flags[(placement.rank * kMaxBatchSize) + placement.board->index];
     };
-    const std::vector<Rank>& ranks = tables.ranks;
-    if (!tables.bitmap_bits.empty()) {
-      toggle_bits(tables.bitmap_bits[ranks[piece]], 1);
-      toggle_bits(tables.bitmap_bits[destination], 1);
-      return;
+    Placement* end = sources.data() + sources.size();
+    for (const Placement source : sources) get_flag(source) = 1;
+    for (const Placement* unexpanded = sources.data(); unexpanded < end;) {
+      const Placement placement = *unexpanded++;
+      for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
+        const Placement next = shape.take_step(placement, direction);
+        const std::uint8_t is_free = shape.is_free(next) ? 1 : 0;
+        const std::uint8_t was_reached = get_flag(next);
+        get_flag(next) = was_reached | is_free;
+        *end = next;
+        end += is_free & ~was_reached;
+      }
     }
+    for (const Placement placement : std::span(sources.data(), end)) get_flag(placement) = 0;
+    return end;
+  }
+
+  void append_successors(const ClassTables& tables, std::size_t piece,
+                         std::span<const Placement> destinations) {
+    dispatch_word_count(layout_.key_word_count, [&](auto word_count) {
+      const auto write_keys = [&](auto replace_rank) {
+        const KeyWord* parents = keys_.get_words().data();
+        KeyWord* key = successors_.reserve_words(destinations.size() * word_count);
+        for (const Placement destination : destinations) {
+          std::memcpy(key, parents + (destination.board->index * word_count),
+                      word_count * sizeof(KeyWord));
+          replace_rank(destination, key);
+          toggle_prefix_hash({key, word_count});
+          key += word_count;
+        }
+        successors_.commit_words(destinations.size() * word_count);
+      };
+      const Rank* sources = tables.ranks[piece].data();
+      if (!tables.bitmap_bits.empty()) {
+        write_keys([&](Placement destination, KeyWord* key) {
+          toggle_bits(tables.bitmap_bits[sources[destination.board->index]], 1, key);
+          toggle_bits(tables.bitmap_bits[destination.rank], 1, key);
+        });
+      } else if (tables.ranks.size() > 1 && !tables.board_class->are_pieces_distinct) {
+        write_keys([&](Placement destination, KeyWord* key) {
+          replace_sorted_rank(tables, piece, destination, key);
+        });
+      } else {
+        write_keys([=, field = tables.board_class->rank_fields[piece]](Placement destination,
+                                                                       KeyWord* key) {
+          toggle_bits(field, sources[destination.board->index] ^ destination.rank, key);
+        });
+      }
+    });
+  }
+
+  static void toggle_bits(const KeyField& field, KeyWord bits, KeyWord* key) {
+    key[field.word_index] ^= bits << field.shift;
+  }
+
+  static void replace_sorted_rank(const ClassTables& tables, std::size_t piece,
+                                  Placement destination, KeyWord* key) {
     const std::vector<KeyField>& fields = tables.board_class->rank_fields;
-    if (!tables.board_class->are_pieces_distinct) {
-      for (; piece > 0 && ranks[piece - 1] > destination; --piece) {
-        toggle_bits(fields[piece], ranks[piece] ^ ranks[piece - 1]);
-      }
-      for (; piece + 1 < ranks.size() && ranks[piece + 1] < destination; ++piece) {
-        toggle_bits(fields[piece], ranks[piece] ^ ranks[piece + 1]);
-      }
+    const auto get_rank = [&](std::size_t index) {
+      return tables.ranks[index][destination.board->index];
+    };
+    for (; piece > 0 && get_rank(piece - 1) > destination.rank; --piece) {
+      toggle_bits(fields[piece], get_rank(piece) ^ get_rank(piece - 1), key);
     }
-    toggle_bits(fields[piece], ranks[piece] ^ destination);
+    for (; piece + 1 < fields.size() && get_rank(piece + 1) < destination.rank; ++piece) {
+      toggle_bits(fields[piece], get_rank(piece) ^ get_rank(piece + 1), key);
+    }
+    toggle_bits(fields[piece], get_rank(piece) ^ destination.rank, key);
   }
 
   const BoardLayout& layout_;
-  WordCount word_count_;
   std::vector<ClassTables> classes_;
-  Key key_;  // The current position, without the prefix hash.
-  CoveredCells covered_cells_{};
-  std::array<Rank, 64 * Bitboard::kMaxWordCount> reached_ranks_{};
-  std::array<bool, 64 * Bitboard::kMaxWordCount> is_reached_{};  // All false between pieces.
+  bool is_crowded_ = false;  // Pieces cover over half of the floor.
+  std::size_t key_count_ = 0;
+  KeyBuffer keys_;  // Without the prefix hash.
+  std::array<Board, kMaxBatchSize> boards_{};
+  std::vector<Placement> placements_;
+  std::vector<std::uint8_t> is_reached_;  // By rank, then by position. All 0 between pieces.
   KeyBuffer successors_;
   KeyBuffer goal_keys_;
 };
@@ -234,10 +391,7 @@ class PieceGenerator final : public MoveGenerator {
 }  // namespace
 
 std::unique_ptr<MoveGenerator> create_piece_generator(const BoardLayout& layout) {
-  return dispatch_word_count(
-      layout.key_word_count, [&](auto word_count) -> std::unique_ptr<MoveGenerator> {
-        return std::make_unique<PieceGenerator<decltype(word_count)>>(layout, word_count);
-      });
+  return std::make_unique<PieceGenerator>(layout);
 }
 
 }  // namespace neroli

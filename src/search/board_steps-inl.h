@@ -47,6 +47,8 @@ class StepFinder {
         shift_steps(horizontal, vertical, class_index, row_count);
       });
     });
+    if (back_moves_.has_moves())
+      back_moves_.remove_commuting_edges(board_class, get_result(), row_count);
     return true;
   }
 
@@ -66,12 +68,6 @@ class StepFinder {
                                               const Board& empty_cells) const {
       return edges & (forward_cells.fit_anchors(anchors, empty_cells) |
                       backward_cells.fit_anchors(anchors >> distance, empty_cells));
-    }
-    // Removes the edges whose steps enter only `cells`.
-    [[nodiscard]] HWY_INLINE Board remove_edges(const Board& found_edges,
-                                                const Board& cells) const {
-      return found_edges.remove_cells(
-          backward_cells.fit_anchors(forward_cells.fit_anchors(found_edges, cells), cells));
     }
     // Returns a set that contains a piece's anchor if and only if that piece can move.
     [[nodiscard]] HWY_INLINE Board find_sources(const Board& empty_cells) const {
@@ -102,28 +98,12 @@ class StepFinder {
     const ColumnView empty_columns = decoder_.get_empty_cells();
     const ColumnView result = get_result();
     if (layout_.metric == Metric::kStep) {
-      const auto store_edges = [&](auto filter_edges) NEROLI_INLINE_LAMBDA {
-        visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-          const Board anchors = Board::load_rows(anchor_columns, row);
-          const Board empty_cells = Board::load_rows(empty_columns, row);
-          const Board horizontal_edges =
-              filter_edges(horizontal, horizontal.find_edges(anchors, empty_cells), row);
-          const Board vertical_edges =
-              filter_edges(vertical, vertical.find_edges(anchors, empty_cells), row);
-          horizontal_edges.store_rows(result, row);
-          vertical_edges.store_rows(result.skip_columns(kWordCount), row);
-        });
-      };
-      if (back_moves_.has_moves()) {
-        const ColumnView unchanged_cells = back_moves_.get_unchanged_cells();
-        store_edges([&](const auto& axis, const Board& edges, std::size_t row)
-                        NEROLI_INLINE_LAMBDA {
-                          return axis.remove_edges(edges, Board::load_rows(unchanged_cells, row));
-                        });
-      } else {
-        store_edges([](const auto&, const Board& edges, std::size_t)
-                        NEROLI_INLINE_LAMBDA { return edges; });
-      }
+      visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+        const Board anchors = Board::load_rows(anchor_columns, row);
+        const Board empty_cells = Board::load_rows(empty_columns, row);
+        horizontal.find_edges(anchors, empty_cells).store_rows(result, row);
+        vertical.find_edges(anchors, empty_cells).store_rows(result.skip_columns(kWordCount), row);
+      });
       return;
     }
     visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {

@@ -20,28 +20,36 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
+// From AVX2 on, a shift by a lane of 64 or more returns 0.
+inline constexpr bool kHasSaturatingShifts = HWY_ARCH_X86_64 && kWordLaneCount >= 4;
+
 // Returns the high word of the 128-bit integer high:low after a left shift by 0 to 63 bits.
-HWY_INLINE WordVector shift_pair_left(WordVector high, WordVector low, int bit_count) {
+HWY_INLINE WordVector shift_pair_left(WordVector high, WordVector low, std::uint64_t bit_count) {
 #if HWY_TARGET == HWY_AVX3_DL
   return WordVector{_mm512_shldv_epi64(high.raw, low.raw, broadcast_word(bit_count).raw)};
 #else
+  if constexpr (kHasSaturatingShifts)
+    return shift_left(high, bit_count) |
+           hn::Shr(low, broadcast_word(64) - broadcast_word(bit_count));
   return shift_left(high, bit_count) | shift_right(hn::ShiftRight<1>(low), 63 - bit_count);
 #endif
 }
 
 // Returns the low word of the 128-bit integer high:low after a right shift by 0 to 63 bits.
-HWY_INLINE WordVector shift_pair_right(WordVector high, WordVector low, int bit_count) {
+HWY_INLINE WordVector shift_pair_right(WordVector high, WordVector low, std::uint64_t bit_count) {
 #if HWY_TARGET == HWY_AVX3_DL
   return WordVector{_mm512_shrdv_epi64(low.raw, high.raw, broadcast_word(bit_count).raw)};
 #else
+  if constexpr (kHasSaturatingShifts)
+    return shift_right(low, bit_count) |
+           hn::Shl(high, broadcast_word(64) - broadcast_word(bit_count));
   return shift_right(low, bit_count) | shift_left(hn::ShiftLeft<1>(high), 63 - bit_count);
 #endif
 }
 
 // Returns 1 << bit, or 0 if `bit` is 64 or more.
 HWY_INLINE WordVector create_bit(WordVector bit) {
-  // The instructions of AVX2 and later return that 0 by themselves.
-  if constexpr (HWY_ARCH_X86_64 && kWordLaneCount >= 4) return hn::Shl(broadcast_word(1), bit);
+  if constexpr (kHasSaturatingShifts) return hn::Shl(broadcast_word(1), bit);
   return hn::IfThenZeroElse(is_nonzero(bit & broadcast_word(~KeyWord{63})),
                             hn::Shl(broadcast_word(1), bit & broadcast_word(63)));
 }
@@ -128,13 +136,13 @@ struct BoardVector {
   }
 
   // Precondition for both: 0 <= bit_count < 64.
-  HWY_INLINE BoardVector operator<<(int bit_count) const {
+  HWY_INLINE BoardVector operator<<(std::uint64_t bit_count) const {
     return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
       if (word == 0) return shift_left(words[word], bit_count);
       return shift_pair_left(words[word], words[word - 1], bit_count);
     });
   }
-  HWY_INLINE BoardVector operator>>(int bit_count) const {
+  HWY_INLINE BoardVector operator>>(std::uint64_t bit_count) const {
     return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
       if (word + 1 == kWordCount) return shift_right(words[word], bit_count);
       return shift_pair_right(words[word + 1], words[word], bit_count);
@@ -196,19 +204,19 @@ template <std::size_t kWordCount>
 struct FactoredOffsets {
   using Board = BoardVector<kWordCount>;
 
-  std::span<const int> bases;
-  std::span<const int> doublings;
+  std::span<const std::uint64_t> doublings;
+  std::span<const OffsetSet::BaseStep> base_steps;
+  bool has_zero;
 
   HWY_INLINE explicit FactoredOffsets(const OffsetSet& set)
-      : bases(set.bases), doublings(set.doublings) {}
+      : doublings(set.doublings), base_steps(set.base_steps), has_zero(set.offsets.front() == 0) {}
 
   [[nodiscard]] HWY_INLINE Board cover_cells(Board anchors) const {
-    for (const int distance : doublings) anchors = anchors | (anchors << distance);
+    for (const std::uint64_t distance : doublings) anchors = anchors | (anchors << distance);
     Board cells = anchors;
-    int shift = 0;
-    for (const int offset : bases.subspan(1)) {
-      for (; kWordCount > 1 && offset - shift >= 64; shift += 63) anchors = anchors << 63;
-      cells = cells | (anchors << (offset - shift));
+    for (const OffsetSet::BaseStep& step : base_steps) {
+      anchors = anchors << step.distance;
+      if (kWordCount == 1 || step.is_base) cells = cells | anchors;
     }
     return cells;
   }
@@ -219,11 +227,11 @@ struct FactoredOffsets {
   }
 
   [[nodiscard]] HWY_INLINE Board fit_anchors(Board anchors, Board cells) const {
-    for (const int distance : doublings) cells = cells & (cells >> distance);
-    int shift = 0;
-    for (const int offset : bases) {
-      for (; kWordCount > 1 && offset - shift >= 64; shift += 63) cells = cells >> 63;
-      anchors = anchors & (cells >> (offset - shift));
+    for (const std::uint64_t distance : doublings) cells = cells & (cells >> distance);
+    if (has_zero) anchors = anchors & cells;
+    for (const OffsetSet::BaseStep& step : base_steps) {
+      cells = cells >> step.distance;
+      if (kWordCount == 1 || step.is_base) anchors = anchors & cells;
     }
     return anchors;
   }

@@ -37,13 +37,13 @@ HWY_INLINE RowMask is_nonzero(WordVector vector) { return hn::Ne(vector, hn::Zer
 
 // Precondition for both: 0 <= bit_count < 64. AVX2 shifts by a vector in fewer cycles than by a
 // scalar; older targets have no such instruction.
-HWY_INLINE WordVector shift_left(WordVector vector, int bit_count) {
+HWY_INLINE WordVector shift_left(WordVector vector, std::uint64_t bit_count) {
   if constexpr (kWordLaneCount >= 4) return hn::Shl(vector, broadcast_word(bit_count));
-  return hn::ShiftLeftSame(vector, bit_count);
+  return hn::ShiftLeftSame(vector, static_cast<int>(bit_count));
 }
-HWY_INLINE WordVector shift_right(WordVector vector, int bit_count) {
+HWY_INLINE WordVector shift_right(WordVector vector, std::uint64_t bit_count) {
   if constexpr (kWordLaneCount >= 4) return hn::Shr(vector, broadcast_word(bit_count));
-  return hn::ShiftRightSame(vector, bit_count);
+  return hn::ShiftRightSame(vector, static_cast<int>(bit_count));
 }
 
 // Only this target counts the bits of a lane in one instruction.
