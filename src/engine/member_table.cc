@@ -39,10 +39,18 @@ MemberTable::MemberTable(std::shared_ptr<const AttemptContext> context, Slot slo
       state_(std::move(state)),
       layout_(std::move(layout)) {}
 
+std::uint64_t MemberTable::get_task_key_count() const {
+  const NodeResources& node = context_->node;
+  const std::uint64_t key_count =
+      compute_total_load(state_.expected_digests()) / kLoadPerKey / layout_.input_width;
+  return plan_task_key_count(node.memory, key_count, state_.output_bytes_per_position(),
+                             node.tuning);
+}
+
 bool MemberTable::is_thin_round() const {
   const NodeResources& node = context_->node;
   const std::uint64_t max_key_count =
-      std::min(2 * node.tuning.min_task_key_count, node.memory.task_key_count);
+      std::min(2 * node.tuning.min_task_key_count, get_task_key_count());
   return state_.action() == wire::ROUND_ACTION_STEP && !state_.saves_checkpoint() &&
          layout_.grid.get_width() == 1 && layout_.target_shares.size() == 1 &&
          compute_total_load(state_.expected_digests()) <= max_key_count * kLoadPerKey;
@@ -95,7 +103,7 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs) {
   load_ = compute_load(weight_runs(runs));
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
   add_step_tasks(plan, runs, subtract_intervals(intervals, lookahead.list_intervals()),
-                 context_->node.memory.task_key_count * kLoadPerKey);
+                 get_task_key_count() * kLoadPerKey);
   for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
     plan.tasks.emplace_back(std::move(task));
   }
@@ -120,7 +128,7 @@ MemberTable::RoundPlan MemberTable::plan_lookahead() {
   const std::uint64_t step_load = compute_load(weight_runs(runs_)) /
                                   node.tuning.lookahead_step_count / node.memory.worker_count;
   add_step_tasks(plan, runs_, kept_intervals_,
-                 std::clamp<std::uint64_t>(step_load, 1, node.memory.task_key_count * kLoadPerKey));
+                 std::clamp<std::uint64_t>(step_load, 1, get_task_key_count() * kLoadPerKey));
   return plan;
 }
 
@@ -145,7 +153,7 @@ void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
 
 void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
                                  std::span<const PrefixInterval> lost_intervals) {
-  const std::uint64_t max_key_count = context_->node.memory.task_key_count / 2;
+  const std::uint64_t max_key_count = get_task_key_count() / 2;
   std::uint64_t key_count = max_key_count;
   for (const auto& run : runs) {
     if (!overlaps_any(run->get_bounds(), lost_intervals)) {

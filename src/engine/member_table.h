@@ -58,6 +58,7 @@ class MemberTable {
   void release_steppers() { steppers_ = std::make_shared<StepperPool>(); }
 
  private:
+  [[nodiscard]] std::uint64_t get_task_key_count() const;
   [[nodiscard]] std::shared_ptr<RoundInput> create_round_input(bool is_recount) const;
   void add_step_tasks(RoundPlan& plan, const RunTable& runs,
                       const std::vector<PrefixInterval>& intervals, std::uint64_t max_load) const;

@@ -27,6 +27,7 @@ enum Counter : std::uint8_t {
   kLateExpansionCounter,  // By tasks that ended after their attempt.
   kSampledPositionCounter,
   kSampledNeighborCounter,
+  kOutputByteCounter,  // The runs that the depth steps wrote.
   kLookaheadMicrosecondCounter,
 };
 

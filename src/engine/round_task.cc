@@ -75,6 +75,8 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
   const auto route_runs = [&](std::vector<OwnedRun>& runs, RunRole role) {
     for (OwnedRun& owned : runs) {
       add_digest(*result.summary.mutable_written_digests(), role, owned.run.digest);
+      add_sum(counters, kOutputByteCounter,
+              owned.run.payload.size() + owned.run.chunks.size() * sizeof(Chunk));
       route_run(std::move(owned), role, input, result);
     }
   };

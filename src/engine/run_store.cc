@@ -50,9 +50,10 @@ struct StoredRun::SpillLocation {
   std::size_t chunk_count = 0;  // 0 unless the index is spilled.
   std::vector<std::uint32_t> page_checksums;
 
-  // Reads the whole pages from `begin`, which starts a page, until they include byte `end` - 1.
-  [[nodiscard]] std::string read_pages(std::size_t begin, std::size_t end) const {
-    end = std::min(size, (end + kPageSize - 1) / kPageSize * kPageSize);
+  // Returns the bytes from `first` to before `last`, after verifying their whole pages.
+  [[nodiscard]] std::string read_bytes(std::size_t first, std::size_t last) const {
+    const std::size_t begin = first - first % kPageSize;
+    const std::size_t end = std::min(size, (last + kPageSize - 1) / kPageSize * kPageSize);
     std::string pages = file->read_bytes(offset + begin, end - begin);
     for (std::size_t start = begin; start < end; start += kPageSize) {
       const std::string_view page = std::string_view(pages).substr(start - begin, kPageSize);
@@ -61,6 +62,10 @@ struct StoredRun::SpillLocation {
         throw CorruptDataError(fmt::format("spill page at offset={} is corrupt", offset + start));
       }
     }
+    // A task can hold thousands of slices that are much smaller than a page.
+    pages.resize(last - begin);
+    pages.erase(0, first - begin);
+    if (2 * pages.size() < pages.capacity()) pages.shrink_to_fit();
     return pages;
   }
 
@@ -72,8 +77,7 @@ struct StoredRun::SpillLocation {
         std::min(entry_count * kChunksPerSparseEntry, chunk_count - first_chunk));
     const std::size_t begin = size - (chunk_count - first_chunk) * sizeof(Chunk);
     const std::size_t byte_count = chunks.size() * sizeof(Chunk);
-    const std::string pages = read_pages(begin - begin % kPageSize, begin + byte_count);
-    std::memcpy(chunks.data(), pages.data() + begin % kPageSize, byte_count);
+    std::memcpy(chunks.data(), read_bytes(begin, begin + byte_count).data(), byte_count);
     return chunks;
   }
 };
@@ -100,34 +104,31 @@ bool StoredRun::is_index_spilled() const {
 
 std::shared_ptr<const Run> StoredRun::load_run() const {
   LoadedSlice loaded = load_slice({});
-  if (!loaded.pages) return std::move(loaded.run);
-  return std::make_shared<const Run>(
-      Run{digest_, loaded.run->chunks, std::string(loaded.slice.payload)});
+  if (!loaded.payload) return std::move(loaded.run);
+  return std::make_shared<const Run>(Run{digest_, loaded.run->chunks, *loaded.payload});
 }
 
 StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) const {
   std::unique_lock lock(mutex_);
-  LoadedSlice loaded{.slice = {}, .run = run_, .pages = nullptr};
+  LoadedSlice loaded{.slice = {}, .run = run_, .payload = nullptr};
   const std::shared_ptr<const SpillLocation> spill = spill_;
   lock.unlock();
 
   std::span<const Chunk> overlap = find_overlap(loaded.run->chunks, interval);
   if (!overlap.empty() && spill && spill->chunk_count > 0) {
-    loaded.run = std::make_shared<const Run>(
-        Run{digest_,
-            spill->read_chunks(overlap.data() - loaded.run->chunks.data(), overlap.size()),
-            {}});
-    overlap = find_overlap(loaded.run->chunks, interval);
+    const std::vector<Chunk> chunks =
+        spill->read_chunks(overlap.data() - loaded.run->chunks.data(), overlap.size());
+    overlap = find_overlap(chunks, interval);
+    loaded.run = std::make_shared<const Run>(Run{digest_, {overlap.begin(), overlap.end()}, {}});
+    overlap = loaded.run->chunks;
   }
   if (overlap.empty()) return loaded;
 
   const std::size_t begin = overlap.front().payload_offset;
   const std::size_t end = std::size_t{overlap.back().payload_offset} + overlap.back().payload_size;
   if (spill) {
-    loaded.pages =
-        std::make_shared<const std::string>(spill->read_pages(begin - begin % kPageSize, end));
-    loaded.slice = {overlap,
-                    std::string_view(*loaded.pages).substr(begin % kPageSize, end - begin)};
+    loaded.payload = std::make_shared<const std::string>(spill->read_bytes(begin, end));
+    loaded.slice = {overlap, *loaded.payload};
   } else {
     loaded.slice = {overlap, std::string_view(loaded.run->payload).substr(begin, end - begin)};
   }

@@ -27,7 +27,7 @@ class StoredRun {
   struct LoadedSlice {
     RunSlice slice;
     std::shared_ptr<const Run> run;
-    std::shared_ptr<const std::string> pages;
+    std::shared_ptr<const std::string> payload;  // If the run is spilled.
   };
 
   StoredRun(Run run, std::shared_ptr<std::atomic<std::uint64_t>> used_bytes);

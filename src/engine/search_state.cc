@@ -92,6 +92,8 @@ bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
                                        expanded_count, position_count));
   }
   if (position_count == 0) return false;
+  state.set_output_bytes_per_position(get_sum(summary.counters(), kOutputByteCounter) /
+                                      position_count);
   if (!state.is_recount()) count_depth(state, summary, position_count, *context.space);
   state.set_is_recount(false);
   state.set_depth(state.depth() + 1);

@@ -27,6 +27,21 @@ ONE_MOVE_ROW = "............AA......................"
 TWO_MOVE_ROW = "..........B.AA..B..................."
 
 
+class MemoryTest(CommandTest):
+    def test_wide_keys_stay_within_the_memory_limit(self):
+        cells = [f"p{index}" for index in range(255)] + ["."]
+        rows = [" ".join(cells[start : start + 16]) for start in range(0, 256, 16)]
+        puzzle = {"start": "\n".join(rows), "metric": "step", "distinct": True}
+        path = self.write_file("wide.json", json.dumps(puzzle))
+        options = ["--max-positions", "300000", "--threads", "1", "--memory", "128MiB"]
+        with subprocess.Popen(
+            [BINARY, "solve", path, *options], stderr=subprocess.PIPE, text=True
+        ) as process:
+            self.assertIn("more than max_positions", process.stderr.read())
+            peak_kibibytes = os.wait4(process.pid, 0)[2].ru_maxrss
+        self.assertLess(peak_kibibytes, 128 << 10)
+
+
 class ResultTest(CommandTest):
     def test_results_are_equal_on_1_3_and_8_nodes_and_in_the_reference(self):
         paths = sorted(WORKLOADS.glob("small-*.toml")) + sorted(WORKLOADS.glob("*-deep.toml"))
