@@ -290,7 +290,8 @@ void AttemptMember::receive_parcel(RunRole role, Run run) {
 void AttemptMember::send_report() {
   round_->has_reported = true;
   table_->complete_report(environment_.clock->get_time() - round_->start_time,
-                          std::exchange(lookahead_time_, {}) / node_.memory.worker_count, speed_);
+                          std::exchange(lookahead_time_, {}) / node_.memory.worker_count,
+                          counters_->speed);
   wire::RoundSummary& report = table_->get_report();
   merge_summary(report, collect_node_report());
   round_->exchange->send_report(report);

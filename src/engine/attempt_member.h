@@ -13,7 +13,6 @@
 #include "engine/round_exchange.h"
 #include "engine/search_service.h"
 #include "engine/shard_store.h"
-#include "engine/speed_estimate.h"
 
 namespace neroli {
 
@@ -121,7 +120,6 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   TimePoint round_end_time_;
   std::uint64_t unspilled_bytes_ = 0;
   std::uint64_t swept_checkpoint_id_ = 0;
-  SpeedEstimate speed_;
 
   std::unique_ptr<Timer> tick_timer_;
   std::uint32_t unjoined_tick_count_ = 0;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "engine/round_summary.h"
+#include "engine/speed_estimate.h"
 #include "runtime/environment.h"
 
 namespace neroli {
@@ -13,6 +14,7 @@ struct JobCounters {
   SumList pending;     // Not yet in any report.
   SumList totals;      // The whole job's, at the last round that this node completed.
   SumList unreported;  // This node's report on the round after that, if that round was aborted.
+  SpeedEstimate speed;
   // Not yet in any report. By driver, because a concurrent submission starts a second search.
   std::map<NodeId, std::uint64_t> late_expansion_counts;
 };

@@ -81,22 +81,26 @@ MemberTable::RoundPlan MemberTable::plan_round() {
   report_.Clear();
   load_ = 0;
   const RunTable runs = std::exchange(runs_, {});
+  const std::vector<PrefixInterval> intervals = list_owned_intervals(*layout_.input_map, slot_);
+  kept_intervals_ =
+      intersect_intervals(intervals, list_owned_intervals(*layout_.output_map, slot_));
   if (state_.action() == wire::ROUND_ACTION_STEP) {
-    plan_step(plan, runs);
+    plan_step(plan, runs, intervals);
+  } else if (state_.action() == wire::ROUND_ACTION_SPREAD) {
+    for (const RunRole role : kRunRoles) {
+      plan_migration(plan, runs[role], role, subtract_intervals(intervals, kept_intervals_));
+    }
   } else if (state_.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
     for (const auto& run : runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
   }
   return plan;
 }
 
-void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs) {
-  const std::vector<PrefixInterval> intervals = list_owned_intervals(*layout_.input_map, slot_);
-  const std::vector<PrefixInterval> next_intervals =
-      list_owned_intervals(*layout_.output_map, slot_);
-  kept_intervals_ = intersect_intervals(intervals, next_intervals);
+void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
+                            const std::vector<PrefixInterval>& intervals) {
   plan_shards(plan, runs, intervals);
 
-  const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, next_intervals);
+  const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, kept_intervals_);
   plan_migration(plan, runs[kPreviousRole], kOlderRole, lost_intervals);
   plan_migration(plan, runs[kAcceptedRole], kPreviousRole, lost_intervals);
   plan_migration(plan, runs[kGoalRole], kGoalRole, lost_intervals);
@@ -111,12 +115,10 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs) {
 
 MemberTable::RoundPlan MemberTable::plan_lookahead() {
   const NodeResources& node = context_->node;
-  // Accepted keys prove that a next round exists. Parity keeps their successors out of their own
-  // depth, which is still incomplete.
+  // Accepted keys prove that a next round exists.
   const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
   if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
-      state_.action() != wire::ROUND_ACTION_STEP || node.run_store->is_over_limit() ||
-      !context_->space->is_bipartite() || state_.is_measuring_distance()) {
+      state_.action() != wire::ROUND_ACTION_STEP || node.run_store->is_over_limit()) {
     return {};
   }
   const std::shared_ptr<RoundInput> input = create_round_input(/*is_recount=*/false);
@@ -222,15 +224,25 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
   report_.add_worker_speeds(speed.get_speed());
   report_.add_worker_counts(worker_count);
   const bool is_alone = layout_.grid.get_width() == 1 && layout_.target_shares.size() == 1;
-  if (state_.action() == wire::ROUND_ACTION_STEP && !is_alone) add_offers();
+  if (state_.action() != wire::ROUND_ACTION_SELECT_HARDEST && !is_alone) add_offers();
 }
 
 void MemberTable::add_offers() {
+  if (state_.action() == wire::ROUND_ACTION_LOAD) {
+    const wire::IntervalList& claims = report_.claims();
+    kept_intervals_.clear();
+    for (int index = 0; index < claims.values_size(); ++index) {
+      kept_intervals_.push_back({claims.firsts(index), claims.lasts(index)});
+    }
+  }
   const SearchTuning& tuning = context_->node.tuning;
   const auto count_keys = [&](RunRole role) {
     return std::max(static_cast<double>(get_digest(state_.expected_digests(), role).count), 1.0);
   };
-  const double growth = std::clamp(count_keys(kPreviousRole) / count_keys(kOlderRole), 0.5, 2.0);
+  const double growth =
+      state_.is_recount()
+          ? 1
+          : std::clamp(count_keys(kPreviousRole) / count_keys(kOlderRole), 0.5, 2.0);
   const std::size_t segment_count =
       layout_.target_shares.size() * tuning.segments_per_member / layout_.input_width;
   offer_ranges(layout_, slot_, kept_intervals_,

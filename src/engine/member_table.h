@@ -62,7 +62,8 @@ class MemberTable {
   [[nodiscard]] std::shared_ptr<RoundInput> create_round_input(bool is_recount) const;
   void add_step_tasks(RoundPlan& plan, const RunTable& runs,
                       const std::vector<PrefixInterval>& intervals, std::uint64_t max_load) const;
-  void plan_step(RoundPlan& plan, const RunTable& runs);
+  void plan_step(RoundPlan& plan, const RunTable& runs,
+                 const std::vector<PrefixInterval>& intervals);
   void plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
                       std::span<const PrefixInterval> lost_intervals);
   void plan_shards(RoundPlan& plan, const RunTable& runs,

@@ -26,6 +26,11 @@ void add_digest(SumList& digests, RunRole role, const KeyDigest& digest) {
   add_sum(digests, 2 * role, digest.count);
 }
 
+void clear_digest(SumList& digests, RunRole role) {
+  const KeyDigest digest = get_digest(digests, role);
+  add_digest(digests, role, {-digest.count, -digest.checksum});
+}
+
 void append_interval(wire::IntervalList& list, const PrefixInterval& interval,
                      std::uint32_t value) {
   list.add_firsts(interval.first);

@@ -40,6 +40,7 @@ void add_sums(SumList& sums, const SumList& addends);
 
 KeyDigest get_digest(const SumList& digests, RunRole role);
 void add_digest(SumList& digests, RunRole role, const KeyDigest& digest);
+void clear_digest(SumList& digests, RunRole role);
 
 void append_interval(wire::IntervalList& list, const PrefixInterval& interval, std::uint32_t value);
 

@@ -96,6 +96,21 @@ void route_to_owners(const RoundInput& input, const RunList& runs, RunRole role,
   }
 }
 
+// Removes `removed_runs` from the accepted runs of `lookahead`, and appends the rest to `output`.
+void subtract_from_accepted(const RoundInput& input, const std::vector<OwnedRun>& removed_runs,
+                            TaskResult& lookahead, std::vector<OwnedRun>& output) {
+  const std::size_t key_word_count = input.context->space->get_key_word_count();
+  std::vector<KeyWord> keys;
+  for (const auto& [owner, run] : removed_runs) {
+    decode_slice({run.chunks, run.payload}, key_word_count, keys);
+  }
+  const std::span<const KeyWord> removed_keys = sort_unique_keys(keys, key_word_count);
+  for (const auto& run : std::exchange(lookahead.local_runs[kAcceptedRole], {})) {
+    std::ranges::move(split_run(*run->load_run(), *input.output_map, key_word_count, removed_keys),
+                      std::back_inserter(output));
+  }
+}
+
 void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
   StepOutput output = run_step(input, task);
   task.runs = {};
@@ -115,6 +130,14 @@ void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) 
     // It can also have found the same successors, so the next round must check them.
     std::ranges::move(std::exchange(output.next_accepted, {}),
                       std::back_inserter(output.next_candidates));
+    // Without parity, a late position can be a neighbor of the same depth that the lookahead
+    // accepted.
+    const bool has_parity = input.context->space->is_bipartite() && input.has_single_source;
+    if (!has_parity && !output.admitted.empty()) {
+      record_probe("engine.correct_lookahead");
+      clear_digest(*result.summary.mutable_written_digests(), kAcceptedRole);
+      subtract_from_accepted(input, output.admitted, task.lookahead, output.next_accepted);
+    }
     record_output(input, std::move(output), result);
   }
   task.step = {};

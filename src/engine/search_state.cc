@@ -166,6 +166,8 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
 
   const std::uint64_t max_positions = context.invite.max_positions();
   if (state.action() == wire::ROUND_ACTION_LOAD) {
+    state.set_action(wire::ROUND_ACTION_SPREAD);
+  } else if (state.action() == wire::ROUND_ACTION_SPREAD) {
     state.set_action(wire::ROUND_ACTION_STEP);
   } else if (state.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
     verify_digest(state, summary, kOlderRole);

@@ -14,7 +14,7 @@ namespace neroli {
 struct SearchTuning {
   // The positions of a depth per thread at a width of 256. A search stays on one node until it has
   // twice as many.
-  std::uint64_t positions_per_thread = 40'000;
+  std::uint64_t positions_per_thread = 70'000;
   // A search that waits for its turn on the cluster pauses at a depth of this many positions.
   std::uint64_t max_waiting_frontier = 2'000'000;
   // Bounds on the input keys of one task, over all roles.
@@ -63,10 +63,11 @@ struct SearchTuning {
   // later if that peer has been slow to acknowledge.
   Duration tick_interval = std::chrono::milliseconds(100);
   std::uint32_t max_silent_tick_count = 10;
-  // A member that delays every round for this long leaves the attempt.
-  Duration straggler_timeout = std::chrono::milliseconds(500);
+  // A member that delays every round for this long leaves the attempt. Machines on a shared host
+  // are slow for up to a second at a time.
+  Duration straggler_timeout = std::chrono::milliseconds(1200);
   // The driver can leave only through a recovery, which costs more.
-  Duration driver_straggler_timeout = std::chrono::seconds(3);
+  Duration driver_straggler_timeout = std::chrono::seconds(4);
   Duration gather_timeout = std::chrono::seconds(3);
   // A suspected node stays out for this long, doubled with each further suspicion.
   Duration min_exclusion = std::chrono::seconds(4);

@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "search/chunk_codec.h"
 #include "search/key_array.h"
+#include "search/key_difference.h"
 #include "search/run_writer.h"
 
 namespace neroli {
@@ -64,43 +65,54 @@ void decode_slice(const RunSlice& slice, std::size_t key_word_count, std::vector
 }
 
 std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_map,
-                                std::size_t key_word_count) {
+                                std::size_t key_word_count, std::span<const KeyWord> removed_keys) {
   std::map<std::uint32_t, Run> parts;
   std::map<std::uint32_t, std::vector<KeyWord>> keys_by_owner;
-  KeyBuffer keys;
+  KeyBuffer buffer;
+  KeySubtractor subtractor(key_word_count);
+  KeyDigest digest;
   for (const Chunk& chunk : run.chunks) {
-    keys.clear();
-    decode_chunk({run.chunks, run.payload}, chunk, key_word_count, keys);
+    buffer.clear();
+    decode_chunk({run.chunks, run.payload}, chunk, key_word_count, buffer);
+    std::span<KeyWord> keys = buffer.get_words();
+    const KeyDigest chunk_digest = compute_digest(keys, key_word_count);
+    digest += chunk_digest;
+    if (chunk.first_prefix > 0) {
+      removed_keys = removed_keys.subspan(
+          count_words_up_to(removed_keys, key_word_count, chunk.first_prefix - 1));
+    }
+    if (const std::size_t size =
+            count_words_up_to(removed_keys, key_word_count, chunk.last_prefix)) {
+      keys = subtractor.subtract_keys(keys, {removed_keys.first(size)});
+    }
     keys_by_owner.clear();
-    visit_owned_keys(keys.get_words(), key_word_count, partition_map,
+    visit_owned_keys(keys, key_word_count, partition_map,
                      [&](std::uint32_t owner, std::span<const KeyWord> owned_keys) {
                        std::vector<KeyWord>& words = keys_by_owner[owner];
                        words.insert(words.end(), owned_keys.begin(), owned_keys.end());
                      });
-    if (keys_by_owner.size() > 1) {
-      for (const auto& [owner, words] : keys_by_owner) {
-        append_chunks(words, key_word_count, kMaxPrefix, parts[owner]);
+    for (const auto& [owner, words] : keys_by_owner) {
+      Run& part = parts[owner];
+      if (words.size() < buffer.get_size()) {
+        append_chunks(words, key_word_count, kMaxPrefix, part);
+        continue;
       }
-      continue;
+      part.chunks.emplace_back(chunk).payload_offset =
+          static_cast<std::uint32_t>(part.payload.size());
+      part.payload.append(run.payload, chunk.payload_offset, chunk.payload_size);
+      part.digest += chunk_digest;
     }
-    Run& part = parts[keys_by_owner.begin()->first];
-    part.chunks.emplace_back(chunk).payload_offset =
-        static_cast<std::uint32_t>(part.payload.size());
-    part.payload.append(run.payload, chunk.payload_offset, chunk.payload_size);
-    part.digest += compute_digest(keys.get_words(), key_word_count);
-  }
-  KeyDigest digest;
-  std::vector<OwnedRun> owned_runs;
-  for (auto& [owner, part] : parts) {
-    digest += part.digest;
-    part.chunks.shrink_to_fit();
-    part.payload.shrink_to_fit();
-    owned_runs.push_back({.owner = owner, .run = std::move(part)});
   }
   // The parts have new digests, which must not hide a corrupt payload.
   if (digest != run.digest) {
     throw CorruptDataError(fmt::format("run decodes to checksum={:#x}, expected {:#x}",
                                        digest.checksum, run.digest.checksum));
+  }
+  std::vector<OwnedRun> owned_runs;
+  for (auto& [owner, part] : parts) {
+    part.chunks.shrink_to_fit();
+    part.payload.shrink_to_fit();
+    owned_runs.push_back({.owner = owner, .run = std::move(part)});
   }
   return owned_runs;
 }

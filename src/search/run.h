@@ -70,10 +70,12 @@ Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count);
 // Appends the keys of `slice` to `keys`. Throws CorruptDataError; is memory-safe for any payload.
 void decode_slice(const RunSlice& slice, std::size_t key_word_count, std::vector<KeyWord>& keys);
 
-// Returns the keys of `run` as one run per owner. A chunk with one owner is copied, not encoded.
+// Returns the keys of `run` that are not among the ascending `removed_keys`, as one run per owner.
+// An unchanged chunk with one owner is copied, not encoded.
 // Throws CorruptDataError.
 std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_map,
-                                std::size_t key_word_count);
+                                std::size_t key_word_count,
+                                std::span<const KeyWord> removed_keys = {});
 
 // Appends a compact, self-delimiting form of `run` to `output`.
 void serialize_run(const Run& run, std::string& output);

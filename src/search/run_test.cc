@@ -301,6 +301,18 @@ TEST(RunTest, RejectsSliceWithShortPayload) {
               ThrowsMessage<CorruptDataError>(HasSubstr("outside the slice")));
 }
 
+TEST(RunTest, SplitOmitsRemovedKeys) {
+  const Words words = create_squares(600);
+  const Words removed_words{0, 2, words[300], words.back(), words.back() + 1};
+  Words expected_words;
+  std::ranges::set_difference(words, removed_words, std::back_inserter(expected_words));
+  const std::vector<OwnedRun> parts = split_run(encode_run(words, 1), {}, 1, removed_words);
+  ASSERT_EQ(parts.size(), 1);
+  EXPECT_EQ(decode_run(parts[0].run, 1), expected_words);
+  EXPECT_EQ(parts[0].run.digest, compute_digest(expected_words, 1));
+  EXPECT_THAT(split_run(encode_run(words, 1), {}, 1, words), testing::IsEmpty());
+}
+
 TEST(RunTest, SplitRejectsWrongDigest) {
   neroli::Run run = encode_run(create_squares(600), 1);
   ++run.digest.checksum;
