@@ -156,12 +156,6 @@ class BoardPlanner {
     for (int row = 0; row <= last.row - first.row; ++row) {
       layout_.last_column.set_bit((row * stride) + stride - 1);
     }
-    for (int filled_count = 0; filled_count < last.row - first.row;) {
-      // A longer shift would skip cells near the border, where one direction leaves the board.
-      const int row_count = std::min(filled_count + 1, 63 / stride);
-      layout_.column_shifts.push_back(row_count * stride);
-      filled_count += row_count;
-    }
   }
 
   void add_class(const PieceClass& piece_class, const std::vector<CellOffset>& anchors) {

@@ -122,8 +122,6 @@ struct BoardLayout {
   std::vector<CellIndex> cell_by_bit;
   Bitboard floor;  // The cells that some piece can cover.
   Bitboard last_column;
-  // Joining a cell with its shifts in both directions, by each of these in turn, fills its column.
-  std::vector<int> column_shifts;
   std::vector<BoardClass> classes;  // In key order: the most significant first.
   std::vector<BoardGoal> goals;
 

@@ -90,16 +90,14 @@ class FloodIterator {
 };
 
 // Returns the row and the column of the only cell of each board.
-template <std::size_t kWordCount>
-HWY_INLINE BoardVector<kWordCount> find_cross(const BoardVector<kWordCount>& cell,
-                                              const BoardVector<kWordCount>& last_column,
-                                              int row_stride, std::span<const int> column_shifts) {
-  using Board = BoardVector<kWordCount>;
-  Board column = cell;
-  for (const int shift : column_shifts) column = column | (column << shift) | (column >> shift);
-  const Board row_end = last_column.remove_cells(cell.find_lower_cells()).remove_lowest_cell();
-  const Board row_start = row_end >> (row_stride - 1);
-  return column | row_end | (row_end.find_lower_cells() ^ row_start.find_lower_cells());
+template <typename Board>
+HWY_INLINE Board find_cross(const Board& cell, const Board& first_column, const Board& last_column,
+                            int row_stride) {
+  const Board lower_cells = cell.find_lower_cells();
+  const Board row_end = last_column.remove_cells(lower_cells).remove_lowest_cell();
+  const Board earlier_rows = (row_end >> (row_stride - 1)).find_lower_cells();
+  const WordVector column_index = count_bits((lower_cells ^ earlier_rows).words);
+  return (first_column << column_index) | row_end | (row_end.find_lower_cells() ^ earlier_rows);
 }
 
 // Sets the first state of a FloodIterator in each row. Before, the lowest anchor of the first board
@@ -128,9 +126,9 @@ HWY_NOINLINE void start_floods(const BoardLayout& layout, const BoardClass& boar
   // No step joins the row and the column except at the source, so a flood fill within them slides.
   const Board last_column = Board::broadcast_board(layout.last_column);
   const int row_stride = layout.row_stride;
-  const std::span<const int> column_shifts = layout.column_shifts;
+  const Board first_column = last_column >> (row_stride - 1);
   start_rows([&](const Board& source) NEROLI_INLINE_LAMBDA {
-    return anchors & find_cross(source, last_column, row_stride, column_shifts);
+    return anchors & find_cross(source, first_column, last_column, row_stride);
   });
 }
 

@@ -55,7 +55,7 @@ class StepFinder {
  private:
   using Board = BoardVector<kWordCount>;
 
-  static constexpr std::size_t kMaxFixedEnteredCount = 2;
+  static constexpr std::size_t kMaxFixedEnteredCount = 3;
 
   template <typename Offsets>
   struct AxisShifts {

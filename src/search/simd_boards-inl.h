@@ -24,26 +24,24 @@ namespace neroli::HWY_NAMESPACE {
 inline constexpr bool kHasSaturatingShifts = HWY_ARCH_X86_64 && kWordLaneCount >= 4;
 
 // Returns the high word of the 128-bit integer high:low after a left shift by 0 to 63 bits.
-HWY_INLINE WordVector shift_pair_left(WordVector high, WordVector low, std::uint64_t bit_count) {
+HWY_INLINE WordVector shift_pair_left(WordVector high, WordVector low, WordVector bit_counts) {
 #if HWY_TARGET == HWY_AVX3_DL
-  return WordVector{_mm512_shldv_epi64(high.raw, low.raw, broadcast_word(bit_count).raw)};
+  return WordVector{_mm512_shldv_epi64(high.raw, low.raw, bit_counts.raw)};
 #else
-  if constexpr (kHasSaturatingShifts)
-    return shift_left(high, bit_count) |
-           hn::Shr(low, broadcast_word(64) - broadcast_word(bit_count));
-  return shift_left(high, bit_count) | shift_right(hn::ShiftRight<1>(low), 63 - bit_count);
+  return hn::Shl(high, bit_counts) |
+         (kHasSaturatingShifts ? hn::Shr(low, broadcast_word(64) - bit_counts)
+                               : hn::Shr(hn::ShiftRight<1>(low), broadcast_word(63) - bit_counts));
 #endif
 }
 
 // Returns the low word of the 128-bit integer high:low after a right shift by 0 to 63 bits.
-HWY_INLINE WordVector shift_pair_right(WordVector high, WordVector low, std::uint64_t bit_count) {
+HWY_INLINE WordVector shift_pair_right(WordVector high, WordVector low, WordVector bit_counts) {
 #if HWY_TARGET == HWY_AVX3_DL
-  return WordVector{_mm512_shrdv_epi64(low.raw, high.raw, broadcast_word(bit_count).raw)};
+  return WordVector{_mm512_shrdv_epi64(low.raw, high.raw, bit_counts.raw)};
 #else
-  if constexpr (kHasSaturatingShifts)
-    return shift_right(low, bit_count) |
-           hn::Shl(high, broadcast_word(64) - broadcast_word(bit_count));
-  return shift_right(low, bit_count) | shift_left(hn::ShiftLeft<1>(high), 63 - bit_count);
+  return hn::Shr(low, bit_counts) |
+         (kHasSaturatingShifts ? hn::Shl(high, broadcast_word(64) - bit_counts)
+                               : hn::Shl(hn::ShiftLeft<1>(high), broadcast_word(63) - bit_counts));
 #endif
 }
 
@@ -135,17 +133,21 @@ struct BoardVector {
     });
   }
 
-  // Precondition for both: 0 <= bit_count < 64.
-  HWY_INLINE BoardVector operator<<(std::uint64_t bit_count) const {
+  // Precondition for these three: every count is under 64.
+  HWY_INLINE BoardVector operator<<(WordVector bit_counts) const {
     return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
-      if (word == 0) return shift_left(words[word], bit_count);
-      return shift_pair_left(words[word], words[word - 1], bit_count);
+      if (word == 0) return hn::Shl(words[word], bit_counts);
+      return shift_pair_left(words[word], words[word - 1], bit_counts);
     });
+  }
+  HWY_INLINE BoardVector operator<<(std::uint64_t bit_count) const {
+    if constexpr (kWordCount == 1) return {shift_left(words[0], bit_count)};
+    return *this << broadcast_word(bit_count);
   }
   HWY_INLINE BoardVector operator>>(std::uint64_t bit_count) const {
     return generate_words([&](std::size_t word) NEROLI_INLINE_LAMBDA {
       if (word + 1 == kWordCount) return shift_right(words[word], bit_count);
-      return shift_pair_right(words[word + 1], words[word], bit_count);
+      return shift_pair_right(words[word + 1], words[word], broadcast_word(bit_count));
     });
   }
 
