@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "engine/member_join.h"
 #include "engine/search_state.h"
 #include "engine/shard_policy.h"
 #include "engine/thin_rounds.h"
@@ -48,7 +49,8 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   failure_ = std::make_unique<wire::Failure>(failure);
   if (round_) counters_->unreported = table_->get_report().counters();
   if (table_ && !is_table_in_use_) {
-    counters_->late_expansion_counts[driver_id_] += table_->get_lookahead().count_expansions();
+    counters_->late_expansion_counts[driver_id_] +=
+        get_sum(table_->get_lookahead().get_counters(), kExpandedCounter);
   }
   links_.close_links(failure);
   round_ = nullptr;
@@ -129,18 +131,8 @@ bool AttemptMember::advance_once() {
 
 void AttemptMember::install_join(const wire::Join& join) {
   if (join.state().round() < next_round_) return;
-  const auto& members = join.state().members();
-  const auto member = std::find_if(members.begin(), members.end(), [&](const wire::MemberId& id) {
-    return id.node_id() == node_.node_id && id.boot_id() == environment_.boot_id;
-  });
-  if (member == members.end()) throw CorruptDataError("the join does not list this node's boot ID");
-  const auto slot = static_cast<Slot>(member - members.begin());
-  for (int index = 0; index < join.shard_loaders_size(); ++index) {
-    if (join.shard_loaders(index) != slot) continue;
-    auto shard = shard_store_.find_shard(job_id_, join.checkpoint_id(), index);
-    if (!shard) throw CorruptDataError(fmt::format("checkpoint shard {} is missing", index));
-    load_tasks_.emplace_back(LoadTask{std::move(shard)});
-  }
+  const Slot slot = find_own_slot(join, environment_);
+  load_tasks_ = create_load_tasks(join, slot, job_id_, shard_store_);
   record_probe("engine.join");
   table_ = std::make_shared<MemberTable>(get_context(), slot, join.state(),
                                          decode_layout(join.layout()));
@@ -317,7 +309,7 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
   const std::uint32_t old_width = table_->get_layout().grid.get_width();
   table_->end_round(summary);
   round_ = nullptr;
-  if (!is_search_ended(table_->get_state())) send_joins(old_width);
+  if (!is_search_ended(table_->get_state())) send_joins(*table_, old_width, links_);
   publish_round_end(summary, elapsed);
 }
 
@@ -345,20 +337,6 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
   }
 }
 
-void AttemptMember::send_joins(std::uint32_t old_width) {
-  const std::uint32_t width = table_->get_layout().grid.get_width();
-  if (table_->get_slot() + old_width >= width) return;
-  wire::Join join;
-  *join.mutable_state() = table_->get_state();
-  *join.mutable_layout() = encode_layout(table_->get_layout());
-  const Frame frame{{.kind = FrameKind::kJoin}, join.SerializeAsString()};
-  for (Slot slot = table_->get_slot() + old_width; slot < width; slot += old_width) {
-    const wire::MemberId& member = join.state().members(static_cast<int>(slot));
-    links_.add_peer(member);
-    links_.send_frame(member.node_id(), frame);
-  }
-}
-
 void AttemptMember::save_shards(std::vector<Shard> shards) {
   for (Shard& shard : shards) {
     shard_store_.save_shard(
@@ -375,7 +353,7 @@ void AttemptMember::schedule_tick() {
       tick_timer_ = nullptr;
       // Frames for an idle member mean that its join is on its way, or lost.
       unjoined_tick_count_ = !table_ && !unread_frames_.empty() ? unjoined_tick_count_ + 1 : 0;
-      if (unjoined_tick_count_ > 2 * node_.tuning.max_silent_tick_count) {
+      if (unjoined_tick_count_ > 4 * node_.tuning.max_silent_tick_count) {
         fail_attempt(create_failure(wire::FAILURE_CAUSE_LINK, node_.node_id, node_.node_id,
                                     "no join has arrived"));
       } else if (const auto failure = links_.handle_tick()) {

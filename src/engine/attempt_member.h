@@ -90,7 +90,6 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   wire::RoundSummary collect_node_report();
   void end_round(const wire::RoundSummary& summary);
   void publish_round_end(const wire::RoundSummary& summary, Duration elapsed);
-  void send_joins(std::uint32_t old_width);
   void save_shards(std::vector<Shard> shards);
   void schedule_tick();
 

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "engine/round_summary.h"
-
 namespace neroli {
 
 void Lookahead::add_step(std::vector<PrefixInterval> intervals, TaskResult result) {
+  add_sums(counters_, result.summary.counters());
+  result.summary.clear_counters();
   const auto successor = std::ranges::upper_bound(
       tasks_, intervals.front().first, {},
       [](const CompletionTask& task) { return task.step.intervals.front().first; });
@@ -20,14 +20,6 @@ std::vector<PrefixInterval> Lookahead::list_intervals() const {
     intervals.insert(intervals.end(), task.step.intervals.begin(), task.step.intervals.end());
   }
   return intervals;
-}
-
-std::uint64_t Lookahead::count_expansions() const {
-  std::uint64_t count = 0;
-  for (const CompletionTask& task : tasks_) {
-    count += get_sum(task.lookahead.summary.counters(), kExpandedCounter);
-  }
-  return count;
 }
 
 std::vector<CompletionTask> Lookahead::create_completion_tasks(const RunTable& runs) && {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <vector>
 
+#include "engine/round_summary.h"
 #include "engine/round_task.h"
 
 namespace neroli {
@@ -21,13 +21,15 @@ class Lookahead {
 
   // Returns the intervals of all steps, ascending.
   [[nodiscard]] std::vector<PrefixInterval> list_intervals() const;
-  [[nodiscard]] std::uint64_t count_expansions() const;
+  // Returns the sums of all steps. The completion tasks do not repeat them.
+  [[nodiscard]] const SumList& get_counters() const { return counters_; }
 
   // Returns one task per step. `runs` is the whole input of the round.
   [[nodiscard]] std::vector<CompletionTask> create_completion_tasks(const RunTable& runs) &&;
 
  private:
   std::size_t candidate_run_count_;
+  SumList counters_;
   std::vector<CompletionTask> tasks_;  // Ascending, and without their input runs.
 };
 

@@ -106,6 +106,7 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   plan_migration(plan, runs[kGoalRole], kGoalRole, lost_intervals);
   load_ = compute_load(weight_runs(runs));
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
+  add_sums(*report_.mutable_counters(), lookahead.get_counters());
   add_step_tasks(plan, runs, subtract_intervals(intervals, lookahead.list_intervals()),
                  get_task_key_count() * kLoadPerKey);
   for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
