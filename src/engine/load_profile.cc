@@ -32,20 +32,26 @@ LoadProfile::LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max
   // end that is nearest to it.
   const std::uint64_t step = compute_load(lists) / max_sample_count + 1;
   std::uint64_t offset = step / 2;
+  // Other cores wrote the indices. Reading the samples in a loop of their own overlaps the misses.
+  std::vector<std::shared_ptr<const Run>> indices;
+  std::vector<const KeyWord*> samples;
+  samples.reserve(max_sample_count);
   for (const auto& [runs, key_load] : lists) {
     for (const auto& run : runs) {
       const std::uint64_t run_load = key_load * run->get_digest().count;
       if (offset < run_load) {
-        const std::shared_ptr<const Run> index = run->get_index();
+        const Run* index = indices.emplace_back(run->get_index()).get();
         for (; offset < run_load; offset += step) {
           const std::uint64_t half = offset * 2 * index->chunks.size() / run_load;
           const Chunk& chunk = index->chunks[half / 2];
-          prefixes_.push_back(half % 2 == 0 ? chunk.first_prefix : chunk.last_prefix);
+          samples.push_back(half % 2 == 0 ? &chunk.first_prefix : &chunk.last_prefix);
         }
       }
       offset -= run_load;
     }
   }
+  prefixes_.resize(samples.size());
+  std::ranges::transform(samples, prefixes_.begin(), [](const KeyWord* prefix) { return *prefix; });
   std::ranges::sort(prefixes_);
   sample_load_ = step;
 }
