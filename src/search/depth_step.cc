@@ -22,14 +22,14 @@ constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
 
 // Input keys of a block. journal/block-table.md has the measurements of these sizes.
 constexpr std::size_t kBlockWordCount = 48 << 10;
-constexpr std::size_t kMaxFilterWordCount = 32 << 10;  // Of all filters together.
+constexpr std::size_t kMaxFilterWordCount = 32 << 10;
 // The filter receives the known positions this far ahead of the expansion.
 constexpr std::size_t kLookaheadKeyCount = 256;
 // The granularity at which segments are interleaved.
 constexpr std::size_t kLoadKeyCount = 64;
 constexpr std::size_t kExpandKeyCount = 16;
 // Cross-block successors per sort. Each sort adds a run per owner that later tasks must read.
-constexpr std::size_t kRemoteWordLimit = 256 << 10;
+constexpr std::size_t kRemoteWordLimit = 128 << 10;
 // An upper estimate of all scratch memory per input word of a block.
 constexpr std::size_t kScratchBytesPerWord = 128;
 
@@ -177,10 +177,9 @@ class BlockStepper final : public DepthStepper {
         for (const Chunk& chunk : slice.chunks) key_count += chunk.key_count;
       }
     }
-    const std::size_t max_word_count =
-        kMaxFilterWordCount / (generator_->can_omit_successors() ? 2 : 1);
-    filter.reset_keys(segments.front().first(key_word_count_),
-                      std::bit_floor(std::min(32 * key_count, max_word_count / key_word_count_)));
+    filter.reset_keys(
+        segments.front().first(key_word_count_),
+        std::bit_floor(std::min(32 * key_count, kMaxFilterWordCount / key_word_count_)));
   }
 
   // Expands every full batch.
