@@ -12,7 +12,6 @@
 #include "search/key_difference.h"
 #include "search/key_segments.h"
 #include "search/key_sorter.h"
-#include "search/record_table.h"
 #include "search/run_writer.h"
 #include "search/slice_reader.h"
 
@@ -134,11 +133,6 @@ class BlockStepper final : public DepthStepper {
     unloaded_previous_segments_.clear();
     if (generator_->can_omit_successors() && !previous_.segments.empty())
       share_previous_depth(task);
-    if (key_word_count_ == 1) {
-      records_.reset_keys(previous_.buffer.get_size() + accepted_.buffer.get_size());
-      for (const auto segment : known_segments_) records_.insert_keys<true>(segment);
-      unloaded_segments_.clear();
-    }
     next_keys_.clear();
     goal_keys_.clear();
     batch_keys_.clear();
@@ -158,13 +152,8 @@ class BlockStepper final : public DepthStepper {
                       [&](auto keys) { add_parents(keys, block, task); });
     }
     if (batch_keys_.get_size() > 0) expand_batch(block, task);
-    if (key_word_count_ == 1) {
-      records_.list_new_keys(sorter_, next_keys_);
-      task.accepted_writer.append_keys(next_keys_.get_words());
-    } else {
-      const auto keys = sorter_.sort_unique_keys(next_keys_.get_words());
-      task.accepted_writer.append_keys(subtractor_.subtract_keys(keys, known_segments_));
-    }
+    const auto keys = sorter_.sort_unique_keys(next_keys_.get_words());
+    task.accepted_writer.append_keys(subtractor_.subtract_keys(keys, known_segments_));
     record_goals(task);
   }
 
@@ -209,11 +198,6 @@ class BlockStepper final : public DepthStepper {
     batch_keys_.clear();
     task.output.successor_count += successors.size() / key_word_count_;
     goal_keys_.append_words(goal_keys);
-    if (key_word_count_ == 1) {
-      records_.insert_keys<false>(partition_keys(successors, 1, block, remote_keys_));
-      if (remote_keys_.get_size() >= remote_word_limit_) flush_remote_keys(task);
-      return;
-    }
     const std::size_t initial_size = next_keys_.get_size();
     filter_.filter_keys(successors, next_keys_);
     const auto inside_keys = partition_keys(next_keys_.get_words().subspan(initial_size),
@@ -258,7 +242,6 @@ class BlockStepper final : public DepthStepper {
   SliceReader candidate_reader_{key_word_count_};
   DuplicateFilter filter_{key_word_count_};
   DuplicateFilter previous_filter_{key_word_count_};
-  RecordTable records_;
   KeySorter sorter_{key_word_count_};
   KeySubtractor subtractor_{key_word_count_};
   KeySegments current_segments_;
