@@ -23,6 +23,8 @@ constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
 // Input keys of a block. journal/block-table.md has the measurements of these sizes.
 constexpr std::size_t kBlockWordCount = 48 << 10;
 constexpr std::size_t kMaxFilterWordCount = 32 << 10;
+// A small task clears only a small filter.
+constexpr std::size_t kSlotsPerKey = 8;
 // The filter receives the known positions this far ahead of the expansion.
 constexpr std::size_t kLookaheadKeyCount = 256;
 // The granularity at which segments are interleaved.
@@ -48,6 +50,8 @@ class BlockStepper final : public DepthStepper {
         batch_size_(generator_->get_max_batch_size() * key_word_count_),
         block_key_count_(std::min(kBlockWordCount, scratch_byte_limit / kScratchBytesPerWord) /
                          key_word_count_),
+        max_slot_count_(std::min(kMaxFilterWordCount, scratch_byte_limit / kScratchBytesPerWord) /
+                        key_word_count_),
         remote_word_limit_(std::min(kRemoteWordLimit, scratch_byte_limit / kScratchBytesPerWord)) {}
 
   StepOutput run_step(const StepInput& input) override {
@@ -177,9 +181,8 @@ class BlockStepper final : public DepthStepper {
         for (const Chunk& chunk : slice.chunks) key_count += chunk.key_count;
       }
     }
-    filter.reset_keys(
-        segments.front().first(key_word_count_),
-        std::bit_floor(std::min(32 * key_count, kMaxFilterWordCount / key_word_count_)));
+    filter.reset_keys(segments.front().first(key_word_count_),
+                      std::bit_floor(std::min(kSlotsPerKey * key_count, max_slot_count_)));
   }
 
   // Expands every full batch.
@@ -235,6 +238,7 @@ class BlockStepper final : public DepthStepper {
   bool is_bipartite_;
   std::size_t batch_size_;  // In words.
   std::size_t block_key_count_;
+  std::size_t max_slot_count_;
   std::size_t remote_word_limit_;
   SliceReader older_reader_{key_word_count_};
   SliceReader previous_reader_{key_word_count_};
