@@ -9,6 +9,7 @@ import argparse
 import bisect
 import collections
 import dataclasses
+import datetime
 import math
 import sys
 from collections.abc import Iterator
@@ -54,6 +55,7 @@ class History:
         self.records: dict[str, list[Record]] = collections.defaultdict(list)
         for record in records:
             self.records[record["type"]].append(record)
+        self.is_fault_free = any(header["is_fault_free"] for header in self.records["header"])
         self.puzzles = {record["name"]: record for record in self.records["puzzle"]}
         self.submissions = {record["name"]: record for record in self.records["submission"]}
         self.results = {record["digest"]: record["result"] for record in self.records["result"]}
@@ -149,7 +151,7 @@ def check_state_order(history: History) -> Iterator[Violation]:
 
 
 def check_expansions(history: History) -> Iterator[Violation]:
-    is_fault_free = any(header["is_fault_free"] for header in history.records["header"])
+    is_fault_free = history.is_fault_free
     checked = set()
     for observation, submission in history.iterate_observations():
         statistics = observation.job.get("statistics")
@@ -164,6 +166,36 @@ def check_expansions(history: History) -> Iterator[Violation]:
         if not is_bounded or (is_fault_free and recoveries):
             figures = f"{expanded=}, {reachable=}, {recoveries=}, {is_fault_free=}"
             yield Violation(Promise.SINGLE_EXPANSION, f"{observation} with {figures}")
+
+
+def check_search_count(history: History) -> Iterator[Violation]:
+    """A job's statistics do not show a second search of it, but the nodes' metrics do."""
+    job_count = len(history.observations)
+    for record in history.records["search_count"]:
+        if history.is_fault_free and record["count"] > job_count:
+            message = (
+                f"{record['count']} searches and reused results, expected at most {job_count=}"
+            )
+            yield Violation(Promise.SINGLE_EXPANSION, message)
+
+
+def check_submission_times(history: History) -> Iterator[Violation]:
+    """`submitted_at` may change only after a fault, and only if two submissions overlapped."""
+    submit_starts: dict[str, list[float]] = collections.defaultdict(list)
+    for request in history.requests:
+        if request["operation"] == "submit":
+            submit_starts[request["name"]].append(request["start"])
+    for first, *others in history.observations.values():
+        early_count = sum(
+            start < first.request["end"] for start in submit_starts[first.job["name"]]
+        )
+        if early_count > 1 and not history.is_fault_free:
+            continue
+        if times := {item.job["submitted_at"] for item in others} - {first.job["submitted_at"]}:
+            message = (
+                f"{first} with submitted_at={first.job['submitted_at']}, later {sorted(times)}"
+            )
+            yield Violation(Promise.IDEMPOTENCY, message)
 
 
 def check_idempotency(history: History) -> Iterator[Violation]:
@@ -260,6 +292,10 @@ def check_statuses(history: History) -> Iterator[Violation]:
             yield Violation(Promise.DOCUMENTED_REPLY, message)
         if len({job["id"] for job in request["jobs"]}) < len(request["jobs"]):
             yield Violation(Promise.DOCUMENTED_REPLY, f"{format_request(request)} repeats a job")
+        times = [datetime.datetime.fromisoformat(job["submitted_at"]) for job in request["jobs"]]
+        if times != sorted(times, reverse=True):
+            message = f"{format_request(request)} is not ordered by submitted_at"
+            yield Violation(Promise.DOCUMENTED_REPLY, message)
 
 
 def check_driver_findings(history: History) -> Iterator[Violation]:
@@ -273,6 +309,8 @@ CHECKS = (
     check_job_fields,
     check_state_order,
     check_expansions,
+    check_search_count,
+    check_submission_times,
     check_idempotency,
     check_state_causes,
     check_minority,

@@ -17,10 +17,11 @@ RESULT = {
     "optimal_moves": 2,
     "solution": [{"piece": "A", "path": "R"}, {"piece": "A", "path": "R"}],
 }
+EARLY_TIME, LATE_TIME = "2027-01-01T00:00:00.5Z", "2027-01-01T00:00:01Z"
 
 
 def create_job(state, name="a", expanded=3, recoveries=0, **fields):
-    job = {"id": f"id-{name}", "name": name, "state": state}
+    job = {"id": f"id-{name}", "name": name, "state": state, "submitted_at": EARLY_TIME}
     if state == "complete":
         statistics = {"positions_expanded": expanded, "recoveries": recoveries}
         job |= {"result_digest": "correct", "statistics": statistics}
@@ -80,6 +81,7 @@ def get_violated_promises(records):
     return {violation.promise for violation in find_violations(history)}
 
 
+FAULT_FREE_HEADER = {"type": "header", "is_fault_free": True}
 ISOLATION = {"type": "isolation", "node_ids": [0], "start": 20, "end": 70}
 
 
@@ -174,10 +176,30 @@ class CheckerTest(unittest.TestCase):
 
     def test_rejects_recovery_without_fault(self):
         records = [
-            {"type": "header", "is_fault_free": True},
+            FAULT_FREE_HEADER,
             create_request("get", 60, 200, create_job("complete", recoveries=1)),
         ]
         self.assert_violations(records, Promise.SINGLE_EXPANSION)
+
+    def test_rejects_more_searches_than_jobs_without_fault(self):
+        for count, expected in ((1, []), (2, [Promise.SINGLE_EXPANSION])):
+            with self.subTest(count=count):
+                record = {"type": "search_count", "count": count}
+                self.assert_violations([FAULT_FREE_HEADER, record], *expected)
+
+    def test_accepts_changed_submission_time_only_after_fault_and_overlapping_submissions(self):
+        changed = create_request("get", 20, 200, create_job("running", submitted_at=LATE_TIME))
+        overlapping = create_request("submit", 10.5, None)
+        self.assert_violations([changed, overlapping])
+        for records in ([], [create_request("submit", 12, None)], [overlapping, FAULT_FREE_HEADER]):
+            with self.subTest(records=records):
+                self.assert_violations([changed, *records], Promise.IDEMPOTENCY)
+
+    def test_rejects_list_that_is_not_newest_first(self):
+        jobs = [create_job("complete", "b", submitted_at=LATE_TIME), create_job("complete")]
+        self.assert_violations([create_request("list", 60, 200, jobs=jobs)])
+        request = create_request("list", 60, 200, jobs=jobs[::-1])
+        self.assert_violations([request], Promise.DOCUMENTED_REPLY)
 
     def test_rejects_two_jobs_for_one_key(self):
         request = create_request("submit", 20, 202, create_job("complete", id="duplicate"))

@@ -1,14 +1,15 @@
 """The history file: one JSON object per line, each with a `type`. Times are Unix seconds.
 
-header      seed, is_fault_free
-puzzle      name, definition, expected (null if the reference must compute it)
-submission  name, key, puzzle, max_positions, force; the job gets the same name
-request     operation, node_id, start, end, status (null without a reply), jobs, and arguments
-result      digest, result; a job in a request record has only `result_digest`
-fault       time, action, node_ids
-isolation   node_ids, start, end: these nodes, a minority, exchanged no packet with the others
-settlement  start, node_ids: the final reads began, on these healthy nodes
-violation   promise, message: found by the driver, outside the HTTP interface
+header        seed, is_fault_free
+puzzle        name, definition, expected (null if the reference must compute it)
+submission    name, key, puzzle, max_positions, force; the job gets the same name
+request       operation, node_id, start, end, status (null without a reply), jobs, and arguments
+result        digest, result; a job in a request record has only `result_digest`
+fault         time, action, node_ids
+isolation     node_ids, start, end: these nodes, a minority, exchanged no packet with the others
+settlement    start, node_ids: the final reads began, on these healthy nodes
+search_count  count: the searches started and results reused on all nodes, by their metrics
+violation     promise, message: found by the driver, outside the HTTP interface
 """
 
 import hashlib

@@ -150,6 +150,14 @@ class Load:
             send = self._client.cancel_job if generator.random() < 0.2 else self._client.get_job
             send(self._choose_node(generator), reply.body["id"])
 
+    def _submit_concurrently(self, generator: random.Random) -> None:
+        """Sends one new submission to three nodes at once."""
+        submission = self.create_submission(generator.choice(self._small_puzzles))
+        node_ids = [self._choose_node(generator) for _ in range(3)]
+        with concurrent.futures.ThreadPoolExecutor(len(node_ids)) as executor:
+            replies = executor.map(self._client.submit_job, node_ids, itertools.repeat(submission))
+            self._job_ids.extend({reply.body["id"] for reply in replies if reply.status == 202})
+
     def _send_operations(self, generator: random.Random) -> None:
         client = self._client
         while not self._stop_event.wait(generator.uniform(0, 2 * self._options.mean_delay_seconds)):
@@ -171,6 +179,8 @@ class Load:
                 client.list_jobs(node_id, 10, 2)
             elif draw < 0.945:
                 client.list_jobs(node_id, 200, ALL_PAGES)
+            elif draw < 0.975:
+                self._submit_concurrently(generator)
             else:
                 client.is_healthy(node_id)
 

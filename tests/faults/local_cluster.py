@@ -8,6 +8,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -103,6 +104,10 @@ class LocalCluster:
                 return reply.body["coordinator_id"]
         return None
 
+    def count_log_matches(self, pattern: str) -> int:
+        paths = self._directory.glob("node-*.log")
+        return sum(len(re.findall(pattern, path.read_text())) for path in paths)
+
     def report_violation(self, promise: Promise, message: str) -> None:
         self._history.append_record("violation", promise=promise.name, message=message)
 
@@ -140,6 +145,29 @@ class LocalCluster:
 
     def resume_nodes(self, node_ids: list[int]) -> None:
         self._send_signal(node_ids, signal.SIGCONT)
+
+    def throttle_nodes(self, node_ids: list[int], pause_seconds: float) -> Callable:
+        """Pauses the nodes after every 10 ms that they run. Returns the function that ends this."""
+        processes = [self._processes[node_id] for node_id in node_ids]
+        stop_event = threading.Event()
+
+        def alternate_signals() -> None:
+            while not stop_event.wait(0.01):
+                for process in processes:
+                    process.send_signal(signal.SIGSTOP)
+                stop_event.wait(pause_seconds)
+                for process in processes:
+                    process.send_signal(signal.SIGCONT)
+
+        def end_throttling() -> None:
+            stop_event.set()
+            thread.join()
+            self._record_fault("end throttling", node_ids)
+
+        self._record_fault(f"throttle with {pause_seconds=}", node_ids)
+        thread = threading.Thread(target=alternate_signals, daemon=True)
+        thread.start()
+        return end_throttling
 
     def wipe_disks(self, node_ids: list[int]) -> None:
         """Precondition: the nodes are not running."""
@@ -204,6 +232,10 @@ class LocalCluster:
             self._network.restore_links(links)
 
         return restore_links
+
+    def limit_bandwidth(self, node_id: int, megabits_per_second: int | None) -> None:
+        self._record_fault(f"set {megabits_per_second=}", [node_id])
+        self._network.limit_bandwidth(node_id, megabits_per_second)
 
     def get_outgoing_links(self, node_ids: list[int]) -> list[Link]:
         return [(a, b) for a in node_ids for b in self.node_ids if b not in node_ids]

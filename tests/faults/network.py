@@ -89,6 +89,15 @@ class Network:
     def restore_links(self, links: list[Link]) -> None:
         self._change_rules("delete", links)
 
+    def limit_bandwidth(self, node_id: int, megabits_per_second: int | None) -> None:
+        """Limits what the node sends and receives. None removes the limit."""
+        for prefix, device in (([], f"node{node_id}"), (self.get_command_prefix(node_id), "eth0")):
+            command = f"tc qdisc delete dev {device} root"
+            if megabits_per_second:
+                command = f"tc qdisc add dev {device} root tbf rate {megabits_per_second}mbit"
+                command += " burst 64k latency 100ms"
+            subprocess.run([*prefix, *command.split()], check=True)
+
     def _change_rules(self, verb: str, links: list[Link]) -> None:
         run_ip_commands(
             f"rule {verb} from {get_node_host(source)} to {get_node_host(destination)} blackhole"

@@ -11,7 +11,7 @@ class Promise(enum.Enum):
     FINAL_RESULT = "A result never changes, and only a complete job has one."
     SINGLE_EXPANSION = "Each position is expanded once; only a counted recovery repeats work."
     MONOTONIC_STATE = "States only ascend: queued or running, failed, cancelled, complete."
-    IDEMPOTENCY = "One key and puzzle give one job, and any other pair gives another."
+    IDEMPOTENCY = "One key and puzzle give one job and submission time; another pair, another job."
     JUSTIFIED_STATE = "A job is cancelled only on request, and fails only over max_positions."
     MINORITY_REFUSAL = "A minority accepts nothing and answers only with committed results."
     LIVENESS = "Once a majority is connected, it answers and every job ends."

@@ -19,6 +19,7 @@ FAULT_KINDS = (
     "kill",
     "terminate",
     "pause",
+    "throttle",
     "wipe_disk",
     "old_disk",
     "damage_positions",
@@ -85,6 +86,8 @@ class RandomFaults:
             case "pause":
                 cluster.pause_nodes(node_ids)
                 return functools.partial(cluster.resume_nodes, node_ids)
+            case "throttle":
+                return cluster.throttle_nodes(node_ids, self._generator.uniform(0.03, 1.2))
             case "damage_positions":
                 damage = functools.partial(cluster.damage_position_files, node_ids, self._generator)
                 damage()

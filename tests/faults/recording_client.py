@@ -4,6 +4,7 @@ import dataclasses
 import http.client
 import ipaddress
 import json
+import re
 import ssl
 import tomllib
 import urllib.parse
@@ -85,7 +86,8 @@ class RecordingClient:
             return Reply(None, {"error": repr(error)})
         finally:
             connection.close()
-        return Reply(response.status, json.loads(text), "Retry-After" in response.headers)
+        reply_body = {"text": text.decode()} if target == "/metrics" else json.loads(text)
+        return Reply(response.status, reply_body, "Retry-After" in response.headers)
 
     def declare_submission(self, submission: Submission) -> None:
         """Must precede the first submit_job of `submission`."""
@@ -142,6 +144,15 @@ class RecordingClient:
         start = get_time()
         reply = self.send_request(node_id, "GET", "/healthz", timeout=2)
         return self._record_reply("health", node_id, start, reply).status == 200
+
+    def record_search_count(self) -> None:
+        """Precondition: every node is running."""
+        pattern = r"(?m)^neroli_(?:searches_started|results_reused)_total (\d+)$"
+        texts = [self.send_request(i, "GET", "/metrics").body["text"] for i in self.node_ids]
+        counts = [int(count) for text in texts for count in re.findall(pattern, text)]
+        if len(counts) != 2 * len(texts):
+            raise ValueError(f"expected 2 metrics per node to match {pattern=}, found {counts=}")
+        self.history.append_record("search_count", count=sum(counts))
 
     def _record_reply(
         self, operation: str, node_id: int, start: float, reply: Reply, **arguments: Any

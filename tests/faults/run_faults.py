@@ -23,6 +23,13 @@ from random_faults import RandomFaults
 from scenarios import SCENARIOS, LargeJob, ScenarioError
 
 SKIPPED_STATUS = 77
+# The log messages that show which mechanisms a run has reached.
+EVENTS = {
+    "failed attempts": "attempt ended",
+    "retirements": "leaves the search",
+    "handovers": "taking over",
+    "trace rollbacks": "retained depth is unreadable",
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -93,6 +100,8 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
     cluster.wait_until_healthy(cluster.get_running_ids())
     load.read_final_state(arguments.timeout)
     cluster.check_file_removal()
+    if arguments.scenario == "no-fault":
+        cluster.client.record_search_count()
 
 
 def record_history(arguments: argparse.Namespace, directory: Path) -> Path:
@@ -109,6 +118,7 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> Path:
         cluster.stop_cluster()
         history.close()
         shutil.rmtree(directory / "cluster")
+    print(", ".join(f"{cluster.count_log_matches(text)} {name}" for name, text in EVENTS.items()))
     print(f"peak RSS of a node: {cluster.peak_rss_bytes // MEBIBYTE} MiB")
     return history_path
 

@@ -89,6 +89,12 @@ class LargeJob:
         node_ids.sort(key=lambda node_id: node_id not in role_ids)
         return node_ids[: self.cluster.max_faulty_count]
 
+    def require_recovery(self) -> None:
+        """Waits for the job's end, and raises ScenarioError if the faults caused no recovery."""
+        self.wait_for_end()
+        if not self.job.get("statistics", {}).get("recoveries"):
+            raise ScenarioError(f"the job is {self.job['state']} and counts no recovery")
+
     def destroy_nodes(self, node_ids: list[int]) -> None:
         self.cluster.kill_nodes(node_ids)
         self.cluster.wipe_disks(node_ids)
@@ -185,6 +191,68 @@ def pause_node(large: LargeJob, role: str) -> None:
     large.cluster.resume_nodes(node_ids)
 
 
+def throttle_node_until_end(large: LargeJob, role: str, pause_seconds: float) -> None:
+    large.wait_for_fraction(0.2)
+    end_throttling = large.cluster.throttle_nodes([large.get_role_id(role)], pause_seconds)
+    large.wait_for_end()
+    end_throttling()
+
+
+def limit_bandwidth_until_end(large: LargeJob, role: str) -> None:
+    large.wait_for_fraction(0.2)
+    node_id = large.get_role_id(role)
+    large.cluster.limit_bandwidth(node_id, megabits_per_second=8)
+    large.wait_for_end()
+    large.cluster.limit_bandwidth(node_id, None)
+
+
+def cut_links_briefly(large: LargeJob) -> None:
+    """Cuts one random link after another, in one or both directions, for up to 0.8 s each."""
+    cluster, generator = large.cluster, large.generator
+    large.wait_for_fraction(0.1)
+    while not large.has_ended():
+        a, b = generator.sample(cluster.node_ids, 2)
+        links = [(a, b), (b, a)][: generator.randint(1, 2)]
+        restore_links = cluster.cut_links("brief link cut", [a, b], links)
+        time.sleep(generator.uniform(0.02, 0.8))
+        restore_links()
+        time.sleep(0.1)
+
+
+def kill_during_lookahead(large: LargeJob) -> None:
+    """Pauses one member, so that the others look ahead, and kills one of them meanwhile."""
+    cluster, generator = large.cluster, large.generator
+    for fraction in (0.2, 0.4, 0.6):
+        large.wait_for_fraction(fraction)
+        # The driver survives, because a successor does not inherit the timeline.
+        member_ids = sorted({*cluster.node_ids} - {large.get_role_id("driver")})
+        paused_id, killed_id = generator.sample(member_ids, 2)
+        cluster.pause_nodes([paused_id])
+        time.sleep(generator.uniform(0.01, 0.2))
+        cluster.kill_nodes([killed_id])
+        cluster.resume_nodes([paused_id])
+        cluster.start_nodes([killed_id])
+    large.require_recovery()
+    if not any(depth["lookahead_seconds"] for depth in large.job["statistics"]["timeline"]):
+        raise ScenarioError("no depth of the timeline has lookahead_seconds > 0")
+
+
+def kill_during_recovery(large: LargeJob) -> None:
+    """Kills a minority one by one, each within 30 ms of the start of the last kill's recovery."""
+    cluster = large.cluster
+    pattern = "resuming at depth|starting at depth 0"
+    large.wait_for_fraction(0.3)
+    node_ids = large.choose_largest_minority()
+    large.generator.shuffle(node_ids)
+    for node_id in node_ids[:-1]:
+        count = cluster.count_log_matches(pattern)
+        large.destroy_nodes([node_id])
+        wait_until(lambda c=count: cluster.count_log_matches(pattern) > c, timeout=5, interval=0)
+        time.sleep(large.generator.uniform(0, 0.03))
+    large.destroy_nodes(node_ids[-1:])
+    large.require_recovery()
+
+
 def damage_spill_files(large: LargeJob) -> None:
     """Repeats the damage, because most files are checkpoints that nobody reads."""
     node_ids = [large.get_role_id("worker")]
@@ -249,6 +317,15 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "cut-one-way": functools.partial(cut_links_until_end, kind="one-way"),
     "pause-coordinator": functools.partial(pause_node, role="coordinator"),
     "pause-driver": functools.partial(pause_node, role="driver"),
+    "slow-worker": functools.partial(throttle_node_until_end, role="worker", pause_seconds=0.09),
+    "slow-driver": functools.partial(throttle_node_until_end, role="driver", pause_seconds=0.09),
+    "stall-worker": functools.partial(throttle_node_until_end, role="worker", pause_seconds=0.7),
+    "stall-driver": functools.partial(throttle_node_until_end, role="driver", pause_seconds=0.7),
+    "slow-worker-link": functools.partial(limit_bandwidth_until_end, role="worker"),
+    "slow-driver-link": functools.partial(limit_bandwidth_until_end, role="driver"),
+    "cut-briefly": cut_links_briefly,
+    "kill-lookahead": kill_during_lookahead,
+    "kill-recovery": kill_during_recovery,
     "damage-spill": damage_spill_files,
     "fail-writes": fail_writes_until_end,
     "damage-trace": functools.partial(interrupt_trace, fault="damage"),
