@@ -50,12 +50,42 @@ depth 0: 50.8 s, of which 13 s before the cut, about 7 s to elect and restart, a
 machines. Erasure codes that survive half of the nodes would cost every fault-free run more than
 that.
 
-## Memory that cannot spill
+## Memory outside the plan
 
 `parking-slide-2g` on three nodes of 64 MiB peaked at 66 MiB, because the indices of spilled runs stay
-in memory. A node past a hard limit now reports a lack of capacity, and that job fails with its cause.
+in memory. A hard limit made that job fail with its cause instead.
 On four nodes of 128 MiB it completes at 92 MiB.
 
+### Indices
+
+Spilling the indices too, with one entry per 64 chunks in memory, let that job complete, but at 72 to 84 MiB.
+The run store accounted for only 7 MiB of that. With sparse entries, each of 4,000 candidate runs seemed to
+overlap most of 1,200 tasks, and the tasks' lists held 1.7 million pointers. Those runs now share one list:
+50 MiB and 53 s. Indices spill only under pressure, because every task then reads an index page of every such run.
+
+### Tasks
+
+A task was sized for 16 bytes per input key. The workloads write 2 to 4 bytes per position, a 16×16 tile
+puzzle 330, and two pieces on an empty 32×32 board 1,200. Peak resident MiB, single runs:
+
+| change | tiles, 300,000 positions, `--memory` 128 | tiles, 5 million, 256 | two pieces, 128 |
+| --- | --- | --- | --- |
+| before | 259 | 684 | 411, in 28 s |
+| size by the last round's output per position | 57 | 147 | 278, stopped after 200 s |
+| at most 2,048 tasks for that reason | 57 | 148 | 172, in 48 s |
+| slices drop the rest of their spill pages | 57 | 142 | 115, in 46 s |
+
+The last depth of the two pieces reads 625 MB of candidates, all duplicates, which the first change cut into
+tasks of about 3,000 keys. A step that stops when its output is full would need no estimate; it was not built.
+
+### The trace
+
 The trace interval came from the successor counter, which for parking omits four in five neighbors, so
-the trace reached 291,000 positions instead of 20,000. The estimate now multiplies by five for parking.
-That retains more depths; its cost was not measured by itself.
+the trace reached 291,000 positions instead of 20,000. A factor of five for parking was the first fix. Now
+each task of every eighth round counts all neighbors of 16 positions. That gives 13 to 17 on `parking-slide-70m`,
+where the factor gave 15 to 20, and the same 4 to 5 as before on three sliding workloads.
+
+An estimate is still no bound: with one neighbor fewer in the formula, one query of that parking lot had 53,000
+positions. So the trace now splits a distance that exceeds its memory, and searches the parts depth first. Parts
+lose the deduplication between them, which costs time but not the canonical choice: a position that is reached by
+too long a walk cannot be on a path to the retained depth.

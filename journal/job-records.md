@@ -6,7 +6,7 @@ A job must be on a majority of all nodes, confirmed by a second round, before it
 
 ## Decisions
 
-**The record names the driver.** The alternative was a coordinator that assigns each job. That costs a round before the search starts, and a table to rebuild after each election. With the driver's node and boot ID in the record, the accepting node starts at once, a pack needs no dispatch messages, and an election disturbs no running job. The price: a duplicate submission that reaches a second node before the record does starts a second search for a few milliseconds. One of 100 simulator seeds hit this when a test resubmitted on every node immediately.
+**The record names the driver.** The alternative was a coordinator that assigns each job. That costs a round before the search starts, and a table to rebuild after each election. With the driver's node and boot ID in the record, the accepting node starts at once, a pack needs no dispatch messages, and an election disturbs no running job. The price was a second search when a duplicate submission reached another node before the record did; [claims](#one-search-for-concurrent-submissions) removed it.
 
 **Fan-out 5 per grid axis**, and a submission that waits 25 ms for its result on a grid, so that one write serves both. In the simulator at 600 nodes and 10 jobs/s, a job costs 6 messages per node (sent and received) and 38 on the busiest: 1.2% and 8% of a core at 0.2 ms each. The idle coordinator handles 37 per second, or 0.7%.
 
@@ -32,6 +32,63 @@ Each batch of results is a sync on every node. At first a driver delayed a resul
 200 local nodes took 85 s before these changes, with 3% CPU each, while all of them synced to one disk. That size was not run again; 64 local nodes take 16 s after them.
 
 SQLite pages of 1 KiB instead of 4 KiB wrote 83 to 90 MB instead of 109 to 131 MB on 8 nodes, in the same time (9.5 to 10.5 s against 9.7 to 11.3 s). The default stays.
+
+### Disk writes of a pack
+
+10,000 rows are 10 MB of records, but each of 8 nodes wrote about 100 MB, and 64 nodes 4.5 GB to their one disk. Rows were inserted in ID order and dealt to the drivers one by one, so every batch of results touched nearly every page. MB written by 8 nodes, for the first and the second pack on one cluster; each row adds to the one above unless it says otherwise:
+
+| change | MB |
+| --- | --- |
+| before | 789, 989 |
+| update in place instead of `INSERT OR REPLACE` | 893, 989 |
+| rows inserted in submission order | 879, 1,152 |
+| one contiguous slice of a batch per driver | 355, 523 |
+| a WAL of 4,096 pages instead of 1,000 | 289, 449 |
+| blocks of 16 jobs instead of slices, which balance a sorted pack | 359, 502 |
+| the same with `INSERT OR REPLACE` again | 460, 715 |
+| blocks of 16, update in place, the default WAL (chosen; three first packs) | 433 to 434 |
+
+The first two changes gain nothing until a driver's jobs are adjacent. The larger WAL was dropped, because allocating its page cache took 10% of all CPU on 64 nodes. What remains is mostly the index by puzzle hash, whose pages are random; an index in memory was not built.
+
+Three alternating runs at a load average of 15 to 42: 8 nodes took 3.6 to 5.0 s before and 3.9 to 4.9 s after, and 64 nodes 7.5 to 9.9 s and 6.8 to 9.3 s. So the writes fell by a fifth to 45%, and the time only where 64 nodes share a disk. The earlier 10 s and 16 s had been measured at a load average of up to 160.
+
+660 rows cost 1.0 s of CPU, and their time under load is that CPU's share of the machine. The profile is flat: search 31%, trace 15%, job store 14%, HTTP 6%, and the rest on the event thread. Reusing the trace's sort buffers and reading `/proc` at most every 10 ms together took about 7% off the CPU (1.07 to 0.99 s, means of six noisy runs). Parsing records in a protobuf arena gained about 3% on 64 nodes, in one run. At a load average of 46 the 660 rows take 0.56 to 0.87 s, against 0.77 to 0.97 s.
+
+## Replacing the driver
+
+Losing the machine that was coordinator and driver cost 9 s on 600 machines. In the simulator with 600 nodes, the first frame of the new attempt followed the silent loss after 5.46 s. By the timeouts involved:
+
+| step | s |
+| --- | --- |
+| election timeout and campaign | 1.9 |
+| the new coordinator's ping of the driver | 0.5 |
+| the invitations wait for the lost node | 3.0 |
+
+The guess had been the election. The largest part was that a new coordinator's first heartbeat carries no states, so its own view still listed its predecessor.
+
+| change | outage in the simulator, 600 nodes |
+| --- | --- |
+| The winner of an election applies the states of its campaign. | 2.47 s |
+| Members ask a successor to take over, with their timeout at 1 s. | 1.13 s |
+
+With 12 local processes and SIGSTOP, the search resumed after 1.28 s (one run).
+
+The reporter does not simply take over: dozens of neighbors can report at once, and a slow or cut-off member also finds its driver silent. A cut-off member's record of the next generation would displace the working driver when the partition heals, so the successor first reads from a majority. That read runs beside its ping and costs no time.
+
+A very slow driver (seed 62729 at 986e498) often answers one ping, so the successor's check does not remove it. It resigns instead, when its links to three members have failed without progress. The attempt's ID selects the successor, so a slow successor is not asked again and again.
+
+## One search for concurrent submissions
+
+| option | verdict |
+| --- | --- |
+| Start the search after the commit. | Both records can commit, because the higher digest wins. |
+| Derive the driver from the job ID. | A pack would have as many drivers as nodes, each writing its own batches. |
+| Lease the ID at the coordinator. | The loser must poll, and wait for the lease of a dead winner. |
+| Send the record to the coordinator, which keeps the first (built). | One round trip without a sync. Both nodes then write the same bytes. |
+
+Seed 3069 found a fault in the first version: without a coordinator, two submissions on one node both read "absent", and the second record restarted the search that another node's record had stopped.
+
+A job moved between the pages of a list only because two records of it had different submission times, so claims end that too, unless the coordinator fails at that moment. Closing that case takes consensus on the time: a durable promise round for every submission. Merging records to the earlier time would turn misses into repeats, and would change committed results' versions. Neither was built. An export, where a miss loses data, now pages by ID.
 
 ## Faults that tests found
 

@@ -41,21 +41,21 @@ failed met the same errors; it now waits 30 s. Longer timeouts for the trace did
 unbounded file queue; the lookup now bypasses that queue. Ignoring late expansions in jobs without a
 recovery left them in jobs with one; they are now counted by driver.
 
-**Open:** a driver that is slow enough to miss the engine's pings, but still answers heartbeats,
-keeps its job. Each attempt excludes the reporter instead, and the job does not end while the
-slowness lasts (seed 62729 at 986e498: 121 nodes, the driver up to 100 times slower). The fix is to
-hand the job to another driver.
+A very slow driver that still answered heartbeats stalled its job (seed 62729 at 986e498). It now
+[resigns](job-records.md#replacing-the-driver).
 
 ## Long runs
 
 | Commit | Seeds | Jobs | Faults | Simulated time | CPU time | Failing seeds |
 | --- | --- | --- | --- | --- | --- | --- |
 | 5e011d2 | 100,000 | 434,312 | 333,787 | 13 days | 71 min | 8, all fixed |
-| 986e498 | 100,000 | 434,465 | 333,572 | 13 days | 62 min | 2, both liveness: one fixed in dacfc5c, one open |
+| 986e498 | 100,000 | 434,465 | 333,572 | 13 days | 62 min | 2, both liveness: fixed in dacfc5c and 429d49b |
+| f5d6da2 | 30,000 | 130,870 | 106,047 | 4 days | 17 min | 0 |
 
-Neither run had a wrong result, a lost job or a crash. No seed reaches `engine.digest_mismatch`,
-`records_quarantined` or `records_corrupt_row`: the first two need a bug, and the simulated record
-store does not corrupt rows.
+No run had a wrong result, a lost job or a crash. The first two never reached `engine.digest_mismatch`,
+`records_quarantined` or `records_corrupt_row`, which need a bug or damaged memory. The simulator now
+removes runs from frames, imports conflicting results and corrupts stored rows: 3,000 seeds reach those
+probes 776, 2,138 and 411 times.
 
 ## Planted bugs
 
