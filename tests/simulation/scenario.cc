@@ -107,6 +107,10 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
     scenario.fault_trigger = FaultTrigger::kSearchMessage;
   } else if (random.draw_boolean(0.4) && options.node_count <= kMaxSlowWriteNodeCount) {
     scenario.fault_trigger = FaultTrigger::kSlowWrite;
+    if (random.draw_boolean(0.7)) {
+      scenario.fault_kinds.clear();
+      scenario.max_fault_count = 40;
+    }
     scenario.fault_kinds.resize(scenario.fault_kinds.size() + 2, FaultKind::kEmptyDisk);
   }
   scenario.allows_majority_faults = random.draw_boolean(0.4);
