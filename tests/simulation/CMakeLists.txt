@@ -7,6 +7,6 @@ target_compile_definitions(neroli_cluster_simulation
 add_executable(simulate_cluster main.cc)
 target_link_libraries(simulate_cluster PRIVATE neroli_cluster_simulation CLI11::CLI11)
 
-neroli_add_python_test(simulation_seeds run_seeds.py $<TARGET_FILE:simulate_cluster> 1 600
+neroli_add_python_test(simulation_seeds run_seeds.py $<TARGET_FILE:simulate_cluster> 1 1000
                        --require-probes)
 add_test(NAME simulation_600_nodes COMMAND simulate_cluster 2 --nodes 600)
