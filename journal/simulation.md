@@ -59,27 +59,38 @@ probes 776, 2,138 and 411 times.
 
 ## Planted bugs
 
-The seeds are those of 5a80ec2, and of 986e498 for the first row. They change with the code.
+The seeds are those of f5d6da2 or shortly after it. They change with the code.
 
 | Bug | First failing seed | Symptom |
 | --- | --- | --- |
-| `no_confirmation_round` | 1848 | A job is reported while 2 of 4 nodes hold it. |
-| `confirmation_ignores_boot_id` | 3996 | The same, with 2 of 5. |
-| `no_write_back_on_read` | 247 | A result is reported while 3 of 6 nodes hold it. |
-| `quorum_is_one_node_short` | 2 | A job is reported while 1 of 3 nodes holds it. |
-| `no_catch_up` | 546 | An accepted job is not found. |
-| `restarted_driver_keeps_its_jobs` | 10 | A job never ends. |
-| `stage_ends_one_marker_early` | 8 | Recoveries without a fault. |
-| `no_frame_sequence_check` | 172 | A job never ends. |
-| `silent_peer_is_never_suspected` | 685 | A job never ends. |
-| `checkpoint_depth_is_counted_twice` | 3 | A wrong histogram. |
-| `previous_depth_does_not_migrate` | 8 | Recoveries without a fault. |
-| `checkpoint_needs_no_trace_layers` | 444 | A job never ends. |
+| `no_confirmation_round` | 2715 | A result is reported while 3 of 6 nodes hold it. |
+| `confirmation_ignores_boot_id` | 5581 | A failure is reported while 2 of 4 nodes hold it. |
+| `no_write_back_on_read` | 30 | A result is reported while 2 of 5 nodes hold it. |
+| `quorum_is_one_node_short` | 3 | A result is reported while 1 of 3 nodes holds it. |
+| `no_catch_up` | 309 | A complete job is not found. |
+| `restarted_driver_keeps_its_jobs` | 25 | A job never ends. |
+| `stage_ends_one_marker_early` | 3 | Recoveries without a fault. |
+| `no_frame_sequence_check` | 13 | Recoveries without a fault. |
+| `silent_peer_is_never_suspected` | 75 | A job never ends. |
+| `checkpoint_depth_is_counted_twice` | 4 | A wrong histogram. |
+| `previous_depth_does_not_migrate` | 3 | Recoveries without a fault. |
+| `checkpoint_needs_no_trace_layers` | 23 | A job never ends. |
 | `members_keep_files_of_ended_jobs` | 3 | Files remain. |
-| `missing_trace_shard_counts_as_empty` | **none of 12,000** | |
+| `missing_trace_shard_counts_as_empty` | 214 | A job never ends. |
 
-The last bug needs a lost shard that holds the canonical path while another shard holds a different
-optimal one. Only 1.4% of the seeds miss a shard during a trace at all.
+The last bug first survived 12,000 seeds: the trace asked the replicas after any empty answer, so only a
+lost shard with the canonical path, beside another optimal path, could show it. An empty answer is now
+valid for a part of a query, so the bug also skips the replicas. Seeds now zero every copy of some shards
+too, but none was seen to return a non-canonical solution.
+
+Two bugs survived 20,000 seeds after other changes. Claims give each record one more holder, which hid
+`confirmation_ignores_boot_id` until most slow-write seeds had only lost disks, and more of them. Since
+frames are hedged, a second check drops a frame out of sequence, so removing the first only delays the
+recovery; `no_frame_sequence_check` now removes the second.
+
+One seed exceeded the bound on `positions_expanded` by 1 after two parcel losses. The count was right: a
+round without a run of known positions expands them again. No fault of the model removes a run, so the
+bound is wider only in a seed that has done so.
 
 At 5a80ec2, `no_confirmation_round` seemed to be found by seed 316, but through the expansion count,
 which an unfixed counter fault could also explain. A planted bug counts only if its symptom fits.

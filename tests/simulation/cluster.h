@@ -37,6 +37,8 @@ class Cluster {
   // The nodes that have started on an empty or old disk and are not known to have caught up.
   std::set<NodeId> stale_nodes;
   bool have_all_disks_failed = false;  // At one time. Only then may a job fail for capacity.
+  // A round that lacks a run of known positions expands some again before its digests differ.
+  bool has_lost_parcel = false;
   std::vector<MemoryRecordStore> stores;
   Simulator simulator;  // Last, because its nodes use `stores`.
 };

@@ -95,7 +95,10 @@ MessageAction FaultInjector::intercept_message(Message& message) {
   if (message.sender == 0) action.extra_delay = slow_write_delays_[message.receiver];
   if (message.channel == Channel::kSearchData) {
     action.copy_count = std::exchange(next_frame_copy_count_, std::nullopt).value_or(1);
-    is_parcel_loss_due_ = is_parcel_loss_due_ && !remove_parcel(message.payload);
+    if (is_parcel_loss_due_ && remove_parcel(message.payload)) {
+      is_parcel_loss_due_ = false;
+      cluster_.has_lost_parcel = true;
+    }
   }
   return action;
 }

@@ -62,11 +62,12 @@ void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& jo
   const SearchStatistics& statistics = outcome.statistics;
   const std::uint64_t minimum =
       outcome.result.reachable_positions * (outcome.hardest_start ? 2 : 1);
-  cluster.expect_true(statistics.positions_expanded >= minimum &&
-                          statistics.positions_expanded <= minimum * (statistics.recoveries + 1),
-                      "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
-                      job.submission.name, statistics.positions_expanded, minimum,
-                      statistics.recoveries);
+  const std::uint64_t maximum =
+      minimum * (statistics.recoveries * (cluster.has_lost_parcel ? 2 : 1) + 1);
+  cluster.expect_true(
+      statistics.positions_expanded >= minimum && statistics.positions_expanded <= maximum,
+      "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
+      job.submission.name, statistics.positions_expanded, minimum, statistics.recoveries);
   cluster.expect_true(!is_fault_free || statistics.recoveries == 0,
                       "expansions: {} has recoveries={} without a fault", job.submission.name,
                       statistics.recoveries);
