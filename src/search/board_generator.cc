@@ -45,9 +45,7 @@ class BoardGenerator final : public MoveGenerator {
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
 
-  [[nodiscard]] bool can_omit_successors() const override {
-    return layout_.metric == Metric::kStep && layout_.classes.size() > 1;
-  }
+  [[nodiscard]] bool can_omit_successors() const override { return layout_.can_omit_successors(); }
   void set_previous_depth(const DuplicateFilter* filter) override {
     if (can_omit_successors()) previous_depth_ = filter;
   }

@@ -128,6 +128,10 @@ struct BoardLayout {
   // A large board has a scalar generator, and its bitmaps have a bit for covered cells too.
   [[nodiscard]] bool is_board_large() const { return board_word_count > 4; }
 
+  [[nodiscard]] bool can_omit_successors() const {
+    return metric == Metric::kStep && classes.size() > 1;
+  }
+
   // These two use keys without the prefix hash. Precondition: `key` is 0 before write_key.
   void write_key(const Position& position, std::span<KeyWord> key) const;
   [[nodiscard]] Position read_position(std::span<const KeyWord> key) const;

@@ -7,27 +7,36 @@
 #include <bit>
 #include <cstring>
 #include <memory>
+#include <ranges>
 #include <vector>
 
 #include "puzzle/definition.h"
 #include "search/board_layout.h"
+#include "search/board_piece_tables.h"
+#include "search/duplicate_filter.h"
 #include "search/key_buffer.h"
 
 namespace neroli {
 namespace {
 
-using Rank = std::uint16_t;
-
 constexpr std::size_t kMaxBatchSize = 64;
-constexpr std::size_t kDirectionCount = 4;
+constexpr AnchorRank kNoRank = 0xFFFF;
+constexpr std::size_t kDownDirection = 2;
 
 // One position of the batch.
 struct Board {
-  // The cells follow a word of ones. Words are read at any byte offset, up to the padding's end.
-  static constexpr std::size_t kFirstCellByte = 8;
-  static_assert(std::endian::native == std::endian::little);
-  std::array<std::uint8_t, kFirstCellByte + (8 * (Bitboard::kMaxWordCount + 2))> bytes{};
-  std::size_t index = 0;
+  CellBytes bytes{};
+  std::uint16_t index = 0;
+  // The first known step to the previous depth: the rank of its source if it is of the current
+  // class of identical pieces, and the box of its destination.
+  AnchorRank back_move_source = kNoRank;
+  CellBox back_move_box;
+
+  // Returns false if a step to `rank` that ends inside `box` can be omitted (docs/keys.md).
+  [[nodiscard]] bool requires_step(std::size_t rank, CellBox box) const {
+    return (static_cast<unsigned>(box.has_overlap(back_move_box)) |
+            static_cast<unsigned>(rank > back_move_source)) != 0;
+  }
 };
 
 std::uint64_t load_word(const std::uint8_t* bytes) {
@@ -36,62 +45,9 @@ std::uint64_t load_word(const std::uint8_t* bytes) {
   return word;
 }
 
-struct alignas(32) AnchorEntry {
-  const std::uint64_t* shape_words = nullptr;
-  std::uint16_t byte_offset = 0;  // Of the first word under the piece, in Board::bytes.
-  // By direction: the anchor after a step, and one bit of Board::bytes that the step enters. Where
-  // no step is possible, both refer to the word of ones.
-  std::array<Rank, kDirectionCount> neighbors{};
-  std::array<std::uint16_t, kDirectionCount> entered_bits{};
-};
-
-struct ClassTables {
-  explicit ClassTables(const BoardClass& source)
-      : board_class(&source),
-        shape_word_count(((source.shape.offsets.back() + 7) / 64) + 1),
-        shape_words(8 * shape_word_count),
-        ranks(source.piece_indices.size()) {
-    for (std::size_t anchor = 0; anchor < 8; ++anchor) {
-      for (const int offset : source.shape.offsets) {
-        const std::size_t bit = anchor + offset;
-        shape_words[(anchor * shape_word_count) + (bit / 64)] |= std::uint64_t{1} << (bit % 64);
-      }
-    }
-    for (const int bit : source.anchor_bits) anchors.push_back(create_entry(bit));
-    anchors.push_back({.shape_words = shape_words.data()});
-    for (const BitmapField& bitmap : source.bitmap_fields) {
-      for (int bit = 0; bit < std::popcount(bitmap.field.value_mask); ++bit) {
-        bitmap_bits.push_back({bitmap.field.word_index, bitmap.field.shift + bit, 1});
-      }
-    }
-  }
-
-  [[nodiscard]] AnchorEntry create_entry(int bit) const {
-    const std::vector<int>& bits = board_class->anchor_bits;
-    AnchorEntry entry{.shape_words = &shape_words[bit % 8 * shape_word_count],
-                      .byte_offset = static_cast<std::uint16_t>(Board::kFirstCellByte + (bit / 8))};
-    for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
-      const StepAxis& axis = direction < 2 ? board_class->horizontal : board_class->vertical;
-      const bool is_forward = direction % 2 == 0;
-      const int edge = is_forward ? bit : bit - axis.distance;
-      const bool is_step = edge >= 0 && axis.edges.has_bit(edge);
-      const int next = is_forward ? bit + axis.distance : edge;
-      const OffsetSet& entered = is_forward ? axis.forward_cells : axis.backward_cells;
-      entry.neighbors[direction] =
-          (is_step ? std::ranges::lower_bound(bits, next) : bits.end()) - bits.begin();
-      entry.entered_bits[direction] =
-          is_step ? (8 * Board::kFirstCellByte) + edge + entered.offsets.front() : 0;
-    }
-    return entry;
-  }
-
-  const BoardClass* board_class;
-  std::size_t shape_word_count;
-  std::vector<std::uint64_t> shape_words;  // By the anchor's bit in its byte.
-  std::vector<AnchorEntry> anchors;        // By rank, then one that is never free.
-  std::vector<KeyField> bitmap_bits;       // By rank, for a bitmap class.
+struct ClassTables : PieceTables {
   // By piece, then by position of the batch.
-  std::vector<std::array<Rank, kMaxBatchSize>> ranks;
+  std::vector<std::array<AnchorRank, kMaxBatchSize>> ranks;
 };
 
 // One piece at one anchor in one position.
@@ -100,6 +56,18 @@ struct Placement {
   std::size_t rank;
 };
 
+// Moves the placements for which `is_kept` holds to the front without a branch. Returns their end.
+template <typename Predicate>
+[[gnu::always_inline]] inline Placement* keep_placements(std::span<Placement> placements,
+                                                         Predicate is_kept) {
+  Placement* end = placements.data();
+  for (const Placement placement : placements) {
+    *end = placement;
+    end += static_cast<std::size_t>(is_kept(placement));
+  }
+  return end;
+}
+
 // Moves the pieces of one class. Passed by value, so that loops keep it in registers. `WordCount`
 // is as in dispatch_word_count.
 template <typename WordCount>
@@ -107,7 +75,7 @@ struct ShapeView {
   WordCount word_count;
   const AnchorEntry* anchors;
 
-  void toggle_piece(Placement placement) const {
+  [[gnu::always_inline]] void toggle_piece(Placement placement) const {
     const AnchorEntry& anchor = anchors[placement.rank];
     std::uint8_t* bytes = &placement.board->bytes[anchor.byte_offset];
     const std::uint64_t* shape = anchor.shape_words;
@@ -117,7 +85,7 @@ struct ShapeView {
     }
   }
 
-  [[nodiscard]] bool is_free(Placement placement) const {
+  [[nodiscard, gnu::always_inline]] bool is_free(Placement placement) const {
     const AnchorEntry& anchor = anchors[placement.rank];
     const std::uint8_t* bytes = &placement.board->bytes[anchor.byte_offset];
     std::uint64_t overlap = 0;
@@ -148,7 +116,8 @@ class PieceGenerator final : public MoveGenerator {
     std::size_t covered_count = 0;
     classes_.reserve(layout.classes.size());
     for (const BoardClass& board_class : layout.classes) {
-      classes_.emplace_back(board_class);
+      classes_.push_back({{board_class, layout.row_stride}, {}});
+      classes_.back().ranks.resize(board_class.piece_indices.size());
       max_rank_count = std::max(max_rank_count, board_class.anchor_bits.size());
       covered_count += board_class.piece_indices.size() * board_class.shape.offsets.size();
     }
@@ -160,7 +129,7 @@ class PieceGenerator final : public MoveGenerator {
         1);
     if (layout.metric == Metric::kPiece) is_reached_.resize(kMaxBatchSize * (max_rank_count + 1));
     for (std::size_t index = 0; index < kMaxBatchSize; ++index) {
-      std::fill_n(boards_[index].bytes.begin(), Board::kFirstCellByte, 0xFF);
+      std::fill_n(boards_[index].bytes.begin(), kFirstCellByte, 0xFF);
       boards_[index].index = index;
     }
     successors_.reserve_words(0);
@@ -168,6 +137,11 @@ class PieceGenerator final : public MoveGenerator {
   }
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
+
+  [[nodiscard]] bool can_omit_successors() const override { return layout_.can_omit_successors(); }
+  void set_previous_depth(const DuplicateFilter* filter) override {
+    if (can_omit_successors()) previous_depth_ = filter;
+  }
 
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     successors_.clear();
@@ -180,12 +154,9 @@ class PieceGenerator final : public MoveGenerator {
         goal_keys_.append_words(keys.subspan(index * word_count, word_count));
       }
     }
-    for (const ClassTables& tables : classes_) {
-      for (std::size_t piece = 0; piece < tables.ranks.size(); ++piece) {
-        append_successors(tables, piece, dispatch_shape(tables, [&](auto shape) {
-                            return find_destinations(shape, tables.ranks[piece]);
-                          }));
-      }
+    for (const ClassTables& tables : classes_ | std::views::reverse) {
+      for (Board& board : boards_) board.back_move_source = kNoRank;
+      for (std::size_t piece = tables.ranks.size(); piece-- > 0;) move_piece(tables, piece);
     }
     return {successors_.get_words(), goal_keys_.get_words()};
   }
@@ -194,6 +165,9 @@ class PieceGenerator final : public MoveGenerator {
   template <typename Function>
   static auto dispatch_shape(const ClassTables& tables, Function function)
       -> std::invoke_result_t<Function, ShapeView<std::size_t>> {
+    if (tables.shape_word_count == 3) {
+      return function(ShapeView<std::integral_constant<std::size_t, 3>>{{}, tables.anchors.data()});
+    }
     return dispatch_word_count(tables.shape_word_count, [&]<typename WordCount>(WordCount count) {
       return function(ShapeView<WordCount>{count, tables.anchors.data()});
     });
@@ -209,7 +183,8 @@ class PieceGenerator final : public MoveGenerator {
     keys_.append_words(keys);
     for (std::size_t index = 0; index < key_count; ++index) toggle_prefix_hash(get_key(index));
     for (Board& board : std::span(boards_).first(key_count)) {
-      std::fill_n(&board.bytes[Board::kFirstCellByte], sizeof(Bitboard), 0);
+      std::fill_n(&board.bytes[kFirstCellByte], sizeof(Bitboard), 0);
+      board.back_move_box = {};
     }
     for (ClassTables& tables : classes_) {
       decode_ranks(tables);
@@ -257,28 +232,60 @@ class PieceGenerator final : public MoveGenerator {
     }
     for (std::size_t word = 0; word < Bitboard::kMaxWordCount; ++word) {
       if ((goal.empty_cells.words[word] &
-           load_word(&boards_[index].bytes[Board::kFirstCellByte + (8 * word)])) != 0)
+           load_word(&boards_[index].bytes[kFirstCellByte + (8 * word)])) != 0)
         return false;
     }
     return true;
   }
 
+  void move_piece(const ClassTables& tables, std::size_t piece) {
+    const std::span<const Placement> destinations = dispatch_shape(
+        tables, [&](auto shape) { return find_destinations(shape, tables.ranks[piece]); });
+    if (destinations.empty()) return;
+    append_successors(tables, piece, destinations);
+    if (previous_depth_ == nullptr) return;
+    const std::size_t word_count = layout_.key_word_count;
+    KeyWord* rows = back_rows_.reserve_words(destinations.size());
+    const std::size_t back_count = previous_depth_->remove_known_keys(
+        successors_.get_words().last(destinations.size() * word_count), rows);
+    successors_.truncate_words(successors_.get_size() - (back_count * word_count));
+    for (const std::size_t row : std::span(rows, back_count)) {
+      Board& board = *destinations[row].board;
+      if (board.back_move_box != CellBox{}) continue;
+      board.back_move_box = tables.anchors[destinations[row].rank].box;
+      if (!tables.board_class->are_pieces_distinct) {
+        board.back_move_source = tables.ranks[piece][board.index];
+      }
+    }
+  }
+
   // Returns the destinations of the piece that has `ranks`, valid until the next call.
   template <typename Shape>
-  std::span<const Placement> find_destinations(const Shape shape, std::span<const Rank> ranks) {
+  std::span<const Placement> find_destinations(const Shape shape,
+                                               std::span<const AnchorRank> ranks) {
     Placement* const first = placements_.data();
     Placement* end = first;
-    const bool is_crowded = is_crowded_;
     for (std::size_t index = 0, key_count = key_count_; index < key_count; ++index) {
-      const Placement source{&boards_[index], ranks[index]};
-      *end = source;
-      end += is_crowded && shape.is_enclosed(source) ? 0 : 1;
+      *end = {&boards_[index], ranks[index]};
+      // Of the steps of a piece, only the one down can pass the anchor of an identical piece.
+      const AnchorEntry& anchor = shape.anchors[ranks[index]];
+      end += static_cast<std::size_t>(
+          boards_[index].requires_step(anchor.neighbors[kDownDirection], anchor.box.add_border()));
+    }
+    if (is_crowded_) {
+      end = keep_placements({first, end},
+                            [=](Placement source) { return !shape.is_enclosed(source); });
     }
     const std::span sources(first, end);
     for (const Placement source : sources) shape.toggle_piece(source);
     end = layout_.metric == Metric::kPiece ? append_floods(shape, sources)
                                            : append_rays(shape, sources);
     for (const Placement source : sources) shape.toggle_piece(source);
+    if (previous_depth_ != nullptr) {
+      end = keep_placements({first + sources.size(), end}, [=](Placement step) {
+        return step.board->requires_step(step.rank, shape.anchors[step.rank].box);
+      });
+    }
     return {first + sources.size(), end};
   }
 
@@ -287,7 +294,7 @@ class PieceGenerator final : public MoveGenerator {
   Placement* append_rays(const Shape shape, std::span<Placement> sources) const {
     Placement* end = sources.data() + sources.size();
     for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
-      const auto append_step = [&](Placement placement) {
+      const auto append_step = [&](Placement placement) __attribute__((always_inline)) {
         const Placement next = shape.take_step(placement, direction);
         const bool is_free = shape.is_free(next);
         *end = next;
@@ -338,7 +345,7 @@ class PieceGenerator final : public MoveGenerator {
         }
         successors_.commit_words(destinations.size() * word_count);
       };
-      const Rank* sources = tables.ranks[piece].data();
+      const AnchorRank* sources = tables.ranks[piece].data();
       if (!tables.bitmap_bits.empty()) {
         write_keys([&](Placement destination, KeyWord* key) {
           toggle_bits(tables.bitmap_bits[sources[destination.board->index]], 1, key);
@@ -384,6 +391,8 @@ class PieceGenerator final : public MoveGenerator {
   std::array<Board, kMaxBatchSize> boards_{};
   std::vector<Placement> placements_;
   std::vector<std::uint8_t> is_reached_;  // By rank, then by position. All 0 between pieces.
+  const DuplicateFilter* previous_depth_ = nullptr;
+  KeyBuffer back_rows_;
   KeyBuffer successors_;
   KeyBuffer goal_keys_;
 };

@@ -50,7 +50,7 @@ inline constexpr int kUnhashedBitCount = 24;
 
 // Returns a hash of the lower words. It ignores their lowest bits, so the most mobile pieces do not
 // change it. Precondition: `key` has at least two words.
-inline KeyWord compute_prefix_hash(std::span<const KeyWord> key) {
+[[gnu::always_inline]] inline KeyWord compute_prefix_hash(std::span<const KeyWord> key) {
   const KeyWord middle_hash = hash_words(key.subspan(1, key.size() - 2));
   return ((middle_hash + (key.front() >> kUnhashedBitCount)) * kWordHashMultiplier) >>
          (64 - kPrefixHashWidth);
@@ -58,7 +58,7 @@ inline KeyWord compute_prefix_hash(std::span<const KeyWord> key) {
 
 // XORs that hash into the prefix, so that a wide key has many prefixes even if the pieces of its
 // top word never move. Is its own inverse, and leaves a one-word key unchanged.
-inline void toggle_prefix_hash(std::span<KeyWord> key) {
+[[gnu::always_inline]] inline void toggle_prefix_hash(std::span<KeyWord> key) {
   if (key.size() > 1) key.back() ^= compute_prefix_hash(key);
 }
 

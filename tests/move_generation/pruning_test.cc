@@ -130,7 +130,7 @@ TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOnRandomPuzzles) {
   for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const Puzzle puzzle = generate_unbounded_puzzle(seed);
-    if (puzzle.terrain.size() <= 256) check_puzzle(puzzle, 800);
+    if (puzzle.terrain.size() <= 256 || puzzle.metric == Metric::kStep) check_puzzle(puzzle, 800);
   }
   EXPECT_LT(successor_count_, neighbor_count_);
 }
@@ -143,8 +143,9 @@ TEST_F(PruningTest, OmitsOverAThirdOfTheSuccessorsOfADenseParkingLot) {
 
 TEST_F(PruningTest, OmitsOverAQuarterOfTheSuccessorsOfSlidingPuzzlesInTheStepMetric) {
   const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
-  for (const char* name : {"sliding-step-40g.toml", "sliding-step-2g.toml",
-                           "untuned-sliding-wide-key.toml", "untuned-sliding-10x10.toml"}) {
+  for (const char* name :
+       {"sliding-step-40g.toml", "sliding-step-2g.toml", "untuned-sliding-wide-key.toml",
+        "untuned-sliding-10x10.toml", "untuned-sliding-20x20.toml"}) {
     SCOPED_TRACE(name);
     neighbor_count_ = successor_count_ = 0;
     check_puzzle(read_single_puzzle(directory / name).puzzle, 10'000);
