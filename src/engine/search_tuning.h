@@ -29,7 +29,7 @@ struct SearchTuning {
   std::uint32_t imbalance_tolerance_percent = 3;
   // A worker's speed counts only up to this multiple of the median, because a lead over the others
   // on a shared host ends without notice.
-  std::uint32_t max_speed_percent = 110;
+  std::uint32_t max_speed_percent = 100;
   // Forecasts and offers are for segments of at most 1 / segments_per_member of a member's load.
   std::uint32_t segments_per_member = 8;
   // A member with more ranges than this merges its lightest ones into their neighbors.
