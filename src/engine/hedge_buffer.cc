@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kInitialDelay = std::chrono::milliseconds(80);
 constexpr int kDelayAverageLength = 4;
+// A stall counts as a delay of at most this many timeouts, so that a single one is soon forgotten.
+constexpr int kMaxStallTimeoutCount = 4;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ void HedgeBuffer::add_frame(const std::string& message, Duration now) {
 
 void HedgeBuffer::acknowledge_frames(std::uint64_t frame_count, Duration now) {
   acknowledged_count_ = std::max(acknowledged_count_, frame_count);
+  measure_stall(now);
   const auto is_first_acknowledged = [this] {
     return has_frames() && get_first_sequence() < acknowledged_count_;
   };
@@ -34,11 +37,11 @@ void HedgeBuffer::acknowledge_frames(std::uint64_t frame_count, Duration now) {
 }
 
 std::vector<std::string> HedgeBuffer::take_overdue_frames(Duration now) {
+  measure_stall(now);
   if (!has_frames() || acknowledged_count_ < discarded_count_) return {};
   if (acknowledged_count_ >= stalled_count_) {
-    const Duration age = now - frames_.front().send_time;
-    if (age < min_timeout_ + 2 * get_mean_delay()) return {};
-    add_delay_sample(age);
+    if (now - frames_.front().send_time < get_timeout()) return {};
+    stall_start_time_ = frames_.front().send_time;
     stalled_count_ = get_first_sequence() + 1;
     ++stall_count_;
   }
@@ -53,6 +56,15 @@ Duration HedgeBuffer::get_mean_delay() const { return mean_delay_.value_or(kInit
 void HedgeBuffer::remove_first_frame() {
   byte_count_ -= frames_.front().message.size();
   frames_.pop_front();
+}
+
+void HedgeBuffer::measure_stall(Duration now) {
+  if (!stall_start_time_) return;
+  const Duration delay = now - *stall_start_time_;
+  const Duration max_delay = kMaxStallTimeoutCount * get_timeout();
+  if (acknowledged_count_ < stalled_count_ && delay < max_delay) return;
+  add_delay_sample(std::min(delay, max_delay));
+  stall_start_time_.reset();
 }
 
 void HedgeBuffer::add_delay_sample(Duration delay) {

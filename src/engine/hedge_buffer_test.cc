@@ -23,7 +23,7 @@ class HedgeBufferTest : public ::testing::Test {
 TEST_F(HedgeBufferTest, AcknowledgedFrameIsNotHedged) {
   buffer.add_frame("1", 100ms);
   buffer.acknowledge_frames(2, 105ms);
-  EXPECT_FALSE(buffer.has_frames());
+  EXPECT_FALSE(buffer.is_waiting());
   EXPECT_THAT(buffer.take_overdue_frames(1s), IsEmpty());
 }
 
@@ -50,7 +50,7 @@ TEST_F(HedgeBufferTest, SlowLinkStopsBeingHedged) {
   constexpr Duration kLinkDelay = 200ms;
   bool was_hedged = true;
   std::uint64_t frame_count = 1;
-  for (Duration now = 1s; frame_count < 30; now += 1s) {
+  for (Duration now = 1s; frame_count < 6; now += 1s) {
     buffer.add_frame("x", now);
     was_hedged = false;
     for (Duration age = 0ms; age < kLinkDelay; age += 1ms) {

@@ -48,12 +48,13 @@ void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_s
 
 void RoundExchange::send_report(wire::RoundSummary report) {
   if (!peers_.empty()) {
-    Duration delay = Duration::max();
-    for (const auto& [slot, peer] : peers_) {
-      delay = std::min(delay, links_.get_mean_delay(peer.node_id));
-    }
+    std::vector<Duration> delays;
+    delays.reserve(peers_.size());
+    for (const auto& [slot, peer] : peers_) delays.push_back(links_.get_mean_delay(peer.node_id));
+    std::ranges::sort(delays);
     // An acknowledgement can take one interval on any link, which the ticks do not resolve.
-    delay = std::max(delay, node_.tuning.acknowledgement_interval);
+    const Duration delay =
+        std::max(delays[(delays.size() - 1) / 2], node_.tuning.acknowledgement_interval);
     report.add_link_milliseconds(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
   }
   summary_ = std::move(report);
