@@ -115,7 +115,7 @@ void AttemptLinks::schedule_acknowledgement_tick() {
                      encode_link_frame(link, create_empty_frame(FrameKind::kAcknowledgement)));
       }
       hedge_frames(peer, link);
-      if (link.hedge_buffer.is_waiting()) schedule_acknowledgement_tick();
+      if (link.hedge_buffer.is_waiting(tick_time_)) schedule_acknowledgement_tick();
     }
   });
 }

@@ -27,8 +27,10 @@ void HedgeBuffer::add_frame(const std::string& message, Duration now) {
 }
 
 void HedgeBuffer::acknowledge_frames(std::uint64_t frame_count, Duration now) {
+  if (is_stalled() && frame_count >= stalled_count_) {
+    add_delay_sample(std::min(now - stall_start_time_, kMaxStallTimeoutCount * get_timeout()));
+  }
   acknowledged_count_ = std::max(acknowledged_count_, frame_count);
-  measure_stall(now);
   const auto is_first_acknowledged = [this] {
     return has_frames() && get_first_sequence() < acknowledged_count_;
   };
@@ -37,9 +39,8 @@ void HedgeBuffer::acknowledge_frames(std::uint64_t frame_count, Duration now) {
 }
 
 std::vector<std::string> HedgeBuffer::take_overdue_frames(Duration now) {
-  measure_stall(now);
   if (!has_frames() || acknowledged_count_ < discarded_count_) return {};
-  if (acknowledged_count_ >= stalled_count_) {
+  if (!is_stalled()) {
     if (now - frames_.front().send_time < get_timeout()) return {};
     stall_start_time_ = frames_.front().send_time;
     stalled_count_ = get_first_sequence() + 1;
@@ -51,20 +52,16 @@ std::vector<std::string> HedgeBuffer::take_overdue_frames(Duration now) {
   return messages;
 }
 
+bool HedgeBuffer::is_waiting(Duration now) const {
+  return has_frames() ||
+         (is_stalled() && now - stall_start_time_ < kMaxStallTimeoutCount * get_timeout());
+}
+
 Duration HedgeBuffer::get_mean_delay() const { return mean_delay_.value_or(kInitialDelay); }
 
 void HedgeBuffer::remove_first_frame() {
   byte_count_ -= frames_.front().message.size();
   frames_.pop_front();
-}
-
-void HedgeBuffer::measure_stall(Duration now) {
-  if (!stall_start_time_) return;
-  const Duration delay = now - *stall_start_time_;
-  const Duration max_delay = kMaxStallTimeoutCount * get_timeout();
-  if (acknowledged_count_ < stalled_count_ && delay < max_delay) return;
-  add_delay_sample(std::min(delay, max_delay));
-  stall_start_time_.reset();
 }
 
 void HedgeBuffer::add_delay_sample(Duration delay) {

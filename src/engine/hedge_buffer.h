@@ -29,8 +29,8 @@ class HedgeBuffer {
   // Removes and returns all frames, in order, if the link is stalled.
   std::vector<std::string> take_overdue_frames(Duration now);
 
-  // Returns true if take_overdue_frames should be called again, at a later time.
-  [[nodiscard]] bool is_waiting() const { return has_frames() || stall_start_time_; }
+  // Returns true while the passing of time can start a stall, or lengthen its measured delay.
+  [[nodiscard]] bool is_waiting(Duration now) const;
   [[nodiscard]] std::uint64_t get_stall_count() const { return stall_count_; }
   // Returns a pessimistic guess before the first acknowledgement.
   [[nodiscard]] Duration get_mean_delay() const;
@@ -42,11 +42,11 @@ class HedgeBuffer {
   };
 
   [[nodiscard]] bool has_frames() const { return !frames_.empty(); }
+  [[nodiscard]] bool is_stalled() const { return acknowledged_count_ < stalled_count_; }
   [[nodiscard]] Duration get_timeout() const { return min_timeout_ + 2 * get_mean_delay(); }
   [[nodiscard]] std::uint64_t get_first_sequence() const { return frame_count_ - frames_.size(); }
   void remove_first_frame();
   void add_delay_sample(Duration delay);
-  void measure_stall(Duration now);
 
   std::size_t max_byte_count_;
   Duration min_timeout_;
@@ -57,8 +57,7 @@ class HedgeBuffer {
   std::uint64_t discarded_count_ = 0;  // Later frames are useless to the peer until it has these.
   std::uint64_t stalled_count_ = 0;    // The link is stalled until these are acknowledged.
   std::uint64_t stall_count_ = 0;
-  std::optional<Duration>
-      stall_start_time_;  // The stalled frame's send time, until it is a sample.
+  Duration stall_start_time_{};  // The send time of the stalled frame.
   std::optional<Duration> mean_delay_;
 };
 

@@ -255,10 +255,11 @@ bool JobDriver::is_checkpoint_due() const {
   // The checkpoint would include the current depth, which is about as wide as the last one.
   const std::uint64_t growth =
       state_.progress() + get_frontier_size(state_) - attempt_->checkpoint_progress;
-  const Duration interval = state_.members_size() == 1 ? tuning_.solo_checkpoint_interval
-                                                       : tuning_.min_checkpoint_interval +
-                                                             tuning_.checkpoint_interval_factor *
-                                                                 std::lround(std::sqrt(width_));
+  const Duration interval =
+      state_.members_size() == 1
+          ? tuning_.solo_checkpoint_interval
+          : tuning_.min_checkpoint_interval +
+                tuning_.checkpoint_interval_factor * (std::lround(std::sqrt(width_)) - 1);
   return !state_.has_pending_checkpoint() &&
          growth * 100 >= state_.progress() * tuning_.checkpoint_growth_percent &&
          environment_.clock->get_time() - attempt_->checkpoint_time >= interval;

@@ -46,9 +46,9 @@ struct SearchTuning {
   std::size_t max_frame_size = std::size_t{512} << 10;
 
   // A checkpoint needs this growth of the position count since the last one, and an interval of
-  // min_checkpoint_interval + checkpoint_interval_factor * sqrt(member count).
+  // min_checkpoint_interval + checkpoint_interval_factor * (sqrt(width) - 1).
   std::uint32_t checkpoint_growth_percent = 7;
-  Duration min_checkpoint_interval = std::chrono::milliseconds(50);
+  Duration min_checkpoint_interval = std::chrono::milliseconds(30);
   Duration checkpoint_interval_factor = std::chrono::milliseconds(60);
   // The interval while the driver is the only member, which no loss of another node can set back.
   Duration solo_checkpoint_interval = std::chrono::seconds(20);

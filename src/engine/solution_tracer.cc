@@ -127,7 +127,11 @@ void SolutionTracer::query_layer(std::vector<NodeId> targets, int retry_count) {
       completion_({});
     }
   };
-  node_.call_nodes(call, std::move(targets), std::move(completion), {},
+  // The replicas make the answer of a slow node unnecessary.
+  auto is_sufficient = [shard_count = work_->shard_count](const GatherReplies& replies) {
+    return 2 * replies.size() >= shard_count && merge_found_keys(replies, shard_count);
+  };
+  node_.call_nodes(call, std::move(targets), std::move(completion), std::move(is_sufficient),
                    1 << std::max(retry_count - 1, 0));
 }
 

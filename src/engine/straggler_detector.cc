@@ -10,7 +10,7 @@ namespace {
 
 // With two members, both ends of the only link are equally slow.
 constexpr int kMinWidth = 3;
-constexpr std::uint32_t kMinRoundCount = 6;
+constexpr std::uint32_t kMinRoundCount = 3;
 constexpr std::uint64_t kSlowdownFactor = 4;
 // In smaller rounds, fixed costs make a member with little work look slow.
 constexpr std::uint64_t kMinMeanPositionCount = 100'000;

@@ -46,8 +46,8 @@ TEST_F(StragglerDetectorTest, ModerateDifferencesAreTolerated) {
 TEST_F(StragglerDetectorTest, FindsEachMemberWithSlowLinksAfterSeveralRounds) {
   summary.set_link_milliseconds(1, 900);
   summary.set_link_milliseconds(5, 100);
-  EXPECT_THAT(add_rounds(5), IsEmpty());
-  EXPECT_THAT(add_rounds(1), ElementsAre(Pair(101, 1200ms), Pair(105, 1200ms)));
+  EXPECT_THAT(add_rounds(2), IsEmpty());
+  EXPECT_THAT(add_rounds(1), ElementsAre(Pair(101, 600ms), Pair(105, 600ms)));
 }
 
 TEST_F(StragglerDetectorTest, ShortDelayDoesNotMatterInLongRounds) {
@@ -57,15 +57,15 @@ TEST_F(StragglerDetectorTest, ShortDelayDoesNotMatterInLongRounds) {
 
 TEST_F(StragglerDetectorTest, FindsSlowProcessorOnlyInLargeRounds) {
   summary.set_worker_speeds(2, 100);
-  EXPECT_THAT(add_rounds(6), IsEmpty());
+  EXPECT_THAT(add_rounds(3), IsEmpty());
   add_sum(*summary.mutable_counters(), kExpandedCounter, 8'000'000);
-  EXPECT_THAT(add_rounds(6), ElementsAre(Pair(102, 1200ms)));
+  EXPECT_THAT(add_rounds(3), ElementsAre(Pair(102, 600ms)));
 }
 
 TEST_F(StragglerDetectorTest, NormalRoundRestartsTheCount) {
   for (const std::uint32_t delay : {100, 10, 100}) {
     summary.set_link_milliseconds(5, delay);
-    EXPECT_THAT(add_rounds(5), IsEmpty());
+    EXPECT_THAT(add_rounds(2), IsEmpty());
   }
 }
 
