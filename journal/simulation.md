@@ -51,6 +51,7 @@ A very slow driver that still answered heartbeats stalled its job (seed 62729 at
 | 5e011d2 | 100,000 | 434,312 | 333,787 | 13 days | 71 min | 8, all fixed |
 | 986e498 | 100,000 | 434,465 | 333,572 | 13 days | 62 min | 2, both liveness: fixed in dacfc5c and 429d49b |
 | f5d6da2 | 30,000 | 130,870 | 106,047 | 4 days | 17 min | 0 |
+| 63f0e50 | 60,000 | 262,262 | 317,065 | 8 days | 37 min | 0 |
 
 No run had a wrong result, a lost job or a crash. The first two never reached `engine.digest_mismatch`,
 `records_quarantined` or `records_corrupt_row`, which need a bug or damaged memory. The simulator now
