@@ -129,7 +129,8 @@ struct BoardLayout {
   [[nodiscard]] bool is_board_large() const { return board_word_count > 4; }
 
   [[nodiscard]] bool can_omit_successors() const {
-    return metric == Metric::kStep && classes.size() > 1;
+    return is_board_large() ? metric != Metric::kPiece && piece_count > 1
+                            : metric == Metric::kStep && classes.size() > 1;
   }
 
   // These two use keys without the prefix hash. Precondition: `key` is 0 before write_key.

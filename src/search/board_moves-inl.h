@@ -96,7 +96,9 @@ HWY_INLINE Board find_cross(const Board& cell, const Board& first_column, const 
   const Board lower_cells = cell.find_lower_cells();
   const Board row_end = last_column.remove_cells(lower_cells).remove_lowest_cell();
   const Board earlier_rows = (row_end >> (row_stride - 1)).find_lower_cells();
-  const WordVector column_index = count_bits((lower_cells ^ earlier_rows).words);
+  // The mask keeps the shift defined in padding rows.
+  const WordVector column_index =
+      count_bits((lower_cells ^ earlier_rows).words) & broadcast_word(63);
   return (first_column << column_index) | row_end | (row_end.find_lower_cells() ^ earlier_rows);
 }
 

@@ -27,13 +27,14 @@ constexpr std::size_t kDownDirection = 2;
 struct Board {
   CellBytes bytes{};
   std::uint16_t index = 0;
-  // The first known step to the previous depth: the rank of its source if it is of the current
-  // class of identical pieces, and the box of its destination.
+  // The first known move to the previous depth: the rank of its source if it is of the current
+  // class of identical pieces, and a box around the cells that it enters.
   AnchorRank back_move_source = kNoRank;
   CellBox back_move_box;
 
-  // Returns false if a step to `rank` that ends inside `box` can be omitted (docs/keys.md).
-  [[nodiscard]] bool requires_step(std::size_t rank, CellBox box) const {
+  // Returns false if a move to `rank` that enters only cells of `box` can be omitted
+  // (docs/keys.md).
+  [[nodiscard]] bool requires_move(std::size_t rank, CellBox box) const {
     return (static_cast<unsigned>(box.has_overlap(back_move_box)) |
             static_cast<unsigned>(rank > back_move_source)) != 0;
   }
@@ -252,11 +253,21 @@ class PieceGenerator final : public MoveGenerator {
     for (const std::size_t row : std::span(rows, back_count)) {
       Board& board = *destinations[row].board;
       if (board.back_move_box != CellBox{}) continue;
-      board.back_move_box = tables.anchors[destinations[row].rank].box;
+      board.back_move_box =
+          find_entered_box(tables.anchors.data(), tables.ranks[piece], destinations[row]);
       if (!tables.board_class->are_pieces_distinct) {
         board.back_move_source = tables.ranks[piece][board.index];
       }
     }
+  }
+
+  // Returns a box around the cells that the piece with `ranks` enters on its way to `destination`.
+  [[nodiscard]] CellBox find_entered_box(const AnchorEntry* anchors,
+                                         std::span<const AnchorRank> ranks,
+                                         Placement destination) const {
+    const CellBox box = anchors[destination.rank].box;
+    if (layout_.metric == Metric::kStep) return box;
+    return box.join_box(anchors[ranks[destination.board->index]].box);
   }
 
   // Returns the destinations of the piece that has `ranks`, valid until the next call.
@@ -265,12 +276,14 @@ class PieceGenerator final : public MoveGenerator {
                                                std::span<const AnchorRank> ranks) {
     Placement* const first = placements_.data();
     Placement* end = first;
+    const bool is_step = layout_.metric == Metric::kStep;
     for (std::size_t index = 0, key_count = key_count_; index < key_count; ++index) {
       *end = {&boards_[index], ranks[index]};
       // Of the steps of a piece, only the one down can pass the anchor of an identical piece.
       const AnchorEntry& anchor = shape.anchors[ranks[index]];
       end += static_cast<std::size_t>(
-          boards_[index].requires_step(anchor.neighbors[kDownDirection], anchor.box.add_border()));
+          !is_step ||
+          boards_[index].requires_move(anchor.neighbors[kDownDirection], anchor.box.add_border()));
     }
     if (is_crowded_) {
       end = keep_placements({first, end},
@@ -282,8 +295,8 @@ class PieceGenerator final : public MoveGenerator {
                                            : append_rays(shape, sources);
     for (const Placement source : sources) shape.toggle_piece(source);
     if (previous_depth_ != nullptr) {
-      end = keep_placements({first + sources.size(), end}, [=](Placement step) {
-        return step.board->requires_step(step.rank, shape.anchors[step.rank].box);
+      end = keep_placements({first + sources.size(), end}, [=, this](Placement move) {
+        return move.board->requires_move(move.rank, find_entered_box(shape.anchors, ranks, move));
       });
     }
     return {first + sources.size(), end};

@@ -27,6 +27,12 @@ struct CellBox {
   std::uint32_t bytes = 0x60606060;
 
   [[nodiscard]] CellBox add_border() const { return {bytes + 0x01010101}; }
+  [[nodiscard]] CellBox join_box(CellBox other) const {
+    // The top bit of each byte of the difference tells which of the two bytes is greater.
+    const std::uint32_t is_greater =
+        ((((bytes | 0x80808080) - other.bytes) >> 7) & 0x01010101) * 0xFF;
+    return {(bytes & is_greater) | (other.bytes & ~is_greater)};
+  }
   // Each byte of the sum is 128 plus the distance by which one side passes the opposite one.
   [[nodiscard]] bool has_overlap(CellBox other) const {
     return (~(bytes + std::rotl(other.bytes, 16)) & 0x80808080) == 0;

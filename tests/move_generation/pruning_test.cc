@@ -10,7 +10,9 @@
 #include <random>
 #include <ranges>
 #include <set>
+#include <string>
 
+#include "puzzle/native_format.h"
 #include "puzzle/position.h"
 #include "puzzle/puzzle_file.h"
 #include "reference/move_generator.h"
@@ -130,7 +132,7 @@ TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOnRandomPuzzles) {
   for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     const Puzzle puzzle = generate_unbounded_puzzle(seed);
-    if (puzzle.terrain.size() <= 256 || puzzle.metric == Metric::kStep) check_puzzle(puzzle, 800);
+    if (puzzle.terrain.size() <= 256 || puzzle.metric != Metric::kPiece) check_puzzle(puzzle, 800);
   }
   EXPECT_LT(successor_count_, neighbor_count_);
 }
@@ -149,6 +151,22 @@ TEST_F(PruningTest, OmitsOverAQuarterOfTheSuccessorsOfSlidingPuzzlesInTheStepMet
     SCOPED_TRACE(name);
     neighbor_count_ = successor_count_ = 0;
     check_puzzle(read_single_puzzle(directory / name).puzzle, 10'000);
+    EXPECT_LT(4 * successor_count_, 3 * neighbor_count_);
+  }
+}
+
+// Identical pieces that pass each other change their order, which the rule within a class must
+// allow.
+TEST_F(PruningTest, KeepsEveryPositionOfIdenticalPiecesOnALargeBoard) {
+  // Two chambers in opposite corners of a 17x17 board.
+  std::string start = "A..B#############\n.C..#############\n...D#############\n";
+  for (int row = 3; row < 16; ++row) start += std::string(17, '#') + "\n";
+  start += "##############.EE\n";
+  Puzzle puzzle = parse_toml_puzzle("start = '''\n" + start + "'''").puzzle;
+  for (const Metric metric : {Metric::kStep, Metric::kSlide}) {
+    puzzle.metric = metric;
+    neighbor_count_ = successor_count_ = 0;
+    check_puzzle(puzzle, 10'000);
     EXPECT_LT(4 * successor_count_, 3 * neighbor_count_);
   }
 }
