@@ -179,23 +179,32 @@ def check_search_count(history: History) -> Iterator[Violation]:
             yield Violation(Promise.SINGLE_EXPANSION, message)
 
 
-def check_submission_times(history: History) -> Iterator[Violation]:
-    """`submitted_at` may change only after a fault, and only if two submissions overlapped."""
+def find_contested_ids(history: History) -> set[str]:
+    """Returns the jobs whose `submitted_at` may change: two submissions overlapped, with faults."""
     submit_starts: dict[str, list[float]] = collections.defaultdict(list)
     for request in history.requests:
-        if request["operation"] == "submit":
+        if request["operation"] == "submit" and not history.is_fault_free:
             submit_starts[request["name"]].append(request["start"])
-    for first, *others in history.observations.values():
-        early_count = sum(
-            start < first.request["end"] for start in submit_starts[first.job["name"]]
-        )
-        if early_count > 1 and not history.is_fault_free:
-            continue
-        if times := {item.job["submitted_at"] for item in others} - {first.job["submitted_at"]}:
-            message = (
-                f"{first} with submitted_at={first.job['submitted_at']}, later {sorted(times)}"
-            )
+    return {
+        job_id
+        for job_id, (first, *_) in history.observations.items()
+        if sum(start < first.request["end"] for start in submit_starts[first.job["name"]]) > 1
+    }
+
+
+def check_submission_times(history: History) -> Iterator[Violation]:
+    stable_ids = history.observations.keys() - find_contested_ids(history)
+    for job_id in sorted(stable_ids):
+        observations = history.observations[job_id]
+        if len(times := {observation.job["submitted_at"] for observation in observations}) > 1:
+            message = f"{observations[0]}, and the job's submitted_at has values {sorted(times)}"
             yield Violation(Promise.IDEMPOTENCY, message)
+    for request in history.requests:
+        jobs = [job for job in request["jobs"] if job["id"] in stable_ids]
+        list_times = [datetime.datetime.fromisoformat(job["submitted_at"]) for job in jobs]
+        if list_times != sorted(list_times, reverse=True):
+            message = f"{format_request(request)} is not ordered by submitted_at"
+            yield Violation(Promise.DOCUMENTED_REPLY, message)
 
 
 def check_idempotency(history: History) -> Iterator[Violation]:
@@ -292,10 +301,6 @@ def check_statuses(history: History) -> Iterator[Violation]:
             yield Violation(Promise.DOCUMENTED_REPLY, message)
         if len({job["id"] for job in request["jobs"]}) < len(request["jobs"]):
             yield Violation(Promise.DOCUMENTED_REPLY, f"{format_request(request)} repeats a job")
-        times = [datetime.datetime.fromisoformat(job["submitted_at"]) for job in request["jobs"]]
-        if times != sorted(times, reverse=True):
-            message = f"{format_request(request)} is not ordered by submitted_at"
-            yield Violation(Promise.DOCUMENTED_REPLY, message)
 
 
 def check_driver_findings(history: History) -> Iterator[Violation]:

@@ -32,7 +32,7 @@ class LoadOptions:
     mean_delay_seconds: float = 0.1  # between one client's operations
     small_puzzle_count: int = 30
     medium_puzzle_count: int = 2
-    large_workloads: tuple[str, ...] = ()
+    large_puzzles: tuple[puzzles.Puzzle, ...] = ()
 
 
 class Load:
@@ -61,7 +61,7 @@ class Load:
             puzzles.generate_puzzle(f"medium-{options.seed}-{index}", puzzles.MEDIUM)
             for index in range(options.medium_puzzle_count)
         ]
-        self._large_puzzles = [puzzles.load_workload(name) for name in options.large_workloads]
+        self._large_puzzles = list(options.large_puzzles)
         for puzzle in self._small_puzzles + self._medium_puzzles + self._large_puzzles:
             client.history.append_record("puzzle", **vars(puzzle))
 
@@ -220,7 +220,7 @@ def main() -> None:
         client_count=arguments.clients,
         mean_delay_seconds=arguments.delay,
         medium_puzzle_count=arguments.medium,
-        large_workloads=tuple(arguments.large),
+        large_puzzles=tuple(map(puzzles.load_workload, arguments.large)),
     )
     load = Load(RecordingClient(arguments.config, history), options)
     stop_event = threading.Event()

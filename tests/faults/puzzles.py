@@ -44,6 +44,7 @@ class SizeClass:
 
 SMALL = SizeClass(5, 4, 3, range(5_000, 300_000))
 MEDIUM = SizeClass(5, 5, 6, range(4_000_000, 12_000_000))
+LARGE = SizeClass(5, 5, 7, range(50_000_000, 150_000_000))
 
 
 def load_workload(name: str) -> Puzzle:
