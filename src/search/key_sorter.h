@@ -16,17 +16,11 @@ class KeySorter {
   // Sorts `keys` in place and removes duplicates. Returns the shortened array.
   std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys);
 
-  // Public for the per-target code.
-  struct Scratch {
-    SortScratch words;
-    KeyBuffer entries;
-    KeyBuffer ties;
-    KeyBuffer spare_keys;
-  };
-
  private:
   std::size_t key_word_count_;
-  Scratch scratch_;
+  SortScratch scratch_;
+  KeyBuffer entries_;
+  KeyBuffer spare_keys_;
 };
 
 }  // namespace neroli
