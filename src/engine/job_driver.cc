@@ -260,8 +260,8 @@ bool JobDriver::is_checkpoint_due() const {
           ? tuning_.solo_checkpoint_interval
           : tuning_.min_checkpoint_interval +
                 tuning_.checkpoint_interval_factor * (std::lround(std::sqrt(width_)) - 1);
-  return !state_.has_pending_checkpoint() &&
-         growth * 100 >= state_.progress() * tuning_.checkpoint_growth_percent &&
+  // The members ignore the request unless this round confirms the pending checkpoint.
+  return growth * 100 >= state_.progress() * tuning_.checkpoint_growth_percent &&
          environment_.clock->get_time() - attempt_->checkpoint_time >= interval;
 }
 
