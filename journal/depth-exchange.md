@@ -56,13 +56,15 @@ exchange time. What was tried, on 64 machines:
 
 Nearly all retransmissions were acknowledged as duplicates, so the packets were late and not lost.
 The cause is below the product's sockets, probably in the tunnel. Fewer links per node gave fewer
-stalls, which is why the cost model charges 1 ms per link.
+stalls, which is why the cost model charges 1 ms per link. `hedged-frames.md` has the remedy.
+With it, costs of 0.3 ms per link and 14 ns per byte (fewer stages) were still no better: 8.6 to 8.7 s
+against 8.1 to 8.5 s on 64 machines, and 20.6 s (one run, three members retired) against 17.5 s on 600.
 
 ## What limits the 600-machine time
 
 Search is about a quarter of it. The rest is the barrier: the slowest of 600 shared-host machines
 takes about twice the mean at each depth, and any link's stall stops everyone. Removing that needs
-members that run a depth ahead on ranges whose inputs are complete, which this design does not do.
+members that run a depth ahead on ranges whose inputs are complete; see `lookahead.md`.
 
 ## The width is too large for medium depths
 
@@ -71,8 +73,9 @@ Later runs of `sliding-step-40g` with four stages took 24.6 to 27.1 s on other m
 
 `sliding-step-2g` takes 11.5 s on 600 machines and 8.0 s on 64: search falls from 3.3 to 0.8 s, but
 exchange rises from about 2 to 8.5 s. The width rule (40,000 positions per thread, widening fourfold)
-ignores the stalls. A rule that uses the measured round time is the next thing to try; it should also
-shorten the roughly 100 medium depths of the 40-billion job.
+ignores the stalls. A later timeline gave a fixed cost per round of 8, 15, 22 and 40 ms at widths of 24, 75,
+225 and 600, about 1.55 ms times the square root, and 130 ns per position. Their sum is least at a width
+proportional to the frontier to the power of 2/3, which is now the rule. Its gain was not measured apart.
 
 ## Thin depths
 

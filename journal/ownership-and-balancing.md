@@ -57,7 +57,7 @@ of its mean, in positions.
 | targets by measured speed, slow average | 1.6 to 1.7 | 2.4 to 2.8 s |
 | targets by the last depth's speed alone | 1.7 | 4.4 s, and 35% more bytes |
 | speed estimate that follows slowdowns 4 or 10 times faster than speedups | 1.7 to 2.0 | 2.4 to 3.0 s |
-| slow average, capped at 1.1 times the median (chosen) | **1.2** | 2.8 s |
+| slow average, capped at 1.1 times the median (later 1.0; `lookahead.md`) | **1.2** | 2.8 s |
 
 Wrong guess: that the waiting was bad balance. With positions balanced to 1.13, the slowest machine
 of a depth still took 1.9 times the mean, and it was a different machine every few depths. Speed
