@@ -36,9 +36,39 @@ parts qualify more often. The network also handles bad pivots, so there is no qu
   stack at every call. `simd_compress.h` replaces it.
 - Unsigned lanes cost AVX2 two extra XORs per comparison, so the lanes are signed.
 
+## Doubles
+
+AVX2 has no 64-bit minimum, so a comparator took a comparison and two blends. Positive doubles are ordered like
+their bit patterns, so the network now sorts parts that vary in at most 61 bits as doubles (d820ffc). Its
+shuffles became constants at the same time. In ns per key, for 16,000 shuffled keys of `sliding-piece-150m`, with
+the variants side by side on a busy core:
+
+| variant | AVX-512 | AVX2 |
+| --- | ---: | ---: |
+| 64-bit integers | 6.2 | 12.3 |
+| doubles | 6.3 | 10.4 |
+| doubles, a maximum instead of two XORs (kept) | 6.0 | 10.3 |
+| doubles, parts of 256 keys, not 1,024 | 7.4 | 11.2 |
+| doubles, parts of 2,048 keys (kept) | 6.0 | 10.1 |
+
+A partition pass takes about one cycle per key on either instruction set, in any cache level. Grouping four
+vectors' stores by side saves 7 to 16% of it (kept). Partitioning in place, two compressions instead of one
+permutation, and prefetching save no more. Pivots with many trailing zeros, which make more parts fit 32 bits,
+gained nothing.
+
 ## Wide keys
 
-The sort packs the most significant varying bits and the key's index into one word, sorts those
-words, and recurses on ties. One routine serves every width. Making the width a compile-time
-constant for 2 and 4 words took 30 to 35% off the packing. Ties are its weak spot: on a 14x14 board
-it takes about 45 ns per key (busy).
+The sort packs the bits in which the keys differ into one word with `pext`. If they fit, it sorts those words
+and unpacks them. Otherwise a word has the most significant of them and the key's index, and ties are sorted
+again. A block has about 50 varying bits on two of the five two-word designs, and 71 to 97 on the others.
+
+Step time in ns per position, AVX-512 and AVX2, with each pair of variants side by side:
+
+| change | `untuned-sliding-locked` | `untuned-sliding-14x14` | `untuned-sliding-one-empty` |
+| --- | --- | --- | --- |
+| `pext` and insertion sort for ties, not bit ranges and `std::sort` (kept) | 123 to 82, 136 to 90 | 497 to 259, 452 to 310 | 61 to 58, 70 to 67 |
+| all ties in one more sort, without branches (1b8beb7) | unchanged | 264 to 309, 336 to 436 | 61 to 58, 64 to 61 |
+| VQSort of 128-bit keys if the bits do not fit | unchanged | 204 to 201, 304 to 367 | 44 to 49, 60 to 69 |
+
+Wrong guess: I blamed the ties' mispredicted branches. The version without them needs 65 scalar instructions per
+key and round, which costs as much.

@@ -1,5 +1,7 @@
 # Deduplication in blocks
 
+The exact table of this entry was in use until d820ffc. [A lossy filter](block-filter.md) replaced it.
+
 ## Problem
 
 The target is 25 million positions per second on one core: 40 ns per position, of which move
@@ -83,7 +85,7 @@ merge. A full bucket overflows to a general set (0.03 keys per position), so the
 | A cache that filters candidates before the sort | Not built: at most 2% of a block's cross-block successors are duplicates. | no |
 | Huge pages for every buffer over 256 KiB | 18.3 against 18.4 ns. | from 2 MiB |
 | Not clearing the table | A second clear costs 3 to 8% of the table's time, which bounds the gain. Stale keys would make the contract fragile. | no |
-| Bitmap records | Not built: a 64-key record would hold 1.9 to 2.3 positions, and 1.03 on tiles, and successors arrive one by one. | no |
+| Bitmap records | [Built later](bitmap-records.md); twice as slow. | no |
 | Reused buffers | Not measured alone. A call with one key takes 2 to 4 µs, and 6 µs with a new stepper (busy). | yes |
 
 Pruning parking successors belongs to the move generator. It took the step of

@@ -59,6 +59,33 @@ series, so the last rows are flattered: the 3/4 share above came from here and g
 The last one deserves an alternating test. It was left out because a task's successors are sent when it
 ends, and the effect of that on a cluster is not measured.
 
+## After the faster kernels
+
+At db94095, three rounds of all settings on the idle machine, whose speed rose by 15% during them. Each entry is
+the median, with the peak memory in MiB:
+
+| setting | `sliding-step-2g`, s | `sliding-piece-2g`, s | `parking-slide-2g`, s |
+| --- | --- | --- | --- |
+| defaults | 5.90 (573) | 7.56 (924) | 6.08 (1,224) |
+| tasks of at most 8 M keys | 6.02 (646) | 7.47 (1,054) | 5.80 (1,310) |
+| tasks of at least 100,000 keys | 5.80 (583) | 7.35 (964) | 5.82 (1,225) |
+| blocks of 24 Ki words, not 48 Ki | 5.53 (574) | 7.35 (979) | 5.73 (1,203) |
+| blocks of 96 Ki words | 5.86 (575) | 7.17 (907) | 5.69 (1,267) |
+| filters of twice the size | 5.43 (578) | 7.20 (919) | 5.79 (1,228) |
+| 64 Ki cross-block successors per sort, not 256 Ki | 5.58 (553) | 7.17 (800) | 5.62 (1,035) |
+
+The times follow the order of the runs, so no setting differs beyond the noise, and large tasks were a wrong
+guess: they only cost memory. Smaller sorts save up to 15% of it. They also make more runs, which a cluster
+pays for, so 09d3f53 takes 128 Ki.
+
+- Planning takes the event thread about 0.2 s per job, 3% of it. Reading a load profile's samples in a loop of
+  their own saves 20 to 40 ms (eb523a1). A branch-free sort of the samples, and scanning a candidate run's index
+  instead of searching it, save nothing.
+- clang 19 is now between 3% slower and 3% faster than g++ 12, by workload, so the build keeps g++.
+- With 24 one-thread nodes, the profile of `sliding-step-2g` at af1c36a had the same shape as on one node. Reading
+  slices and planning blocks took about 1% of it, and the threads for the network and files 11%. So the cost per
+  range and per run was left alone.
+
 ## Memory limits
 
 No run exceeded `--memory` (one run each, 5e011d2):

@@ -20,7 +20,7 @@ namespace {
 
 constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
 
-// Input keys of a block. journal/block-table.md has the measurements of these sizes.
+// Input keys of a block. journal/block-filter.md has the measurements of these sizes.
 constexpr std::size_t kBlockWordCount = 48 << 10;
 constexpr std::size_t kMaxFilterWordCount = 32 << 10;
 // A small task clears only a small filter.

@@ -1,4 +1,4 @@
-// journal/block-table.md compares this with an exact table and with other probes.
+// journal/block-filter.md compares this with an exact table and with other probes.
 
 #include "search/duplicate_filter.h"
 
