@@ -78,7 +78,7 @@ The generator became 0 to 5% faster too, as it keeps more of the cache. From af1
 | `parking-slide-70m` | 42.6 to 39.8 | 56.8 to 50.4 |
 | `untuned-sliding-locked`, two words | 102 to 61 | 137 to 101 |
 
-**The goal of 1.5 is missed wherever the generator did not remove successors**: one-word keys gain 7 to 27%.
+**One-word keys miss the goal of 1.5** unless the generator omits successors: they gain 7 to 27%.
 Forced to two and four words (`--word-bits 40`, `20`), a search of `sliding-slide-30m` takes 1.3 and 2.1 times as
 long as with one word.
 

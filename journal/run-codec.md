@@ -34,8 +34,8 @@ Two-word keys take 5 to 9 bytes, because the hash in their prefix shuffles the l
 ## Stalls of the decoder
 
 A fifth of the decoder's samples were on the first load from each chunk, which comes from main memory. It now
-prefetches the next chunk, decodes 16 values per iteration, and computes prefix sums with constant shuffles
-(d820ffc). Together, not measured apart, that took it from 11.7 to 7.4 with AVX-512 and from 7.9 to 6.7 with
+prefetches the next chunk, decodes 16 values per iteration, and computes prefix sums with constant shuffles,
+and two depths share a buffer (d820ffc). Together, not measured apart, that took it from 11.7 to 7.4 with AVX-512 and from 7.9 to 6.7 with
 AVX2, where the move generator of af1c36a is 100. Two-word keys are accumulated in vector registers (c31cc42),
 which was measured only together with their filter: 16% of the step with AVX-512, and 4% with AVX2.
 
