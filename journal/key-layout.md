@@ -56,5 +56,9 @@ almost every key its own random prefix.
 | `untuned-sliding-locked` | 4.39 / 0.51 | 3.01 / 0.51 | 3.01 / 0.51 |
 | `untuned-sliding-14x14` | 9.11 / 3.93 | 3.78 / 1.79 | 4.60 / 2.96 |
 
+On `untuned-sliding-14x14` at 3c2f84c, a search takes ×0.84 without the hash, ×0.86 if its two freely sliding
+4×5 pieces follow the next three classes, and ×0.77 with both. Three other wide designs gain nothing
+without the hash. Neither is kept: the order needs hindsight, and the hash protects the load balance.
+
 Not tried: a Lehmer code for tiles. It would make their low bits dense, but a move would change every
 later field.

@@ -9,6 +9,8 @@ and approximates an idle core. "Median" was taken beside other heavy work and is
 A ratio is the median of 14 alternating pairs of runs; under 5% is noise. The machine exposes no
 performance counters.
 
+The sections up to "Targets" describe the first version (af1c36a). [The second](#second-version) follows.
+
 ## Roofline
 
 Measured cost per 512-bit operation, in cycles: logic 0.27, shift or popcount 0.5, store 1.1 (aligned
@@ -81,7 +83,7 @@ probably slower than it was with bitboards; I have no such design that is large 
 These were taken together at 2.4 GHz. Creating the encoding and a generator takes 20 µs for Huarong Dao
 or a 6×6 lot, and 0.3 ms for the 32×32 design.
 
-## Untuned designs
+## Untuned designs, first version
 
 Ten are random tilings, accepted by position count only, and the 32×32 one is a grid of corridors.
 The figures are whole searches with `search_benchmark` at d3f4aad, three runs each, on a machine whose
@@ -112,3 +114,95 @@ in the top bits, so 23% of its successors leave their block.
 
 With `--word-bits`, `sliding-step-100m` gave the right histogram with keys of 2, 4 and 8 words, and
 `parking-slide-70m` with 4.
+
+## Second version
+
+**Problem.** The sliding targets were missed, most of all with AVX2. Callgrind counted 600 AVX2
+instructions per position, 110 per successor: every loop over a shape's cells, a list's fields or a row's
+columns had a run-time count, and Highway 1.0 needs about 16 instructions for a 64-bit popcount.
+
+**Method.** Both versions are loaded into one process and alternate every 30,000 keys on a sample of
+200,000 real keys, with no successor omitted. A figure is the median ratio of those pairs. It repeats
+within 5% on the busy machine, where separate processes differed by 50%.
+
+| speedup over af1c36a at 449ec8a | AVX-512 | AVX2 |
+| --- | ---: | ---: |
+| `sliding-step-40g` (230 AVX2 instructions per position) | 1.67 | 2.12 |
+| `sliding-step-2g` | 1.66 | 2.13 |
+| `sliding-piece-2g` (286 instructions) | 1.63 | 1.92 |
+| `sliding-slide-30m` | 1.43 | 1.64 |
+| `tiles-2x7-44g` | 1.48 | 1.59 |
+| `untuned-sliding-wide-key` | 2.19 | 2.48 |
+| `untuned-sliding-10x10` | 1.48 | 1.77 |
+| `untuned-sliding-14x14` | 1.37 | 1.37 |
+| `untuned-sliding-32x32` (scalar) | 1.82 | 1.85 |
+| `parking-slide-2g` | 1.00 | 1.10 |
+
+The aim was 1.5 for sliding designs. With AVX-512 it is **missed in the `slide` metric**, and on boards of
+several words.
+
+| change | its own speedup | verdict |
+| --- | --- | --- |
+| One rewrite, not measured apart: compile-time counts, a move as one set of two anchors, edges for `step`, a flood fill that advances by one anchor per row, constant classes, a 7-instruction popcount, one permutation for all columns (aabf1a5) | 1.24 to 1.57 with AVX-512, 1.54 to 1.98 with AVX2 | kept |
+| List the nonempty vectors of a sparse class before compacting them | 1.00 to 1.08 | kept |
+| Batches of 1,024 keys, not 512 | 1.02 to 1.09 | kept; 256 gave 0.90 to 0.98, and 2,048 no more |
+| Two boards of state instead of three or four, and `slide` as a flood fill within the piece's row and column | 0.94 to 1.05 | kept: one iterator fewer |
+| Two-word keys: carry both words, and hash them in vector code | 1.55 on `untuned-sliding-wide-key` | kept |
+| Factored offsets as differences that one load broadcasts (61e2e02) | 1.03 to 1.16 on boards of several words | kept |
+| A piece's column by one variable shift, and fixed loops for three entered cells (3c2f84c) | 0.99 to 1.07 under `slide` | kept |
+| Over 256 cells: one piece of the whole batch per pass, without branches (61e2e02) | 1.65; 2.0 once a queue entry was two words instead of two packed halves | kept |
+
+The price is compile time: `board_generator.cc` takes 70 to 110 s instead of 40 s on the busy machine, and
+about five minutes with the sanitizers.
+
+Considered and not built:
+
+- **Work once per run of keys that share all classes but the last.** I expected runs of 8 to 10 keys.
+  They have 1.9 to 5.3, so the work per run would cost about what it saves. The three or four top classes,
+  however, are constant in most batches, which the decoder now uses.
+- **32-bit lanes.** The three largest designs have 35 or 36 cells.
+- **Byte coordinates and pairwise rectangle tests for large pieces.** It needs a rank list for every
+  class, which takes the 14×14 design from two key words to four, and it has no flood fill.
+
+Wrong guesses: skipping the empty vectors of the top classes should have halved their compaction, but a
+short pass costs mostly its mispredicted exit. And I expected small batches to win by staying in the L1
+cache, whereas the fixed cost per pass decides. The first version's reason against edges was half right:
+only a rank list needs to know which end the piece is on.
+
+**Roofline.** With the costs above, 8 positions of `sliding-step-40g` need about 48 compress-stores, 39
+other stores and 32 `pext` or `pdep`: 18 cycles per position, or 6 ns. The first version's 20.5 ns on an
+idle core, divided by 1.67, is 12 ns. So the bound fell as well, and the generator is again at half of it.
+Compaction and expansion are half of the time.
+
+## Untuned designs
+
+Five more random tilings were accepted by position count only: 6×7, 7×6, 9×9, 12×12 and 20×20. The
+20×20 one was the worst, at 9 times the usual cost, and led to aa576fb, so it is no longer untuned.
+
+These are whole searches with `search_benchmark` on a Zen 3 machine (AVX2), ten at a time, three
+alternating runs, with the depth step's changes of the same period. Every histogram equals the reference
+solver's. The last column is the median time per legal move over that of `sliding-step-100m` (11.4 ns).
+
+| workload | metric | legal moves | af1c36a, M/s | 449ec8a, M/s | ratio |
+| --- | --- | ---: | --- | --- | ---: |
+| `sliding-step-100m` | step | 5.0 | 9.7 to 10.1 | 17.2 to 18.9 | 1 |
+| `sliding-skewed` | step | 5.9 | 7.4 to 9.2 | 15.5 to 17.3 | 0.9 |
+| `sliding-piece-150m` | piece | 4.9 | 9.3 to 9.6 | 12.8 to 13.6 | 1.4 |
+| `sliding-slide-30m` | slide | 5.1 | 6.8 to 9.2 | 10.1 to 12.1 | 1.5 |
+| `untuned-sliding-6x7` (new) | piece | 5.5 | 8.4 to 9.4 | 12.0 to 12.4 | 1.3 |
+| `untuned-sliding-7x6` (new) | slide | 6.0 | 8.1 to 8.6 | 10.8 to 11.6 | 1.3 |
+| `untuned-sliding-9x9` (new) | step | 7.5 | 3.2 to 3.5 | 4.3 to 6.7 | 2.2 |
+| `untuned-sliding-12x12` (new) | piece | 8.7 | 1.6 to 1.8 | 2.1 to 2.9 | **3.7** |
+| `untuned-sliding-20x20` | step | 15.1 | 0.7 to 0.8 | 1.8 to 1.9 | 3.0 |
+| `untuned-sliding-many-classes` | piece | 5.2 | 8.9 to 10.6 | 10.6 to 15.0 | 1.1 |
+| `untuned-sliding-ten-empty` | piece | 20.7 | 4.4 to 4.6 | 4.1 to 5.4 | 0.8 |
+| `untuned-sliding-one-empty` | step | 2.9 | 5.9 to 7.7 | 9.0 to 11.3 | 2.8 |
+| `untuned-sliding-locked` | slide | 3.8 | 5.2 to 6.0 | 7.0 to 8.4 | 3.0 |
+| `untuned-sliding-wide-key` | step | 3.8 | 6.4 to 6.9 | 11.1 to 12.3 | 2.1 |
+| `untuned-sliding-10x10` | step | 4.5 | 3.4 to 4.3 | 5.4 to 5.9 | **3.5** |
+| `untuned-sliding-14x14` | slide | 10.4 | 1.1 to 1.3 | 1.3 to 1.6 | **5.6** |
+| `untuned-sliding-32x32` | step | 8.0 | 3.4 to 4.9 | 9.4 to 11.0 | 1.0 |
+
+**Boards of 65 to 256 cells with two-word keys miss the limit of 3.** They became faster, but the design
+that they are compared with gained more. Each vector pass costs in proportion to the board's words, and so
+does the depth step with the key's. [Key layout](key-layout.md) has what another order would gain.
