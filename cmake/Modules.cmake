@@ -31,6 +31,10 @@ function(neroli_add_module name)
     list(APPEND module_DEPENDS protobuf::libprotobuf-lite)
   endforeach()
 
+  # The tests of these modules compute little, and -O0 halves their compile time with a sanitizer.
+  if(name MATCHES "^(api|net|node|render|storage|web)$")
+    add_compile_options($<$<CONFIG:Sanitize>:-O0>)
+  endif()
   add_library(neroli_${name} STATIC ${sources} ${module_GENERATED_SOURCES})
   if(module_GENERATED_SOURCES)
     add_custom_target(${name}_generated_sources DEPENDS ${module_GENERATED_SOURCES})

@@ -61,6 +61,12 @@ clone test takes its object files from ccache (8 s instead of a 24 CPU-minute bu
 the modules that it includes, and the sanitizer presets build only the test executables. The last two
 were not timed separately.
 
+At af1c36a the whole CI took 8,300 s of CPU with an empty compiler cache: 2,440 for the tests, 2,310 for
+the lint, 2,170 for ASan, 800 for TSan and 570 for the fuzzers. The next 10,000 lines would have taken it past
+70 minutes on two cores, so two more cuts followed the change to fmt and spdlog. Six clang-tidy checks of about
+0.3 s per file each were removed. The sanitizer presets compile the modules whose tests compute little with
+`-O0`, which took one file from 13.0 to 6.0 s. Neither cut was timed by itself on the whole tree.
+
 ## A fresh root file system
 
 Both README commands ran in a `debootstrap --variant=minbase` tree as a user with sudo. The page test
