@@ -90,7 +90,7 @@ void Claims::read_from_majority(const std::shared_ptr<Operation>& operation) {
 void Claims::answer_claim(const std::string& payload,
                           const std::function<void(std::string)>& reply) {
   Replica& replica = context_.replica;
-  if (!replica.is_ready()) return reply({});
+  if (!replica.is_ready() || !membership_.is_coordinator()) return reply({});
   std::vector<Record> new_records;
   std::vector<JobId> known_ids;
   try {

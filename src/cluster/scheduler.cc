@@ -83,7 +83,8 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
       if (submission_time) found->second.submission_time = submission_time;
       return;
     }
-    jobs_.emplace(id, DrivenJob{assignment->record, submission_time, std::nullopt});
+    jobs_.emplace(id, DrivenJob{assignment->record, submission_time, std::nullopt, {}, {}});
+    if (is_full_mesh(context_.environment)) commit_submission(assignment->record);
     queue_.insert({assignment->record->submitted_at_us, id});
     return schedule_starts();
   }
@@ -192,7 +193,7 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
   const std::optional<JobId> id = parse_job_id(job_id);
   if (!id || running_ids_.erase(*id) == 0) return;
   cluster_lock_.release_lock(*id);
-  const DrivenJob& job = jobs_.at(*id);
+  DrivenJob& job = jobs_.at(*id);
   stored::JobRecord fields = parse_fields(*job.record);
   set_outcome(fields);
   const Clock& clock = *context_.environment.clock;
@@ -204,9 +205,44 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
   if (queue_.empty() && running_ids_.size() <= cluster_lock_.get_request_count()) {
     has_backlog_ = false;
   }
-  commit_record(encode_record(std::move(fields), state),
-                has_backlog_ ? kOutcomeBatchDelay : Duration::zero());
+  const Record outcome = encode_record(std::move(fields), state);
+  if (!is_full_mesh(context_.environment)) {
+    // On a grid, the outcome of a small job shares one write with its submission.
+    commit_outcome(outcome, job.record);
+  } else if (job.committed_record) {
+    commit_outcome(outcome, job.committed_record);
+  } else {
+    job.pending_outcome = outcome;
+  }
   schedule_starts();
+}
+
+// The outcome of a submission that only a minority holds could replace the complete record of
+// another submission of the job, so it is not stored before this commit.
+void Scheduler::commit_submission(const Record& record) {
+  replicator_.write_records({record}, {}, [this, record](const auto& committed) {
+    const auto found = jobs_.find(record->id);
+    if (found == jobs_.end() || found->second.record != record) return;
+    if (!committed) {
+      context_.timers.run_after(kCommitRetryDelay, [this, record] { commit_submission(record); });
+      return;
+    }
+    DrivenJob& job = found->second;
+    job.committed_record = committed->front();
+    if (job.pending_outcome) commit_outcome(job.pending_outcome, job.committed_record);
+  });
+}
+
+void Scheduler::commit_outcome(const Record& outcome, const Record& committed_record) {
+  const Duration max_delay = has_backlog_ ? kOutcomeBatchDelay : Duration::zero();
+  if (outcome->submitted_at_us == committed_record->submitted_at_us) {
+    return commit_record(outcome, max_delay);
+  }
+  // Another submission of the job was committed: keep its result, or else its submission time.
+  if (committed_record->version.state >= RecordState::kComplete) return;
+  stored::JobRecord fields = parse_fields(*outcome);
+  fields.set_submitted_at_us(committed_record->submitted_at_us);
+  commit_record(encode_record(std::move(fields), outcome->version.state), max_delay);
 }
 
 void Scheduler::commit_record(const Record& record, Duration max_delay) {

@@ -47,6 +47,8 @@ class Scheduler final : public SearchHost {
     Record record;
     std::optional<TimePoint> submission_time;
     std::optional<NodeId> lost_driver_id;
+    Record committed_record;  // What the commit of `record` has returned; null until then.
+    Record pending_outcome;   // Waits for `committed_record`.
   };
 
   void handle_request(NodeId origin, const std::string& payload,
@@ -56,6 +58,8 @@ class Scheduler final : public SearchHost {
   void start_searches();
   void finish_search(const std::string& job_id, RecordState state,
                      const std::function<void(stored::JobRecord&)>& set_outcome);
+  void commit_submission(const Record& record);
+  void commit_outcome(const Record& outcome, const Record& committed_record);
   void commit_record(const Record& record, Duration max_delay);
 
   RecordContext context_;

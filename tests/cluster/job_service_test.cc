@@ -86,6 +86,33 @@ TEST(JobServiceTest, ResubmissionToALaggingNodeKeepsTheJobWithOrWithoutACoordina
   }
 }
 
+TEST(JobServiceTest, RefusedSubmissionDoesNotReplaceTheRecordOfACompleteJob) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    TestCluster cluster(5, seed);
+    const NodeId coordinator_id = cluster.get_coordinator_id();
+    const NodeId minority_id = (coordinator_id + 1) % 5;
+    const NodeId majority_id = (coordinator_id + 2) % 5;
+    const JobSubmission submission{"name", "small", "key", {}};
+    cluster.simulator.get_network().partition_nodes({coordinator_id, minority_id},
+                                                    LinkState::kReset);
+    // The delay varies whether the coordinator has stepped down.
+    cluster.simulator.run_for(seed % 6 * 200ms);
+    EXPECT_EQ(get_error(cluster.submit_jobs(minority_id, {submission})),
+              ServiceErrorCode::kUnavailable);
+    const std::string id = get_value(cluster.submit_jobs(majority_id, {submission})).at(0).id;
+    const Job reported = get_value(cluster.get_job(majority_id, id, 10s));
+    ASSERT_EQ(reported.state, JobState::kComplete);
+
+    cluster.simulator.get_network().heal_links();
+    cluster.simulator.run_for(10s);
+    for (NodeId node = 0; node < 5; ++node) {
+      const Job job = get_value(cluster.get_job(node, id));
+      EXPECT_EQ(job.submitted_at, reported.submitted_at) << "seed=" << seed << " node=" << node;
+      EXPECT_EQ(job.elapsed_seconds, reported.elapsed_seconds) << "seed=" << seed;
+    }
+  }
+}
+
 TEST(JobServiceTest, ReportsUnknownAndMalformedIdsWithoutWaiting) {
   TestCluster cluster(3);
   const Duration start_time = cluster.simulator.get_time();
