@@ -9,6 +9,8 @@ The engine and the reference solver share the parser, so their agreement does no
 Python solver was written from the definition of the format alone, with its own classes of identical
 pieces, goals and canonical solution. It drew boards of up to 32 × 32 cells with every key of the format.
 All six fields were equal on 2,927 puzzles (2.2 million positions; 484 with a solution of at least one move).
+After the later changes to the kernels, they were equal on those and on 2,202 new ones. Twelve drawn puzzles of 2 to 12
+million positions equalled the reference on 1, 5 and 9 nodes, the last with 64 MiB each.
 
 The eight examples were saved again in 224 ways (line endings, encodings, separators, extra rows). None was
 misread, and every rejection named its cause.
@@ -23,6 +25,14 @@ misread, and every rejection named its cause.
 | `render` found a bad output directory only after the search. | It creates the directory first. |
 | A pack of 100,000 rows showed nothing for 110 s, because the queue takes 50,000 jobs. | Progress during the submission |
 | A rolling restart cannot cross a change of the wire protocol: the first new node never becomes healthy. | `cluster restart` then restarts all nodes. Three nodes of af1c36a with 60,020 jobs were upgraded in 1.3 s, and listed the same table afterwards. |
+| `--memory 128MiB` reached 374 MB and failed a puzzle of a million positions with 2,044 moves each; 255 distinct tiles reached 260 MB. | Tasks are sized by their measured output (f5d6da2): 117 MB and 58 MB. |
+
+## Upgrading during a search
+
+The move generators were rewritten while `kKeyEncodingVersion` stayed 5, and no test would have noticed a
+changed key. The keys of af1c36a and of 0.2.0 were compared along a random walk of 30 moves in each of 6,154
+puzzles, and were equal. `sliding-step-2g` and `parking-slide-2g` were upgraded halfway on three nodes, resumed
+from the old checkpoints and gave the expected results. A test now fixes six start keys.
 
 ## Libraries
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <map>
 #include <set>
 #include <string>
 
@@ -23,6 +24,22 @@ TEST(PositionSpaceTest, FitsEachLargeWorkloadInOneWord) {
         "sliding-skewed", "sliding-slide-30m", "sliding-step-100m", "sliding-step-2g",
         "sliding-step-40g", "tiles-2x7-44g"}) {
     EXPECT_EQ(create_position_space(read_workload(name))->get_key_word_count(), 1) << name;
+  }
+}
+
+// A checkpoint survives an upgrade unless kKeyEncodingVersion changes, so its keys must too.
+TEST(PositionSpaceTest, KeepsTheKeysOfItsEncodingVersion) {
+  static_assert(kKeyEncodingVersion == 5, "record the keys of the new version");
+  const std::map<std::string, Key> expected_keys{
+      {"parking-slide-2g", {0x16e11a85569c257}},
+      {"sliding-step-40g", {0x156e306b4d73ac}},
+      {"tiles-2x7-44g", {0x123456789abcd}},
+      {"untuned-sliding-32x32", {0x1d0c}},
+      {"untuned-sliding-many-classes", {0x60cd454ef8e}},
+      {"untuned-sliding-wide-key", {0x1f7ef, 0x3a0f008b70011c1}},
+  };
+  for (const auto& [name, expected_key] : expected_keys) {
+    EXPECT_EQ(create_position_space(read_workload(name))->get_start_key(), expected_key) << name;
   }
 }
 
