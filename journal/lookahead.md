@@ -54,6 +54,13 @@ on 64 machines; it was not measured on 600.
 `split_run` now copies the chunks that keep one owner, because the second pass splits all early output. That
 was not measured by itself.
 
+## Memory
+
+The first condition was "the run store is not over its limit". A spilling node falls below its limit at times,
+and a completion task then read millions of late candidates at once: `parking-slide-2g` peaked at 86 MiB with
+`--memory 64MiB`. The promise check found that. The lookahead now needs a store without spilled runs that is
+half free.
+
 ## What remains
 
 At the widest depth of `sliding-step-40g` a member worked for 155 ms of a 250 ms round. A lead of several

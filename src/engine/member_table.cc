@@ -116,10 +116,11 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
 
 MemberTable::RoundPlan MemberTable::plan_lookahead() {
   const NodeResources& node = context_->node;
-  // Accepted keys prove that a next round exists.
+  // Accepted keys prove that a next round exists. A completion task reads all late candidates of
+  // its intervals at once, so they must fit in memory.
   const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
   if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
-      state_.action() != wire::ROUND_ACTION_STEP || node.run_store->is_over_limit()) {
+      state_.action() != wire::ROUND_ACTION_STEP || !node.run_store->is_mostly_free()) {
     return {};
   }
   const std::shared_ptr<RoundInput> input = create_round_input(/*is_recount=*/false);

@@ -145,6 +145,11 @@ std::shared_ptr<StoredRun> RunStore::add_run(Run run) {
   return std::make_shared<StoredRun>(std::move(run), used_bytes_);
 }
 
+bool RunStore::is_mostly_free() {
+  const std::scoped_lock lock(mutex_);
+  return spill_file_.expired() && *used_bytes_ < byte_limit_ / 2;
+}
+
 std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
   if (!is_over_limit()) return 0;
   if (*used_bytes_ > hard_byte_limit_) {

@@ -71,6 +71,8 @@ class RunStore {
 
   std::shared_ptr<StoredRun> add_run(Run run);
   [[nodiscard]] bool is_over_limit() const { return *used_bytes_ > byte_limit_; }
+  // Returns true if no run is spilled, and the runs take less than half of the limit.
+  [[nodiscard]] bool is_mostly_free();
 
   // Moves the payload of `run` to disk if the store is over its limit. Returns the bytes written.
   // Blocks, and throws StorageError, also past the hard limit. Only one thread may call it for a

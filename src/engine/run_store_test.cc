@@ -36,6 +36,14 @@ TEST_F(RunStoreTest, SpilledRunKeepsItsKeysAndFreesDiskWhenReleased) {
   EXPECT_EQ(test_store.disk.get_used_bytes(), 0);
 }
 
+TEST_F(RunStoreTest, IsNotMostlyFreeWhileRunIsSpilled) {
+  EXPECT_FALSE(store.is_mostly_free());
+  store.spill_if_over_limit(*run);
+  EXPECT_FALSE(store.is_mostly_free());
+  run = nullptr;
+  EXPECT_TRUE(store.is_mostly_free());
+}
+
 TEST_F(RunStoreTest, RefusesToSpillPastHardLimit) {
   RunStore strict_store(*test_store.file_system, 1000, 10'000);
   const std::shared_ptr<StoredRun> large_run = strict_store.add_run(*run->load_run());
