@@ -180,16 +180,26 @@ def check_search_count(history: History) -> Iterator[Violation]:
 
 
 def find_contested_ids(history: History) -> set[str]:
-    """Returns the jobs whose `submitted_at` may change: two submissions overlapped, with faults."""
-    submit_starts: dict[str, list[float]] = collections.defaultdict(list)
+    """Returns the jobs whose `submitted_at` may change, by the limits of docs/guarantees.md."""
+    submit_requests: dict[str, list[Record]] = collections.defaultdict(list)
     for request in history.requests:
         if request["operation"] == "submit" and not history.is_fault_free:
-            submit_starts[request["name"]].append(request["start"])
-    return {
-        job_id
-        for job_id, (first, *_) in history.observations.items()
-        if sum(start < first.request["end"] for start in submit_starts[first.job["name"]]) > 1
-    }
+            submit_requests[request["name"]].append(request)
+    contested_ids = set()
+    for job_id, observations in history.observations.items():
+        first = observations[0]
+        requests = submit_requests[first.job["name"]]
+        if len(requests) < 2:
+            continue
+        # Only a submission that can reuse a stored result may change a complete job.
+        deadline = math.inf
+        if history.submissions[first.job["name"]]["force"]:
+            ends = (item.request["end"] for item in observations if item.job["state"] == "complete")
+            deadline = next(ends, math.inf)
+        is_refused = any(item["status"] != 202 and item["start"] < deadline for item in requests)
+        if is_refused or sum(item["start"] < first.request["end"] for item in requests) > 1:
+            contested_ids.add(job_id)
+    return contested_ids
 
 
 def check_submission_times(history: History) -> Iterator[Violation]:

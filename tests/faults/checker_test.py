@@ -51,8 +51,9 @@ def create_request(operation, start, status, job=None, **fields):
     }
 
 
-def create_submission(name, max_positions=0):
-    return {"type": "submission", "name": name, "puzzle": "row", "max_positions": max_positions}
+def create_submission(name, max_positions=0, force=True):
+    options = {"max_positions": max_positions, "force": force}
+    return {"type": "submission", "name": name, "puzzle": "row", **options}
 
 
 def create_base_records():
@@ -187,13 +188,22 @@ class CheckerTest(unittest.TestCase):
                 record = {"type": "search_count", "count": count}
                 self.assert_violations([FAULT_FREE_HEADER, record], *expected)
 
-    def test_accepts_changed_submission_time_only_after_fault_and_overlapping_submissions(self):
-        changed = create_request("get", 20, 200, create_job("running", submitted_at=LATE_TIME))
-        overlapping = create_request("submit", 10.5, None)
-        self.assert_violations([changed, overlapping])
-        for records in ([], [create_request("submit", 12, None)], [overlapping, FAULT_FREE_HEADER]):
+    def test_accepts_changed_submission_time_only_within_the_documented_limits(self):
+        changed = create_request("get", 70, 200, create_job("complete", submitted_at=LATE_TIME))
+        overlapping = create_request("submit", 10.5, 202, create_job("running"))
+        refused_after_completion = create_request("submit", 60, 503)
+        for records, is_valid in (
+            ([], False),
+            ([overlapping], True),
+            ([overlapping, FAULT_FREE_HEADER], False),
+            ([create_request("submit", 20, 202, create_job("running"))], False),
+            ([create_request("submit", 20, 503)], True),
+            ([refused_after_completion], False),
+            ([refused_after_completion, create_submission("a", force=False)], True),
+        ):
             with self.subTest(records=records):
-                self.assert_violations([changed, *records], Promise.IDEMPOTENCY)
+                expected = [] if is_valid else [Promise.IDEMPOTENCY]
+                self.assert_violations([changed, *records], *expected)
 
     def test_rejects_list_that_is_not_newest_first(self):
         jobs = [create_job("complete", "b", submitted_at=LATE_TIME), create_job("complete")]
