@@ -106,4 +106,4 @@ When 299 of 600 nodes vanish in the simulator, one node dials up to 400 peers ou
 
 The history checker saw `submitted_at` of a complete job change after a partition. A node of the minority had its claim answered by the old coordinator, answered 503, but searched the job and stored a complete record, whose higher digest won after the heal. Now a node answers claims only while it coordinates, and in a full mesh a driver stores no outcome before it has committed the submission. `RefusedSubmissionDoesNotReplaceTheRecordOfACompleteJob` failed for 10 of its 24 seeds before the change. Each driver of a pack now offers its submitted records once more; that cost was not measured. Three cases remain, while a cut-off coordinator has not stepped down or when the partition follows the claim: on a grid, where the same rule would double a small job's rounds; a reused result, which is complete from its first write; and a job that is unfinished at the heal, where the digest decides between two submitted records.
 
-Of simulator seeds 1 to 3,000 on that change, 2417 fails in the engine: after a lost parcel, every attempt of a `hardest_start` job reads 15 of 16 keys at depth 0 and resumes from a checkpoint again, so the job never ends. It is not fixed.
+Of simulator seeds 1 to 3,000 on that change, 2417 fails in the engine: after a lost parcel, every attempt of a `hardest_start` job reads 15 of 16 keys at depth 0 and resumes from a checkpoint again, so the job never ended. No step reads the goal runs, so the loss had entered every later checkpoint. Each round now verifies their digests too.

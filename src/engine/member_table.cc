@@ -99,6 +99,10 @@ MemberTable::RoundPlan MemberTable::plan_round() {
 void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
                             const std::vector<PrefixInterval>& intervals) {
   plan_shards(plan, runs, intervals);
+  // No step reads the goal runs, so a missing one would otherwise enter every later checkpoint.
+  for (const auto& run : runs[kGoalRole]) {
+    add_digest(*report_.mutable_read_digests(), kGoalRole, run->get_digest());
+  }
 
   const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, kept_intervals_);
   plan_migration(plan, runs[kPreviousRole], kOlderRole, lost_intervals);

@@ -76,9 +76,7 @@ void end_exhausted_search(wire::SearchState& state, const AttemptContext& contex
 // Returns false if the depth was empty.
 bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
                     const AttemptContext& context) {
-  for (const RunRole role : {kOlderRole, kPreviousRole, kAcceptedRole, kCandidateRole}) {
-    verify_digest(state, summary, role);
-  }
+  for (const RunRole role : kRunRoles) verify_digest(state, summary, role);
   SumList digests = summary.written_digests();
   add_digest(digests, kOlderRole, get_digest(state.expected_digests(), kPreviousRole));
   add_digest(digests, kPreviousRole, get_digest(state.expected_digests(), kAcceptedRole));
