@@ -15,7 +15,7 @@ using ::testing::Ge;
 using ::testing::Le;
 
 constexpr std::uint64_t kKeyCount = 200'000;
-constexpr double kShareTolerance = kWholeShare / 16.0;
+constexpr double kShareTolerance = kWholeShare / 20.0;
 constexpr SearchTuning kTuning = [] {
   SearchTuning tuning;
   tuning.imbalance_tolerance_percent = 10;
