@@ -65,3 +65,8 @@ half free.
 
 At the widest depth of `sliding-step-40g` a member worked for 155 ms of a 250 ms round. A lead of several
 depths would absorb a whole slow period, but late candidates would then need a pass per depth of lead.
+
+With the later kernels I predicted 13 to 15 s for `sliding-step-40g` on 600 machines, and measured 13.3 to 14.4 s.
+For `tiles-2x7-44g` I predicted 14 to 17 s and measured 24.7 to 26.5 s, no better than before. I had scaled the
+sliding design's gain, but tiles omit no successors: 0.71 per position cross the network, 6.5 bytes with relays and
+checkpoints. Omitting the back move and cheaper checkpoints are the things to try there.

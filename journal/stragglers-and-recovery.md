@@ -61,3 +61,8 @@ Without checkpoints, `sliding-step-2g` on 64 machines took 7.2 to 7.4 s, against
 530 ms. On 9 local nodes, one loss repeated 12% once the kernels were faster. The lookahead also moves a
 member's report before the end of its write, so a checkpoint was confirmed a round later, and the driver requested
 the next only a round after that. It now requests it in the confirming round: 7.7 to 10.2% in three runs.
+
+That frequency is expensive where bytes are: checkpoints are 10 to 13% of a run on 9 local nodes, but 29% on 9
+tunnelled machines. The two limits, 15% of cost and 10% of repetition, conflict there. An interval chosen from the
+measured cost of a checkpoint would prefer speed; it is not built. For `parking-slide-2g`, whose widest depth is
+7.5% of the positions, one loss repeats 17 to 26%; it was 15 to 16% before these changes.
