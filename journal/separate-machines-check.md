@@ -8,6 +8,25 @@ what was not synced.
 | --- | --- | --- | --- | --- | --- | --- |
 | 5bbccee | 4107 | power loss on one node (twice) and on all; 4 nodes cut off; a one-way cut; one broken link; a pause; 4 disks wiped | 9,498 | 1,407 | 6 | 0 |
 | c4c7403 | 9311 | the same kinds on other nodes, and a restart from a disk copy that was a minute old | 8,737 | 1,289 | 9 | 0 |
+| 441e21c | 42711 | plan A | 10,637 | 1,751 | 10 | 0 |
+| 441e21c | 42712 | plan B | 8,274 | 1,303 | 5 | `MEMORY_LIMIT`: 5 nodes used 71 to 80 MiB |
+| 04f6ea6 | 52711 | plan A | 9,555 | 1,573 | 10 | 0 |
+| 04f6ea6 | 52712 | plan B | 8,152 | 1,249 | 3 | 0; at most 56 MiB |
 
-Seed 9311 ran twice, because the first history was lost before it was checked. The nodes had ample
-memory, and no fault was aimed at spilling, the trace or a layout change; the local runs cover those.
+Seed 9311 ran twice, because the first history was lost before it was checked. In the first two runs, the
+nodes had ample memory, and no fault was aimed at spilling, the trace or a layout change.
+
+## The plans of release 0.2.0
+
+| plan | memory | large jobs | faults, in order |
+| --- | --- | --- | --- |
+| A | default | 40 to 200 million positions, one after another | power loss of a member in a layout change, of a member in a trace, and of the driver in a trace; power loss of 4 nodes, which return with old disks; a paused coordinator; 4 nodes cut off; a slow and lossy link; a node that cannot send; single links cut for 0.5 s and 4 s; power loss of all |
+| B | 64 MiB | `parking-slide-70m`; `parking-slide-2g` and `sliding-piece-2g`, which spill 4 to 8 GB each | power loss in a layout change and in a trace; a slow disk; power loss of 4 nodes, which return with empty disks; a node that cannot receive; a paused coordinator; power loss of all; silent power loss of one node, which returns empty |
+
+To hit a layout change or the trace, the victim polls the job's progress and kills its own process when the width
+passes 4 or the depth reaches the optimal move count. The power loss follows. All ten such kills met their condition.
+The four nodes lose their power one after another, so the later losses can hit a recovery.
+
+Each node's exit status, position files and peak RSS, sampled each second, were recorded too. No node crashed, and no
+file remained. [The local check](promise-check.md#the-check-of-release-020) explains the excess memory, which 59af78a fixed,
+and the counters that a power loss of all nodes sets back.
