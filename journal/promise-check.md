@@ -168,7 +168,7 @@ No run gave a wrong result or lost a job.
 | One lost node repeats 15 to 26% of `parking-slide-2g`. Its widest depth alone has 7.5% of the positions, and the newest whole checkpoint is two or three depths old. | 1002, 1303, 1402, 1502, 1602 | **Missed.** |
 | After a handover, each step of the trace waited for the stalled former driver, and the handover itself took 6 rounds of 4 s. | 1104 | Fixed; the same scenario fell from 43 s to 21 s, in single runs. |
 | With a kill every 5 s, a spilling job did not end in 300 s. On the loaded machine a depth took about as long as that interval, so few checkpoints completed. It also restarted at depth 0, 2 and 7 times, with one node down at a time: the driver does not ask live but excluded nodes for their shards. | 1404, 1604 | **Open**, and in `guarantees.md`. The command ended with the other seeds. |
-| 10 of 23 nodes lose 60% of their outgoing links for good. The job recovers 129 times in 600 s and never advances: the exclusions never cover all ten at once. | simulator, 703558 | **Open**, and in `guarantees.md`. It violates `LIVENESS` within the fault model. |
+| 10 of 23 nodes lose 60% of their outgoing links for good. The job recovers 129 times in 600 s and never advances: the exclusions never cover all ten at once. | simulator, 703558 | After this check: eight failures without progress exclude both ends of each failed link, and the seed ends after 282 s. Six hand-written partial cuts also ended without that change, so the seed is the test. |
 | After a run is removed from a frame, a job stays at one depth, with no recovery. That fault is outside the model. The cause is not known; the removed bytes may never return their credit. | simulator, 775906 | **Open.** |
 | After a power loss of all nodes, `recoveries` and `positions_expanded` omitted earlier work: 2 recoveries were reported where the logs show 7. | separate machines, 42712 | Documented. The counters are not synced. |
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMaxTimelineSize = 1000;
 constexpr std::size_t kLostPeerCountToResign = 3;
+constexpr std::uint32_t kFailureCountToExcludeBothEnds = 8;
 constexpr Duration kInviteInterval = std::chrono::seconds(1);
 constexpr Duration kCapacityRetryDelay = std::chrono::seconds(30);
 constexpr const char* kWaitingForTurn = "another large job is using the cluster";
@@ -364,6 +365,14 @@ void JobDriver::handle_failure(const wire::Failure& failure) {
     return;
   }
   exclusions_.record_failure(failure, environment_.clock->get_time());
+  // With many partly connected nodes, excluding one end of each link never removes all of them.
+  if (failure.cause() == wire::FAILURE_CAUSE_LINK &&
+      failed_attempt_count_ >= kFailureCountToExcludeBothEnds) {
+    record_probe("engine.exclude_both_ends");
+    exclusions_.record_failure(
+        create_failure(wire::FAILURE_CAUSE_LINK, failure.reporter_id(), failure.reporter_id(), ""),
+        environment_.clock->get_time());
+  }
   resign_if_faulty(failure);
   // A corrupt shard is removed when it is read, so a second failure means that all copies are bad.
   if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failed_attempt_count_ > 1) {
