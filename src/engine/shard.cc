@@ -6,12 +6,15 @@
 #include <utility>
 
 #include "base/crc32c.h"
+#include "base/deflate.h"
 #include "base/errors.h"
 #include "engine/key_set.h"
 #include "engine/message_codec.h"
 
 namespace neroli {
 namespace {
+
+constexpr std::size_t kMinCompressedRunSize = 4096;
 
 struct FileTrailer {
   std::uint32_t footer_size = 0;
@@ -69,8 +72,9 @@ void visit_shard_runs(const Shard& shard, const std::function<bool(const PrefixI
   }
   for (const wire::RunLocation& location : shard.footer.runs()) {
     if (!filter({location.first_prefix(), location.last_prefix()})) continue;
-    const std::string bytes =
+    std::string bytes =
         read_verified_bytes(*shard.file, location.offset(), location.size(), location.crc32c());
+    if (location.inflated_size() > 0) bytes = inflate_bytes(bytes, location.inflated_size());
     std::string_view input = bytes;
     visitor(kRunRoles.at(location.role()), parse_run(input));
   }
@@ -111,6 +115,29 @@ std::vector<KeyWord> find_shard_keys(const Shard& shard, std::span<const KeyWord
 ShardSerializer::ShardSerializer(std::shared_ptr<const Shard> shard)
     : shard_(std::move(shard)), footer_(shard_->footer) {}
 
+void ShardSerializer::append_run(const StoredRun& run, std::string& block) {
+  const std::size_t start = block.size();
+  serialize_run(*run.load_run(), block);
+  wire::RunLocation& location = *footer_.add_runs();
+  // The gaps between parking positions repeat, and shrink to a quarter. Most others do not repay
+  // the time.
+  if (const std::size_t size = block.size() - start;
+      is_compressible_ && size >= kMinCompressedRunSize) {
+    const std::string stream = deflate_bytes(std::string_view(block).substr(start));
+    is_compressible_ = stream.size() <= size * 2 / 3;
+    if (is_compressible_) {
+      location.set_inflated_size(size);
+      block.replace(start, size, stream);
+    }
+  }
+  location.set_role(role_);
+  location.set_first_prefix(run.get_bounds().first);
+  location.set_last_prefix(run.get_bounds().last);
+  location.set_offset(offset_ + start);
+  location.set_size(block.size() - start);
+  location.set_crc32c(compute_crc32c(std::string_view(block).substr(start)));
+}
+
 std::string ShardSerializer::read_block(std::size_t size) {
   std::string block;
   if (shard_->file) {
@@ -125,16 +152,7 @@ std::string ShardSerializer::read_block(std::size_t size) {
       run_index_ = 0;
       continue;
     }
-    const StoredRun& run = *shard_->runs[role_][run_index_++];
-    const std::size_t start = block.size();
-    serialize_run(*run.load_run(), block);
-    wire::RunLocation& location = *footer_.add_runs();
-    location.set_role(role_);
-    location.set_first_prefix(run.get_bounds().first);
-    location.set_last_prefix(run.get_bounds().last);
-    location.set_offset(offset_ + start);
-    location.set_size(block.size() - start);
-    location.set_crc32c(compute_crc32c(std::string_view(block).substr(start)));
+    append_run(*shard_->runs[role_][run_index_++], block);
   }
   if (role_ == kRunRoles.size()) {
     const std::string footer = footer_.SerializeAsString();

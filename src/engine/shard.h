@@ -12,7 +12,7 @@
 
 namespace neroli {
 
-inline constexpr std::uint32_t kShardFormatVersion = 1;
+inline constexpr std::uint32_t kShardFormatVersion = 2;
 
 // One member's part of a checkpoint or of a retained depth. Immutable. Its runs are in `runs` until
 // it is written, and then in `file`: the serialized runs, the footer, its size and its CRC32C.
@@ -49,11 +49,15 @@ class ShardSerializer {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
+  // Appends `run` to `block`, and its location to the footer.
+  void append_run(const StoredRun& run, std::string& block);
+
   std::shared_ptr<const Shard> shard_;
   wire::ShardFooter footer_;
   std::size_t role_ = 0;
   std::size_t run_index_ = 0;
   std::uint64_t offset_ = 0;
+  bool is_compressible_ = true;  // No run has failed to shrink by a third.
   bool is_finished_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <random>
 
 #include "base/errors.h"
 #include "engine/test_helpers.h"
@@ -50,7 +51,7 @@ class ShardTest : public ::testing::Test {
   }
 
   TestRunStore store;
-  KeysByRole expected_keys{{kPreviousRole, create_keys(0, 600, 10)},
+  KeysByRole expected_keys{{kPreviousRole, create_keys(0, 6000, 10)},
                            {kAcceptedRole, create_keys(5, 20, 10)}};
   Shard shard;
 };
@@ -68,10 +69,23 @@ TEST_F(ShardTest, FilePreservesRunsForAnyBlockSize) {
   EXPECT_EQ(serialize_shard(opened), bytes);
 }
 
+TEST_F(ShardTest, CompressesOnlyLargeRepetitiveRuns) {
+  std::mt19937 random(1);
+  std::vector<KeyWord>& random_keys = expected_keys[kGoalRole] = {0};
+  while (random_keys.size() < 6000) random_keys.push_back(random_keys.back() + 1 + random() % 255);
+  shard.runs[kGoalRole] = {store.add_keys(random_keys)};
+  const Shard opened = open_bytes(serialize_shard(shard));
+  EXPECT_EQ(read_keys(opened), expected_keys);
+  ASSERT_EQ(opened.footer.runs_size(), 3);
+  EXPECT_GT(opened.footer.runs(0).inflated_size(), 4 * opened.footer.runs(0).size());
+  EXPECT_EQ(opened.footer.runs(1).inflated_size(), 0);
+  EXPECT_EQ(opened.footer.runs(2).inflated_size(), 0);
+}
+
 TEST_F(ShardTest, FindsKeysInMemoryAndInFile) {
-  const std::vector<KeyWord> query{0, 1, 15, 2560, 5990, 6000};
+  const std::vector<KeyWord> query{0, 1, 15, 2560, 59990, 60000};
   for (const Shard& source : {shard, open_bytes(serialize_shard(shard))}) {
-    EXPECT_THAT(find_shard_keys(source, query, 1), UnorderedElementsAre(0, 15, 2560, 5990));
+    EXPECT_THAT(find_shard_keys(source, query, 1), UnorderedElementsAre(0, 15, 2560, 59990));
   }
 }
 
