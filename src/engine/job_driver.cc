@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/probe.h"
@@ -64,8 +63,7 @@ SearchProgress JobDriver::get_progress() const {
 void JobDriver::begin_attempt(bool is_recovery) {
   end_attempt();
   waiting_reason_.clear();
-  attempt_ = std::make_shared<Attempt>();
-  attempt_->checkpoint_time = environment_.clock->get_time();
+  attempt_ = std::make_shared<Attempt>(CheckpointSchedule(tuning_, environment_.clock->get_time()));
   attempt_->invite_call.set_job_id(request_.job_id);
   wire::Invite& invite = *attempt_->invite_call.mutable_invite();
   invite.set_attempt_id(environment_.generate_random());
@@ -252,23 +250,11 @@ void JobDriver::invite_missing_nodes() {
                    }));
 }
 
-bool JobDriver::is_checkpoint_due() const {
-  // The checkpoint would include the current depth, which is about as wide as the last one.
-  const std::uint64_t growth =
-      state_.progress() + get_frontier_size(state_) - attempt_->checkpoint_progress;
-  const Duration interval =
-      state_.members_size() == 1
-          ? tuning_.solo_checkpoint_interval
-          : tuning_.min_checkpoint_interval +
-                tuning_.checkpoint_interval_factor * (std::lround(std::sqrt(width_)) - 1);
-  // The members ignore the request unless this round confirms the pending checkpoint.
-  return growth * 100 >= state_.progress() * tuning_.checkpoint_growth_percent &&
-         environment_.clock->get_time() - attempt_->checkpoint_time >= interval;
-}
-
 wire::RoundSummary JobDriver::take_directives() {
   wire::RoundSummary directives = std::exchange(attempt_->directives, {});
-  directives.set_requests_checkpoint(is_checkpoint_due());
+  // The members ignore the request unless this round confirms the pending checkpoint.
+  directives.set_requests_checkpoint(
+      attempt_->checkpoint_schedule.is_checkpoint_due(state_, environment_.clock->get_time()));
   if (state_.solution_keys().empty()) {
     directives.mutable_solution_keys()->Add(solution_keys_.begin(), solution_keys_.end());
   }
@@ -294,10 +280,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     lost_peer_ids_.clear();
     have_all_disks_failed_ = false;
   }
-  if (state.saves_checkpoint()) {
-    attempt_->checkpoint_time = environment_.clock->get_time();
-    attempt_->checkpoint_progress = state.progress();
-  }
+  attempt_->checkpoint_schedule.add_round(state, summary, environment_.clock->get_time());
   if (solution_keys_.empty()) {
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/checkpoint_schedule.h"
 #include "engine/exclusion_list.h"
 #include "engine/recovery_plan.h"
 #include "engine/search_node.h"
@@ -35,6 +36,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
 
   // Everything that ends with an attempt. Callbacks hold it weakly.
   struct Attempt {
+    CheckpointSchedule checkpoint_schedule;
     wire::SearchCall invite_call;
     std::shared_ptr<AttemptMember> member;
     std::shared_ptr<SolutionTracer> tracer;
@@ -44,8 +46,6 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::uint64_t checkpoint_id = 0;  // The checkpoint that it resumed from.
     std::function<void()> continue_on_turn;
     TimePoint next_invite_time;
-    TimePoint checkpoint_time;
-    std::uint64_t checkpoint_progress = 0;
     bool has_failed = false;
   };
 
@@ -70,7 +70,6 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void invite_missing_nodes();
   std::vector<wire::MemberId> enroll_members(const GatherReplies& replies);
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
-  [[nodiscard]] bool is_checkpoint_due() const;
   void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
   void start_trace();
   void resign_job();

@@ -29,6 +29,7 @@ enum Counter : std::uint8_t {
   kSampledNeighborCounter,
   kOutputByteCounter,  // The runs that the depth steps wrote.
   kLookaheadMicrosecondCounter,
+  kCheckpointCostCounter,  // Microseconds from a shard's start to its delivery, per worker.
 };
 
 // An absent element reads as zero.

@@ -45,9 +45,11 @@ struct SearchTuning {
   // A frame is sent when it reaches this size, or at the end of the depth.
   std::size_t max_frame_size = std::size_t{512} << 10;
 
-  // A checkpoint needs this growth of the position count since the last one, and an interval of
-  // min_checkpoint_interval + checkpoint_interval_factor * (sqrt(width) - 1).
-  std::uint32_t checkpoint_growth_percent = 7;
+  // A checkpoint is due before a failure could repeat this share of the search's positions, but not
+  // while checkpoints have taken more than the second share of the attempt's time.
+  std::uint32_t max_repeated_percent = 10;
+  std::uint32_t max_checkpoint_cost_percent = 10;
+  // Checkpoints are min_checkpoint_interval + checkpoint_interval_factor * (sqrt(width) - 1) apart.
   Duration min_checkpoint_interval = std::chrono::milliseconds(30);
   Duration checkpoint_interval_factor = std::chrono::milliseconds(60);
   // The interval while the driver is the only member, which no loss of another node can set back.

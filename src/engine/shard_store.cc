@@ -80,7 +80,14 @@ void ShardStore::write_shard(const std::shared_ptr<const Shard>& shard,
                              std::optional<NodeId> replica_id,
                              std::shared_ptr<JobCounters> counters) {
   ++jobs_[shard->footer.job_id()].pending_save_count;
-  auto completion = [this, shard](std::optional<Shard> written_shard, bool /*was_delivered*/) {
+  auto completion = [this, shard, counters, start_time = environment_.clock->get_time()](
+                        std::optional<Shard> written_shard, bool /*was_delivered*/) {
+    if (shard->is_checkpoint) {
+      // A transfer occupies at most about one core.
+      const Duration cost =
+          (environment_.clock->get_time() - start_time) / node_.memory.worker_count;
+      add_sum(counters->pending, kCheckpointCostCounter, cost / std::chrono::microseconds(1));
+    }
     JobShards& job = jobs_[shard->footer.job_id()];
     if (job.pending_save_count > 0) --job.pending_save_count;
     if (!job.shards.contains(get_key(*shard))) {

@@ -38,7 +38,7 @@ SearchTuning draw_tuning(Random& random) {
   tuning.stage_cost = draw_log_uniform(random, 1000, 1'000'000);
   tuning.max_mesh_size = random.draw_element(std::array{4, 32, 64});
   tuning.max_frame_size = draw_log_uniform(random, 32, 8192);
-  tuning.checkpoint_growth_percent = draw_log_uniform(random, 1, 100);
+  tuning.max_repeated_percent = draw_log_uniform(random, 1, 100);
   tuning.min_checkpoint_interval = draw_log_uniform(random, 100us, 50ms);
   tuning.checkpoint_interval_factor = draw_log_uniform(random, 1us, 3ms);
   tuning.solo_checkpoint_interval = draw_log_uniform(random, 1ms, 1s);
