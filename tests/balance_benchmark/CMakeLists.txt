@@ -2,3 +2,4 @@ neroli_add_module(lockstep_search DEPENDS neroli_engine neroli_simulation)
 
 add_executable(balance_benchmark main.cc)
 target_link_libraries(balance_benchmark PRIVATE neroli_lockstep_search CLI11::CLI11)
+target_include_directories(balance_benchmark PRIVATE ${PROJECT_SOURCE_DIR})

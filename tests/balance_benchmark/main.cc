@@ -10,6 +10,7 @@
 #include "engine/search_state.h"
 #include "lockstep_search.h"
 #include "puzzle/puzzle_file.h"
+#include "tests/support/run_main.h"
 
 namespace neroli {
 namespace {
@@ -112,10 +113,5 @@ int run_benchmarks(int argument_count, char** arguments) {
 }  // namespace neroli
 
 int main(int argument_count, char** arguments) {
-  try {
-    return neroli::run_benchmarks(argument_count, arguments);
-  } catch (const std::exception& error) {
-    std::fputs(fmt::format("error: {}\n", error.what()).c_str(), stderr);
-    return 2;
-  }
+  return neroli::run_main(neroli::run_benchmarks, argument_count, arguments);
 }

@@ -4,15 +4,15 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
-#include <exception>
 
 #include "base/probe.h"
 #include "tests/simulation/seed_run.h"
+#include "tests/support/run_main.h"
 
 namespace neroli::simulation {
 namespace {
 
-int run_program(int argc, char** argv) {
+int run_program(int argument_count, char** arguments) {
   std::uint32_t first_seed = 1;
   std::uint32_t seed_count = 1;
   std::optional<std::size_t> node_count;
@@ -25,7 +25,7 @@ int run_program(int argc, char** argv) {
       ->check(CLI::Range(1, 1000));
   app.add_flag("--log", is_logged, "Prints the scenario and the log of all nodes");
   app.add_flag("--stop-at-failure", stops_at_failure, "Runs no seed after one that fails");
-  CLI11_PARSE(app, argc, argv);
+  CLI11_PARSE(app, argument_count, arguments);
 
   bool has_failed = false;
   for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {
@@ -47,11 +47,6 @@ int run_program(int argc, char** argv) {
 }  // namespace
 }  // namespace neroli::simulation
 
-int main(int argc, char** argv) {
-  try {
-    return neroli::simulation::run_program(argc, argv);
-  } catch (const std::exception& error) {
-    std::fputs(error.what(), stderr);
-    return 2;
-  }
+int main(int argument_count, char** arguments) {
+  return neroli::run_main(neroli::simulation::run_program, argument_count, arguments);
 }
