@@ -70,7 +70,7 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input(bool is_recount) con
   input->has_single_source = !state_.is_measuring_distance();
   input->finds_smallest_goal = counts_goals && state_.goal_count() == 0;
   input->collects_goals = counts_goals && context_->invite.find_hardest_start();
-  input->samples_neighbors = is_sampling_round(state_);
+  input->samples_neighbors = !context_->puzzle.goals.empty() && is_sampling_round(state_);
   input->can_spill = can_spill();
   return input;
 }
