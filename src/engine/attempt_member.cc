@@ -202,6 +202,9 @@ void AttemptMember::start_tasks() {
                 [this](TaskRun& run) {
                   ++round_->finished_task_count;
                   table_->add_result(run.result);
+                  for (MigrationTask& task : run.result.deferred_tasks) {
+                    round_->plan.tasks.emplace_back(std::move(task));
+                  }
                   for (const auto& [destination, parcels] : run.result.parcels) {
                     round_->exchange->send_parcels(destination, parcels);
                   }

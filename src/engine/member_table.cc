@@ -67,7 +67,8 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input(bool is_recount) con
   input->slot = slot_;
   input->output_map = layout_.output_map;
   const bool counts_goals = !state_.is_measuring_distance() && !is_recount;
-  input->has_single_source = !state_.is_measuring_distance();
+  // Several positions at depth 0 can differ in parity, even in a bipartite space.
+  input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
   input->finds_smallest_goal = counts_goals && state_.goal_count() == 0;
   input->collects_goals = counts_goals && context_->invite.find_hardest_start();
   input->samples_neighbors = !context_->puzzle.goals.empty() && is_sampling_round(state_);
@@ -121,10 +122,12 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
 MemberTable::RoundPlan MemberTable::plan_lookahead() {
   const NodeResources& node = context_->node;
   // Accepted keys prove that a next round exists. A completion task reads all late candidates of
-  // its intervals at once, so they must fit in memory.
+  // its intervals, so they must fit in memory. They are about as large as this member's output.
   const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
   if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
-      state_.action() != wire::ROUND_ACTION_STEP || !node.run_store->is_mostly_free()) {
+      state_.action() != wire::ROUND_ACTION_STEP || !node.run_store->is_mostly_free() ||
+      get_sum(report_.counters(), kOutputByteCounter) >
+          node.memory.task_bytes * node.memory.worker_count * node.tuning.lookahead_step_count) {
     return {};
   }
   const std::shared_ptr<RoundInput> input = create_round_input(/*is_recount=*/false);

@@ -38,6 +38,7 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
       peer_count * (plan.link_window_bytes + 2 * plan.frame_size + plan.hedge_bytes) +
       2 * plan.queue_bytes;
   plan.run_bytes = tuning.run_memory_bytes.value_or((available - buffer_bytes) * 2 / 3);
+  plan.task_buffer_bytes = std::min(plan.task_bytes / 2, plan.run_bytes);
   plan.max_run_bytes = available - buffer_bytes + kProcessSlackBytes;
   return plan;
 }

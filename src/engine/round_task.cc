@@ -5,21 +5,32 @@
 #include "base/probe.h"
 #include "engine/message_codec.h"
 #include "engine/round_summary.h"
+#include "engine/step_runner.h"
 #include "engine/trace_interval.h"
 
 namespace neroli {
 namespace {
 
-void store_local_run(Run run, RunRole role, const RoundInput& input, TaskResult& result) {
+std::shared_ptr<StoredRun> store_run(Run run, const RoundInput& input, TaskResult& result) {
   RunStore& run_store = *input.context->node.run_store;
-  StoredRun& stored = *result.local_runs[role].emplace_back(run_store.add_run(std::move(run)));
-  if (!input.can_spill) return;
-  add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
-          run_store.spill_if_over_limit(stored));
+  std::shared_ptr<StoredRun> stored = run_store.add_run(std::move(run));
+  if (input.can_spill) {
+    add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
+            run_store.spill_if_over_limit(*stored));
+  }
+  return stored;
+}
+
+void store_local_run(Run run, RunRole role, const RoundInput& input, TaskResult& result) {
+  result.local_runs[role].push_back(store_run(std::move(run), input, result));
+}
+
+bool is_local(const OwnedRun& owned, const RoundInput& input) {
+  return owned.owner == input.slot || input.is_lookahead;
 }
 
 void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult& result) {
-  if (owned.owner == input.slot || input.is_lookahead) {
+  if (is_local(owned, input)) {
     store_local_run(std::move(owned.run), role, input, result);
     return;
   }
@@ -33,29 +44,32 @@ void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult
   }
 }
 
-StepOutput run_step(const RoundInput& input, const StepTask& task) {
-  const PrefixInterval bounds{task.intervals.front().first, task.intervals.back().last};
-  std::vector<StoredRun::LoadedSlice> loaded_slices;
-  const auto load_slices = [&](const RunList& runs, std::vector<RunSlice>& slices) {
-    for (const auto& run : runs) {
-      StoredRun::LoadedSlice loaded = run->load_slice(bounds);
-      if (loaded.slice.chunks.empty()) continue;
-      slices.push_back(loaded.slice);
-      loaded_slices.push_back(std::move(loaded));
-    }
-  };
-  StepInput step;
-  step.intervals = task.intervals;
-  load_slices(task.runs[kOlderRole], step.older);
-  load_slices(task.runs[kPreviousRole], step.previous);
-  load_slices(task.runs[kAcceptedRole], step.accepted);
-  load_slices(task.runs[kCandidateRole], step.candidates);
-  load_slices(*task.shared_candidates, step.candidates);
-  step.partition_map = input.output_map.get();
-  step.has_single_source = input.has_single_source;
-  step.find_smallest_goal = input.finds_smallest_goal;
-  step.collect_goals = input.collects_goals;
-  return input.steppers->run_step(*input.context, step);
+void record_written_run(const Run& run, RunRole role, TaskResult& result) {
+  add_digest(*result.summary.mutable_written_digests(), role, run.digest);
+  add_sum(*result.summary.mutable_counters(), kOutputByteCounter, run.get_byte_count());
+}
+
+// Moves `runs` to the run store, which can spill them. A later task sends those of other owners.
+void drain_runs(std::vector<OwnedRun>& runs, RunRole role, const RoundInput& input,
+                TaskResult& result) {
+  MigrationTask deferred_task{role, {}};
+  for (OwnedRun& owned : std::exchange(runs, {})) {
+    record_written_run(owned.run, role, result);
+    RunList& list = is_local(owned, input) ? result.local_runs[role] : deferred_task.runs;
+    list.push_back(store_run(std::move(owned.run), input, result));
+  }
+  if (deferred_task.runs.empty()) return;
+  record_probe("engine.defer_output");
+  result.deferred_tasks.push_back(std::move(deferred_task));
+}
+
+// The step's accepted successors get `accepted_role`.
+StepOutput run_step(const RoundInput& input, const StepTask& task, RunRole accepted_role,
+                    TaskResult& result) {
+  return run_step_task(input, task, [&](StepOutput& output) {
+    drain_runs(output.next_candidates, kCandidateRole, input, result);
+    drain_runs(output.next_accepted, accepted_role, input, result);
+  });
 }
 
 void record_output(const RoundInput& input, StepOutput output, TaskResult& result) {
@@ -74,9 +88,7 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
   }
   const auto route_runs = [&](std::vector<OwnedRun>& runs, RunRole role) {
     for (OwnedRun& owned : runs) {
-      add_digest(*result.summary.mutable_written_digests(), role, owned.run.digest);
-      add_sum(counters, kOutputByteCounter,
-              owned.run.payload.size() + owned.run.chunks.size() * sizeof(Chunk));
+      record_written_run(owned.run, role, result);
       route_run(std::move(owned), role, input, result);
     }
   };
@@ -112,7 +124,7 @@ void subtract_from_accepted(const RoundInput& input, const std::vector<OwnedRun>
 }
 
 void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
-  StepOutput output = run_step(input, task);
+  StepOutput output = run_step(input, task, kAcceptedRole, result);
   task.runs = {};
   task.shared_candidates = nullptr;
   record_output(input, std::move(output), result);
@@ -123,17 +135,16 @@ void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) 
   result.summary = std::move(task.lookahead.summary);
   if (!task.step.runs[kCandidateRole].empty() || !task.step.shared_candidates->empty()) {
     record_probe("engine.complete_lookahead");
-    StepOutput output = run_step(input, task.step);
+    // The lookahead can have found the same successors, so the next round must check them.
+    StepOutput output = run_step(input, task.step, kCandidateRole, result);
+    std::ranges::move(std::exchange(output.next_accepted, {}),
+                      std::back_inserter(output.next_candidates));
     // The lookahead has reported these depths.
     output.older_digest = {};
     output.previous_digest = {};
-    // It can also have found the same successors, so the next round must check them.
-    std::ranges::move(std::exchange(output.next_accepted, {}),
-                      std::back_inserter(output.next_candidates));
     // Without parity, a late position can be a neighbor of the same depth that the lookahead
     // accepted.
-    const bool has_parity = input.context->space->is_bipartite() && input.has_single_source;
-    if (!has_parity && !output.admitted.empty()) {
+    if (!input.has_parity && !output.admitted.empty()) {
       record_probe("engine.correct_lookahead");
       clear_digest(*result.summary.mutable_written_digests(), kAcceptedRole);
       subtract_from_accepted(input, output.admitted, task.lookahead, output.next_accepted);

@@ -29,7 +29,7 @@ struct RoundInput {
   std::shared_ptr<StepperPool> steppers;
   Slot slot = 0;
   std::shared_ptr<const PartitionMap> output_map;
-  bool has_single_source = false;
+  bool has_parity = false;  // See StepInput.
   bool finds_smallest_goal = false;
   bool collects_goals = false;
   bool samples_neighbors = false;
@@ -37,10 +37,18 @@ struct RoundInput {
   bool is_lookahead = false;  // All output stays local, because its owners are not yet known.
 };
 
+// Sends the keys of `runs` to their owners, who read them in `role`.
+struct MigrationTask {
+  RunRole role = kOlderRole;
+  RunList runs;
+};
+
 struct TaskResult {
   RunTable local_runs;                  // Input of the next round.
   RunList admitted_runs;                // Those of local_runs that hold StepOutput::admitted.
   std::map<Slot, std::string> parcels;  // By destination.
+  // The output that did not fit in `parcels`. The caller must run these tasks in the same round.
+  std::vector<MigrationTask> deferred_tasks;
   wire::RoundSummary summary;
 };
 
@@ -56,11 +64,6 @@ struct StepTask {
 struct CompletionTask {
   StepTask step;
   TaskResult lookahead;
-};
-// Sends the keys of `runs` to their new owners, who read them in `role`.
-struct MigrationTask {
-  RunRole role = kOlderRole;
-  RunList runs;
 };
 // Reports the key with the smallest Position of a run in kOlderRole.
 struct SelectionTask {

@@ -50,6 +50,10 @@ struct StoredRun::SpillLocation {
   std::size_t chunk_count = 0;  // 0 unless the index is spilled.
   std::vector<std::uint32_t> page_checksums;
 
+  [[nodiscard]] std::uint64_t get_resident_size() const {
+    return page_checksums.capacity() * sizeof(std::uint32_t);
+  }
+
   // Returns the bytes from `first` to before `last`, after verifying their whole pages.
   [[nodiscard]] std::string read_bytes(std::size_t first, std::size_t last) const {
     const std::size_t begin = first - first % kPageSize;
@@ -90,7 +94,9 @@ StoredRun::StoredRun(Run run, std::shared_ptr<std::atomic<std::uint64_t>> used_b
   *used_bytes_ += get_resident_size(*run_);
 }
 
-StoredRun::~StoredRun() { *used_bytes_ -= get_resident_size(*run_); }
+StoredRun::~StoredRun() {
+  *used_bytes_ -= get_resident_size(*run_) + (spill_ ? spill_->get_resident_size() : 0);
+}
 
 std::shared_ptr<const Run> StoredRun::get_index() const {
   const std::scoped_lock lock(mutex_);
@@ -178,6 +184,7 @@ std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
   spill->file = get_spill_file();
   spill->offset = spill->file->append_bytes(bytes);
   spill->size = bytes.size();
+  spill->page_checksums.reserve((bytes.size() + kPageSize - 1) / kPageSize);
   for (std::size_t start = 0; start < bytes.size(); start += kPageSize) {
     spill->page_checksums.push_back(compute_crc32c(bytes.substr(start, kPageSize)));
   }
@@ -185,7 +192,8 @@ std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
       Run{resident->digest,
           spills_index ? create_sparse_index(resident->chunks) : resident->chunks,
           {}});
-  *used_bytes_ -= get_resident_size(*resident) - get_resident_size(*index);
+  *used_bytes_ -=
+      get_resident_size(*resident) - get_resident_size(*index) - spill->get_resident_size();
   const std::scoped_lock lock(run.mutex_);
   run.run_ = std::move(index);
   run.spill_ = std::move(spill);

@@ -14,6 +14,7 @@ bool is_sampling_round(const wire::SearchState& state) {
 
 void sample_neighbors(const PositionSpace& space, const StepOutput& output, SumList& counters) {
   constexpr std::size_t kMaxSampleSize = 16;
+  constexpr std::size_t kMaxNeighborCount = 4096;
   const auto& runs = output.next_accepted.empty() ? output.next_candidates : output.next_accepted;
   if (runs.empty()) return;
   const Run& run = runs[runs.size() / 2].run;
@@ -26,7 +27,8 @@ void sample_neighbors(const PositionSpace& space, const StepOutput& output, SumL
 
   const std::unique_ptr<MoveGenerator> generator = space.create_move_generator();
   const std::size_t sample_size =
-      std::min({kMaxSampleSize, std::size_t{chunk.key_count}, generator->get_max_batch_size()});
+      std::min({kMaxSampleSize, 1 + (kMaxNeighborCount / (space.get_max_move_count() + 1)),
+                std::size_t{chunk.key_count}, generator->get_max_batch_size()});
   std::vector<KeyWord> sample;
   for (std::size_t index = 0; index < sample_size; ++index) {
     const auto key =

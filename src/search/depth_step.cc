@@ -18,8 +18,6 @@
 namespace neroli {
 namespace {
 
-constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
-
 // Input keys of a block. journal/block-filter.md has the measurements of these sizes.
 constexpr std::size_t kBlockWordCount = 48 << 10;
 constexpr std::size_t kMaxFilterWordCount = 32 << 10;
@@ -34,6 +32,15 @@ constexpr std::size_t kExpandKeyCount = 16;
 constexpr std::size_t kRemoteWordLimit = 128 << 10;
 // An upper estimate of all scratch memory per input word of a block.
 constexpr std::size_t kScratchBytesPerWord = 128;
+// The same per successor word of a batch, mostly in the generator.
+constexpr std::size_t kScratchBytesPerSuccessorWord = 64;
+
+std::size_t choose_batch_key_count(const PositionSpace& space, const MoveGenerator& generator,
+                                   std::size_t scratch_byte_limit) {
+  const std::size_t word_count = (space.get_max_move_count() + 1) * space.get_key_word_count();
+  return std::clamp<std::size_t>(scratch_byte_limit / kScratchBytesPerSuccessorWord / word_count, 1,
+                                 generator.get_max_batch_size());
+}
 
 // Candidates form clusters about as wide as their parents' intervals, with other tasks in between.
 KeyWord compute_width(std::span<const PrefixInterval> intervals) {
@@ -46,8 +53,8 @@ class BlockStepper final : public DepthStepper {
       : space_(std::move(space)),
         generator_(space_->create_move_generator()),
         key_word_count_(space_->get_key_word_count()),
-        is_bipartite_(space_->is_bipartite()),
-        batch_size_(generator_->get_max_batch_size() * key_word_count_),
+        batch_size_(choose_batch_key_count(*space_, *generator_, scratch_byte_limit) *
+                    key_word_count_),
         block_key_count_(std::min(kBlockWordCount, scratch_byte_limit / kScratchBytesPerWord) /
                          key_word_count_),
         max_slot_count_(std::min(kMaxFilterWordCount, scratch_byte_limit / kScratchBytesPerWord) /
@@ -65,8 +72,9 @@ class BlockStepper final : public DepthStepper {
     for (const PrefixInterval& block : plan_blocks(input, block_key_count_)) {
       complete_block(block, task);
       expand_block(block, task);
+      drain_if_full(task);
     }
-    flush_remote_keys(task);
+    write_candidates(sorter_.sort_unique_keys(remote_keys_.get_words()), task);
     task.admitted_writer.finish_runs();
     task.accepted_writer.finish_runs();
     task.goal_writer.finish_runs();
@@ -95,14 +103,13 @@ class BlockStepper final : public DepthStepper {
     RunWriter accepted_writer;
     RunWriter candidate_writer;
     RunWriter goal_writer;
+    // The runs of the output that drain_if_full has counted, and their size.
+    std::size_t accepted_run_count = 0;
+    std::size_t candidate_run_count = 0;
+    std::uint64_t successor_byte_count = 0;
     bool has_filter = false;
     bool has_previous_filter = false;
   };
-
-  // Parity keeps candidates out of depth d - 1, and successors out of depth d.
-  [[nodiscard]] bool has_parity(const Task& task) const {
-    return is_bipartite_ && task.input.has_single_source;
-  }
 
   // Reads the block. Leaves its positions of depth d in current_segments_, and in known_segments_
   // every known position that can be one of their successors.
@@ -116,14 +123,16 @@ class BlockStepper final : public DepthStepper {
     task.output.accepted_digest += accepted_reader_.read_keys(block, accepted_);
     keys = subtractor_.subtract_keys(keys, accepted_.segments);
     task.output.previous_digest += previous_reader_.read_keys(block, previous_);
-    if (!has_parity(task)) keys = subtractor_.subtract_keys(keys, previous_.segments);
+    // Parity keeps candidates out of depth d - 1, and successors out of depth d.
+    if (!task.input.has_parity) keys = subtractor_.subtract_keys(keys, previous_.segments);
     task.admitted_writer.append_keys(keys);
 
     current_segments_ = accepted_.segments;
     if (!keys.empty()) current_segments_.emplace_back(keys);
     known_segments_ = previous_.segments;
-    if (!has_parity(task))
+    if (!task.input.has_parity) {
       std::ranges::copy(current_segments_, std::back_inserter(known_segments_));
+    }
   }
 
   // Most successors are near their parent in key order. So depth d is expanded in nearly ascending
@@ -140,7 +149,6 @@ class BlockStepper final : public DepthStepper {
     next_keys_.clear();
     goal_keys_.clear();
     batch_keys_.clear();
-    next_word_limit_ = 4 * block_key_count_ * key_word_count_;
     while (!current_segments_.empty()) {
       const auto find_bound = [&](std::size_t lookahead_key_count) {
         const std::size_t free_size = batch_size_ - batch_keys_.get_size();
@@ -156,8 +164,7 @@ class BlockStepper final : public DepthStepper {
                       [&](auto keys) { add_parents(keys, block, task); });
     }
     if (batch_keys_.get_size() > 0) expand_batch(block, task);
-    const auto keys = sorter_.sort_unique_keys(next_keys_.get_words());
-    task.accepted_writer.append_keys(subtractor_.subtract_keys(keys, known_segments_));
+    task.accepted_writer.append_keys(find_new_successors());
     record_goals(task);
   }
 
@@ -206,18 +213,44 @@ class BlockStepper final : public DepthStepper {
     const auto inside_keys = partition_keys(next_keys_.get_words().subspan(initial_size),
                                             key_word_count_, block, remote_keys_);
     next_keys_.truncate_words(initial_size + inside_keys.size());
-    if (remote_keys_.get_size() >= remote_word_limit_) flush_remote_keys(task);
-    if (next_keys_.get_size() >= next_word_limit_) {
-      // The filter can pass any number of duplicates, which must not exhaust the scratch memory.
-      next_keys_.truncate_words(sorter_.sort_unique_keys(next_keys_.get_words()).size());
-      next_word_limit_ = std::max(next_word_limit_, 2 * next_keys_.get_size());
+    if (remote_keys_.get_size() >= remote_word_limit_) {
+      write_candidates(sorter_.sort_unique_keys(remote_keys_.get_words()), task);
+      remote_keys_.clear();
     }
+    if (next_keys_.get_size() >= 4 * block_key_count_ * key_word_count_) reduce_next_keys(task);
   }
 
-  void flush_remote_keys(Task& task) {
-    task.candidate_writer.append_keys(sorter_.sort_unique_keys(remote_keys_.get_words()));
+  // The filter can pass any number of duplicates, and a block can have any number of new
+  // successors.
+  void reduce_next_keys(Task& task) {
+    const auto keys = find_new_successors();
+    const bool is_full = keys.size() > 3 * block_key_count_ * key_word_count_;
+    if (is_full) write_candidates(keys, task);
+    next_keys_.truncate_words(is_full ? 0 : keys.size());
+  }
+
+  std::span<KeyWord> find_new_successors() {
+    return subtractor_.subtract_keys(sorter_.sort_unique_keys(next_keys_.get_words()),
+                                     known_segments_);
+  }
+
+  static void write_candidates(std::span<const KeyWord> keys, Task& task) {
+    task.candidate_writer.append_keys(keys);
     task.candidate_writer.finish_runs();
-    remote_keys_.clear();
+    drain_if_full(task);
+  }
+
+  static void drain_if_full(Task& task) {
+    const auto count_new_runs = [&](const std::vector<OwnedRun>& runs, std::size_t& run_count) {
+      for (; run_count < runs.size(); ++run_count) {
+        task.successor_byte_count += runs[run_count].run.get_byte_count();
+      }
+    };
+    count_new_runs(task.output.next_accepted, task.accepted_run_count);
+    count_new_runs(task.output.next_candidates, task.candidate_run_count);
+    if (task.successor_byte_count <= task.input.successor_byte_limit) return;
+    task.input.drain_successors(task.output);
+    task.successor_byte_count = task.accepted_run_count = task.candidate_run_count = 0;
   }
 
   void record_goals(Task& task) {
@@ -235,7 +268,6 @@ class BlockStepper final : public DepthStepper {
   std::shared_ptr<const PositionSpace> space_;
   std::unique_ptr<MoveGenerator> generator_;
   std::size_t key_word_count_;
-  bool is_bipartite_;
   std::size_t batch_size_;  // In words.
   std::size_t block_key_count_;
   std::size_t max_slot_count_;
@@ -255,7 +287,6 @@ class BlockStepper final : public DepthStepper {
   DecodedKeys previous_;
   DecodedKeys accepted_;
   DecodedKeys candidates_;
-  std::size_t next_word_limit_ = 0;
   KeyBuffer batch_keys_;
   KeyBuffer next_keys_;
   KeyBuffer remote_keys_;

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -18,6 +20,8 @@ struct PrefixInterval {
   bool operator==(const PrefixInterval&) const = default;
 };
 
+struct StepOutput;
+
 // Everything that is known about some prefix intervals before depth d is expanded. Slices may
 // overlap each other and may contain keys outside the intervals, which are ignored.
 struct StepInput {
@@ -27,10 +31,14 @@ struct StepInput {
   std::vector<RunSlice> accepted;         // Distinct positions that are known to have depth d.
   std::vector<RunSlice> candidates;       // The other successors of depth d - 1, with duplicates.
   const PartitionMap* partition_map = nullptr;  // The owners of the output.
-  // True only if depth 0 is one position. Several can differ in parity, even in a bipartite space.
-  bool has_single_source = false;
+  // True only if no move connects two positions of one depth.
+  bool has_parity = false;
   bool find_smallest_goal = false;
   bool collect_goals = false;
+  // Whenever next_accepted and next_candidates together exceed the limit, the step calls the
+  // function with its output so far. The function must leave both empty.
+  std::uint64_t successor_byte_limit = std::numeric_limits<std::uint64_t>::max();
+  std::function<void(StepOutput&)> drain_successors = nullptr;
 };
 
 // Each run contains keys of one owner only.
@@ -55,7 +63,7 @@ struct StepOutput {
 
 // Completes one depth of the transposition table and expands it, in cache-sized blocks of adjacent
 // prefixes. A new successor is accepted at once if it is inside its parent's block, and is
-// otherwise, or if it is already among the step's candidates, a candidate. Owns scratch memory, so
+// otherwise, or if the block has too many, a candidate. Owns scratch memory, so
 // only one thread may use it at a time.
 class DepthStepper {
  public:
@@ -65,10 +73,10 @@ class DepthStepper {
   virtual StepOutput run_step(const StepInput& input) = 0;
 };
 
-// Scratch memory is allocated on demand. Blocks are sized so that it stays under
-// `scratch_byte_limit`, plus 2 to 8 KiB per input slice, unless a single prefix has more positions
-// than fit or the frontier more than doubles in one depth. Precondition: scratch_byte_limit >= 2
-// MiB.
+// Scratch memory is allocated on demand. Blocks and batches are sized so that it stays under
+// `scratch_byte_limit`, plus get_slice_scratch_size per input slice, unless a single prefix has
+// more positions than fit, or a single position more successors. Precondition: scratch_byte_limit
+// >= 2 MiB.
 std::unique_ptr<DepthStepper> create_depth_stepper(std::shared_ptr<const PositionSpace> space,
                                                    std::size_t scratch_byte_limit);
 

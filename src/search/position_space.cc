@@ -11,11 +11,28 @@
 namespace neroli {
 namespace {
 
+// A straight move takes the piece's foremost cell to an empty cell, which with the direction
+// identifies the move. Any move takes the piece's first or last cell to an empty one.
+std::size_t compute_max_move_count(const Puzzle& puzzle) {
+  std::size_t piece_count = 0;
+  std::size_t empty_count =
+      puzzle.terrain.size() - std::ranges::count(puzzle.terrain, Terrain::kWall);
+  for (const PieceClass& piece_class : puzzle.classes) {
+    piece_count += piece_class.pieces.size();
+    empty_count -= piece_class.pieces.size() * piece_class.shape.size();
+  }
+  if (puzzle.metric == Metric::kStep) return 4 * std::min(piece_count, empty_count);
+  if (puzzle.metric == Metric::kSlide) return 4 * empty_count;
+  return std::min(piece_count, 4 * empty_count) * 2 * empty_count;
+}
+
 template <typename Layout>
 class LayoutSpace final : public PositionSpace {
  public:
   LayoutSpace(const Puzzle& puzzle, Layout layout)
-      : layout_(std::move(layout)), metric_(puzzle.metric) {
+      : layout_(std::move(layout)),
+        metric_(puzzle.metric),
+        max_move_count_(compute_max_move_count(puzzle)) {
     for (const PieceClass& piece_class : puzzle.classes) {
       for (const Piece& piece : piece_class.pieces) start_.push_back(piece.start_anchor);
     }
@@ -41,6 +58,8 @@ class LayoutSpace final : public PositionSpace {
   // A step changes the parity of the sum of the rows and columns of all anchors.
   [[nodiscard]] bool is_bipartite() const override { return metric_ == Metric::kStep; }
 
+  [[nodiscard]] std::size_t get_max_move_count() const override { return max_move_count_; }
+
   [[nodiscard]] Key find_smallest_position(std::span<const KeyWord> keys) const override {
     const std::size_t word_count = layout_.key_word_count;
     Position smallest = decode_key(keys.first(word_count));
@@ -58,6 +77,7 @@ class LayoutSpace final : public PositionSpace {
  private:
   Layout layout_;
   Metric metric_;
+  std::size_t max_move_count_;
   Position start_;
 };
 

@@ -66,6 +66,9 @@ class PositionSpace {
   // Returns true only if no move connects two positions at the same distance from one position.
   [[nodiscard]] virtual bool is_bipartite() const = 0;
 
+  // Returns an upper bound of the moves of any position.
+  [[nodiscard]] virtual std::size_t get_max_move_count() const = 0;
+
   // Returns the key with the smallest Position. Precondition: `keys` is not empty.
   [[nodiscard]] virtual Key find_smallest_position(std::span<const KeyWord> keys) const = 0;
 

@@ -21,6 +21,11 @@ struct KeyDigest {
     checksum += other.checksum;
     return *this;
   }
+  KeyDigest& operator-=(const KeyDigest& other) {
+    count -= other.count;
+    checksum -= other.checksum;
+    return *this;
+  }
   bool operator==(const KeyDigest&) const = default;
 };
 
@@ -40,6 +45,10 @@ struct Run {
   KeyDigest digest;
   std::vector<Chunk> chunks;
   std::string payload;
+
+  [[nodiscard]] std::size_t get_byte_count() const {
+    return payload.size() + (chunks.size() * sizeof(Chunk));
+  }
 };
 
 // Consecutive chunks of one run. `payload` starts at chunks.front().payload_offset.

@@ -13,6 +13,8 @@
 
 namespace neroli {
 
+inline constexpr std::size_t kRunPayloadSizeLimit = 240 << 10;
+
 struct RunLimits {
   // A run ends with the first chunk that takes its payload to this size.
   std::size_t payload_size = std::numeric_limits<std::size_t>::max();

@@ -94,9 +94,10 @@ void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
   MemberTable& table = *member.table;
   MemberTable::RoundPlan plan;
   measure_time(record.balancing_time, [&] { plan = table.plan_round(); });
-  for (RoundTask& task : plan.tasks) {
+  for (std::size_t index = 0; index < plan.tasks.size(); ++index) {
     TaskResult result;
-    measure_time(record.task_time, [&] { result = execute_task(*plan.input, task); });
+    measure_time(record.task_time, [&] { result = execute_task(*plan.input, plan.tasks[index]); });
+    for (MigrationTask& task : result.deferred_tasks) plan.tasks.emplace_back(std::move(task));
     measure_time(record.balancing_time, [&] { table.add_result(result); });
     for (auto& [destination, parcels] : result.parcels) {
       member.parcels.emplace_back(destination, std::move(parcels));

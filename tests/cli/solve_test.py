@@ -28,18 +28,34 @@ TWO_MOVE_ROW = "..........B.AA..B..................."
 
 
 class MemoryTest(CommandTest):
-    def test_wide_keys_stay_within_the_memory_limit(self):
-        cells = [f"p{index}" for index in range(255)] + ["."]
+    def write_board(self, piece_count, metric):
+        """Writes a 16x16 puzzle with distinct one-cell pieces, and returns its path."""
+        cells = [f"p{index}" for index in range(piece_count)] + ["."] * (256 - piece_count)
         rows = [" ".join(cells[start : start + 16]) for start in range(0, 256, 16)]
-        puzzle = {"start": "\n".join(rows), "metric": "step", "distinct": True}
-        path = self.write_file("wide.json", json.dumps(puzzle))
-        options = ["--max-positions", "300000", "--threads", "1", "--memory", "128MiB"]
+        puzzle = {"start": "\n".join(rows), "metric": metric, "distinct": True}
+        return self.write_file("board.json", json.dumps(puzzle))
+
+    def assert_stops_within_memory(self, path, max_positions, memory_mebibytes):
+        options = ["--max-positions", str(max_positions), "--memory", f"{memory_mebibytes}MiB"]
         with subprocess.Popen(
-            [BINARY, "solve", path, *options], stderr=subprocess.PIPE, text=True
+            [BINARY, "solve", path, "--threads", "1", *options], stderr=subprocess.PIPE, text=True
         ) as process:
             self.assertIn("more than max_positions", process.stderr.read())
             peak_kibibytes = os.wait4(process.pid, 0)[2].ru_maxrss
-        self.assertLess(peak_kibibytes, 128 << 10)
+        self.assertLess(peak_kibibytes, memory_mebibytes << 10)
+
+    def test_wide_keys_stay_within_the_memory_limit(self):
+        self.assert_stops_within_memory(self.write_board(255, "step"), 300_000, 128)
+
+    def test_many_moves_stay_within_the_memory_limit(self):
+        self.assert_stops_within_memory(self.write_board(3, "piece"), 100_000, 64)
+
+    def test_many_moves_give_the_exact_histogram(self):
+        path = self.write_board(2, "piece")
+        [job] = self.run_json("solve", path, "--threads", 2, "--memory", "64MiB")
+        # Only the exchange of the two pieces needs a third move.
+        expected_histogram = [1, 2 * 254, 256 * 255 - 2 * 254 - 2, 1]
+        self.assertEqual(job["result"]["depth_histogram"], expected_histogram)
 
 
 class ResultTest(CommandTest):

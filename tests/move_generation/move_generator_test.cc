@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 struct Sample {
   std::vector<Position> positions;
   std::vector<Position> successors;
+  std::size_t max_move_count = 0;
   std::vector<Position> goals;
 };
 
@@ -40,6 +41,7 @@ Sample sample_positions(const Puzzle& puzzle, std::size_t anchor_budget, std::mt
     generator.visit_neighbors(
         position, [&](const Position& neighbor) { sample.successors.push_back(neighbor); });
     const std::size_t neighbor_count = sample.successors.size() - first_index;
+    sample.max_move_count = std::max(sample.max_move_count, neighbor_count);
     if (neighbor_count == 0) break;
     position = sample.successors[first_index + (random() % neighbor_count)];
   }
@@ -107,6 +109,7 @@ class MoveGeneratorTest : public testing::Test {
     ASSERT_EQ(space.decode_key(space.get_start_key()), sample.positions.front());
     ASSERT_EQ(space.decode_key(space.find_smallest_position(keys)),
               std::ranges::min(sample.positions));
+    ASSERT_LE(sample.max_move_count, space.get_max_move_count());
     const Key expected_successors =
         sort_keys(encode_positions(space, sample.successors), word_count);
     const Key expected_goals = sort_keys(encode_positions(space, sample.goals), word_count);

@@ -69,7 +69,7 @@ std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthSte
                                             .accepted = accepted.find_slices(hull),
                                             .candidates = candidates.find_slices(hull),
                                             .partition_map = &plan.partition_map,
-                                            .has_single_source = true,
+                                            .has_parity = space.is_bipartite(),
                                             .find_smallest_goal = options.collect_goals,
                                             .collect_goals = options.collect_goals});
       options.observe_step(depth, plan, output);

@@ -29,7 +29,7 @@ struct RunTotals {
   void add_runs(const std::vector<OwnedRun>& runs) {
     for (const auto& [owner, run] : runs) {
       key_count += static_cast<double>(run.digest.count);
-      byte_count += static_cast<double>(run.payload.size() + (run.chunks.size() * sizeof(Chunk)));
+      byte_count += static_cast<double>(run.get_byte_count());
     }
   }
 };

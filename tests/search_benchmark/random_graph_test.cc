@@ -62,6 +62,9 @@ class RandomGraph final : public PositionSpace {
 
   [[nodiscard]] std::size_t get_key_word_count() const override { return shape_.key_word_count; }
   [[nodiscard]] bool is_bipartite() const override { return shape_.is_bipartite; }
+  [[nodiscard]] std::size_t get_max_move_count() const override {
+    return std::ranges::max(neighbors_, {}, &std::set<std::size_t>::size).size();
+  }
   [[nodiscard]] Key get_start_key() const override { return keys_[0]; }
   [[nodiscard]] Key encode_position(const Position& position) const override {
     return keys_[position[0]];

@@ -27,6 +27,9 @@ class TimedSpace final : public PositionSpace {
     return space_->decode_key(key);
   }
   [[nodiscard]] bool is_bipartite() const override { return space_->is_bipartite(); }
+  [[nodiscard]] std::size_t get_max_move_count() const override {
+    return space_->get_max_move_count();
+  }
   [[nodiscard]] Key get_start_key() const override { return space_->get_start_key(); }
   [[nodiscard]] Key find_smallest_position(std::span<const KeyWord> keys) const override {
     return space_->find_smallest_position(keys);
