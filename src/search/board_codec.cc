@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 
 #include "search/board_layout.h"
 
@@ -27,29 +28,49 @@ void cover_cells(const BoardClass& board_class, std::span<const int> anchor_bits
   }
 }
 
+std::size_t find_rank(const BoardClass& board_class, int anchor_bit) {
+  return std::ranges::lower_bound(board_class.anchor_bits, anchor_bit) -
+         board_class.anchor_bits.begin();
+}
+
 }  // namespace
+
+std::vector<int> BoardLayout::list_anchor_bits(const BoardClass& board_class,
+                                               const Position& position) const {
+  std::vector<int> bits;
+  if (board_class.are_pieces_distinct) {
+    for (const std::size_t index : board_class.piece_indices)
+      bits.push_back(bit_by_cell[position[index]]);
+    return bits;
+  }
+  const auto [first_index, count] = board_class.identical_pieces;
+  for (const CellIndex cell : std::span(position).subspan(first_index, count)) {
+    if (board_class.reachable_anchors.has_bit(bit_by_cell[cell])) bits.push_back(bit_by_cell[cell]);
+  }
+  return bits;
+}
 
 void BoardLayout::write_key(const Position& position, std::span<KeyWord> key) const {
   Bitboard covered_cells;
-  std::vector<int> bits;
   for (const BoardClass& board_class : classes) {
-    bits.clear();
-    for (const std::size_t index : board_class.piece_indices) {
-      bits.push_back(bit_by_cell[position[index]]);
-    }
+    const std::vector<int> bits = list_anchor_bits(board_class, position);
     for (std::size_t index = 0; index < board_class.rank_fields.size(); ++index) {
-      const auto rank = std::ranges::lower_bound(board_class.anchor_bits, bits[index]) -
-                        board_class.anchor_bits.begin();
-      board_class.rank_fields[index].write_value(rank, key);
+      board_class.rank_fields[index].write_value(find_rank(board_class, bits[index]), key);
     }
     for (const BitmapField& bitmap : board_class.bitmap_fields) {
-      visit_bitmap_cells(bitmap, covered_cells, [&](int bit, int field_bit) {
-        if (std::ranges::binary_search(bits, bit)) {
-          bitmap.field.write_value(KeyWord{1} << field_bit, key);
-        }
-      });
+      visit_bitmap_cells(bitmap, is_bit_sliced ? Bitboard{} : covered_cells,
+                         [&](int bit, int field_bit) {
+                           if (std::ranges::binary_search(bits, bit)) {
+                             bitmap.field.write_value(KeyWord{1} << field_bit, key);
+                           }
+                         });
     }
-    if (!is_board_large()) cover_cells(board_class, bits, covered_cells);
+    cover_cells(board_class, bits, covered_cells);
+  }
+  auto gap_field = get_gap_fields().begin();
+  for (std::size_t rank = 0; gap_field != get_gap_fields().end(); ++rank) {
+    if (!covered_cells.has_bit(classes.back().anchor_bits[rank]))
+      (gap_field++)->write_value(rank, key);
   }
 }
 
@@ -64,14 +85,27 @@ Position BoardLayout::read_position(std::span<const KeyWord> key) const {
     }
     for (const BitmapField& bitmap : board_class.bitmap_fields) {
       const KeyWord value = bitmap.field.read_value(key);
-      visit_bitmap_cells(bitmap, covered_cells, [&](int bit, int field_bit) {
-        if (((value >> field_bit) & 1) != 0) bits.push_back(bit);
-      });
+      visit_bitmap_cells(bitmap, is_bit_sliced ? Bitboard{} : covered_cells,
+                         [&](int bit, int field_bit) {
+                           if (((value >> field_bit) & 1) != 0) bits.push_back(bit);
+                         });
+    }
+    if (!board_class.gap_fields.empty()) {
+      for (const KeyField& field : board_class.gap_fields) {
+        covered_cells.set_bit(board_class.anchor_bits[field.read_value(key)]);
+      }
+      std::ranges::remove_copy_if(board_class.anchor_bits, std::back_inserter(bits),
+                                  [&](int bit) { return covered_cells.has_bit(bit); });
     }
     for (std::size_t index = 0; index < bits.size(); ++index) {
       position[board_class.piece_indices[index]] = cell_by_bit[bits[index]];
     }
-    if (!is_board_large()) cover_cells(board_class, bits, covered_cells);
+    cover_cells(board_class, bits, covered_cells);
+  }
+  for (const BoardClass& board_class : classes) {
+    const auto [first_index, count] = board_class.identical_pieces;
+    if (count > board_class.piece_indices.size())
+      std::ranges::sort(std::span(position).subspan(first_index, count));
   }
   return position;
 }

@@ -15,7 +15,7 @@ namespace {
 constexpr int kMaxBitmapWidth = 48;
 constexpr std::size_t kSplitBitmapWidth = 21;
 
-// The bitmaps of a large board have a bit for every anchor, whatever the free cell count.
+// The bitmaps of a bit-sliced layout have a bit for every anchor, whatever the free cell count.
 constexpr int kUnboundedCellCount = 1 << 20;
 
 // Above this many pieces, a sorted list costs more per successor than a bitmap.
@@ -50,24 +50,25 @@ std::vector<int> plan_rank_list(const BoardClass& board_class) {
   return widths;
 }
 
-KeyPacking pack_classes(const std::vector<std::vector<int>>& class_widths, int word_bit_limit) {
+KeyPacking pack_classes(const BoardLayout& layout,
+                        const std::vector<std::vector<int>>& class_widths, int word_bit_limit) {
   std::vector<int> widths;
   for (const std::vector<int>& field_widths : class_widths) {
     widths.insert(widths.end(), field_widths.begin(), field_widths.end());
   }
-  return pack_fields(widths, word_bit_limit);
+  return layout.is_bit_sliced ? pack_rotated_fields(widths, word_bit_limit)
+                              : pack_fields(widths, word_bit_limit);
 }
 
-// Chooses the shorter code for each class, and then the faster one where the key has spare bits.
-// Returns the field widths of each class.
-std::vector<std::vector<int>> choose_codes(BoardLayout& layout, int word_bit_limit) {
+// Chooses the shorter of a rank list and a bitmap for each class, and returns its field widths.
+std::vector<std::vector<int>> choose_short_codes(BoardLayout& layout) {
   auto free_cell_count = static_cast<int>(layout.floor.count_bits());
   std::vector<std::vector<int>> widths;
   for (BoardClass& board_class : layout.classes) {
     widths.push_back(plan_rank_list(board_class));
     if (board_class.piece_indices.size() > 1) {
       const std::vector<int> bitmap_widths =
-          plan_bitmap(board_class, layout.is_board_large() ? kUnboundedCellCount : free_cell_count);
+          plan_bitmap(board_class, layout.is_bit_sliced ? kUnboundedCellCount : free_cell_count);
       if (std::reduce(bitmap_widths.begin(), bitmap_widths.end()) <
           std::reduce(widths.back().begin(), widths.back().end())) {
         widths.back() = bitmap_widths;
@@ -78,8 +79,14 @@ std::vector<std::vector<int>> choose_codes(BoardLayout& layout, int word_bit_lim
     free_cell_count -=
         static_cast<int>(board_class.piece_indices.size() * board_class.shape.offsets.size());
   }
+  return widths;
+}
+
+// Replaces bitmaps by the faster rank lists where the key has spare bits.
+void prefer_rank_lists(BoardLayout& layout, std::vector<std::vector<int>>& widths,
+                       int word_bit_limit) {
   // The last class keeps its shorter code, because dense low bits make the gaps in a run small.
-  const std::size_t word_count = pack_classes(widths, word_bit_limit).word_count;
+  const std::size_t word_count = pack_classes(layout, widths, word_bit_limit).word_count;
   for (std::size_t index = 0; index + 1 < widths.size(); ++index) {
     BoardClass& board_class = layout.classes[index];
     if (board_class.bitmap_fields.empty() ||
@@ -87,13 +94,29 @@ std::vector<std::vector<int>> choose_codes(BoardLayout& layout, int word_bit_lim
       continue;
     }
     std::vector<int> bitmap_widths = std::exchange(widths[index], plan_rank_list(board_class));
-    if (pack_classes(widths, word_bit_limit).word_count == word_count) {
+    if (pack_classes(layout, widths, word_bit_limit).word_count == word_count) {
       board_class.bitmap_fields.clear();
     } else {
       widths[index] = std::move(bitmap_widths);
     }
   }
-  return widths;
+}
+
+// Gives the last class a gap list if it can have one, and the key then has fewer words.
+void prefer_gap_list(BoardLayout& layout, std::vector<std::vector<int>>& widths,
+                     int word_bit_limit) {
+  BoardClass& board_class = layout.classes.back();
+  const std::size_t gap_count = layout.count_empty_cells();
+  if (board_class.shape.offsets.size() > 1 || board_class.anchors != layout.floor || gap_count == 0)
+    return;
+  std::vector<std::vector<int>> new_widths = widths;
+  new_widths.back().assign(gap_count, get_rank_width(board_class.anchor_bits.size()));
+  if (pack_classes(layout, new_widths, word_bit_limit).word_count <
+      pack_classes(layout, widths, word_bit_limit).word_count) {
+    widths = std::move(new_widths);
+    board_class.bitmap_fields.clear();
+    board_class.gap_fields.resize(gap_count);
+  }
 }
 
 // Adds the cells between the anchors if that takes no more bits: a shift then decodes a rank.
@@ -109,13 +132,20 @@ void fill_anchor_gaps(BoardClass& board_class) {
 }  // namespace
 
 void assign_key_fields(BoardLayout& layout, int word_bit_limit) {
-  const KeyPacking packing = pack_classes(choose_codes(layout, word_bit_limit), word_bit_limit);
+  std::vector<std::vector<int>> widths = choose_short_codes(layout);
+  if (layout.is_bit_sliced) {
+    prefer_gap_list(layout, widths, word_bit_limit);
+  } else {
+    prefer_rank_lists(layout, widths, word_bit_limit);
+  }
+  const KeyPacking packing = pack_classes(layout, widths, word_bit_limit);
   layout.key_word_count = packing.word_count;
   auto field = packing.fields.begin();
   for (BoardClass& board_class : layout.classes) {
     for (BitmapField& bitmap : board_class.bitmap_fields) bitmap.field = *field++;
-    if (!board_class.bitmap_fields.empty()) continue;
-    fill_anchor_gaps(board_class);
+    for (KeyField& gap_field : board_class.gap_fields) gap_field = *field++;
+    if (!board_class.bitmap_fields.empty() || !board_class.gap_fields.empty()) continue;
+    if (!layout.is_bit_sliced) fill_anchor_gaps(board_class);
     while (board_class.rank_fields.size() < board_class.piece_indices.size()) {
       board_class.rank_fields.push_back(*field++);
     }

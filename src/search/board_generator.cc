@@ -1,4 +1,4 @@
-// The move generator for a BoardLayout of at most 256 cells. It works on one class at a time, in
+// The move generator for a BoardLayout of at most 64 cells. It works on one class at a time, in
 // passes over the whole batch, and compacts the rows between passes so that every vector lane does
 // useful work: positions -> (position, movable piece) -> (position, piece, destination) -> keys.
 
@@ -153,14 +153,7 @@ class BoardGenerator final : public MoveGenerator {
 }  // namespace
 
 std::unique_ptr<MoveGenerator> create_board_generator(const BoardLayout& layout) {
-  switch (layout.board_word_count) {
-    case 1:
-      return std::make_unique<BoardGenerator<1>>(layout);
-    case 2:
-      return std::make_unique<BoardGenerator<2>>(layout);
-    default:
-      return std::make_unique<BoardGenerator<4>>(layout);
-  }
+  return std::make_unique<BoardGenerator<1>>(layout);
 }
 
 }  // namespace neroli::HWY_NAMESPACE
@@ -172,7 +165,7 @@ namespace neroli {
 HWY_EXPORT(create_board_generator);
 
 std::unique_ptr<MoveGenerator> create_generator(const BoardLayout& layout) {
-  if (layout.is_board_large()) return create_piece_generator(layout);
+  if (layout.is_bit_sliced) return create_sliced_generator(layout);
   return HWY_DYNAMIC_DISPATCH(create_board_generator)(layout);
 }
 

@@ -83,7 +83,8 @@ class GoalFinder {
     }
     for (const BoardGoal::Placement& placement : goal.placements) {
       rows &= collect_row_bits(first_row, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        const Board anchors = Board::load_rows(decoder_.get_anchors(placement.class_index), row);
+        const Board anchors =
+            Board::load_rows(decoder_.get_anchors(placement.class_indices.front()), row);
         return is_nonzero(merge_words((anchors & Board::broadcast_board(placement.anchors)).words));
       });
     }

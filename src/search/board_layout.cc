@@ -11,6 +11,8 @@
 namespace neroli {
 namespace {
 
+constexpr std::size_t kMaxBitboardCellCount = 64;
+
 constexpr std::array<CellOffset, 4> kSteps{{{0, 1}, {0, -1}, {1, 0}, {-1, 0}}};
 
 CellOffset add_offsets(CellOffset left, CellOffset right) {
@@ -65,24 +67,46 @@ OffsetSet factor_offsets(const std::vector<int>& offsets) {
   return set;
 }
 
+// Anchors that are connected by steps on a board without other pieces, and the number of identical
+// pieces that start on them.
+struct Region {
+  std::vector<CellOffset> anchors;  // Ascending.
+  std::size_t piece_count = 0;
+};
+
+Region join_regions(const std::vector<Region>& regions) {
+  Region joined;
+  for (const Region& region : regions) {
+    const auto middle =
+        joined.anchors.insert(joined.anchors.end(), region.anchors.begin(), region.anchors.end());
+    std::ranges::inplace_merge(joined.anchors, middle);
+    joined.piece_count += region.piece_count;
+  }
+  return joined;
+}
+
 class BoardPlanner {
  public:
   BoardPlanner(const Puzzle& puzzle, int word_bit_limit)
       : puzzle_(puzzle), word_bit_limit_(word_bit_limit) {}
 
-  BoardLayout plan_layout() {
+  // A board of over kMaxBitboardCellCount cells is always bit-sliced.
+  BoardLayout plan_layout(bool is_bit_sliced) {
     layout_.metric = puzzle_.metric;
-    std::vector<std::vector<CellOffset>> anchors;
-    for (const PieceClass& piece_class : puzzle_.classes) {
-      anchors.push_back(find_anchors(piece_class));
-    }
-    crop_board(anchors);
-    for (std::size_t index = 0; index < anchors.size(); ++index) {
-      add_class(puzzle_.classes[index], anchors[index]);
+    std::vector<std::vector<Region>> regions;
+    for (const PieceClass& piece_class : puzzle_.classes)
+      regions.push_back(find_regions(piece_class));
+    crop_board(regions);
+    layout_.is_bit_sliced = is_bit_sliced || layout_.cell_by_bit.size() > kMaxBitboardCellCount;
+    for (std::size_t index = 0; index < regions.size(); ++index) {
+      const PieceClass& piece_class = puzzle_.classes[index];
+      identical_pieces_.push_back({layout_.piece_count, piece_class.pieces.size()});
+      if (!layout_.is_bit_sliced) regions[index] = {join_regions(regions[index])};
+      for (const Region& region : regions[index]) add_class(piece_class, region);
     }
     order_classes();
     assign_key_fields(layout_, word_bit_limit_);
-    merge_distinct_pieces();
+    if (!layout_.is_bit_sliced) merge_distinct_pieces();
     for (const Goal& goal : puzzle_.goals) add_goal(goal);
     return std::move(layout_);
   }
@@ -102,8 +126,24 @@ class BoardPlanner {
     return is_on_board(cell) ? layout_.bit_by_cell[get_cell_index(cell)] : -1;
   }
 
-  // Returns the anchors that the class reaches on a board without other pieces, ascending.
-  [[nodiscard]] std::vector<CellOffset> find_anchors(const PieceClass& piece_class) const {
+  [[nodiscard]] std::vector<Region> find_regions(const PieceClass& piece_class) const {
+    std::vector<Region> regions;
+    for (const Piece& piece : piece_class.pieces) {
+      const CellOffset anchor{piece.start_anchor / puzzle_.column_count,
+                              piece.start_anchor % puzzle_.column_count};
+      auto region = std::ranges::find_if(regions, [&](const Region& known) {
+        return std::ranges::binary_search(known.anchors, anchor);
+      });
+      if (region == regions.end())
+        region = regions.insert(region, {find_anchors(piece_class, anchor), 0});
+      ++region->piece_count;
+    }
+    return regions;
+  }
+
+  // Returns the anchors that a piece reaches on a board without other pieces, ascending.
+  [[nodiscard]] std::vector<CellOffset> find_anchors(const PieceClass& piece_class,
+                                                     CellOffset start_anchor) const {
     std::vector<CellOffset> anchors;
     Bitboard visited;
     const auto visit_anchor = [&](CellOffset anchor) {
@@ -115,10 +155,7 @@ class BoardPlanner {
       });
       if (fits) anchors.push_back(anchor);
     };
-    for (const Piece& piece : piece_class.pieces) {
-      visit_anchor(
-          {piece.start_anchor / puzzle_.column_count, piece.start_anchor % puzzle_.column_count});
-    }
+    visit_anchor(start_anchor);
     for (std::size_t expanded_count = 0; expanded_count < anchors.size();) {
       const CellOffset anchor = anchors[expanded_count++];
       for (const CellOffset step : kSteps) {
@@ -130,11 +167,11 @@ class BoardPlanner {
   }
 
   // Numbers the cells of the smallest rectangle that contains every cell that a piece can cover.
-  void crop_board(const std::vector<std::vector<CellOffset>>& anchors) {
+  void crop_board(const std::vector<std::vector<Region>>& regions) {
     CellOffset first{puzzle_.row_count, puzzle_.column_count};
     CellOffset last{-1, -1};
-    for (std::size_t index = 0; index < anchors.size(); ++index) {
-      for (const CellOffset anchor : anchors[index]) {
+    for (std::size_t index = 0; index < regions.size(); ++index) {
+      for (const CellOffset anchor : join_regions(regions[index]).anchors) {
         for (const CellOffset offset : puzzle_.classes[index].shape) {
           const CellOffset cell = add_offsets(anchor, offset);
           first = {std::min(first.row, cell.row), std::min(first.column, cell.column)};
@@ -151,20 +188,20 @@ class BoardPlanner {
         layout_.cell_by_bit.push_back(static_cast<CellIndex>(cell));
       }
     }
-    layout_.board_word_count = std::bit_ceil((layout_.cell_by_bit.size() + 63) / 64);
     const int stride = layout_.row_stride;
     for (int row = 0; row <= last.row - first.row; ++row) {
       layout_.last_column.set_bit((row * stride) + stride - 1);
     }
   }
 
-  void add_class(const PieceClass& piece_class, const std::vector<CellOffset>& anchors) {
+  void add_class(const PieceClass& piece_class, const Region& region) {
+    const std::vector<CellOffset>& anchors = region.anchors;
     BoardClass& board_class = layout_.classes.emplace_back();
-    board_class.piece_indices.resize(piece_class.pieces.size());
+    board_class.piece_indices.resize(region.piece_count);
     std::iota(board_class.piece_indices.begin(), board_class.piece_indices.end(),
               layout_.piece_count);
-    first_piece_indices_.push_back(layout_.piece_count);
-    layout_.piece_count += piece_class.pieces.size();
+    board_class.identical_pieces = identical_pieces_.back();
+    layout_.piece_count += region.piece_count;
     std::vector<int> offsets;
     for (const CellOffset offset : piece_class.shape) offsets.push_back(get_bit_distance(offset));
     board_class.shape = factor_offsets(offsets);
@@ -255,19 +292,30 @@ class BoardPlanner {
     BoardGoal& board_goal = layout_.goals.emplace_back();
     board_goal.empty_cells = convert_cells(goal.empty_cells);
     for (const GoalPlacement& placement : goal.placements) {
-      const auto [class_index, index] = find_piece(first_piece_indices_[placement.class_index]);
-      const BoardClass& board_class = layout_.classes[class_index];
+      const PieceRange pieces = identical_pieces_[placement.class_index];
       const Bitboard anchors = convert_cells(placement.anchors);
-      if (puzzle_.classes[placement.class_index].pieces.size() > 1) {
-        board_goal.placements.push_back({class_index, anchors});
+      if (pieces.count > 1 || layout_.is_bit_sliced) {
+        board_goal.placements.push_back({find_classes(pieces), anchors});
         continue;
       }
+      const auto [class_index, index] = find_piece(pieces.first_index);
+      const BoardClass& board_class = layout_.classes[class_index];
       std::vector<KeyWord> ranks;
       for (std::size_t rank = 0; rank < board_class.anchor_bits.size(); ++rank) {
         if (anchors.has_bit(board_class.anchor_bits[rank])) ranks.push_back(rank);
       }
       board_goal.field_placements.push_back({board_class.rank_fields[index], std::move(ranks)});
     }
+  }
+
+  [[nodiscard]] std::vector<std::size_t> find_classes(PieceRange identical_pieces) const {
+    std::vector<std::size_t> class_indices;
+    for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
+      if (layout_.classes[index].identical_pieces.first_index == identical_pieces.first_index) {
+        class_indices.push_back(index);
+      }
+    }
+    return class_indices;
   }
 
   // Returns the piece's class in the layout, and its index in that class.
@@ -282,13 +330,24 @@ class BoardPlanner {
   const Puzzle& puzzle_;
   int word_bit_limit_;
   BoardLayout layout_;
-  std::vector<std::size_t> first_piece_indices_;  // By class of the puzzle.
+  std::vector<PieceRange> identical_pieces_;  // By class of the puzzle.
 };
 
 }  // namespace
 
+std::size_t BoardLayout::count_empty_cells() const {
+  std::size_t count = floor.count_bits();
+  for (const BoardClass& board_class : classes) {
+    count -= board_class.piece_indices.size() * board_class.shape.offsets.size();
+  }
+  return count;
+}
+
 BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit) {
-  return BoardPlanner(puzzle, word_bit_limit).plan_layout();
+  BoardLayout layout = BoardPlanner(puzzle, word_bit_limit).plan_layout(/*is_bit_sliced=*/false);
+  if (layout.is_bit_sliced || layout.key_word_count == 1) return layout;
+  BoardLayout sliced = BoardPlanner(puzzle, word_bit_limit).plan_layout(/*is_bit_sliced=*/true);
+  return sliced.key_word_count < layout.key_word_count ? sliced : layout;
 }
 
 }  // namespace neroli

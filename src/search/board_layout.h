@@ -14,7 +14,7 @@
 namespace neroli {
 
 // A set of cells, least significant word first: bit row * row_stride + column of the board,
-// cropped to the cells that a piece can cover. Words from board_word_count on are 0.
+// cropped to the cells that a piece can cover.
 struct Bitboard {
   static constexpr std::size_t kMaxWordCount = 16;
   std::array<std::uint64_t, kMaxWordCount> words{};
@@ -70,10 +70,18 @@ struct BitmapField {
   }
 };
 
-// The geometry and the key fields of pieces that move alike: one class of identical pieces, or
-// several distinct pieces of one shape.
+// Consecutive elements of a Position.
+struct PieceRange {
+  std::size_t first_index = 0;
+  std::size_t count = 0;
+};
+
+// The geometry and the key fields of pieces that move alike: identical pieces, or several distinct
+// pieces of one shape. In a bit-sliced layout, identical pieces that cannot reach each other's
+// anchors are in different classes.
 struct BoardClass {
   std::vector<std::size_t> piece_indices;  // In a Position.
+  PieceRange identical_pieces;             // Of the first piece, in this class or another.
   // If true, rank_fields[i] belongs to piece i, and the fields are adjacent in one key word.
   bool are_pieces_distinct = false;
   OffsetSet shape;  // Bits relative to the anchor. The first is 0.
@@ -86,10 +94,13 @@ struct BoardClass {
   Bitboard anchors;
   std::vector<int> anchor_bits;
 
-  // Exactly one of these two is not empty.
+  // Exactly one of these three is not empty.
   std::vector<KeyField>
       rank_fields;  // The anchors' ranks: ascending, unless the pieces are distinct.
   std::vector<BitmapField> bitmap_fields;
+  // For single cells that are the last class and can reach the whole floor: the ranks of the empty
+  // cells, ascending. Only in a bit-sliced layout.
+  std::vector<KeyField> gap_fields;
 
   [[nodiscard]] bool has_consecutive_anchors() const {
     return anchor_bits.back() - anchor_bits.front() + 1 == static_cast<int>(anchor_bits.size());
@@ -98,10 +109,10 @@ struct BoardClass {
 
 struct BoardGoal {
   struct Placement {
-    std::size_t class_index = 0;  // In BoardLayout::classes.
+    std::vector<std::size_t> class_indices;  // In BoardLayout::classes. One unless bit-sliced.
     Bitboard anchors;
   };
-  // The placement of a piece that is identical to no other.
+  // The placement of a piece that is identical to no other. Not in a bit-sliced layout.
   struct FieldPlacement {
     KeyField field;
     std::vector<KeyWord> ranks;
@@ -115,7 +126,8 @@ struct BoardGoal {
 struct BoardLayout {
   Metric metric = Metric::kStep;
   int row_stride = 0;
-  std::size_t board_word_count = 1;  // A power of two.
+  // Selects sliced_generator.cc, whose bitmaps have a bit for covered cells too.
+  bool is_bit_sliced = false;
   std::size_t key_word_count = 1;
   std::size_t piece_count = 0;
   std::vector<int> bit_by_cell;  // -1 outside the cropped board.
@@ -125,13 +137,18 @@ struct BoardLayout {
   std::vector<BoardClass> classes;  // In key order: the most significant first.
   std::vector<BoardGoal> goals;
 
-  // A large board has a scalar generator, and its bitmaps have a bit for covered cells too.
-  [[nodiscard]] bool is_board_large() const { return board_word_count > 4; }
-
   [[nodiscard]] bool can_omit_successors() const {
-    return is_board_large() ? metric != Metric::kPiece && piece_count > 1
-                            : metric == Metric::kStep && classes.size() > 1;
+    return metric == Metric::kStep && classes.size() > 1;
   }
+
+  [[nodiscard]] std::span<const KeyField> get_gap_fields() const {
+    return classes.back().gap_fields;
+  }
+  [[nodiscard]] std::size_t count_empty_cells() const;
+
+  // Returns the anchors of the class's pieces in `position`.
+  [[nodiscard]] std::vector<int> list_anchor_bits(const BoardClass& board_class,
+                                                  const Position& position) const;
 
   // These two use keys without the prefix hash. Precondition: `key` is 0 before write_key.
   void write_key(const Position& position, std::span<KeyWord> key) const;
@@ -143,8 +160,8 @@ BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit);
 // A step of plan_board_layout: sets key_word_count, and the fields of the classes in their order.
 void assign_key_fields(BoardLayout& layout, int word_bit_limit);
 
-// The generator must not outlive `layout`. The first function calls the second for a large board.
+// The generator must not outlive `layout`. The first function calls the second if it is bit-sliced.
 std::unique_ptr<MoveGenerator> create_generator(const BoardLayout& layout);
-std::unique_ptr<MoveGenerator> create_piece_generator(const BoardLayout& layout);
+std::unique_ptr<MoveGenerator> create_sliced_generator(const BoardLayout& layout);
 
 }  // namespace neroli

@@ -31,9 +31,12 @@ class KeyBatch {
 
   [[nodiscard]] ColumnView get_key_columns() const { return key_columns_.get_view(); }
 
-  // Returns whether all keys have the same value in `field`.
+  // Returns the bits of the field's value that are not equal in all keys.
+  [[nodiscard]] KeyWord get_varying_bits(const KeyField& field) const {
+    return field.read_value(varying_bits_);
+  }
   [[nodiscard]] bool is_constant(const KeyField& field) const {
-    return (varying_bits_[field.word_index] & field.get_word_mask()) == 0;
+    return get_varying_bits(field) == 0;
   }
   [[nodiscard]] KeyWord read_first_value(const KeyField& field) const {
     return (get_key_column(field.word_index)[0] >> field.shift) & field.value_mask;
@@ -61,6 +64,10 @@ class KeyBatch {
   void append_wide_successors(std::span<const KeyWord> parent_indices,
                               std::span<const std::size_t> changed_word_indices,
                               ColumnView changed_words);
+
+  void remove_last_successors(std::size_t count) {
+    successors_.truncate_words(successors_.get_size() - (count * key_word_count_));
+  }
 
   // Removes those of the last `count` successors that are in `filter`. Returns their indices among
   // these `count`, valid until the next call.

@@ -1,6 +1,8 @@
 #include "search/key_packing.h"
 
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace neroli {
 
@@ -24,6 +26,28 @@ KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit) {
     field.word_index = is_in_last_word ? 0 : packing.word_count - 1 - field.word_index;
   }
   return packing;
+}
+
+KeyPacking pack_rotated_fields(std::span<const int> widths, int word_bit_limit) {
+  // Returns the first index of the longest run of fields before `end` that has at most `bit_limit`
+  // bits.
+  const auto find_run_start = [&](std::size_t end, int bit_limit) {
+    while (end > 0 && widths[end - 1] <= bit_limit) bit_limit -= widths[--end];
+    return end;
+  };
+  KeyPacking best = pack_fields(widths, word_bit_limit);
+  // Of the runs that give the fewest words, the last that precedes the unhashed bits wins.
+  for (std::size_t end = 1; end <= find_run_start(widths.size(), kUnhashedBitCount + 2); ++end) {
+    const std::size_t first = find_run_start(end, word_bit_limit);
+    std::vector<int> rotated(widths.begin(), widths.end());
+    std::ranges::rotate(std::span(rotated).first(end), std::span(rotated).subspan(first).begin());
+    KeyPacking packing = pack_fields(rotated, word_bit_limit);
+    if (packing.word_count == 1 || packing.word_count > best.word_count) continue;
+    const std::span fields = std::span(packing.fields).first(end);
+    std::ranges::rotate(fields, fields.subspan(end - first).begin());
+    best = std::move(packing);
+  }
+  return best;
 }
 
 }  // namespace neroli

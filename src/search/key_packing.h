@@ -24,6 +24,7 @@ struct KeyField {
   void write_value(KeyWord value, std::span<KeyWord> key) const {
     key[word_index] |= value << shift;
   }
+  void toggle_bits(KeyWord bits, std::span<KeyWord> key) const { key[word_index] ^= bits << shift; }
 };
 
 struct KeyPacking {
@@ -35,6 +36,11 @@ struct KeyPacking {
 // `word_bit_limit` bits; a wider field gets a word of its own. Unused bits are the high bits of
 // each word, and unused words are those after word 0. Precondition: every width is under 64.
 KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit);
+
+// Like pack_fields, but if the key has several words, the top word gets a later run of fields, and
+// the first fields follow it. The prefix hash then covers the pieces that move least often, instead
+// of those that move next most often to the last ones.
+KeyPacking pack_rotated_fields(std::span<const int> widths, int word_bit_limit);
 
 inline constexpr KeyWord kWordHashMultiplier = 0x9E3779B97F4A7C15;
 

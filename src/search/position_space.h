@@ -77,7 +77,7 @@ class PositionSpace {
 };
 
 // Changes whenever the key of any position changes. Checkpoints of another version are ignored.
-inline constexpr std::uint32_t kKeyEncodingVersion = 5;
+inline constexpr std::uint32_t kKeyEncodingVersion = 6;
 
 // The top bit of every key word is 0.
 inline constexpr int kMaxWordBitCount = 63;

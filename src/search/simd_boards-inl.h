@@ -56,6 +56,14 @@ HWY_INLINE WordVector read_field(WordVector key_word, const KeyField& field) {
   return shift_right(key_word, field.shift) & broadcast_word(field.value_mask);
 }
 
+// Ranks are small, so they are compared as signed 32-bit lanes, which every target supports.
+HWY_INLINE WordVector find_least_rank(WordVector first, WordVector second) {
+  const std::conditional_t<kWordLaneCount == 1, hn::RebindToSigned<WordTag>,
+                           hn::Repartition<std::int32_t, WordTag>>
+      tag;
+  return hn::BitCast(kWordTag, hn::Min(hn::BitCast(tag, first), hn::BitCast(tag, second)));
+}
+
 // Sets output[i] to function(first[i], second[i]) with scalar instructions, for whole groups of
 // eight rows.
 template <typename Function>

@@ -29,14 +29,15 @@ TEST(PositionSpaceTest, FitsEachLargeWorkloadInOneWord) {
 
 // A checkpoint survives an upgrade unless kKeyEncodingVersion changes, so its keys must too.
 TEST(PositionSpaceTest, KeepsTheKeysOfItsEncodingVersion) {
-  static_assert(kKeyEncodingVersion == 5, "record the keys of the new version");
+  static_assert(kKeyEncodingVersion == 6, "record the keys of the new version");
   const std::map<std::string, Key> expected_keys{
       {"parking-slide-2g", {0x16e11a85569c257}},
       {"sliding-step-40g", {0x156e306b4d73ac}},
       {"tiles-2x7-44g", {0x123456789abcd}},
+      {"untuned-sliding-14x14", {0x4e002180587929c, 0x18416c898d51bd04}},
       {"untuned-sliding-32x32", {0x1d0c}},
       {"untuned-sliding-many-classes", {0x60cd454ef8e}},
-      {"untuned-sliding-wide-key", {0x1f7ef, 0x3a0f008b70011c1}},
+      {"untuned-sliding-wide-key", {0x31ccd41b11d4a6}},
   };
   for (const auto& [name, expected_key] : expected_keys) {
     EXPECT_EQ(create_position_space(read_workload(name))->get_start_key(), expected_key) << name;
@@ -45,6 +46,16 @@ TEST(PositionSpaceTest, KeepsTheKeysOfItsEncodingVersion) {
 
 TEST(PositionSpaceTest, SpendsNoBitsOnGridlockedCars) {
   EXPECT_EQ(create_position_space(read_workload("untuned-parking-12x12"))->get_key_word_count(), 1);
+}
+
+TEST(PositionSpaceTest, ListsTheEmptyCellsOfABoardThatSingleCellsFill) {
+  EXPECT_EQ(create_position_space(read_workload("untuned-sliding-one-empty"))->get_key_word_count(),
+            1);
+}
+
+TEST(PositionSpaceTest, RanksAxisLockedPiecesWithinTheirOwnLanes) {
+  EXPECT_EQ(create_position_space(read_workload("untuned-sliding-locked"))->get_key_word_count(),
+            1);
 }
 
 TEST(PositionSpaceTest, GivesWideKeysDistinctPrefixesWhileTheTopPieceStays) {

@@ -131,8 +131,7 @@ class PruningTest : public testing::Test {
 TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOnRandomPuzzles) {
   for (std::uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    const Puzzle puzzle = generate_unbounded_puzzle(seed);
-    if (puzzle.terrain.size() <= 256 || puzzle.metric != Metric::kPiece) check_puzzle(puzzle, 800);
+    check_puzzle(generate_unbounded_puzzle(seed), 800);
   }
   EXPECT_LT(successor_count_, neighbor_count_);
 }
@@ -163,7 +162,7 @@ TEST_F(PruningTest, KeepsEveryPositionOfIdenticalPiecesOnALargeBoard) {
   for (int row = 3; row < 16; ++row) start += std::string(17, '#') + "\n";
   start += "##############.EE\n";
   Puzzle puzzle = parse_toml_puzzle("start = '''\n" + start + "'''").puzzle;
-  for (const Metric metric : {Metric::kStep, Metric::kSlide}) {
+  for (const Metric metric : {Metric::kStep, Metric::kSlide, Metric::kPiece}) {
     puzzle.metric = metric;
     neighbor_count_ = successor_count_ = 0;
     check_puzzle(puzzle, 10'000);

@@ -30,6 +30,7 @@ class UnboundedGenerator {
     for (int index = 0; index < max_class_count || piece_count_ == 0; ++index) {
       add_class(draw_integer(1, max_class_size));
     }
+    if (!is_parking_ && draw_chance(25)) fill_board();
     std::ranges::sort(puzzle_.classes, {}, [](const PieceClass& piece_class) {
       return piece_class.pieces.front().start_anchor;
     });
@@ -80,6 +81,23 @@ class UnboundedGenerator {
     }
     std::ranges::sort(piece_class.pieces, {}, &Piece::start_anchor);
     if (!piece_class.pieces.empty()) puzzle_.classes.push_back(std::move(piece_class));
+  }
+
+  // Covers all but a few of the empty cells with identical single cells, if the piece limit allows.
+  void fill_board() {
+    std::vector<CellIndex> cells;
+    for (std::size_t cell = 0; cell < is_covered_.size(); ++cell) {
+      if (!is_covered_[cell]) cells.push_back(static_cast<CellIndex>(cell));
+    }
+    for (int count = draw_integer(0, 6); count > 0 && !cells.empty(); --count) {
+      cells.erase(cells.begin() + draw_integer(0, static_cast<int>(cells.size()) - 1));
+    }
+    if (cells.empty() || piece_count_ + cells.size() > 255) return;
+    PieceClass& piece_class = puzzle_.classes.emplace_back();
+    piece_class.shape = {{0, 0}};
+    piece_class.is_cell_allowed.assign(is_covered_.size(), true);
+    for (const CellIndex cell : cells)
+      piece_class.pieces.push_back({std::to_string(piece_count_++), cell});
   }
 
   void add_goal() {
