@@ -8,9 +8,6 @@
 #include <tuple>
 #include <utility>
 
-#include "puzzle/position.h"
-#include "search/board_mobility.h"
-
 namespace neroli {
 namespace {
 
@@ -107,7 +104,6 @@ class BoardPlanner {
       if (!layout_.is_bit_sliced) regions[index] = {join_regions(regions[index])};
       for (const Region& region : regions[index]) add_class(piece_class, region);
     }
-    if (layout_.is_bit_sliced) sample_mobility(get_start_position(puzzle_), layout_);
     order_classes();
     assign_key_fields(layout_, word_bit_limit_);
     if (!layout_.is_bit_sliced) merge_distinct_pieces();
