@@ -77,11 +77,10 @@ struct Region {
 Region join_regions(const std::vector<Region>& regions) {
   Region joined;
   for (const Region& region : regions) {
-    const auto middle =
-        joined.anchors.insert(joined.anchors.end(), region.anchors.begin(), region.anchors.end());
-    std::ranges::inplace_merge(joined.anchors, middle);
+    joined.anchors.insert(joined.anchors.end(), region.anchors.begin(), region.anchors.end());
     joined.piece_count += region.piece_count;
   }
+  std::ranges::sort(joined.anchors);
   return joined;
 }
 
