@@ -24,6 +24,8 @@ restart from depth 0. Syncing two copies at 200 MB/s would take longer than the 
 
 ## The interval
 
+[The cost of checkpoints](checkpoint-cost.md) has the rule that replaced the 7% below.
+
 A checkpoint costs about half a depth's time (110 ms against 72 ms at the widest depths of
 `sliding-step-2g` on 64 machines). It is due when the position count has grown by 7% and a time
 that depends on the width has passed.
