@@ -14,6 +14,9 @@ using std::chrono::milliseconds;
 constexpr Duration kHeartbeatTimeout = milliseconds(1800);
 // A round that ends this much too late shows that this node was paused, and nothing about others.
 constexpr Duration kMaxTimerDelay = milliseconds(300);
+// A process that was taken for dead and answers again can have links that refuse only some routes.
+// For this long, only kHeartbeatTimeout shows its death, or each heartbeat would cause the next.
+constexpr Duration kFlappingPeriod = std::chrono::seconds(30);
 constexpr Duration kMinMeshHeartbeatGap = milliseconds(3);
 constexpr Duration kMinGridHeartbeatGap = milliseconds(100);
 
@@ -25,7 +28,8 @@ Coordinator::Coordinator(Environment& environment, Gatherer& gatherer, Ballot ba
     : environment_(environment),
       gatherer_(gatherer),
       ballot_(ballot),
-      on_majority_lost_(std::move(on_majority_lost)) {
+      on_majority_lost_(std::move(on_majority_lost)),
+      contacts_(initial_states.size()) {
   for (const NodeState state : initial_states) observations_.push_back({.state = state});
 }
 
@@ -91,6 +95,12 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
   if (message.is_accepted() && ++round.follower_count >= get_majority_size(environment_)) {
     majority_sequence_ = std::max(majority_sequence_, round.sequence);
   }
+  Contact& contact = contacts_[node];
+  contact.time = environment_.clock->get_time();
+  if (std::exchange(contact.boot_id, reply.boot_id) == reply.boot_id &&
+      observations_[node].state == NodeState::kDead) {
+    contact.flapping_until = contact.time + kFlappingPeriod;
+  }
   const NodeState state = message.is_ready() ? NodeState::kReady : NodeState::kLive;
   observe_node(node, {state, reply.boot_id, round.sequence});
 }
@@ -108,6 +118,12 @@ void Coordinator::finish_round(const Round& round) {
 void Coordinator::observe_node(NodeId node, const Observation& observation) {
   Observation& known = observations_[node];
   if (observation.sequence <= known.sequence) return;
+  const Contact& contact = contacts_[node];
+  if (observation.state == NodeState::kDead &&
+      environment_.clock->get_time() <
+          std::min(contact.flapping_until, contact.time + kHeartbeatTimeout)) {
+    return;
+  }
   if (known.state != NodeState::kDead && observation.state == NodeState::kDead) {
     spdlog::warn("node {} does not answer", node);
   }

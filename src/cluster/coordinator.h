@@ -55,6 +55,12 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
     BootId boot_id = 0;
     std::uint64_t sequence = 0;  // Of the heartbeat that showed it.
   };
+  // The last reply of a node.
+  struct Contact {
+    BootId boot_id = 0;
+    TimePoint time;
+    TimePoint flapping_until = TimePoint::min();
+  };
   struct Round {
     std::uint64_t sequence = 0;
     TimePoint start_time;
@@ -73,6 +79,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   std::function<void()> on_majority_lost_;
 
   std::vector<Observation> observations_;  // Indexed by NodeId.
+  std::vector<Contact> contacts_;          // Indexed by NodeId.
   std::uint64_t sequence_ = 0;
   std::uint64_t majority_sequence_ = 0;  // The last heartbeat that a majority has accepted.
   bool has_finished_round_ = false;

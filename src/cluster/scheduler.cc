@@ -136,7 +136,7 @@ void Scheduler::start_searches() {
                            .canonical_puzzle = fields.canonical_puzzle(),
                            .max_positions = fields.max_positions(),
                            .find_hardest_start = fields.find_hardest_start(),
-                           .is_resumed = fields.generation() > 0,
+                           .earlier_driver_count = fields.generation(),
                            .lost_driver_id = job.lost_driver_id});
   }
   has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;

@@ -22,7 +22,8 @@ AttemptMember::AttemptMember(Environment& environment, const NodeResources& node
       driver_id_(driver_id),
       invite_(std::move(invite)),
       counters_(std::move(counters)),
-      links_(environment, node, invite_.attempt_id(), counters_) {}
+      links_(environment, node, invite_.attempt_id(), counters_),
+      activity_time_(environment.clock->get_time()) {}
 
 std::shared_ptr<const AttemptContext> AttemptMember::get_context() {
   if (!context_) context_ = std::make_shared<AttemptContext>(node_, job_id_, invite_);
@@ -64,6 +65,14 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (observer_ != nullptr) observer_->handle_failure(failure);
 }
 
+bool AttemptMember::is_active() const {
+  const bool runs_tasks = running_lookahead_count_ > 0 ||
+                          (round_ && round_->started_task_count > round_->finished_task_count);
+  return !failure_ &&
+         (runs_tasks || is_table_in_use_ || unspilled_bytes_ > 0 || is_paused_ ||
+          environment_.clock->get_time() - activity_time_ < node_.tuning.stall_timeout);
+}
+
 void AttemptMember::receive_frame(NodeId sender, Frame frame) {
   const FrameKind kind = frame.trailer.kind;
   if (failure_ && kind != FrameKind::kFailure) {
@@ -80,6 +89,7 @@ void AttemptMember::receive_frame(NodeId sender, Frame frame) {
     if (kind == FrameKind::kJoin) {
       pending_join_ = std::make_unique<wire::Join>(parse_engine_message<wire::Join>(frame.payload));
     } else if (kind == FrameKind::kParcels || kind == FrameKind::kEndMarker) {
+      activity_time_ = environment_.clock->get_time();
       unread_frames_.emplace_back(sender, std::move(frame));
     }
   });
@@ -139,6 +149,7 @@ void AttemptMember::install_join(const wire::Join& join) {
 }
 
 void AttemptMember::begin_round() {
+  activity_time_ = environment_.clock->get_time();
   if (table_->is_thin_round()) {
     start_thin_rounds();
     return;
@@ -159,17 +170,24 @@ void AttemptMember::begin_round() {
 void AttemptMember::start_thin_rounds() {
   struct Outcome {
     std::vector<Shard> shards;
+    std::uint64_t expanded_count = 0;
     std::optional<wire::Failure> failure;
   };
   const auto outcome = std::make_shared<Outcome>();
   is_table_in_use_ = true;
   environment_.compute_executor->submit_work(
       [outcome, table = table_, additions = collect_node_report(), node_id = node_.node_id] {
+        const auto count_expansions = [&] {
+          return get_sum(table->get_state().counters(), kExpandedCounter);
+        };
+        const std::uint64_t earlier_count = count_expansions();
         outcome->failure =
             capture_failure(node_id, [&] { run_thin_rounds(*table, additions, outcome->shards); });
+        outcome->expanded_count = count_expansions() - earlier_count;
       },
       [this, outcome, self = shared_from_this()] {
         if (outcome->failure) fail_attempt(*outcome->failure);
+        if (failure_) counters_->late_expansion_counts[driver_id_] += outcome->expanded_count;
         run_and_advance([&] {
           is_table_in_use_ = false;
           save_shards(std::move(outcome->shards));
@@ -244,6 +262,7 @@ void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTa
 }
 
 void AttemptMember::finish_task(TaskRun& run, const std::function<void(TaskRun&)>& handle_result) {
+  activity_time_ = environment_.clock->get_time();
   if (run.failure) {
     const auto* load_task = std::get_if<LoadTask>(&run.task);
     if (load_task != nullptr && run.failure->cause() == wire::FAILURE_CAUSE_CORRUPT) {

@@ -49,6 +49,10 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Frees all runs and tells the other members. Only the first call has an effect.
   void fail_attempt(const wire::Failure& failure);
 
+  // Returns true if this member runs background work, or is paused, or has finished a task or
+  // received a round's frame within stall_timeout.
+  [[nodiscard]] bool is_active() const;
+
   void receive_frame(NodeId sender, Frame frame);
   void handle_disconnect(NodeId peer);
 
@@ -117,6 +121,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::size_t running_lookahead_count_ = 0;  // The next round begins when this is zero.
   Duration lookahead_time_{};                // Of all workers, since the last report.
   TimePoint round_end_time_;
+  TimePoint activity_time_;
   std::uint64_t unspilled_bytes_ = 0;
   std::uint64_t swept_checkpoint_id_ = 0;
 

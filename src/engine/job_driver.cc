@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/probe.h"
@@ -13,10 +14,6 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxTimelineSize = 1000;
-constexpr std::size_t kLostPeerCountToResign = 3;
-constexpr std::uint32_t kFailureCountToExcludeBothEnds = 8;
-constexpr Duration kInviteInterval = std::chrono::seconds(1);
-constexpr Duration kCapacityRetryDelay = std::chrono::seconds(30);
 constexpr const char* kWaitingForTurn = "another large job is using the cluster";
 
 }  // namespace
@@ -29,7 +26,8 @@ JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusio
       host_(host),
       exclusions_(exclusions),
       request_(std::move(request)),
-      handle_end_(std::move(handle_end)) {}
+      handle_end_(std::move(handle_end)),
+      failure_policy_(node.get_resources()) {}
 
 template <typename Callback>
 auto JobDriver::bind_to_attempt(Callback callback) {
@@ -43,12 +41,12 @@ auto JobDriver::bind_to_attempt(Callback callback) {
   };
 }
 
-void JobDriver::start_job() { begin_attempt(request_.is_resumed); }
+void JobDriver::start_job() { begin_attempt(request_.earlier_driver_count > 0); }
 
 void JobDriver::stop_job() {
   timer_ = nullptr;
   end_attempt();
-  if (std::exchange(turn_, Turn::kNone) != Turn::kNone) host_.release_cluster(request_.job_id);
+  release_turn();
 }
 
 SearchProgress JobDriver::get_progress() const {
@@ -64,12 +62,10 @@ void JobDriver::begin_attempt(bool is_recovery) {
   end_attempt();
   waiting_reason_.clear();
   attempt_ = std::make_shared<Attempt>(CheckpointSchedule(tuning_, environment_.clock->get_time()));
-  attempt_->invite_call.set_job_id(request_.job_id);
-  wire::Invite& invite = *attempt_->invite_call.mutable_invite();
-  invite.set_attempt_id(environment_.generate_random());
-  invite.set_canonical_puzzle(request_.canonical_puzzle);
-  invite.set_max_positions(request_.max_positions);
-  invite.set_find_hardest_start(request_.find_hardest_start);
+  const wire::Invite invite = node_.create_invite(request_);
+  attempt_->id = invite.attempt_id();
+  attempt_->recruiter =
+      std::make_shared<MemberRecruiter>(node_, exclusions_, request_.job_id, invite);
   attempt_->member = node_.accept_invite(request_.job_id, environment_.node_id, invite);
   attempt_->member->set_observer(this);
   try {
@@ -79,15 +75,15 @@ void JobDriver::begin_attempt(bool is_recovery) {
         {}, bind_to_attempt([this, message = std::string(error.what())] { fail_job(message); }));
     return;
   }
-  if (!is_recovery) {
-    start_at_depth_zero({{environment_.node_id, {environment_.boot_id, {}}}});
+  if (is_recovery) {
+    attempt_->recruiter->invite_first_members(
+        list_usable_nodes(), bind_to_attempt(std::bind_front(&JobDriver::collect_shards, this)));
     return;
   }
-  wire::SearchCall call = attempt_->invite_call;
-  call.mutable_invite()->set_lists_shards(true);
-  node_.call_nodes(call, list_usable_nodes(), bind_to_attempt([this](const GatherReplies& replies) {
-                     recover_attempt(replies);
-                   }));
+  wire::MemberId own_id;
+  own_id.set_node_id(environment_.node_id);
+  own_id.set_boot_id(environment_.boot_id);
+  start_at_depth_zero({own_id});
 }
 
 void JobDriver::end_attempt() {
@@ -98,64 +94,64 @@ void JobDriver::end_attempt() {
                                       environment_.node_id, "the driver ended the attempt"));
 }
 
-void JobDriver::prepare_state(wire::SearchState& state) const {
-  *state.mutable_counters() = state_.counters();
-  state.set_peak_memory_bytes(std::max(state.peak_memory_bytes(), state_.peak_memory_bytes()));
-  state.set_thread_count(node_.get_resources().memory.worker_count);
-  state.set_is_driver_diskless(diskless_node_ids_.contains(environment_.node_id));
-}
-
-void JobDriver::start_at_depth_zero(const GatherReplies& replies) {
-  const PositionSpace& space = *attempt_->member->get_context()->space;
-  Run start_run = encode_run(space.get_start_key(), space.get_key_word_count());
-  wire::SearchState state = create_initial_state(start_run);
-  prepare_state(state);
-  for (wire::MemberId& member : enroll_members(replies)) *state.add_members() = std::move(member);
-  state_ = state;
-  attempt_->member->start_search(std::move(state), std::move(start_run));
-}
-
-void JobDriver::recover_attempt(const GatherReplies& replies) {
-  InviteReplies inventories;
-  GatherReplies valid_replies;
-  for (const auto& [node_id, reply] : replies) {
-    wire::InviteReply inventory;
-    if (!inventory.ParseFromString(reply.payload)) continue;
-    inventories[node_id] = std::move(inventory);
-    valid_replies[node_id].boot_id = reply.boot_id;
-  }
-  if (!inventories.contains(environment_.node_id)) {
+// A node that is left out of the attempt can hold the only copy of a shard.
+void JobDriver::collect_shards(Recruitment recruitment) {
+  if (recruitment.members.empty()) {
     schedule_recovery({});
     return;
   }
-  *state_.mutable_counters() = recover_counters(inventories, state_.counters());
-  add_sum(*state_.mutable_counters(), kRecoveryCounter, 1);
+  if (is_driver_cut_off(recruitment.members.size(), recruitment.unreachable_ids.size()))
+    resign_job();
+  const InviteReplies& replies = recruitment.replies;
+  std::vector<NodeId> other_ids = host_.list_live_nodes();
+  std::erase_if(other_ids,
+                [&](NodeId node_id) { return recruitment.invited_ids.contains(node_id); });
+  if (other_ids.empty() || !may_lack_shards(replies, choose_manifest(replies), state_)) {
+    resume_search(recruitment);
+    return;
+  }
+  record_probe("engine.list_excluded_shards");
+  attempt_->recruiter->list_shards(
+      std::move(other_ids), std::move(recruitment),
+      bind_to_attempt(std::bind_front(&JobDriver::resume_search, this)));
+}
 
-  std::optional<wire::SearchState> manifest =
-      choose_checkpoint(inventories, !solution_keys_.empty(), rejected_checkpoint_ids_);
+std::optional<wire::SearchState> JobDriver::choose_manifest(const InviteReplies& replies) const {
+  return choose_checkpoint(replies, !solution_keys_.empty(),
+                           failure_policy_.get_rejected_checkpoint_ids());
+}
+
+void JobDriver::resume_search(const Recruitment& recruitment) {
+  *state_.mutable_counters() =
+      recover_counters(recruitment.replies, state_.counters(), request_.earlier_driver_count);
+  std::optional<wire::SearchState> manifest = choose_manifest(recruitment.replies);
   if (!manifest) {
     record_probe("engine.restart_at_depth_zero");
     spdlog::info("job {}: no whole checkpoint; starting at depth 0", request_.job_id);
     // A driver without a disk cannot hold positions until the job's turn comes.
-    if (diskless_node_ids_.contains(environment_.node_id)) {
-      wait_for_turn([this, valid_replies] { start_at_depth_zero(valid_replies); });
+    if (failure_policy_.is_diskless(environment_.node_id)) {
+      wait_for_turn([this, members = recruitment.members] { start_at_depth_zero(members); });
     } else {
-      start_at_depth_zero({*valid_replies.find(environment_.node_id)});
+      start_at_depth_zero({recruitment.members.front()});
     }
     return;
   }
   record_probe("engine.resume_from_checkpoint");
-  wire::SearchState state = create_resumed_state(std::move(*manifest));
-  prepare_state(state);
-  for (wire::MemberId& member : enroll_members(valid_replies))
-    *state.add_members() = std::move(member);
-  spdlog::info("job {}: resuming at depth {} with {} nodes", request_.job_id, state.depth(),
-               state.members_size());
-  attempt_->checkpoint_id = state.pending_checkpoint().id();
-  LoadPlan plan = plan_checkpoint_load(state, inventories, node_.get_resources());
-  plan.join.set_attempt_id(attempt_->invite_call.invite().attempt_id());
-  state_ = std::move(state);
+  install_state(create_resumed_state(std::move(*manifest)), recruitment.members);
+  spdlog::info("job {}: resuming at depth {} with {} nodes", request_.job_id, state_.depth(),
+               state_.members_size());
+  attempt_->checkpoint_id = state_.pending_checkpoint().id();
+  LoadPlan plan = plan_checkpoint_load(state_, recruitment.replies, node_.get_resources());
+  plan.join.set_attempt_id(attempt_->id);
   wait_for_turn([this, plan = std::move(plan)] { load_checkpoint(plan); });
+}
+
+void JobDriver::start_at_depth_zero(const std::vector<wire::MemberId>& members) {
+  const PositionSpace& space = *attempt_->member->get_context()->space;
+  Run start_run = encode_run(space.get_start_key(), space.get_key_word_count());
+  install_state(create_initial_state(start_run), members);
+  start_stall_detector();
+  attempt_->member->start_search(state_, std::move(start_run));
 }
 
 void JobDriver::load_checkpoint(const LoadPlan& plan) {
@@ -166,43 +162,42 @@ void JobDriver::load_checkpoint(const LoadPlan& plan) {
   *join_call.mutable_join() = plan.join;
   std::set<NodeId> source_ids{environment_.node_id};
   for (const wire::ShardCopy& copy : plan.copies.copies()) source_ids.insert(copy.source_id());
-  std::vector<NodeId> loader_ids;
-  for (std::uint32_t slot = 0; slot < plan.join.layout().output_width(); ++slot) {
-    loader_ids.push_back(plan.join.state().members(static_cast<int>(slot)).node_id());
-  }
   // A loader that misses its join is found by the others, who wait for its markers.
   const auto check_own_join = [this](const GatherReplies& replies) {
     if (!replies.contains(environment_.node_id)) schedule_recovery({});
   };
-  node_.call_nodes(copy_call, {source_ids.begin(), source_ids.end()},
-                   bind_to_attempt([=, this](const GatherReplies& /*replies*/) {
-                     node_.call_nodes(join_call, loader_ids, bind_to_attempt(check_own_join));
-                   }));
+  node_.call_nodes(
+      copy_call, {source_ids.begin(), source_ids.end()},
+      bind_to_attempt([=, this, loader_ids = plan.loader_ids](const GatherReplies& /*replies*/) {
+        start_stall_detector();
+        node_.call_nodes(join_call, loader_ids, bind_to_attempt(check_own_join));
+      }));
+}
+
+void JobDriver::install_state(wire::SearchState state, const std::vector<wire::MemberId>& members) {
+  *state.mutable_counters() = state_.counters();
+  state.set_peak_memory_bytes(std::max(state.peak_memory_bytes(), state_.peak_memory_bytes()));
+  state.set_thread_count(node_.get_resources().memory.worker_count);
+  state.set_is_driver_diskless(failure_policy_.is_diskless(environment_.node_id));
+  state.mutable_members()->Add(members.begin(), members.end());
+  state_ = std::move(state);
+}
+
+void JobDriver::start_stall_detector() {
+  attempt_->stall_detector = std::make_shared<StallDetector>(
+      node_, request_.job_id, attempt_->id, state_,
+      bind_to_attempt([this] { restart_attempt("all members wait, and none is working"); }));
+  attempt_->stall_detector->schedule_check();
 }
 
 std::vector<NodeId> JobDriver::list_usable_nodes() const {
-  const TimePoint now = environment_.clock->get_time();
   std::vector<NodeId> node_ids = host_.list_live_nodes();
   std::erase_if(node_ids, [&](NodeId node_id) {
-    return node_id == environment_.node_id || diskless_node_ids_.contains(node_id) ||
-           exclusions_.is_excluded(node_id, now);
+    return node_id == environment_.node_id || failure_policy_.is_diskless(node_id) ||
+           exclusions_.is_excluded(node_id);
   });
   node_ids.push_back(environment_.node_id);
   return node_ids;
-}
-
-std::vector<wire::MemberId> JobDriver::enroll_members(const GatherReplies& replies) {
-  std::vector<NodeId> node_ids;
-  for (const auto& [node_id, reply] : replies) node_ids.push_back(node_id);
-  std::vector<wire::MemberId> members;
-  for (const NodeId node_id :
-       arrange_members(environment_.node_id, node_ids, environment_.get_node_count())) {
-    if (!attempt_->member_ids.insert(node_id).second) continue;
-    wire::MemberId& member = members.emplace_back();
-    member.set_node_id(node_id);
-    member.set_boot_id(replies.at(node_id).boot_id);
-  }
-  return members;
 }
 
 void JobDriver::request_turn() {
@@ -219,6 +214,10 @@ void JobDriver::request_turn() {
   });
 }
 
+void JobDriver::release_turn() {
+  if (std::exchange(turn_, Turn::kNone) != Turn::kNone) host_.release_cluster(request_.job_id);
+}
+
 void JobDriver::wait_for_turn(std::function<void()> action) {
   if (turn_ == Turn::kGranted) {
     action();
@@ -231,23 +230,13 @@ void JobDriver::wait_for_turn(std::function<void()> action) {
 }
 
 void JobDriver::invite_missing_nodes() {
-  if (turn_ != Turn::kGranted || attempt_->member_ids.empty() ||
-      environment_.clock->get_time() < attempt_->next_invite_time) {
-    return;
-  }
-  std::vector<NodeId> node_ids = list_usable_nodes();
-  std::erase_if(node_ids, [&](NodeId node_id) { return attempt_->member_ids.contains(node_id); });
-  attempt_->next_invite_time = environment_.clock->get_time() + kInviteInterval;
-  if (node_ids.empty()) return;
-  attempt_->next_invite_time = TimePoint::max();
-  node_.call_nodes(attempt_->invite_call, std::move(node_ids),
-                   bind_to_attempt([this](const GatherReplies& replies) {
-                     record_probe("engine.add_members");
-                     attempt_->next_invite_time = environment_.clock->get_time() + kInviteInterval;
-                     for (wire::MemberId& member : enroll_members(replies)) {
-                       *attempt_->directives.add_added_members() = std::move(member);
-                     }
-                   }));
+  if (turn_ != Turn::kGranted || !attempt_->stall_detector) return;
+  attempt_->recruiter->invite_missing_members(
+      list_usable_nodes(), state_, bind_to_attempt([this](const Recruitment& recruitment) {
+        record_probe("engine.add_members");
+        attempt_->directives.mutable_added_members()->Add(recruitment.members.begin(),
+                                                          recruitment.members.end());
+      }));
 }
 
 wire::RoundSummary JobDriver::take_directives() {
@@ -273,13 +262,11 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
                  state.members(static_cast<int>(state.retiring_slot())).node_id());
   }
-  state_ = state;
-  if (state.progress() > max_progress_) {
-    max_progress_ = state.progress();
-    failed_attempt_count_ = 0;
-    lost_peer_ids_.clear();
-    have_all_disks_failed_ = false;
+  if (get_confirmed_progress(state) > get_confirmed_progress(state_)) {
+    exclusions_.record_confirmed_checkpoint();
   }
+  state_ = state;
+  failure_policy_.record_progress(state.progress());
   attempt_->checkpoint_schedule.add_round(state, summary, environment_.clock->get_time());
   if (solution_keys_.empty()) {
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
@@ -322,8 +309,7 @@ void JobDriver::start_trace() {
   const auto finish_trace = [this](std::vector<KeyWord> keys) {
     if (keys.empty()) {
       record_probe("engine.trace_failed");
-      handle_failure(create_failure(wire::FAILURE_CAUSE_STOPPED, environment_.node_id,
-                                    environment_.node_id, "a retained depth is unreadable"));
+      restart_attempt("a retained depth is unreadable");
       return;
     }
     solution_keys_ = std::move(keys);
@@ -343,70 +329,30 @@ void JobDriver::handle_failure(const wire::Failure& failure) {
   if (attempt_->has_failed || (is_search_ended(state_) && !is_own_stop)) return;
   spdlog::warn("job {}: attempt ended at depth {}: node {} reports on node {}: {}", request_.job_id,
                state_.depth(), failure.reporter_id(), failure.suspect_id(), failure.detail());
-  if (failure.cause() == wire::FAILURE_CAUSE_DISK) {
-    handle_disk_failure(failure);
+  exclusions_.record_failure(failure);
+  const FailureResponse response =
+      failure_policy_.handle_failure(failure, attempt_->checkpoint_id, list_usable_nodes());
+  if (!response.error.empty()) {
+    attempt_->has_failed = true;
+    timer_ =
+        environment_.clock->start_timer({}, [this, error = response.error] { fail_job(error); });
     return;
   }
-  exclusions_.record_failure(failure, environment_.clock->get_time());
-  // With many partly connected nodes, excluding one end of each link never removes all of them.
-  if (failure.cause() == wire::FAILURE_CAUSE_LINK &&
-      failed_attempt_count_ >= kFailureCountToExcludeBothEnds) {
-    record_probe("engine.exclude_both_ends");
-    exclusions_.record_failure(
-        create_failure(wire::FAILURE_CAUSE_LINK, failure.reporter_id(), failure.reporter_id(), ""),
-        environment_.clock->get_time());
+  if (response.resigns) resign_job();
+  if (!response.waiting_reason.empty()) {
+    waiting_reason_ = response.waiting_reason;
+    release_turn();
   }
-  resign_if_faulty(failure);
-  // A corrupt shard is removed when it is read, so a second failure means that all copies are bad.
-  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failed_attempt_count_ > 1) {
-    rejected_checkpoint_ids_.insert(attempt_->checkpoint_id);
-  }
-  const std::uint32_t backoff_factor = std::min(failed_attempt_count_++, 20U);
-  schedule_recovery(tuning_.tick_interval * backoff_factor / 4);
+  schedule_recovery(response.retry_delay);
 }
 
-// When the links to several peers fail in turn, the likelier cause is their common end.
-void JobDriver::resign_if_faulty(const wire::Failure& failure) {
-  std::set<NodeId> link_ends{failure.reporter_id(), failure.suspect_id()};
-  if (failure.cause() != wire::FAILURE_CAUSE_LINK || link_ends.erase(environment_.node_id) == 0)
-    return;
-  lost_peer_ids_.merge(link_ends);
-  if (lost_peer_ids_.size() >= kLostPeerCountToResign) resign_job();
+void JobDriver::restart_attempt(const std::string& reason) {
+  handle_failure(create_failure(wire::FAILURE_CAUSE_STOPPED, environment_.node_id,
+                                environment_.node_id, reason));
 }
 
 void JobDriver::resign_job() {
-  host_.replace_driver(request_.job_id, environment_.node_id,
-                       attempt_->invite_call.invite().attempt_id());
-}
-
-void JobDriver::handle_disk_failure(const wire::Failure& failure) {
-  record_probe("engine.disk_failure");
-  // The driver stays a member without work; its second failure means that no other node can help.
-  const bool is_repeated = !diskless_node_ids_.insert(failure.reporter_id()).second;
-  const bool has_capacity =
-      list_usable_nodes().size() > 1 || !diskless_node_ids_.contains(environment_.node_id);
-  if (has_capacity && !is_repeated) {
-    schedule_recovery({});
-    return;
-  }
-  const std::string cause = fmt::format(
-      "{} of {} nodes cannot store the positions that exceed their memory (node {}: {})",
-      diskless_node_ids_.size(), environment_.get_node_count(), failure.reporter_id(),
-      failure.detail());
-  // Several disks fail one after another, and some may work again: they get one later retry.
-  const std::size_t node_count = environment_.get_node_count();
-  if (diskless_node_ids_.size() == node_count &&
-      (node_count == 1 || std::exchange(have_all_disks_failed_, true))) {
-    attempt_->has_failed = true;
-    timer_ = environment_.clock->start_timer(
-        {}, [this, cause] { fail_job(cause + "; add disk space, memory or nodes"); });
-    return;
-  }
-  record_probe("engine.wait_for_capacity");
-  waiting_reason_ = cause + "; waiting for disk space or other nodes";
-  diskless_node_ids_.clear();
-  if (std::exchange(turn_, Turn::kNone) != Turn::kNone) host_.release_cluster(request_.job_id);
-  schedule_recovery(kCapacityRetryDelay);
+  host_.replace_driver(request_.job_id, environment_.node_id, attempt_->id);
 }
 
 void JobDriver::schedule_recovery(Duration delay) {

@@ -3,16 +3,19 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <set>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "engine/checkpoint_schedule.h"
 #include "engine/exclusion_list.h"
+#include "engine/failure_policy.h"
+#include "engine/member_recruiter.h"
 #include "engine/recovery_plan.h"
 #include "engine/search_node.h"
 #include "engine/search_service.h"
 #include "engine/solution_tracer.h"
+#include "engine/stall_detector.h"
 #include "engine/straggler_detector.h"
 
 namespace neroli {
@@ -37,15 +40,15 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Everything that ends with an attempt. Callbacks hold it weakly.
   struct Attempt {
     CheckpointSchedule checkpoint_schedule;
-    wire::SearchCall invite_call;
+    std::uint64_t id = 0;
     std::shared_ptr<AttemptMember> member;
     std::shared_ptr<SolutionTracer> tracer;
-    std::set<NodeId> member_ids;
+    std::shared_ptr<MemberRecruiter> recruiter;
+    std::shared_ptr<StallDetector> stall_detector;  // Set when the first members start.
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;
     std::uint64_t checkpoint_id = 0;  // The checkpoint that it resumed from.
     std::function<void()> continue_on_turn;
-    TimePoint next_invite_time;
     bool has_failed = false;
   };
 
@@ -60,21 +63,24 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
 
   void begin_attempt(bool is_recovery);
   void end_attempt();
-  // `replies` lists the first members, this node among them.
-  void start_at_depth_zero(const GatherReplies& replies);
-  void recover_attempt(const GatherReplies& replies);
+  void collect_shards(Recruitment recruitment);
+  [[nodiscard]] std::optional<wire::SearchState> choose_manifest(
+      const InviteReplies& replies) const;
+  void resume_search(const Recruitment& recruitment);
+  // `members` starts with this node.
+  void start_at_depth_zero(const std::vector<wire::MemberId>& members);
   void load_checkpoint(const LoadPlan& plan);
-  void prepare_state(wire::SearchState& state) const;
+  void install_state(wire::SearchState state, const std::vector<wire::MemberId>& members);
+  void start_stall_detector();
   void request_turn();
+  void release_turn();
   void wait_for_turn(std::function<void()> action);
   void invite_missing_nodes();
-  std::vector<wire::MemberId> enroll_members(const GatherReplies& replies);
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
   void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
   void start_trace();
   void resign_job();
-  void resign_if_faulty(const wire::Failure& failure);
-  void handle_disk_failure(const wire::Failure& failure);
+  void restart_attempt(const std::string& reason);
   void schedule_recovery(Duration delay);
   void complete_if_ready();
   void fail_job(std::string error);
@@ -95,12 +101,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::uint32_t width_ = 1;
   Turn turn_ = Turn::kNone;
   std::string waiting_reason_;
-  std::set<std::uint64_t> rejected_checkpoint_ids_;
-  std::set<NodeId> diskless_node_ids_;
-  std::uint32_t failed_attempt_count_ = 0;  // Since the search last passed max_progress_.
-  std::set<NodeId> lost_peer_ids_;          // Since then, links between these and this node failed.
-  std::uint64_t max_progress_ = 0;
-  bool have_all_disks_failed_ = false;  // Since the search last passed max_progress_.
+  FailurePolicy failure_policy_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -12,12 +12,14 @@
 
 namespace neroli {
 
-// The last byte of every message on Channel::kSearchData.
+// The last byte of every message on Channel::kSearchData and Channel::kSearchControl.
 enum class SearchMessageType : std::uint8_t {
   kAttemptFrame,
   kShardBlock,
   kShardAcknowledgement,
   kRelayedFrame,
+  kLinkProbe,
+  kLinkProbeReply,
 };
 
 // Fixed-size fields follow a message's payload, so that neither end copies the payload.

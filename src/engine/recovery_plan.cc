@@ -1,11 +1,29 @@
 #include "engine/recovery_plan.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "base/probe.h"
 #include "engine/layout.h"
+#include "engine/search_state.h"
 
 namespace neroli {
+namespace {
+
+// Returns the members of `state` by slot, then the other nodes that have replied.
+std::vector<NodeId> list_members_first(const wire::SearchState& state,
+                                       const InviteReplies& replies) {
+  std::vector<NodeId> node_ids;
+  for (const wire::MemberId& member : state.members()) node_ids.push_back(member.node_id());
+  const std::set<NodeId> member_ids(node_ids.begin(), node_ids.end());
+  for (const auto& [node_id, reply] : replies) {
+    if (!member_ids.contains(node_id)) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
+}  // namespace
 
 std::optional<wire::SearchState> choose_checkpoint(const InviteReplies& replies,
                                                    bool is_solution_known,
@@ -33,7 +51,21 @@ std::optional<wire::SearchState> choose_checkpoint(const InviteReplies& replies,
   return std::nullopt;
 }
 
-SumList recover_counters(const InviteReplies& replies, SumList known_counters) {
+bool may_lack_shards(const InviteReplies& replies, const std::optional<wire::SearchState>& manifest,
+                     const wire::SearchState& state) {
+  const std::uint64_t progress = manifest ? manifest->pending_checkpoint().progress() : 0;
+  // A new driver knows the confirmed checkpoints only from the manifests.
+  const bool lacks_manifest = !manifest && state.progress() == 0;
+  for (const auto& [node_id, reply] : replies) {
+    for (const wire::ShardDescription& shard : reply.shards()) {
+      if (lacks_manifest || get_confirmed_progress(shard.manifest()) > progress) return true;
+    }
+  }
+  return get_confirmed_progress(state) > progress;
+}
+
+SumList recover_counters(const InviteReplies& replies, SumList known_counters,
+                         std::uint32_t earlier_driver_count) {
   const auto get_expanded_count = [](const SumList& counters) {
     return get_sum(counters, kExpandedCounter);
   };
@@ -51,6 +83,7 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters) {
       keep_newer(shard.manifest().counters());
     }
   }
+  recovery_count = std::max<std::uint64_t>(recovery_count + 1, earlier_driver_count);
   add_sum(known_counters, kRecoveryCounter,
           recovery_count - get_sum(known_counters, kRecoveryCounter));
   // The report of a node with older totals is already part of the newest ones.
@@ -71,10 +104,11 @@ LoadPlan plan_checkpoint_load(const wire::SearchState& state, const InviteReplie
       std::min<std::uint32_t>(std::max(checkpoint.shard_count(), min_width), state.members_size()),
       node.node_count, node.tuning);
   const Slot first_slot = std::min(min_width, width) - 1;
+  const std::vector<NodeId> node_ids = list_members_first(state, replies);
 
   std::vector<std::vector<Slot>> holders(checkpoint.shard_count());
-  for (int slot = 0; slot < state.members_size(); ++slot) {
-    for (const wire::ShardDescription& shard : replies.at(state.members(slot).node_id()).shards()) {
+  for (Slot slot = 0; slot < node_ids.size(); ++slot) {
+    for (const wire::ShardDescription& shard : replies.at(node_ids[slot]).shards()) {
       if (shard.set().id() == checkpoint.id()) holders.at(shard.index()).push_back(slot);
     }
   }
@@ -85,18 +119,37 @@ LoadPlan plan_checkpoint_load(const wire::SearchState& state, const InviteReplie
   *plan.join.mutable_state() = state;
   *plan.join.mutable_layout() =
       encode_layout(create_load_layout(width, node.node_count, node.tuning));
-  std::vector<std::uint32_t> shard_counts(state.members_size());
+  plan.loader_ids.assign(node_ids.begin(), node_ids.begin() + width);
+  std::vector<std::uint32_t> shard_counts(node_ids.size());
   const auto rank_loader = [&](Slot slot) {
     return std::pair(slot < first_slot || slot >= width, shard_counts[slot]);
+  };
+  // Returns each source slot with each loader slot that it has reached.
+  const auto list_checked_links = [&](const std::vector<Slot>& sources) {
+    std::vector<std::pair<Slot, Slot>> links;
+    for (const Slot source : sources) {
+      for (const NodeId node_id : replies.at(node_ids[source]).reachable_node_ids()) {
+        const auto slot =
+            static_cast<Slot>(std::ranges::find(node_ids, node_id) - node_ids.begin());
+        if (slot >= first_slot && slot < width) links.emplace_back(source, slot);
+      }
+    }
+    return links;
   };
   for (std::uint32_t index = 0; index < holders.size(); ++index) {
     Slot loader = std::ranges::min(holders[index], {}, rank_loader);
     if (rank_loader(loader).first) {
+      // Without a link check, a slot in the source's column is best: their connection is open.
+      Slot source = loader;
+      loader = std::max(source % width, first_slot);
+      if (const auto links = list_checked_links(holders[index]); !links.empty()) {
+        std::tie(source, loader) = std::ranges::min(
+            links, {}, [&](const auto& link) { return shard_counts[link.second]; });
+      }
       wire::ShardCopy& copy = *plan.copies.add_copies();
       copy.set_index(index);
-      copy.set_source_id(state.members(static_cast<int>(loader)).node_id());
-      loader = std::max(loader % width, first_slot);
-      copy.set_destination_id(state.members(static_cast<int>(loader)).node_id());
+      copy.set_source_id(node_ids[source]);
+      copy.set_destination_id(node_ids[loader]);
     }
     ++shard_counts[loader];
     plan.join.add_shard_loaders(loader);

@@ -89,14 +89,49 @@ TEST_F(RecoveryPlanTest, CountsAbortedRoundOnlyOnNodesWithNewestTotals) {
   set_counts(0, 100, 7);
   set_counts(1, 80, 20);
   set_counts(2, 100, 5);
-  EXPECT_EQ(get_sum(recover_counters(replies, {}), kExpandedCounter), 112);
+  EXPECT_EQ(get_sum(recover_counters(replies, {}, 0), kExpandedCounter), 112);
 }
 
 TEST_F(RecoveryPlanTest, RecoversCountersFromManifest) {
   wire::SearchState manifest = create_manifest(create_set(10, 1));
   add_sum(*manifest.mutable_counters(), kExpandedCounter, 50);
   add_checkpoint(manifest, {0});
-  EXPECT_EQ(get_sum(recover_counters(replies, {}), kExpandedCounter), 50);
+  EXPECT_EQ(get_sum(recover_counters(replies, {}, 0), kExpandedCounter), 50);
+}
+
+TEST_F(RecoveryPlanTest, CountsAtLeastOneRecoveryPerEarlierDriver) {
+  EXPECT_EQ(get_sum(recover_counters(replies, {}, 0), kRecoveryCounter), 1);
+  EXPECT_EQ(get_sum(recover_counters(replies, {}, 3), kRecoveryCounter), 3);
+  add_sum(*replies[1].mutable_counters(), kRecoveryCounter, 5);
+  EXPECT_EQ(get_sum(recover_counters(replies, {}, 3), kRecoveryCounter), 6);
+}
+
+TEST_F(RecoveryPlanTest, MayLackShardsOnlyOfAConfirmedCheckpoint) {
+  const auto check_replies = [&](const wire::SearchState& state) {
+    return may_lack_shards(replies, choose_checkpoint(replies, false, {}), state);
+  };
+  wire::SearchState state;
+  EXPECT_FALSE(check_replies(state)) << "no shard exists";
+  add_checkpoint(create_manifest(create_set(30, 2)), {0});
+  EXPECT_TRUE(check_replies(state)) << "a new driver finds no whole checkpoint";
+  state.set_progress(40);
+  EXPECT_FALSE(check_replies(state)) << "the first checkpoint was still being written";
+  add_checkpoint(create_manifest(create_set(10, 2)), {0, 1});
+  *state.add_confirmed_checkpoints() = create_set(10, 2);
+  EXPECT_FALSE(check_replies(state)) << "checkpoint 30 was still being written";
+  *state.add_confirmed_checkpoints() = create_set(30, 2);
+  EXPECT_TRUE(check_replies(state)) << "checkpoint 30 is confirmed";
+}
+
+TEST_F(RecoveryPlanTest, CopiesShardOfExcludedNodeToTheLeastLoadedNodeThatItReaches) {
+  const wire::SearchState manifest = create_manifest(create_set(10, 3));
+  add_checkpoint(manifest, {0, 1, 7});
+  for (const NodeId node_id : {1, 2}) replies[7].add_reachable_node_ids(node_id);
+  const LoadPlan plan = plan_load(manifest, 3);
+  EXPECT_THAT(plan.join.shard_loaders(), ElementsAre(0, 1, 2));
+  ASSERT_EQ(plan.copies.copies_size(), 1);
+  EXPECT_EQ(plan.copies.copies(0).source_id(), 7);
+  EXPECT_EQ(plan.copies.copies(0).destination_id(), 2);
 }
 
 TEST_F(RecoveryPlanTest, SpreadsShardsOverTheirHoldersWithoutCopies) {

@@ -24,7 +24,8 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, SearchHost&
       gatherer_(gatherer),
       host_(host),
       resources_(create_resources(environment, tuning)),
-      shard_store_(environment, resources_) {
+      shard_store_(environment, resources_),
+      link_checker_(environment, tuning.gather_timeout / 2) {
   for (const Channel channel : {Channel::kSearchControl, Channel::kSearchData}) {
     environment.network->set_message_handler(channel, [this](NodeId sender, std::string message) {
       handle_message(sender, std::move(message));
@@ -46,16 +47,38 @@ std::shared_ptr<JobCounters> SearchNode::get_counters(const std::string& job_id)
   return jobs_[job_id].counters;
 }
 
+wire::Invite SearchNode::create_invite(const SearchRequest& request) {
+  wire::Invite invite;
+  invite.set_attempt_id(environment_.generate_random());
+  invite.set_driver_boot_id(environment_.boot_id);
+  invite.set_attempt_number(++attempt_count_);
+  invite.set_canonical_puzzle(request.canonical_puzzle);
+  invite.set_max_positions(request.max_positions);
+  invite.set_find_hardest_start(request.find_hardest_start);
+  return invite;
+}
+
 std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_id,
                                                          NodeId driver_id,
                                                          const wire::Invite& invite) {
   if (!members_.contains(invite.attempt_id())) {
-    end_attempt(std::exchange(jobs_[job_id].attempt_ids[driver_id], invite.attempt_id()));
+    wire::Invite& latest = jobs_[job_id].invites[driver_id];
+    if (invite.driver_boot_id() == latest.driver_boot_id() &&
+        invite.attempt_number() < latest.attempt_number()) {
+      record_probe("engine.late_invite");
+      return nullptr;
+    }
+    end_attempt(std::exchange(latest, invite).attempt_id());
     members_[invite.attempt_id()] =
         std::make_shared<AttemptMember>(environment_, resources_, shard_store_, host_, job_id,
                                         driver_id, invite, get_counters(job_id));
   }
   return members_.at(invite.attempt_id());
+}
+
+bool SearchNode::is_member_active(std::uint64_t attempt_id) const {
+  const auto member = members_.find(attempt_id);
+  return member != members_.end() && member->second->is_active();
 }
 
 void SearchNode::end_attempt(std::uint64_t attempt_id) {
@@ -68,7 +91,7 @@ void SearchNode::end_attempt(std::uint64_t attempt_id) {
 void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> targets,
                             std::function<void(GatherReplies)> completion,
                             std::function<bool(const GatherReplies&)> is_sufficient,
-                            int timeout_factor) {
+                            double timeout_factor) {
   std::string payload = call.SerializeAsString();
   auto count_and_complete = [counters = get_counters(call.job_id()), request_size = payload.size(),
                              node_id = resources_.node_id,
@@ -82,13 +105,14 @@ void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> ta
   };
   gatherer_.gather_replies(
       {GatherService::kSearch, std::move(targets), std::move(payload),
-       resources_.tuning.gather_timeout * timeout_factor, std::move(is_sufficient)},
+       std::chrono::round<Duration>(resources_.tuning.gather_timeout * timeout_factor),
+       std::move(is_sufficient)},
       std::move(count_and_complete));
 }
 
 void SearchNode::remove_job(const std::string& job_id) {
   if (const auto job = jobs_.extract(job_id)) {
-    for (const auto& [driver_id, attempt_id] : job.mapped().attempt_ids) end_attempt(attempt_id);
+    for (const auto& [driver_id, invite] : job.mapped().invites) end_attempt(invite.attempt_id());
   }
   shard_store_.remove_job(job_id);
 }
@@ -107,6 +131,8 @@ void SearchNode::handle_message(NodeId sender, std::string message) {
     handle_frame(sender, std::move(message), false);
   } else if (type == SearchMessageType::kRelayedFrame) {
     handle_relayed_frame(std::move(message));
+  } else if (type == SearchMessageType::kLinkProbe || type == SearchMessageType::kLinkProbeReply) {
+    link_checker_.handle_message(sender, type, message);
   } else {
     shard_store_.get_transfers().handle_message(sender, type, std::move(message));
   }
@@ -149,6 +175,10 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
     copy_shards(call, reply);
   } else if (call.has_find_keys()) {
     find_keys(call, reply);
+  } else if (call.has_query_activity()) {
+    wire::ActivityReply answer;
+    answer.set_is_active(is_member_active(call.query_activity().attempt_id()));
+    reply(answer.SerializeAsString());
   } else if (const auto member = members_.find(call.join().attempt_id());
              member != members_.end()) {
     member->second->accept_join(call.join());
@@ -157,8 +187,8 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
 }
 
 void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
-  // The driver's own member exists already, and a late invitation must not replace its successor.
-  if (origin != resources_.node_id) accept_invite(call.job_id(), origin, call.invite());
+  // The driver's own member exists already, unless its job has ended.
+  if (origin != resources_.node_id && !accept_invite(call.job_id(), origin, call.invite())) return;
   wire::InviteReply answer;
   if (call.invite().lists_shards()) {
     for (const auto& shard : shard_store_.list_shards(call.job_id())) {
@@ -167,7 +197,15 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
     *answer.mutable_counters() = get_counters(call.job_id())->totals;
     *answer.mutable_unreported_counters() = get_counters(call.job_id())->unreported;
   }
-  reply(answer.SerializeAsString());
+  const std::set<NodeId> peer_ids =
+      list_exchange_peers(call.invite().link_check_node_ids(), resources_);
+  link_checker_.check_links(peer_ids, [=](const std::set<NodeId>& unreachable_ids) mutable {
+    for (const NodeId peer_id : peer_ids) {
+      unreachable_ids.contains(peer_id) ? answer.add_unreachable_node_ids(peer_id)
+                                        : answer.add_reachable_node_ids(peer_id);
+    }
+    reply(answer.SerializeAsString());
+  });
 }
 
 void SearchNode::copy_shards(const wire::SearchCall& call, const Reply& reply) {

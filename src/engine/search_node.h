@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "engine/attempt_member.h"
+#include "engine/link_checker.h"
 #include "engine/search_service.h"
 #include "engine/shard_store.h"
 #include "runtime/gatherer.h"
@@ -26,15 +27,21 @@ class SearchNode {
   ShardStore& get_shard_store() { return shard_store_; }
   std::shared_ptr<JobCounters> get_counters(const std::string& job_id);
 
-  // Returns the member of the invitation's attempt, and ends that driver's earlier attempt.
+  // Returns an invitation to a new attempt that this node drives.
+  wire::Invite create_invite(const SearchRequest& request);
+  // Returns the member of the invitation's attempt, and ends that driver's earlier attempt. Returns
+  // nullptr if that driver's invitation to a later attempt has overtaken `invite`.
   std::shared_ptr<AttemptMember> accept_invite(const std::string& job_id, NodeId driver_id,
                                                const wire::Invite& invite);
+
+  // Returns true if this node's member of the attempt is active; see AttemptMember::is_active.
+  [[nodiscard]] bool is_member_active(std::uint64_t attempt_id) const;
 
   // Sends `call` to `targets`, and counts its traffic for the job.
   void call_nodes(const wire::SearchCall& call, std::vector<NodeId> targets,
                   std::function<void(GatherReplies)> completion,
                   std::function<bool(const GatherReplies&)> is_sufficient = {},
-                  int timeout_factor = 1);
+                  double timeout_factor = 1);
 
   // Removes the members, counters and shards of a job, or of each job that satisfies `is_ended`.
   void remove_job(const std::string& job_id);
@@ -44,7 +51,7 @@ class SearchNode {
   using Reply = std::function<void(std::string)>;
   struct Job {
     std::shared_ptr<JobCounters> counters = std::make_shared<JobCounters>();
-    std::map<NodeId, std::uint64_t> attempt_ids;  // By driver.
+    std::map<NodeId, wire::Invite> invites;  // The latest one of each driver.
   };
 
   void handle_message(NodeId sender, std::string message);
@@ -61,6 +68,8 @@ class SearchNode {
   SearchHost& host_;
   NodeResources resources_;
   ShardStore shard_store_;
+  LinkChecker link_checker_;
+  std::uint64_t attempt_count_ = 0;  // Those that this node has driven.
   std::map<std::string, Job> jobs_;
   std::map<std::uint64_t, std::shared_ptr<AttemptMember>> members_;  // By attempt ID.
 };

@@ -17,7 +17,10 @@ class NodeSearchService : public SearchService {
                     const SearchTuning& tuning)
       : host_(host),
         node_(environment, gatherer, host, tuning),
-        exclusions_(environment.node_id, tuning.min_exclusion) {
+        exclusions_(
+            environment.node_id, tuning.min_exclusion,
+            [&environment] { return environment.clock->get_time(); },
+            [&host] { return host.list_live_nodes(); }) {
     schedule_sweep();
   }
 
@@ -25,9 +28,7 @@ class NodeSearchService : public SearchService {
     const std::string job_id = request.job_id;
     if (drivers_.contains(job_id)) return;
     if (const std::optional<NodeId> lost_id = request.lost_driver_id) {
-      exclusions_.record_failure(
-          create_failure(wire::FAILURE_CAUSE_LINK, *lost_id, *lost_id, "the driver was replaced"),
-          node_.get_environment().clock->get_time());
+      exclusions_.record_failed_links({{node_.get_resources().node_id, *lost_id}});
     }
     const auto driver = std::make_shared<JobDriver>(node_, host_, exclusions_, std::move(request),
                                                     [this, job_id] { drivers_.erase(job_id); });

@@ -19,8 +19,8 @@ struct SearchRequest {
   std::string canonical_puzzle;     // From serialize_puzzle (puzzle/canonical_form.h).
   std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
   bool find_hardest_start = false;
-  // True if a node may have driven this job before: the search then looks for its checkpoints.
-  bool is_resumed = false;
+  // If not 0, the search looks for checkpoints, and reports at least this many recoveries.
+  std::uint32_t earlier_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
   std::optional<NodeId> lost_driver_id = std::nullopt;
 };

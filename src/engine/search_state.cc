@@ -186,6 +186,11 @@ bool is_search_ended(const wire::SearchState& state) {
          state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT;
 }
 
+std::uint64_t get_confirmed_progress(const wire::SearchState& state) {
+  const auto& checkpoints = state.confirmed_checkpoints();
+  return checkpoints.empty() ? 0 : checkpoints.rbegin()->progress();
+}
+
 std::uint64_t get_frontier_size(const wire::SearchState& state) {
   return get_digest(state.expected_digests(), kPreviousRole).count;
 }

@@ -25,4 +25,7 @@ bool is_search_ended(const wire::SearchState& state);
 // Returns the number of positions in the last counted depth.
 std::uint64_t get_frontier_size(const wire::SearchState& state);
 
+// Returns the progress of the newest confirmed checkpoint, or 0.
+std::uint64_t get_confirmed_progress(const wire::SearchState& state);
+
 }  // namespace neroli

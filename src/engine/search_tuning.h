@@ -71,6 +71,8 @@ struct SearchTuning {
   // The driver can leave only through a recovery, which costs more.
   Duration driver_straggler_timeout = std::chrono::seconds(4);
   Duration gather_timeout = std::chrono::seconds(3);
+  // An attempt ends if no member has run a task or received a round's frame for this long.
+  Duration stall_timeout = std::chrono::seconds(10);
   // A suspected node stays out for this long, doubled with each further suspicion.
   Duration min_exclusion = std::chrono::seconds(4);
 

@@ -66,6 +66,7 @@ std::shared_ptr<const Shard> ShardStore::add_shard(Shard shard) {
 void ShardStore::save_shard(Shard shard, std::optional<NodeId> replica_id,
                             const std::shared_ptr<JobCounters>& counters) {
   const std::shared_ptr<const Shard> added = add_shard(std::move(shard));
+  if (replica_id) replicate_retained_depths(added->footer.job_id(), *replica_id, counters);
   ShardList& deferred_shards = jobs_[added->footer.job_id()].deferred_shards;
   deferred_shards.push_back(added);
   if (!added->is_checkpoint && !replica_id && !node_.run_store->is_over_limit() &&
@@ -80,8 +81,9 @@ void ShardStore::write_shard(const std::shared_ptr<const Shard>& shard,
                              std::optional<NodeId> replica_id,
                              std::shared_ptr<JobCounters> counters) {
   ++jobs_[shard->footer.job_id()].pending_save_count;
-  auto completion = [this, shard, counters, start_time = environment_.clock->get_time()](
-                        std::optional<Shard> written_shard, bool /*was_delivered*/) {
+  auto completion = [this, shard, replica_id, counters,
+                     start_time = environment_.clock->get_time()](
+                        std::optional<Shard> written_shard, bool was_delivered) {
     if (shard->is_checkpoint) {
       // A transfer occupies at most about one core.
       const Duration cost =
@@ -92,7 +94,11 @@ void ShardStore::write_shard(const std::shared_ptr<const Shard>& shard,
     if (job.pending_save_count > 0) --job.pending_save_count;
     if (!job.shards.contains(get_key(*shard))) {
       remove_file(*shard);
-    } else if (written_shard) {
+      return;
+    }
+    if (!was_delivered && !shard->is_checkpoint)
+      job.unreplicated_shards[get_key(*shard)] = replica_id;
+    if (written_shard) {
       add_shard(std::move(*written_shard));
     } else if (shard->is_checkpoint) {
       // A retained depth that cannot be written stays in memory, because the trace needs it.
@@ -100,6 +106,22 @@ void ShardStore::write_shard(const std::shared_ptr<const Shard>& shard,
     }
   };
   transfers_.start_transfer({shard, replica_id, std::move(counters), std::move(completion)});
+}
+
+// Every later checkpoint needs these shards, so with one copy a single failure would void them all.
+void ShardStore::replicate_retained_depths(const std::string& job_id, NodeId replica_id,
+                                           const std::shared_ptr<JobCounters>& counters) {
+  JobShards& job = jobs_[job_id];
+  for (const auto& [key, failed_id] : std::map(job.unreplicated_shards)) {
+    if (failed_id == replica_id) continue;
+    job.unreplicated_shards.erase(key);
+    record_probe("engine.replicate_retained_depth");
+    copy_shard(job.shards.at(key), replica_id, counters, [=, this, key = key](bool was_delivered) {
+      if (!was_delivered && find_shard(job_id, key.first, key.second)) {
+        jobs_[job_id].unreplicated_shards[key] = replica_id;
+      }
+    });
+  }
 }
 
 void ShardStore::copy_shard(std::shared_ptr<const Shard> shard, NodeId destination,
@@ -143,7 +165,9 @@ std::shared_ptr<const Shard> ShardStore::find_shard(const std::string& job_id, s
 
 void ShardStore::remove_shard(const Shard& shard) {
   if (shard.file) remove_file(shard);
-  jobs_[shard.footer.job_id()].shards.erase(get_key(shard));
+  JobShards& job = jobs_[shard.footer.job_id()];
+  job.unreplicated_shards.erase(get_key(shard));
+  job.shards.erase(get_key(shard));
 }
 
 void ShardStore::remove_job(const std::string& job_id) {

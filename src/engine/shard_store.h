@@ -27,6 +27,7 @@ class ShardStore {
 
   // Adds `shard`, and writes it to this node's disk and to `replica_id`. A small retained depth
   // without a replica stays in memory until the job's next write, so small jobs create no file.
+  // Also copies the job's retained depths that still lack a replica to `replica_id`.
   void save_shard(Shard shard, std::optional<NodeId> replica_id,
                   const std::shared_ptr<JobCounters>& counters);
   // Runs `completion` when `destination` has the shard or the copy has failed.
@@ -54,6 +55,8 @@ class ShardStore {
   struct JobShards {
     std::map<ShardKey, std::shared_ptr<const Shard>> shards;
     ShardList deferred_shards;
+    // Retained depths without a replica, each with the node that has failed to store it, if any.
+    std::map<ShardKey, std::optional<NodeId>> unreplicated_shards;
     std::size_t pending_save_count = 0;
   };
 
@@ -61,6 +64,8 @@ class ShardStore {
   std::shared_ptr<const Shard> add_shard(Shard shard);
   void write_shard(const std::shared_ptr<const Shard>& shard, std::optional<NodeId> replica_id,
                    std::shared_ptr<JobCounters> counters);
+  void replicate_retained_depths(const std::string& job_id, NodeId replica_id,
+                                 const std::shared_ptr<JobCounters>& counters);
   void remove_file(const Shard& shard);
   void remove_file(std::string name, std::shared_ptr<File> file);
 

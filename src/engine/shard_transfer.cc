@@ -79,7 +79,9 @@ ShardTransfers::ShardTransfers(Environment& environment, const NodeResources& no
                                std::function<void(Shard)> handle_received_shard)
     : environment_(environment),
       node_(node),
-      handle_received_shard_(std::move(handle_received_shard)) {}
+      handle_received_shard_(std::move(handle_received_shard)) {
+  environment.network->add_disconnect_handler([this](NodeId peer) { abandon_destination(peer); });
+}
 
 void ShardTransfers::start_transfer(Request request) {
   const std::uint64_t transfer_id = environment_.generate_random();
@@ -210,6 +212,15 @@ void ShardTransfers::receive_block(NodeId sender, std::string message) {
         append_trailer(reply, SearchMessageType::kShardAcknowledgement);
         environment_.network->send_message(sender, Channel::kSearchControl, std::move(reply));
       });
+}
+
+// A transfer that waits for its timeout would delay the checkpoints of the next attempt.
+void ShardTransfers::abandon_destination(NodeId peer) {
+  for (const auto& [transfer_id, transfer] : std::map(outgoing_)) {
+    if (transfer->request.destination != peer || transfer->sent_block_count == 0) continue;
+    transfer->request.destination.reset();
+    advance_transfer(transfer_id);
+  }
 }
 
 void ShardTransfers::abandon_incoming(const IncomingKey& key) {

@@ -44,6 +44,7 @@ class ShardTransfers {
   void send_block(std::uint64_t transfer_id, std::string block);
   void receive_block(NodeId sender, std::string message);
   void receive_acknowledgement(std::string_view message);
+  void abandon_destination(NodeId peer);
   void abandon_incoming(const IncomingKey& key);
 
   Environment& environment_;

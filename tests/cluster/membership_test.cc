@@ -104,6 +104,20 @@ TEST(MembershipTest, BrokenLinksAndOneWayCutsCauseAtMostOneElection) {
   }
 }
 
+TEST(MembershipTest, NodeThatOnlySomeDetoursReachCausesFewHeartbeats) {
+  TestCluster cluster(9);
+  const NodeId coordinator_id = cluster.get_coordinator_id();
+  auto& network = cluster.simulator.get_network();
+  for (const NodeId faulty_offset : {1, 2, 3, 4}) {
+    for (const NodeId healthy_offset : {0, 5, 6}) {
+      network.set_link_state((coordinator_id + healthy_offset) % 9,
+                             (coordinator_id + faulty_offset) % 9, LinkState::kReset);
+    }
+  }
+  cluster.simulator.run_for(60s);
+  EXPECT_LT(network.get_channel_traffic(Channel::kGather).message_count, 60 * 200);
+}
+
 TEST(MembershipTest, BrieflyPausedNodesStayLive) {
   TestCluster cluster(40);
   const std::uint64_t term = cluster.get_service(0).get_cluster_status().term;

@@ -18,7 +18,7 @@ TEST(SchedulerTest, SpreadsAPackAndSearchesEachJobOnceInFewRounds) {
   for (const StartedSearch& search : cluster.searches) {
     ids.insert(search.request.job_id);
     drivers.insert(search.node_id);
-    EXPECT_FALSE(search.request.is_resumed);
+    EXPECT_EQ(search.request.earlier_driver_count, 0);
   }
   EXPECT_EQ(cluster.searches.size(), 1000);
   EXPECT_EQ(ids.size(), 1000);
@@ -61,7 +61,7 @@ TEST(SchedulerTest, ResumesAJobOnceAfterEachKindOfDriverLoss) {
       faults[index](cluster, driver);
       cluster.simulator.run_for(3500ms);
       ASSERT_EQ(cluster.searches.size(), 2);
-      EXPECT_TRUE(cluster.searches[1].request.is_resumed);
+      EXPECT_EQ(cluster.searches[1].request.earlier_driver_count, 1);
       cluster.simulator.run_for(10s);
       ASSERT_EQ(cluster.searches.size(), 2);
       cluster.get_search(cluster.searches[1].node_id).complete_search(id);

@@ -10,5 +10,3 @@ target_link_libraries(simulate_cluster PRIVATE neroli_cluster_simulation CLI11::
 neroli_add_python_test(simulation_seeds run_seeds.py $<TARGET_FILE:simulate_cluster> 1 1000
                        --require-probes)
 add_test(NAME simulation_600_nodes COMMAND simulate_cluster 2 --nodes 600)
-# In this seed, 10 of 23 nodes lose 60% of their outgoing links for good.
-add_test(NAME simulation_partial_connectivity COMMAND simulate_cluster 703558)

@@ -9,8 +9,8 @@ ConflictingResults::ConflictingResults(Cluster& cluster, const Scenario& scenari
   if (!scenario.imports_conflicting_results) return;
   Simulator& simulator = cluster.simulator;
   Duration delay{};
-  for (const std::uint64_t position_count : {1, 2}) {
-    delay += draw_log_uniform(simulator.get_random(), 100us, scenario.workload_duration / 2);
+  for (const std::uint64_t position_count : {1, 1, 2}) {
+    delay += draw_log_uniform(simulator.get_random(), 100us, scenario.workload_duration / 3);
     simulator.schedule_action(delay, [this, position_count] { import_result(position_count); });
   }
 }
@@ -25,11 +25,12 @@ void ConflictingResults::import_result(std::uint64_t position_count) {
   fields.set_id(encode_job_id(compute_job_id(submission)));
   fields.set_canonical_puzzle(submission.canonical_puzzle);
   fields.mutable_outcome()->mutable_result()->set_reachable_positions(position_count);
-  ++request_count_;
+  fields.set_elapsed_seconds(std::chrono::duration<double>(cluster_.simulator.get_time()).count());
+  requested_results_.insert(position_count);
   cluster_.get_service(node_id).import_records(
       {format_exported_record(*encode_record(fields, RecordState::kComplete))},
-      [this](const ServiceResult<std::size_t>& result) {
-        if (std::holds_alternative<std::size_t>(result)) ++success_count_;
+      [this, position_count](const ServiceResult<std::size_t>& result) {
+        if (std::holds_alternative<std::size_t>(result)) imported_results_.insert(position_count);
       });
 }
 

@@ -38,7 +38,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario)
       simulator_(cluster.simulator),
       random_(simulator_.get_random()),
       fault_end_times_(cluster.get_node_count()),
-      slow_write_delays_(cluster.get_node_count()) {
+      slow_write_delays_(cluster.get_node_count()),
+      link_delays_(cluster.get_node_count()) {
   if (scenario.fault_kinds.empty()) return;
   draw_next_trigger();
   if (scenario.fault_trigger == FaultTrigger::kAnyTime) schedule_timed_fault();
@@ -93,6 +94,9 @@ MessageAction FaultInjector::intercept_message(Message& message) {
   count_message(message);
   MessageAction action;
   if (message.sender == 0) action.extra_delay = slow_write_delays_[message.receiver];
+  if (message.sender != message.receiver) {
+    action.extra_delay += std::max(link_delays_[message.sender], link_delays_[message.receiver]);
+  }
   if (message.channel == Channel::kSearchData) {
     action.copy_count = std::exchange(next_frame_copy_count_, std::nullopt).value_or(1);
     if (is_parcel_loss_due_ && remove_parcel(message.payload)) {
@@ -144,7 +148,9 @@ void FaultInjector::inject_fault(NodeId node_id, NodeId peer_id) {
   if (nodes.empty() || (!may_exceed_minority && !is_minority_with(nodes))) return;
 
   const bool is_short = scenario_.fault_trigger == FaultTrigger::kSlowWrite && loses_records(kind);
-  const Duration duration = draw_log_uniform(random_, 100us, is_short ? 20ms : 30s);
+  // A straggler is retired only after several rounds.
+  const Duration min_duration = kind == FaultKind::kSlowLinks ? Duration(2s) : 100us;
+  const Duration duration = draw_log_uniform(random_, min_duration, is_short ? 20ms : 30s);
   record_probe(get_fault_name(kind));
   spdlog::info("FAULT {}: {} on nodes [{}] for {}", next_fault_id_, get_fault_name(kind),
                fmt::join(nodes, " "), std::chrono::floor<std::chrono::milliseconds>(duration));
@@ -203,6 +209,9 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
     case FaultKind::kSlowNode:
       simulator_.slow_down_node(node_id, draw_log_uniform(random_, 2, 100));
       return [=, this] { simulator_.slow_down_node(node_id, 1); };
+    case FaultKind::kSlowLinks:
+      link_delays_[node_id] = draw_log_uniform(random_, 20ms, 200ms);
+      return [=, this] { link_delays_[node_id] = {}; };
     case FaultKind::kClockJump:
       simulator_.jump_clock(
           node_id, draw_log_uniform(random_, 10ms, 100h) * (random_.draw_boolean(0.5) ? 1 : -1));

@@ -70,6 +70,7 @@ class FaultInjector {
   std::size_t failed_disk_count_ = 0;
   std::vector<Duration> fault_end_times_;    // By node.
   std::vector<Duration> slow_write_delays_;  // By receiver.
+  std::vector<Duration> link_delays_;        // By node.
   std::optional<std::size_t> next_frame_copy_count_;
   bool is_parcel_loss_due_ = false;
   std::map<NodeId, Backup> backups_;

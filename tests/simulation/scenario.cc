@@ -74,7 +74,8 @@ const char* get_fault_name(FaultKind kind) {
                                                                "fault.total_power_loss",
                                                                "fault.parcel_loss",
                                                                "fault.shard_loss",
-                                                               "fault.record_damage"};
+                                                               "fault.record_damage",
+                                                               "fault.slow_links"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -105,6 +106,9 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
   scenario.max_fault_count = draw_log_uniform(random, 2, 40);
   if (random.draw_boolean(0.55)) {
     scenario.fault_trigger = FaultTrigger::kSearchMessage;
+    // These two reach their mechanisms only in a wide search, which few faults meet.
+    if (random.draw_boolean(0.2)) scenario.fault_kinds.push_back(FaultKind::kSlowLinks);
+    if (random.draw_boolean(0.1)) scenario.fault_kinds.push_back(FaultKind::kPartition);
   } else if (random.draw_boolean(0.4) && options.node_count <= kMaxSlowWriteNodeCount) {
     scenario.fault_trigger = FaultTrigger::kSlowWrite;
     if (random.draw_boolean(0.7)) {

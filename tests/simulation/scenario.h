@@ -31,8 +31,9 @@ enum class FaultKind : std::uint8_t {
   kParcelLoss,    // Removes one run from a frame, as only a bug or faulty memory does.
   kShardLoss,     // Zeroes every copy of some shards.
   kRecordDamage,  // Corrupts a row of the job store. The node restarts at the fault's end.
+  kSlowLinks,     // Delays all messages from and to a node.
 };
-inline constexpr std::size_t kFaultKindCount = 19;
+inline constexpr std::size_t kFaultKindCount = 20;
 
 const char* get_fault_name(FaultKind kind);
 

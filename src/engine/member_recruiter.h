@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "engine/exclusion_list.h"
+#include "engine/recovery_plan.h"
+#include "engine/search_node.h"
+
+namespace neroli {
+
+// The outcome of an invitation.
+struct Recruitment {
+  std::vector<wire::MemberId> members;  // The new ones, in slot order.
+  std::set<NodeId> invited_ids;
+  InviteReplies replies;             // Also those of the nodes that a link check has excluded.
+  std::set<NodeId> unreachable_ids;  // The link check excluded these for a link to the driver.
+};
+
+// Invites the nodes of one attempt, on its driver. After link failures, it has the invited nodes
+// check their links, and selects members among which none fails. No completion runs after the
+// recruiter is destroyed.
+class MemberRecruiter : public std::enable_shared_from_this<MemberRecruiter> {
+ public:
+  using Completion = std::function<void(Recruitment)>;
+
+  MemberRecruiter(SearchNode& node, ExclusionList& exclusions, const std::string& job_id,
+                  const wire::Invite& invite);
+
+  // Invites `node_ids` to resume the search, and lists their shards. There are no members if this
+  // node has not answered in time. Precondition: `node_ids` contains this node.
+  void invite_first_members(std::vector<NodeId> node_ids, Completion completion);
+  // Adds the replies of `node_ids`, which do not become members, to `recruitment`. They
+  // check their links to its members.
+  void list_shards(std::vector<NodeId> node_ids, Recruitment recruitment, Completion completion);
+  // Invites those of `node_ids` that have never been in `state`. Runs `completion` up to twice.
+  // Does nothing if the last invitation is unfinished or has just ended.
+  void invite_missing_members(const std::vector<NodeId>& node_ids, const wire::SearchState& state,
+                              const Completion& completion);
+
+ private:
+  struct Invitation {
+    std::vector<NodeId> node_ids = {};
+    std::vector<NodeId> member_ids = {};  // Those that the attempt has already, by slot.
+    bool lists_shards = false;
+    bool checks_links = false;
+    Completion completion;
+    Recruitment recruitment = {};
+  };
+
+  void send_invitation(Invitation invitation);
+  void handle_replies(Invitation invitation, const GatherReplies& replies);
+  // Excludes an end of each failed link, and removes those nodes from the invitation.
+  void remove_unreachable_nodes(Invitation& invitation, const GatherReplies& replies);
+  // Returns the invited nodes in slot order. The driver is first, unless `invitation` has members.
+  [[nodiscard]] std::vector<NodeId> arrange_invited_nodes(const Invitation& invitation) const;
+
+  SearchNode& node_;
+  Environment& environment_;
+  ExclusionList& exclusions_;
+  wire::SearchCall invite_call_;
+  std::set<NodeId> enrolled_ids_;  // Includes retired members.
+  int pending_invitation_count_ = 0;
+  TimePoint next_invite_time_ = TimePoint::min();
+};
+
+}  // namespace neroli

@@ -1,0 +1,54 @@
+#include "engine/stall_detector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "engine/search_state.h"
+
+namespace neroli {
+namespace {
+
+bool has_active_member(const GatherReplies& replies) {
+  return std::ranges::any_of(replies, [](const auto& entry) {
+    wire::ActivityReply reply;
+    return reply.ParseFromString(entry.second.payload) && reply.is_active();
+  });
+}
+
+}  // namespace
+
+StallDetector::StallDetector(SearchNode& node, const std::string& job_id, std::uint64_t attempt_id,
+                             const wire::SearchState& state, std::function<void()> handle_stall)
+    : node_(node), state_(state), handle_stall_(std::move(handle_stall)) {
+  call_.set_job_id(job_id);
+  call_.mutable_query_activity()->set_attempt_id(attempt_id);
+}
+
+void StallDetector::schedule_check() {
+  timer_ = node_.get_environment().clock->start_timer(
+      node_.get_resources().tuning.stall_timeout, [this] {
+        if (is_search_ended(state_)) return;
+        node_.is_member_active(call_.query_activity().attempt_id()) ? schedule_check()
+                                                                    : query_members();
+      });
+}
+
+void StallDetector::query_members() {
+  std::vector<NodeId> member_ids;
+  for (const wire::MemberId& member : state_.members()) member_ids.push_back(member.node_id());
+  const auto handle_replies = [this, weak_self = weak_from_this()](const GatherReplies& replies) {
+    const std::shared_ptr<StallDetector> self = weak_self.lock();
+    if (!self) return;
+    // Without its own reply, this node was too slow to receive the others.
+    if (has_active_member(replies) || !replies.contains(node_.get_environment().node_id)) {
+      schedule_check();
+      return;
+    }
+    record_probe("engine.stalled_attempt");
+    handle_stall_();
+  };
+  node_.call_nodes(call_, std::move(member_ids), handle_replies, has_active_member);
+}
+
+}  // namespace neroli

@@ -1,0 +1,184 @@
+// Durations are simulated time, so these tests do not depend on the machine's speed.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <optional>
+#include <span>
+
+#include "base/probe.h"
+#include "engine/attempt_frame.h"
+#include "engine/message_codec.h"
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+constexpr std::size_t kFaultDepth = 30;
+
+const SolvedPuzzle& get_puzzle() { return get_workload("small-huarong-dao-piece"); }
+
+// A job that node 0 drives, and that has reached kFaultDepth.
+class RunningJob : public LargeJob {
+ public:
+  explicit RunningJob(const Scenario& scenario) : LargeJob(scenario, get_puzzle()) {
+    submit_job(0);
+    wait_for_depth(0, kFaultDepth);
+  }
+
+  // Waits for the job's end on `node_id`, and checks the result.
+  SearchStatistics verify_result(NodeId node_id) {
+    const SearchOutcome outcome = wait_for_end(node_id).outcome.value();
+    EXPECT_EQ(outcome.result, get_puzzle().result);
+    return outcome.statistics;
+  }
+
+  Simulator& simulator = cluster.simulator;
+  SimulatedNetwork& network = simulator.get_network();
+};
+
+// The job takes over a minute.
+Scenario create_long_job_scenario(std::size_t node_count, std::uint64_t seed) {
+  Scenario scenario = create_large_job_scenario(node_count, seed);
+  scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
+  return scenario;
+}
+
+std::uint64_t count_restarts_at_depth_zero() {
+  return get_probe_counts()["engine.restart_at_depth_zero"];
+}
+
+TEST(RecoveryTest, ReadsShardsOfAnExcludedNode) {
+  RunningJob job(create_long_job_scenario(9, 1));
+  const std::uint64_t restart_count = count_restarts_at_depth_zero();
+  // Nodes 3 and 4 hold the two copies of shard 3.
+  job.simulator.crash_node(3);
+  job.simulator.run_for(500ms);
+  job.simulator.start_node(3);
+  job.simulator.run_for(2s);
+  job.simulator.crash_node(4);
+  job.verify_result(0);
+  EXPECT_EQ(count_restarts_at_depth_zero(), restart_count);
+}
+
+TEST(RecoveryTest, ReplicatesARetainedDepthAgainAfterItsTransferHasFailed) {
+  RunningJob job(create_long_job_scenario(5, 1));
+  const std::uint64_t restart_count = count_restarts_at_depth_zero();
+  // Node 2 stores the replicas of node 1.
+  job.network.set_message_hook([](const Message& message) {
+    const bool is_lost =
+        message.receiver == 2 && message.channel == Channel::kSearchData &&
+        message.payload.back() == static_cast<char>(SearchMessageType::kShardBlock);
+    return MessageAction{.copy_count = is_lost ? 0U : 1U};
+  });
+  job.wait_for_depth(0, kFaultDepth + 15);
+  job.network.set_message_hook(nullptr);
+  job.simulator.restart_node(2);
+  job.wait_for_depth(0, kFaultDepth + 35);
+  job.simulator.crash_node(1);
+  job.verify_result(0);
+  EXPECT_EQ(count_restarts_at_depth_zero(), restart_count);
+}
+
+TEST(RecoveryTest, KeepsCheckpointsUnderACrashEveryFiveSeconds) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    RunningJob job(create_long_job_scenario(5, seed));
+    const std::uint64_t restart_count = count_restarts_at_depth_zero();
+    for (int crash_count = 0; crash_count < 12; ++crash_count) {
+      const NodeId node_id = job.simulator.get_random().draw_integer(0, 4);
+      job.simulator.crash_node(node_id);
+      job.simulator.run_for(2s);
+      job.simulator.start_node(node_id);
+      job.simulator.run_for(3s);
+    }
+    EXPECT_GE(job.verify_result(0).recoveries, 5);
+    EXPECT_EQ(count_restarts_at_depth_zero(), restart_count);
+  }
+}
+
+TEST(RecoveryTest, EndsAnAttemptWhoseMembersWaitForCreditAndAnswerPings) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.max_frame_size = 64;
+  RunningJob job(scenario);
+  // Node 1 grants no further credit in the current attempt.
+  std::optional<std::uint64_t> attempt_id;
+  job.network.set_message_hook([&](Message& message) {
+    std::string payload = message.payload;
+    if (message.sender == 1 && message.channel >= Channel::kSearchControl &&
+        take_trailer<SearchMessageType>(payload) == SearchMessageType::kAttemptFrame) {
+      auto trailer = take_trailer<FrameTrailer>(payload);
+      attempt_id = attempt_id.value_or(trailer.attempt_id);
+      if (trailer.attempt_id == attempt_id) trailer.credit_limit = 0;
+      message.payload = encode_frame({trailer, std::move(payload)});
+    }
+    return MessageAction{};
+  });
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+}
+
+TEST(RecoveryTest, LongTaskDoesNotCountAsAStall) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.options.work_duration = {1ms, 2ms, 0.02, 2s};
+  scenario.tuning.stall_timeout = 100ms;
+  EXPECT_EQ(RunningJob(scenario).verify_result(0).recoveries, 0);
+}
+
+TEST(RecoveryTest, CountsARecoveryForEachTotalPowerLoss) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  for (int loss_count = 0; loss_count < 3; ++loss_count) {
+    for (NodeId node_id = 0; node_id < 3; ++node_id) {
+      job.simulator.power_off_node(node_id);
+      job.simulator.get_disk(node_id).restore_snapshot({});
+    }
+    for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.start_node(node_id);
+    job.simulator.run_for(8s);
+  }
+  EXPECT_EQ(job.verify_result(0).recoveries, 3);
+}
+
+// Each faulty node loses 60% of its links to the healthy ones, in one direction.
+struct PartialCut {
+  std::size_t node_count = 0;
+  std::size_t faulty_count = 0;
+  bool includes_driver = false;
+  LinkState link_state = LinkState::kSilent;
+};
+
+std::ostream& operator<<(std::ostream& stream, const PartialCut& cut) {
+  return stream << cut.faulty_count << "_of_" << cut.node_count
+                << (cut.includes_driver ? "_with_driver" : "");
+}
+
+class PartialCutTest : public testing::TestWithParam<PartialCut> {};
+
+TEST_P(PartialCutTest, ConnectedMajorityEndsTheJobWithinSeconds) {
+  const PartialCut& cut = GetParam();
+  RunningJob job(create_large_job_scenario(cut.node_count, 1));
+  Random& random = job.simulator.get_random();
+  std::vector<NodeId> node_ids(cut.node_count);
+  std::iota(node_ids.begin(), node_ids.end(), 0);
+  random.shuffle_elements(node_ids);
+  std::iter_swap(std::ranges::find(node_ids, 0),
+                 cut.includes_driver ? node_ids.begin() : node_ids.end() - 1);
+  for (const NodeId faulty_id : std::span(node_ids).first(cut.faulty_count)) {
+    for (const NodeId healthy_id : std::span(node_ids).subspan(cut.faulty_count)) {
+      if (random.draw_boolean(0.6))
+        job.network.set_link_state(faulty_id, healthy_id, cut.link_state);
+    }
+  }
+  const Duration start_time = job.simulator.get_time();
+  EXPECT_LE(job.verify_result(node_ids.back()).recoveries, 4);
+  EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 25);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cuts, PartialCutTest,
+                         testing::Values(PartialCut{9, 4, false, LinkState::kSilent},
+                                         PartialCut{9, 4, true, LinkState::kReset},
+                                         PartialCut{23, 10, false, LinkState::kReset},
+                                         PartialCut{23, 10, true, LinkState::kSilent},
+                                         PartialCut{81, 35, false, LinkState::kSilent}));
+
+}  // namespace
+}  // namespace neroli::simulation
