@@ -28,12 +28,16 @@ void cover_cells(const BoardClass& board_class, std::span<const int> anchor_bits
   }
 }
 
-std::size_t find_rank(const BoardClass& board_class, int anchor_bit) {
-  return std::ranges::lower_bound(board_class.anchor_bits, anchor_bit) -
-         board_class.anchor_bits.begin();
+}  // namespace
+
+KeyWord BoardClass::encode_anchor(int anchor_bit) const {
+  if (bit_planes) return bit_planes->encode_anchor(anchor_bit);
+  return std::ranges::lower_bound(anchor_bits, anchor_bit) - anchor_bits.begin();
 }
 
-}  // namespace
+int BoardClass::decode_anchor(KeyWord value) const {
+  return bit_planes ? bit_planes->decode_anchor(value) : anchor_bits[value];
+}
 
 std::vector<int> BoardLayout::list_anchor_bits(const BoardClass& board_class,
                                                const Position& position) const {
@@ -55,7 +59,7 @@ void BoardLayout::write_key(const Position& position, std::span<KeyWord> key) co
   for (const BoardClass& board_class : classes) {
     const std::vector<int> bits = list_anchor_bits(board_class, position);
     for (std::size_t index = 0; index < board_class.rank_fields.size(); ++index) {
-      board_class.rank_fields[index].write_value(find_rank(board_class, bits[index]), key);
+      board_class.rank_fields[index].write_value(board_class.encode_anchor(bits[index]), key);
     }
     for (const BitmapField& bitmap : board_class.bitmap_fields) {
       visit_bitmap_cells(bitmap, is_bit_sliced ? Bitboard{} : covered_cells,
@@ -81,7 +85,7 @@ Position BoardLayout::read_position(std::span<const KeyWord> key) const {
   for (const BoardClass& board_class : classes) {
     bits.clear();
     for (const KeyField& field : board_class.rank_fields) {
-      bits.push_back(board_class.anchor_bits[field.read_value(key)]);
+      bits.push_back(board_class.decode_anchor(field.read_value(key)));
     }
     for (const BitmapField& bitmap : board_class.bitmap_fields) {
       const KeyWord value = bitmap.field.read_value(key);

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "search/board_layout.h"
+#include "search/board_planes-inl.h"
 #include "search/key_batch.h"
 #include "search/simd_boards-inl.h"
 
@@ -50,7 +51,10 @@ class BoardDecoder {
     fill_rows(free_cells, floor, row_count);
     for (std::size_t index = constant_class_count_; index < layout_.classes.size(); ++index) {
       const BoardClass& board_class = layout_.classes[index];
-      if (board_class.bitmap_fields.empty()) {
+      if (const auto& planes = board_class.bit_planes) {
+        decode_planes(*planes, batch.get_key_column(planes->lowest_plane.word_index),
+                      get_anchors(index).words, row_count);
+      } else if (board_class.bitmap_fields.empty()) {
         decode_rank_fields(batch, index, row_count);
       } else {
         decode_bitmap_fields(batch, index, row_count);
@@ -119,7 +123,7 @@ class BoardDecoder {
     }
     Bitboard anchors;
     for (const KeyField& field : fields) {
-      const int anchor = board_class.anchor_bits[batch.read_first_value(field)];
+      const int anchor = board_class.decode_anchor(batch.read_first_value(field));
       for (const int offset : board_class.shape.offsets) free_cells.clear_bit(anchor + offset);
       anchors.set_bit(anchor);
     }

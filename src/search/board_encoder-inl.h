@@ -17,6 +17,7 @@
 
 #include "search/board_decoder-inl.h"
 #include "search/board_layout.h"
+#include "search/board_planes-inl.h"
 #include "search/key_batch.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -250,6 +251,10 @@ class MoveEncoder {
   void update_ranks(ColumnView rows, std::size_t row_count, KeyWord* output) const {
     if (rank_fields_.size() == 1) {
       replace_rank(rows, row_count, output);
+    } else if (board_class_.bit_planes) {
+      move_in_planes(*board_class_.bit_planes, rows.get_column(kMoveColumn),
+                     rows.get_column(source_column_),
+                     rows.get_column(rank_fields_.front().word_index), output, row_count);
     } else if (board_class_.are_pieces_distinct) {
       replace_matching_rank(rows, row_count, output);
     } else if (rank_fields_.front().word_index != rank_fields_.back().word_index) {

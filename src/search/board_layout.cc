@@ -105,7 +105,12 @@ class BoardPlanner {
     }
     order_classes();
     assign_key_fields(layout_, word_bit_limit_);
-    if (!layout_.is_bit_sliced) merge_distinct_pieces();
+    if (!layout_.is_bit_sliced) {
+      merge_distinct_pieces();
+      for (BoardClass& board_class : layout_.classes) {
+        plan_bit_planes(board_class, layout_.row_stride);
+      }
+    }
     for (const Goal& goal : puzzle_.goals) add_goal(goal);
     return std::move(layout_);
   }
@@ -300,8 +305,10 @@ class BoardPlanner {
       const auto [class_index, index] = find_piece(pieces.first_index);
       const BoardClass& board_class = layout_.classes[class_index];
       std::vector<KeyWord> ranks;
-      for (std::size_t rank = 0; rank < board_class.anchor_bits.size(); ++rank) {
-        if (anchors.has_bit(board_class.anchor_bits[rank])) ranks.push_back(rank);
+      for (const int bit : board_class.anchor_bits) {
+        if (anchors.has_bit(bit) && board_class.reachable_anchors.has_bit(bit)) {
+          ranks.push_back(board_class.encode_anchor(bit));
+        }
       }
       board_goal.field_placements.push_back({board_class.rank_fields[index], std::move(ranks)});
     }

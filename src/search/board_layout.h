@@ -5,10 +5,12 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "puzzle/puzzle.h"
+#include "search/bit_planes.h"
 #include "search/key_packing.h"
 
 namespace neroli {
@@ -82,7 +84,7 @@ struct PieceRange {
 struct BoardClass {
   std::vector<std::size_t> piece_indices;  // In a Position.
   PieceRange identical_pieces;             // Of the first piece, in this class or another.
-  // If true, rank_fields[i] belongs to piece i, and the fields are adjacent in one key word.
+  // If true, rank_fields[i] belongs to piece i, and the fields fill a range of one key word.
   bool are_pieces_distinct = false;
   OffsetSet shape;  // Bits relative to the anchor. The first is 0.
   StepAxis horizontal;
@@ -101,6 +103,12 @@ struct BoardClass {
   // For single cells that are the last class and can reach the whole floor: the ranks of the empty
   // cells, ascending. Only in a bit-sliced layout.
   std::vector<KeyField> gap_fields;
+  // If set, the rank_fields are interleaved, and have labels instead of ranks.
+  std::optional<BitPlanes> bit_planes;
+
+  // These two convert between the bit of a reachable anchor and its value in a rank field.
+  [[nodiscard]] KeyWord encode_anchor(int anchor_bit) const;
+  [[nodiscard]] int decode_anchor(KeyWord value) const;
 
   [[nodiscard]] bool has_consecutive_anchors() const {
     return anchor_bits.back() - anchor_bits.front() + 1 == static_cast<int>(anchor_bits.size());

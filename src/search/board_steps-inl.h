@@ -138,7 +138,7 @@ class StepFinder {
     constant_steps_[0].clear();
     constant_steps_[1].clear();
     for (const KeyField& field : board_class.rank_fields) {
-      const int anchor = board_class.anchor_bits[batch.read_first_value(field)];
+      const int anchor = board_class.decode_anchor(batch.read_first_value(field));
       list_constant_steps(board_class.horizontal, anchor, constant_steps_[0]);
       list_constant_steps(board_class.vertical, anchor, constant_steps_[has_two_results ? 1 : 0]);
     }

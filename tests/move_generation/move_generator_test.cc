@@ -14,6 +14,7 @@
 #include "puzzle/puzzle_file.h"
 #include "puzzle_generator/random_puzzle.h"
 #include "search/position_space.h"
+#include "tile_puzzle.h"
 #include "unbounded_puzzle.h"
 
 namespace neroli {
@@ -141,6 +142,13 @@ TEST_F(MoveGeneratorTest, MatchesReferenceOnUnboundedPuzzlesOfEveryKeyWidth) {
     check_puzzle(generate_unbounded_puzzle(seed), seed % 100 == 0 ? 200'000 : 5'000);
   }
   EXPECT_THAT(key_word_counts_, testing::IsSupersetOf({1, 2, 4, 8, 16, 32, 64}));
+}
+
+TEST_F(MoveGeneratorTest, MatchesReferenceOnTilePuzzles) {
+  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    check_puzzle(generate_tile_puzzle(seed), 20'000);
+  }
 }
 
 TEST_F(MoveGeneratorTest, MatchesReferenceOnEveryWorkload) {

@@ -6,8 +6,10 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "puzzle/native_format.h"
+#include "puzzle/position.h"
 #include "puzzle/puzzle_file.h"
 
 namespace neroli {
@@ -33,7 +35,7 @@ TEST(PositionSpaceTest, KeepsTheKeysOfItsEncodingVersion) {
   const std::map<std::string, Key> expected_keys{
       {"parking-slide-2g", {0x16e11a85569c257}},
       {"sliding-step-40g", {0x156e306b4d73ac}},
-      {"tiles-2x7-44g", {0x123456789abcd}},
+      {"tiles-2x7-44g", {0xc381933f0152a}},
       {"untuned-sliding-14x14", {0x4e002180587929c, 0x18416c898d51bd04}},
       {"untuned-sliding-32x32", {0x1d0c}},
       {"untuned-sliding-many-classes", {0x60cd454ef8e}},
@@ -73,6 +75,23 @@ TEST(PositionSpaceTest, PutsTheLeastMobilePieceInTheMostSignificantBits) {
   const Puzzle puzzle = parse_toml_puzzle("start = '''\nB....\n.....\n.AA..\n.AA..'''").puzzle;
   const auto space = create_position_space(puzzle);
   EXPECT_LT(space->encode_position({19, 11}), space->encode_position({0, 12}));
+}
+
+TEST(PositionSpaceTest, ChangesTheTopBitPlaneOnlyIfATileCrossesTheNarrowestCut) {
+  const Puzzle puzzle = read_workload("tiles-2x7-44g");
+  const auto space = create_position_space(puzzle);
+  const auto read_top_plane = [&](const Position& position) {
+    return space->encode_position(position).front() >> (3 * position.size());
+  };
+  // Tile i is at cell i + 1, and each tile of the first row moves left in turn.
+  Position position = get_start_position(puzzle);
+  std::vector<std::size_t> crossing_tiles;
+  for (std::size_t tile = 0; tile < 6; ++tile) {
+    const KeyWord top_plane = read_top_plane(position);
+    --position[tile];
+    if (read_top_plane(position) != top_plane) crossing_tiles.push_back(tile);
+  }
+  EXPECT_EQ(crossing_tiles, std::vector<std::size_t>{2});
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+#include "puzzle/puzzle.h"
+
+namespace neroli {
+
+// Returns a random puzzle of 9 to 36 cells, with walls, that is crowded with distinct single cells.
+// Most of these puzzles have keys with bit planes, which other random puzzles rarely have.
+Puzzle generate_tile_puzzle(std::uint64_t seed);
+
+}  // namespace neroli
