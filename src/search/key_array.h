@@ -60,6 +60,13 @@ inline void copy_key(const KeyWord* source, std::size_t key_word_count, KeyWord*
   return is_less;
 }
 
+[[gnu::always_inline]] inline bool are_keys_equal(const KeyWord* left, const KeyWord* right,
+                                                  std::size_t key_word_count) {
+  KeyWord difference = 0;
+  for (std::size_t word = 0; word < key_word_count; ++word) difference |= left[word] ^ right[word];
+  return difference == 0;
+}
+
 // Returns the number of words in the keys that are less than `bound`, in time logarithmic in the
 // result. Precondition: `keys` is ascending.
 [[gnu::always_inline]] inline std::size_t count_words_below(std::span<const KeyWord> keys,

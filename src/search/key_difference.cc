@@ -20,8 +20,8 @@ HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
 constexpr std::size_t kGroupSize = KeySubtractor::kGroupSize;
-// Beyond this ratio of two arrays' sizes, long stretches of the larger one can be skipped.
-constexpr std::size_t kMinSkewedRatio = 4;
+// Beyond this ratio of two arrays' sizes, searching the larger one is faster than merging.
+constexpr std::size_t kMinSkewedRatio = 5;
 
 // Returns one bit for each key of the group `keys` that is not in the group `known_keys`.
 template <std::size_t kWordCount>
@@ -72,22 +72,73 @@ HWY_INLINE unsigned compare_groups(const KeyWord* keys, const KeyWord* known_key
   return ~known_bits;
 }
 
-// Clears the bit of each key from word `offset` on that is in `known_keys`. Searches the longer
-// array for each key of the shorter one.
-HWY_INLINE void mark_by_search(std::span<const KeyWord> keys, std::size_t offset,
-                               std::span<const KeyWord> known_keys, auto word_count,
-                               std::uint8_t* bitmap) {
-  const bool has_fewer_known = known_keys.size() < keys.size() - offset;
-  const auto short_keys = has_fewer_known ? known_keys : keys.subspan(offset);
-  auto long_keys = has_fewer_known ? keys.subspan(offset) : known_keys;
-  for (std::size_t start = 0; start < short_keys.size(); start += word_count) {
-    const KeyWord* key = &short_keys[start];
-    long_keys = long_keys.subspan(count_words_below(long_keys, word_count, key));
-    if (long_keys.empty()) return;
-    if (is_key_less(key, long_keys.data(), word_count)) continue;
-    const std::size_t index =
-        ((has_fewer_known ? long_keys.data() : key) - keys.data()) / word_count;
-    bitmap[index / kGroupSize] &= ~(1U << (index % kGroupSize));
+using KeyGroup = std::array<const KeyWord*, kGroupSize>;
+
+// Returns, for each of `keys`, the last key from `first` to `last` that is not greater, or `first`.
+// The binary searches have no branches, and hide each other's latency.
+HWY_INLINE KeyGroup search_group(const KeyGroup& keys, const KeyWord* first, const KeyWord* last,
+                                 auto word_count) {
+  KeyGroup results;
+  results.fill(first);
+  for (std::size_t count = ((last - first) / word_count) + 1; count > 1; count -= count / 2) {
+    const std::size_t stride = count / 2 * word_count;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kGroupSize; ++lane) {
+      const KeyWord* middle = results[lane] + stride;
+      results[lane] = is_key_less(keys[lane], middle, word_count) ? results[lane] : middle;
+    }
+  }
+  return results;
+}
+
+// Calls visit(short_key, long_key, is_equal) with the result of search_group for each short key,
+// and for the last one repeatedly. One search finds the ends of eight groups, which bound their
+// searches.
+HWY_INLINE void search_keys(std::span<const KeyWord> short_keys, std::span<const KeyWord> long_keys,
+                            auto word_count, const auto& visit) {
+  const std::size_t group_size = kGroupSize * word_count;
+  const auto list_keys = [&](std::size_t offset, std::size_t stride) HWY_ATTR {
+    KeyGroup keys;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kGroupSize; ++lane) {
+      keys[lane] = &short_keys[std::min(offset + (lane * stride), short_keys.size() - word_count)];
+    }
+    return keys;
+  };
+  const KeyWord* first = long_keys.data();
+  for (std::size_t offset = 0; offset < short_keys.size();) {
+    for (const KeyWord* last :
+         search_group(list_keys(offset + group_size - word_count, group_size), first,
+                      &long_keys[long_keys.size() - word_count], word_count)) {
+      if (offset >= short_keys.size()) return;
+      const KeyGroup keys = list_keys(offset, word_count);
+      const KeyGroup results = search_group(keys, first, last, word_count);
+#pragma GCC unroll 8
+      for (std::size_t lane = 0; lane < kGroupSize; ++lane) {
+        visit(keys[lane], results[lane], are_keys_equal(keys[lane], results[lane], word_count));
+      }
+      first = last;
+      offset += group_size;
+    }
+  }
+}
+
+// Clears the bit of each of `keys` that is in `known_keys`. Searches the longer array for each key
+// of the shorter one.
+HWY_INLINE void mark_by_search(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
+                               auto word_count, std::uint8_t* bitmap) {
+  const auto mark_key = [&](const KeyWord* key, bool is_known) HWY_ATTR {
+    const std::size_t index = static_cast<std::size_t>(key - keys.data()) / word_count;
+    bitmap[index / kGroupSize] &= ~(static_cast<unsigned>(is_known) << (index % kGroupSize));
+  };
+  if (keys.size() <= known_keys.size()) {
+    search_keys(keys, known_keys, word_count,
+                [&](const KeyWord* key, const KeyWord*, bool is_equal)
+                    HWY_ATTR { mark_key(key, is_equal); });
+  } else {
+    search_keys(known_keys, keys, word_count,
+                [&](const KeyWord*, const KeyWord* key, bool is_equal)
+                    HWY_ATTR { mark_key(key, is_equal); });
   }
 }
 
@@ -121,37 +172,21 @@ struct Merge {
     known_keys += advance ^ kGroupWordCount;
   }
 
-  // Precondition: has_groups(), which remains true.
-  HWY_INLINE void skip_groups() {
-    constexpr std::size_t kSkipSize = 4 * kGroupWordCount;
-    while (known_end - known_keys >= static_cast<std::ptrdiff_t>(kSkipSize + kGroupWordCount) &&
-           is_key_less(known_keys + kSkipSize - kWordCount, keys + offset, kWords)) {
-      known_keys += kSkipSize;
-    }
-    while (offset + kSkipSize + kGroupWordCount <= size &&
-           is_key_less(keys + offset + kSkipSize - kWordCount, known_keys, kWords)) {
-      offset += kSkipSize;
-    }
-  }
-
-  HWY_INLINE void finish_merge() {
-    while (has_groups()) {
-      skip_groups();
-      advance_group();
-    }
-    mark_by_search({keys, size}, offset, {known_keys, known_end}, kWords, bitmap);
+  HWY_NOINLINE void finish_merge() {
+    while (has_groups()) advance_group();
+    mark_by_search({keys + offset, keys + size}, {known_keys, known_end}, kWords,
+                   bitmap + (offset / kGroupWordCount));
   }
 };
 
-// Like mark_by_search, for all keys.
+// Like mark_by_search, for arrays of similar sizes.
 template <std::size_t kWordCount>
 HWY_INLINE void mark_by_merge(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
                               std::uint8_t* bitmap) {
   using Part = Merge<kWordCount>;
   Part high{keys.data(), bitmap,     known_keys.data(), known_keys.data() + known_keys.size(),
             0,           keys.size()};
-  const auto [min_size, max_size] = std::minmax({keys.size(), known_keys.size()});
-  if (min_size >= 32 * Part::kGroupWordCount && max_size < kMinSkewedRatio * min_size) {
+  if (keys.size() >= 32 * Part::kGroupWordCount) {
     // Each step waits for the loads of the one before, so two halves are merged side by side.
     Part low = high;
     low.size = high.offset = keys.size() / Part::kGroupWordCount / 2 * Part::kGroupWordCount;
@@ -160,23 +195,21 @@ HWY_INLINE void mark_by_merge(std::span<const KeyWord> keys, std::span<const Key
       low.advance_group();
       high.advance_group();
     }
-    low.finish_merge();
+    Part(low).finish_merge();
   }
-  high.finish_merge();
+  Part(high).finish_merge();
 }
 
 void mark_known_keys(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
                      std::size_t key_word_count, std::uint8_t* bitmap) {
-  switch (key_word_count) {
-    case 1:
-      return mark_by_merge<1>(keys, known_keys, bitmap);
-    case 2:
-      return mark_by_merge<2>(keys, known_keys, bitmap);
-    case 4:
-      return mark_by_merge<4>(keys, known_keys, bitmap);
-    default:
-      return mark_by_search(keys, 0, known_keys, key_word_count, bitmap);
-  }
+  const auto [min_size, max_size] = std::minmax({keys.size(), known_keys.size()});
+  specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+    if constexpr (!std::is_integral_v<decltype(word_count)>) {
+      if (max_size < kMinSkewedRatio * min_size)
+        return mark_by_merge<word_count>(keys, known_keys, bitmap);
+    }
+    mark_by_search(keys, known_keys, word_count, bitmap);
+  });
 }
 
 // Moves the keys whose bit is set to the front, and returns their word count.
