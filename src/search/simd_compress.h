@@ -68,15 +68,20 @@ HWY_INLINE Vector permute_lanes(Vector lanes, auto get_index) {
 }
 
 // Returns `mask` with one bit per lane.
-HWY_INLINE std::uint8_t get_mask_bits(hn::Mask<WordTag> mask) {
+HWY_INLINE unsigned get_mask_bits(hn::Mask<WordTag> mask) {
+#if HWY_TARGET == HWY_AVX2
+  // Saves the truncation to a byte.
+  return _mm256_movemask_pd(_mm256_castsi256_pd(mask.raw));
+#else
   std::array<std::uint8_t, 8> bits{};
   hn::StoreMaskBits(WordTag(), mask, bits.data());
   return bits[0];
+#endif
 }
 
 // Writes a whole vector to `output` that starts with the lanes in `mask_bits`, and returns their
 // count. Precondition: mask_bits <= kAllLaneBits.
-HWY_INLINE std::size_t store_selected(hn::Vec<WordTag> words, unsigned mask_bits,
+HWY_INLINE std::size_t store_selected(hn::Vec<WordTag> words, std::size_t mask_bits,
                                       std::uint64_t* output) {
 #if HWY_TARGET <= HWY_AVX3
   words.raw = _mm512_mask_compress_epi64(words.raw, static_cast<__mmask8>(mask_bits), words.raw);
