@@ -13,6 +13,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/simd_bits.h"
 #include "search/simd_compress.h"
 #include "search/sorting_network-inl.h"
 
@@ -21,60 +22,70 @@ namespace neroli::HWY_NAMESPACE {
 
 constexpr std::size_t kMaxNetworkSize = 2048;
 
-// Words that differ only in the bits of kVaryingMask<Lane> are sorted as values of type Lane. AVX2
-// has no minimum of 64-bit integers, but positive doubles are ordered like their bit patterns.
-template <typename Lane>
-constexpr KeyWord kVaryingMask = (KeyWord{1} << (sizeof(Lane) == 4 ? 32 : 61)) - 1;
+// AVX2 has no minimum of 64-bit integers, but positive doubles are ordered like their bit patterns.
+constexpr KeyWord kDoubleMask = (KeyWord{1} << 61) - 1;
 
-// Writes the distinct words, ascending, to `output`, which may overlap them. Returns their count.
+// Lets `write_lanes` write `size` lanes, and returns them ascending. One more lane is writable.
 template <typename Lane>
-HWY_INLINE std::size_t sort_with_network(std::span<const KeyWord> words, KeyWord* output,
-                                         KeyBuffer& scratch) {
+HWY_INLINE Lane* sort_lanes(std::size_t size, KeyBuffer& scratch, const auto& write_lanes) {
   using Network = SortingNetwork<Lane>;
-  using Bits = hwy::MakeUnsigned<Lane>;
   constexpr std::size_t kTileSize = Network::kTileRowCount * Network::kLaneCount;
-  // The high bits of a double become 001, so that it is not subnormal, infinite or NaN.
-  constexpr KeyWord kHighBits = sizeof(Lane) == 4 ? 0 : kVaryingMask<Lane> + 1;
-  const KeyWord flipped_bits = (words[0] & ~kVaryingMask<Lane>)^kHighBits;
-  const std::size_t size = words.size();
   const std::size_t padded_size = hwy::RoundUpTo(size, kTileSize);
   Lane* lanes = reinterpret_cast<Lane*>(scratch.reserve_words(padded_size + kTileSize));
-  const WordTag tag;
-  const hn::Rebind<Lane, WordTag> lane_tag;
-  const auto flipped_lanes = hn::Set(tag, flipped_bits);
-  std::size_t index = 0;
-  for (; index + kWordLaneCount <= size; index += kWordLaneCount) {
-    const auto bits = hn::Xor(hn::LoadU(tag, &words[index]), flipped_lanes);
-    if constexpr (sizeof(Lane) == 4) {
-      hn::Store(hn::TruncateTo(lane_tag, bits), lane_tag, lanes + index);
-    } else {
-      hn::Store(hn::BitCast(lane_tag, bits), lane_tag, lanes + index);
-    }
-  }
-  for (; index < size; ++index) {
-    lanes[index] = std::bit_cast<Lane>(static_cast<Bits>(words[index] ^ flipped_bits));
-  }
+  write_lanes(lanes);
   std::fill_n(lanes + size, kTileSize, std::numeric_limits<Lane>::max());
   Network::sort_rows(lanes, padded_size / Network::kLaneCount);
+  return lanes;
+}
 
-  const auto load_words = [&](std::size_t index) HWY_ATTR {
-    if constexpr (sizeof(Lane) == 4) {
-      return hn::PromoteTo(tag, hn::LoadU(lane_tag, lanes + index));
-    } else {
-      return hn::BitCast(tag, hn::LoadU(lane_tag, lanes + index));
+// Writes the distinct words, ascending, to `output`, which may overlap them. Returns their count.
+// Precondition: they differ only in the bits of kDoubleMask.
+HWY_INLINE std::size_t sort_as_doubles(std::span<const KeyWord> words, KeyWord* output,
+                                       KeyBuffer& scratch) {
+  // The high bits of a double become 001, so that it is not subnormal, infinite or NaN.
+  const KeyWord flipped_bits = (words[0] & ~kDoubleMask) ^ (kDoubleMask + 1);
+  const std::size_t size = words.size();
+  const double* lanes = sort_lanes<double>(size, scratch, [&](double* unsorted_lanes) HWY_ATTR {
+    for (std::size_t index = 0; index < size; ++index) {
+      unsorted_lanes[index] = std::bit_cast<double>(words[index] ^ flipped_bits);
     }
+  });
+  const WordTag tag;
+  const auto load_words = [&](std::size_t index) HWY_ATTR {
+    return hn::BitCast(tag, hn::LoadU(hn::Rebind<double, WordTag>(), lanes + index));
   };
   std::size_t count = 0;
-  for (index = 0; index + kWordLaneCount < size; index += kWordLaneCount) {
+  std::size_t index = 0;
+  for (; index + kWordLaneCount < size; index += kWordLaneCount) {
     const auto bits = load_words(index);
     const auto is_last = hn::Ne(bits, load_words(index + 1));
-    count += store_compressed(hn::Xor(bits, flipped_lanes), is_last, output + count);
+    count += store_compressed(hn::Xor(bits, hn::Set(tag, flipped_bits)), is_last, output + count);
   }
   for (; index < size; ++index) {
-    output[count] = std::bit_cast<Bits>(lanes[index]) ^ flipped_bits;
+    output[count] = std::bit_cast<KeyWord>(lanes[index]) ^ flipped_bits;
     count += index + 1 == size || lanes[index] != lanes[index + 1] ? 1 : 0;
   }
   return count;
+}
+
+// Like sort_as_doubles, for words that differ only in `varying_bits`, which are at most 32.
+HWY_INLINE std::size_t sort_as_half_words(std::span<const KeyWord> words, KeyWord varying_bits,
+                                          KeyWord* output, KeyBuffer& scratch) {
+  const KeyWord constant_bits = words[0] & ~varying_bits;
+  const std::size_t size = words.size();
+  auto* lanes =
+      sort_lanes<std::uint32_t>(size, scratch, [&](std::uint32_t* unsorted_lanes) HWY_ATTR {
+#pragma GCC unroll 8
+        for (const KeyWord word : words) *unsorted_lanes++ = extract_bits(word, varying_bits);
+      });
+  lanes[size] = ~lanes[size - 1];
+  KeyWord* output_end = output;
+#pragma GCC unroll 8
+  for (const std::uint32_t* lane = lanes; lane != lanes + size; ++lane) {
+    *output_end = deposit_bits(lane[0], varying_bits) | constant_bits;
+    output_end += lane[0] != lane[1] ? 1 : 0;
+  }
+  return output_end - output;
 }
 
 HWY_INLINE KeyWord find_varying_bits(std::span<const KeyWord> words) {
@@ -165,8 +176,9 @@ std::size_t partition_around(std::span<const KeyWord> words, KeyWord pivot, KeyW
   return low_end - output;
 }
 
-// Like sort_with_network. `spare` has as many words as `words`; the two swap roles at each level.
-// The network also takes over after `level_limit` levels, which bounds the cost of bad pivots.
+// Like sort_as_doubles, for any words. `spare` has as many words as `words`; the two swap roles at
+// each level. The network also takes over after `level_limit` levels, which bounds the cost of bad
+// pivots.
 std::size_t sort_part(std::span<KeyWord> words, KeyWord* spare, int level_limit, KeyWord* output,
                       KeyBuffer& scratch) {
   if (words.empty()) return 0;
@@ -175,12 +187,9 @@ std::size_t sort_part(std::span<KeyWord> words, KeyWord* spare, int level_limit,
     pivot = choose_pivot(words);
   } else {
     const KeyWord varying_bits = find_varying_bits(words);
-    if (varying_bits <= kVaryingMask<std::uint32_t>) {
-      return sort_with_network<std::uint32_t>(words, output, scratch);
-    }
-    if (varying_bits <= kVaryingMask<double>) {
-      return sort_with_network<double>(words, output, scratch);
-    }
+    if (std::popcount(varying_bits) <= 32)
+      return sort_as_half_words(words, varying_bits, output, scratch);
+    if (varying_bits <= kDoubleMask) return sort_as_doubles(words, output, scratch);
     // Neither part will vary in the top bit.
     const KeyWord top_bit = std::bit_floor(varying_bits);
     pivot = (words[0] & ~top_bit) | (top_bit - 1);
