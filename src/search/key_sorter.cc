@@ -22,7 +22,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-constexpr std::size_t kMaxInsertionSortSize = 12;
+constexpr std::size_t kMaxInsertionSortSize = 16;
 // sort_unique_words is fastest for words of at most this many bits.
 constexpr int kPackedBitCount = 61;
 
@@ -36,22 +36,26 @@ HWY_INLINE auto create_zero_key(WordCount word_count) {
   }
 }
 
-// Sorts each key into the array at `output`, and returns the end of that array.
-HWY_INLINE KeyWord* sort_by_insertion(std::span<const KeyWord> keys, auto word_count,
-                                      KeyWord* output) {
-  KeyWord* end = output;
-  for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
-    const KeyWord* key = &keys[offset];
-    KeyWord* slot = end;
-    while (slot != output && is_key_less(key, slot - word_count, word_count)) slot -= word_count;
-    if (slot != output && !is_key_less(slot - word_count, key, word_count)) continue;
-    for (KeyWord* target = end; target != slot; target -= word_count) {
-      copy_key(target - word_count, word_count, target);
-    }
-    copy_key(key, word_count, slot);
-    end += word_count;
+// Adds `key` to the ascending keys from `first` to before `end` unless it is among them, and
+// returns their new end. Branches predictably if `key` is not less than any of them.
+HWY_INLINE KeyWord* insert_key(const KeyWord* key, auto word_count, const KeyWord* first,
+                               KeyWord* end) {
+  if (end == first || !is_key_less(key, end - word_count, word_count)) [[likely]] {
+    const bool is_new = end == first || !are_keys_equal(key, end - word_count, word_count);
+    copy_key(key, word_count, end);
+    return end + (static_cast<std::size_t>(is_new) * word_count);
   }
-  return end;
+  KeyWord* slot = end;
+  do {
+    copy_key(slot - word_count, word_count, slot);
+    slot -= word_count;
+  } while (slot != first && is_key_less(key, slot - word_count, word_count));
+  if (slot != first && are_keys_equal(key, slot - word_count, word_count)) {
+    std::copy(slot + word_count, end + word_count, slot);
+    return end;
+  }
+  copy_key(key, word_count, slot);
+  return end + word_count;
 }
 
 // Clears all but the `bit_count` most significant bits of `masks`.
@@ -104,15 +108,22 @@ KeyWord* sort_wide_keys(std::span<KeyWord> keys, auto word_count, KeyWord* spare
     copy_key(&keys[(entries[index] & index_mask) * word_count], word_count,
              spare + (index * word_count));
   }
-  for (std::size_t first = 0, end = 1; first < key_count; first = end++) {
-    while (end < key_count && (entries[end] ^ entries[first]) <= index_mask) ++end;
-    const std::span ties(spare + (first * word_count), (end - first) * word_count);
-    if (end - first <= kMaxInsertionSortSize) {
-      output = sort_by_insertion(ties, word_count, output);
+  // Ties are in the order of the input, which is mostly ascending.
+  const KeyWord* first_output = output;
+  const auto is_tie = [&](std::size_t first, std::size_t other) {
+    return other < key_count && (entries[first] ^ entries[other]) <= index_mask;
+  };
+  for (std::size_t first = 0; first < key_count;) {
+    std::size_t end = first + kMaxInsertionSortSize;
+    if (!is_tie(first, end)) [[likely]] {
+      output = insert_key(spare + (first++ * word_count), word_count, first_output, output);
       continue;
     }
+    while (is_tie(first, end)) ++end;
+    const std::span ties(spare + (first * word_count), (end - first) * word_count);
     const std::span copies(output, std::ranges::copy(ties, output).out);
     output = sort_wide_keys(copies, word_count, ties.data(), entries + first, scratch, output);
+    first = end;
   }
   return output;
 }
