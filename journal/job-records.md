@@ -107,3 +107,25 @@ When 299 of 600 nodes vanish in the simulator, one node dials up to 400 peers ou
 The history checker saw `submitted_at` of a complete job change after a partition. A node of the minority had its claim answered by the old coordinator, answered 503, but searched the job and stored a complete record, whose higher digest won after the heal. Now a node answers claims only while it coordinates, and in a full mesh a driver stores no outcome before it has committed the submission. `RefusedSubmissionDoesNotReplaceTheRecordOfACompleteJob` failed for 10 of its 24 seeds before the change. Each driver of a pack now offers its submitted records once more; that cost was not measured. Three cases remain, while a cut-off coordinator has not stepped down or when the partition follows the claim: on a grid, where the same rule would double a small job's rounds; a reused result, which is complete from its first write; and a job that is unfinished at the heal, where the digest decides between two submitted records.
 
 Of simulator seeds 1 to 3,000 on that change, 2417 fails in the engine: after a lost parcel, every attempt of a `hardest_start` job reads 15 of 16 keys at depth 0 and resumes from a checkpoint again, so the job never ended. No step reads the goal runs, so the loss had entered every later checkpoint. Each round now verifies their digests too.
+
+### A read before the claim
+
+The three remaining cases have one cause: a node stores its record before it knows that no majority holds another.
+
+| option | verdict |
+| --- | --- |
+| Agree on the time by Paxos. | Sound, but a further sync on a majority for every keyed submission, and the command line always sends a key. |
+| Merge to the earlier time. | A list could no longer miss a job, but the usual retry after a 503 would then always change the time. |
+| Rank records by the coordinator's term, and rewrite the loser's time in the merge. | No further round, but wrong when a new coordinator lacks a committed record, and terms are not stored. |
+| Mark the time as fixed in the confirmation round. | Sound only until a marked node restarts, unless that round syncs. |
+| Read from a majority before the claim (built, in a full mesh). | A cut-off node stores nothing, and a submission that starts after a reply has shown the job always finds it. |
+
+The read is one round without a sync. Huarong Dao with a key, median of 300 alternating requests in ms, at a load average of 30:
+
+| nodes | without the read | with it |
+| --- | --- | --- |
+| 1 | 11.5 | 11.2 |
+| 3 | 12.8 | 13.0 |
+| 9 | 14.6 | 15.4 |
+
+On a grid it would be a third round over all nodes for a small job, beside a large one, so it is not made there; that cost is calculated, not measured. A cut between the read and the write still leaves a second record, in any cluster.

@@ -41,14 +41,18 @@ Claims::Claims(RecordContext context, const Membership& membership, Replicator& 
 }
 
 void Claims::claim_records(std::vector<Record> records, RecordsCallback callback) {
-  send_claim(std::make_shared<Operation>(Operation{std::move(records), std::move(callback)}), 0);
+  const auto operation =
+      std::make_shared<Operation>(Operation{std::move(records), std::move(callback)});
+  if (operation->records.empty() || !is_full_mesh(context_.environment))
+    return send_claim(operation, 0);
+  read_from_majority(operation, [this, operation] { send_claim(operation, 0); });
 }
 
 void Claims::send_claim(const std::shared_ptr<Operation>& operation, std::size_t first_index) {
   const std::vector<Record>& records = operation->records;
   if (first_index == records.size()) return operation->callback(std::move(operation->records));
   const std::optional<NodeId> coordinator_id = membership_.get_coordinator_id();
-  if (!coordinator_id) return read_from_majority(operation);
+  if (!coordinator_id) return finish_without_coordinator(operation);
 
   wire::Claim claim;
   std::size_t end_index = first_index;
@@ -58,7 +62,7 @@ void Claims::send_claim(const std::shared_ptr<Operation>& operation, std::size_t
     byte_count += records[end_index]->bytes.size();
   }
   const auto apply_records = [=, this](const std::optional<std::vector<Record>>& earlier_records) {
-    if (!earlier_records) return read_from_majority(operation);
+    if (!earlier_records) return finish_without_coordinator(operation);
     replace_records(operation->records, *earlier_records);
     send_claim(operation, end_index);
   };
@@ -75,15 +79,22 @@ void Claims::send_claim(const std::shared_ptr<Operation>& operation, std::size_t
       });
 }
 
-void Claims::read_from_majority(const std::shared_ptr<Operation>& operation) {
+void Claims::finish_without_coordinator(const std::shared_ptr<Operation>& operation) {
   record_probe("claim_without_coordinator");
+  read_from_majority(operation,
+                     [operation] { operation->callback(std::move(operation->records)); });
+}
+
+void Claims::read_from_majority(const std::shared_ptr<Operation>& operation,
+                                std::function<void()> continuation) {
   std::vector<JobId> ids;
   ids.reserve(operation->records.size());
   for (const Record& record : operation->records) ids.push_back(record->id);
-  replicator_.read_records(ids, [operation](const std::optional<std::vector<Record>>& committed) {
+  replicator_.read_records(ids, [operation, continuation = std::move(continuation)](
+                                    const std::optional<std::vector<Record>>& committed) {
     if (!committed) return operation->callback(std::nullopt);
     replace_records(operation->records, *committed);
-    operation->callback(std::move(operation->records));
+    continuation();
   });
 }
 

@@ -86,30 +86,59 @@ TEST(JobServiceTest, ResubmissionToALaggingNodeKeepsTheJobWithOrWithoutACoordina
   }
 }
 
-TEST(JobServiceTest, RefusedSubmissionDoesNotReplaceTheRecordOfACompleteJob) {
-  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
-    TestCluster cluster(5, seed);
-    const NodeId coordinator_id = cluster.get_coordinator_id();
-    const NodeId minority_id = (coordinator_id + 1) % 5;
-    const NodeId majority_id = (coordinator_id + 2) % 5;
-    const JobSubmission submission{"name", "small", "key", {}};
-    cluster.simulator.get_network().partition_nodes({coordinator_id, minority_id},
-                                                    LinkState::kReset);
+// Cuts off the coordinator and the node that takes a job of `puzzle`, and must refuse it. The
+// majority then accepts the job, and no node may show another record of it after the partition.
+void check_refused_submission(std::uint64_t seed, const std::string& puzzle,
+                              bool is_cut_during_request) {
+  SCOPED_TRACE(testing::Message() << "seed=" << seed << " puzzle=" << puzzle);
+  TestCluster cluster(5, seed);
+  cluster.solve_job(0, "reused");
+  cluster.simulator.run_for(1s);
+  const NodeId coordinator_id = cluster.get_coordinator_id();
+  const NodeId minority_id = (coordinator_id + 1) % 5;
+  const NodeId majority_id = (coordinator_id + 2) % 5;
+  auto& network = cluster.simulator.get_network();
+  const auto cut_off_minority = [&] {
+    network.partition_nodes({coordinator_id, minority_id}, LinkState::kReset);
+  };
+  if (is_cut_during_request) {
+    network.set_message_hook([&](const simulation::Message& message) {
+      if (message.payload.find(puzzle) != std::string::npos) cut_off_minority();
+      return simulation::MessageAction{};
+    });
+  } else {
+    cut_off_minority();
     // The delay varies whether the coordinator has stepped down.
     cluster.simulator.run_for(seed % 6 * 200ms);
-    EXPECT_EQ(get_error(cluster.submit_jobs(minority_id, {submission})),
-              ServiceErrorCode::kUnavailable);
-    const std::string id = get_value(cluster.submit_jobs(majority_id, {submission})).at(0).id;
-    const Job reported = get_value(cluster.get_job(majority_id, id, 10s));
-    ASSERT_EQ(reported.state, JobState::kComplete);
+  }
+  const JobSubmission submission{"name", puzzle, "key", {}};
+  EXPECT_EQ(get_error(cluster.submit_jobs(minority_id, {submission})),
+            ServiceErrorCode::kUnavailable);
+  network.set_message_hook(nullptr);
+  const std::string id = get_value(cluster.submit_jobs(majority_id, {submission})).at(0).id;
+  const Job reported = get_value(cluster.get_job(majority_id, id, 10s));
+  EXPECT_EQ(reported.state == JobState::kComplete, puzzle != "held");
 
-    cluster.simulator.get_network().heal_links();
-    cluster.simulator.run_for(10s);
-    for (NodeId node = 0; node < 5; ++node) {
-      const Job job = get_value(cluster.get_job(node, id));
-      EXPECT_EQ(job.submitted_at, reported.submitted_at) << "seed=" << seed << " node=" << node;
-      EXPECT_EQ(job.elapsed_seconds, reported.elapsed_seconds) << "seed=" << seed;
+  network.heal_links();
+  cluster.simulator.run_for(10s);
+  for (NodeId node = 0; node < 5; ++node) {
+    const Job job = get_value(cluster.get_job(node, id));
+    EXPECT_EQ(job.submitted_at, reported.submitted_at) << "node=" << node;
+    EXPECT_EQ(job.elapsed_seconds, reported.elapsed_seconds) << "node=" << node;
+  }
+}
+
+TEST(JobServiceTest, SubmissionToACutOffNodeChangesNoCompleteUnfinishedOrReusedJob) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    for (const char* puzzle : {"small", "held", "reused"}) {
+      check_refused_submission(seed, puzzle, /*is_cut_during_request=*/false);
     }
+  }
+}
+
+TEST(JobServiceTest, SubmissionThatIsCutOffAtItsClaimChangesNoSearchedResult) {
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    check_refused_submission(seed, "small", /*is_cut_during_request=*/true);
   }
 }
 

@@ -129,7 +129,11 @@ ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& 
 
 void Clients::submit_jobs(NodeId node_id, const JobIndices& indices) {
   std::vector<JobSubmission> submissions;
-  for (const std::size_t index : indices) submissions.push_back(jobs_[index].submission);
+  for (const std::size_t index : indices) {
+    TrackedJob& job = jobs_[index];
+    submissions.push_back(job.submission);
+    if (job.reported_state == RecordState::kAbsent) ++job.early_submission_count;
+  }
   cluster_.get_service(node_id).submit_jobs(
       std::move(submissions),
       start_request<std::vector<Job>>(node_id, indices, [](const auto& jobs, std::size_t position) {

@@ -1,8 +1,10 @@
 #include "tests/simulation/promise_checker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/job_record.h"
+#include "runtime/grid.h"
 
 namespace neroli::simulation {
 namespace {
@@ -81,6 +83,17 @@ void check_progress(Cluster& cluster, const TrackedJob& job, const SearchProgres
       "progress: the histogram of {} is not a prefix of the reference's", job.submission.name);
 }
 
+// In a full mesh, a submission that starts after a reply has shown the job finds its record.
+void check_submission_time(Cluster& cluster, bool is_fault_free, TrackedJob& job,
+                           const Job& reply) {
+  const std::size_t node_count = cluster.get_node_count();
+  const bool is_promised = is_fault_free || (job.early_submission_count == 1 &&
+                                             get_grid_column_count(node_count) == node_count);
+  const auto earlier_time = std::exchange(job.submitted_at, reply.submitted_at);
+  cluster.expect_true(!is_promised || !earlier_time || earlier_time == reply.submitted_at,
+                      "identity: the submission time of {} has changed", job.submission.name);
+}
+
 }  // namespace
 
 void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
@@ -104,6 +117,7 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
       state != RecordState::kFailed || exceeds_position_limit(job) || cluster.have_all_disks_failed,
       "state: {} has failed: {}", name, reply->error);
   check_durability(cluster, job, state);
+  check_submission_time(cluster, is_fault_free, job, *reply);
   if (reply->progress) check_progress(cluster, job, *reply->progress);
   if (reply->outcome) {
     check_result(cluster, job, *reply->outcome);

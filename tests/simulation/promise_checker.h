@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+#include <optional>
 #include <string>
 
 #include "tests/simulation/cluster.h"
@@ -14,6 +16,8 @@ struct TrackedJob {
   std::string id;
   bool is_cancellation_requested = false;
   RecordState reported_state = RecordState::kAbsent;  // The highest in any reply so far.
+  std::size_t early_submission_count = 0;  // Those that started before any reply showed the job.
+  std::optional<std::chrono::system_clock::time_point> submitted_at = std::nullopt;
 
   [[nodiscard]] bool has_ended() const { return reported_state > RecordState::kSubmitted; }
 };
