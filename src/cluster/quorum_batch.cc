@@ -15,7 +15,7 @@ using std::chrono::milliseconds;
 
 constexpr Duration kOfferTimeout = milliseconds(3000);
 constexpr Duration kConfirmationTimeout = milliseconds(1500);
-constexpr Duration kRetryDelay = milliseconds(25);
+constexpr Duration kOfferRetryDelay = milliseconds(25);
 constexpr std::size_t kMinRetryCount = 2;
 // No failed round is repeated after this time.
 constexpr Duration kRetryPeriod = milliseconds(3000);
@@ -172,7 +172,8 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     record_probe("records_round_retried");
     ++retry_count_;
     if (context_.environment.clock->get_time() >= retry_deadline_) return callback_(std::nullopt);
-    context_.timers.run_after(kRetryDelay, [self = shared_from_this()] { self->send_offer(); });
+    context_.timers.run_after(kOfferRetryDelay,
+                              [self = shared_from_this()] { self->send_offer(); });
   }
 
   void succeed() {

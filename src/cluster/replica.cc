@@ -11,7 +11,7 @@
 namespace neroli {
 namespace {
 
-constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kStoreRetryDelay = std::chrono::seconds(1);
 
 std::size_t get_bucket(const JobId& id) {
   static_assert(Replica::kBucketCount == 1 << 10);
@@ -98,7 +98,7 @@ void Replica::load_index() {
     is_faulty_ = !contents;
     const auto actions = std::exchange(actions_after_load_, {});
     if (!contents) {
-      retry_timer_ = environment_.clock->start_timer(kRetryDelay, [this] { load_index(); });
+      retry_timer_ = environment_.clock->start_timer(kStoreRetryDelay, [this] { load_index(); });
       return;
     }
     for (const auto& [id, version] : contents->versions) set_stored_version(id, version);
@@ -233,7 +233,8 @@ void Replica::finish_write(const std::vector<Record>& received,
     for (const Record& record : received) {
       unwritten_records_[record->id] = merge_record_pair(unwritten_records_[record->id], record);
     }
-    retry_timer_ = environment_.clock->start_timer(kRetryDelay, [this] { retry_failed_writes(); });
+    retry_timer_ =
+        environment_.clock->start_timer(kStoreRetryDelay, [this] { retry_failed_writes(); });
   }
   for (const Record& record : received) {
     if (record->version.state > RecordState::kSubmitted) listener_.on_job_ended(record->id);

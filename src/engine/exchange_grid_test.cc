@@ -11,7 +11,7 @@ using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::UnorderedElementsAreArray;
 
-constexpr SearchTuning kTuning = [] {
+constexpr SearchTuning kGridTuning = [] {
   SearchTuning tuning;
   tuning.message_cost = 1000;
   tuning.stage_cost = 1000;
@@ -42,25 +42,26 @@ TEST(ExchangeGridTest, EveryRouteUsesStagesInAscendingOrder) {
 }
 
 TEST(ExchangeGridTest, WidthFillsWholeRowsOnlyAboveMaxMeshSize) {
-  EXPECT_EQ(round_down_width(37, 64, kTuning), 37);
-  EXPECT_EQ(round_down_width(7, 100, kTuning), 7);
-  EXPECT_EQ(round_down_width(37, 100, kTuning), 30);
+  EXPECT_EQ(round_down_width(37, 64, kGridTuning), 37);
+  EXPECT_EQ(round_down_width(7, 100, kGridTuning), 7);
+  EXPECT_EQ(round_down_width(37, 100, kGridTuning), 30);
 }
 
 TEST(ExchangeGridTest, ChosenGridHasRequestedWidth) {
   for (const std::size_t node_count : {1, 3, 32, 33, 64, 65, 600}) {
     for (std::size_t limit = 1; limit <= node_count; ++limit) {
-      const std::uint32_t width = round_down_width(limit, node_count, kTuning);
-      EXPECT_EQ(choose_exchange_grid(width, 0, node_count, kTuning).get_width(), width)
+      const std::uint32_t width = round_down_width(limit, node_count, kGridTuning);
+      EXPECT_EQ(choose_exchange_grid(width, 0, node_count, kGridTuning).get_width(), width)
           << "node_count=" << node_count;
     }
   }
 }
 
 TEST(ExchangeGridTest, LargerRoundsUseFewerStages) {
-  EXPECT_THAT(choose_exchange_grid(16, 0, 16, kTuning).get_radices(), ElementsAre(4, 4));
-  EXPECT_THAT(choose_exchange_grid(16, 1 << 30, 16, kTuning).get_radices(), ElementsAre(16));
-  EXPECT_THAT(choose_exchange_grid(600, 1 << 30, 600, kTuning).get_radices(), ElementsAre(25, 24));
+  EXPECT_THAT(choose_exchange_grid(16, 0, 16, kGridTuning).get_radices(), ElementsAre(4, 4));
+  EXPECT_THAT(choose_exchange_grid(16, 1 << 30, 16, kGridTuning).get_radices(), ElementsAre(16));
+  EXPECT_THAT(choose_exchange_grid(600, 1 << 30, 600, kGridTuning).get_radices(),
+              ElementsAre(25, 24));
 }
 
 TEST(ExchangeGridTest, ArrangesEachAvailableNodeOnceWithDriverFirst) {

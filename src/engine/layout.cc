@@ -13,7 +13,6 @@
 namespace neroli {
 namespace {
 
-constexpr KeyWord kLastPrefix = ~KeyWord{0};
 // An owner beyond every width: the range joins the range before it.
 constexpr Slot kPrecedingOwner = ~Slot{0};
 
@@ -60,10 +59,10 @@ std::shared_ptr<const PartitionMap> apply_assignments(const PartitionMap& map,
   for (const auto& [interval, owner] : assignments) {
     if (interval.first > next_prefix) copy_ranges(next_prefix, interval.first - 1);
     append_range(interval.first, owner);
-    if (interval.last == kLastPrefix) return result;
+    if (interval.last == kMaxPrefix) return result;
     next_prefix = interval.last + 1;
   }
-  copy_ranges(next_prefix, kLastPrefix);
+  copy_ranges(next_prefix, kMaxPrefix);
   return result;
 }
 
@@ -178,7 +177,7 @@ std::vector<PrefixInterval> list_owned_intervals(const PartitionMap& map, Slot s
     if (map.owners[index] != slot) continue;
     const bool is_last = index + 1 == map.owners.size();
     intervals.push_back(
-        {map.first_prefixes[index], is_last ? kLastPrefix : map.first_prefixes[index + 1] - 1});
+        {map.first_prefixes[index], is_last ? kMaxPrefix : map.first_prefixes[index + 1] - 1});
   }
   return intervals;
 }

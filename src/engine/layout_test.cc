@@ -10,8 +10,7 @@ namespace {
 
 using ::testing::ElementsAre;
 
-constexpr KeyWord kLastPrefix = PrefixInterval().last;
-constexpr SearchTuning kTuning = [] {
+constexpr SearchTuning kLayoutTuning = [] {
   SearchTuning tuning;
   tuning.positions_per_thread = 100;
   tuning.max_speed_percent = 200;
@@ -26,10 +25,10 @@ class LayoutTest : public ::testing::Test {
   }
 
   [[nodiscard]] Layout compute_next_layout() const {
-    return advance_layout(layout, summary, input, kTuning);
+    return advance_layout(layout, summary, input, kLayoutTuning);
   }
 
-  Layout layout = create_load_layout(3, 3, kTuning);
+  Layout layout = create_load_layout(3, 3, kLayoutTuning);
   wire::RoundSummary summary;
   LayoutInput input{.frontier_size = 300, .member_count = 3, .node_count = 3};
 };
@@ -37,7 +36,7 @@ class LayoutTest : public ::testing::Test {
 TEST_F(LayoutTest, ListsOwnedIntervals) {
   const PartitionMap map{{0, 10, 20}, {1, 0, 1}};
   EXPECT_THAT(list_owned_intervals(map, 1),
-              ElementsAre(PrefixInterval{0, 9}, PrefixInterval{20, kLastPrefix}));
+              ElementsAre(PrefixInterval{0, 9}, PrefixInterval{20, kMaxPrefix}));
   EXPECT_THAT(list_owned_intervals(map, 2), ElementsAre());
 }
 
@@ -95,7 +94,7 @@ TEST_F(LayoutTest, DisklessDriverHasNoTarget) {
 }
 
 TEST_F(LayoutTest, ClaimsMustCoverAllPrefixes) {
-  append_interval(*summary.mutable_claims(), {50, kLastPrefix}, 1);
+  append_interval(*summary.mutable_claims(), {50, kMaxPrefix}, 1);
   EXPECT_THROW(std::ignore = compute_next_layout(), CorruptDataError);
   append_interval(*summary.mutable_claims(), {0, 49}, 2);
   EXPECT_EQ(*compute_next_layout().input_map, (PartitionMap{{0, 50}, {2, 1}}));

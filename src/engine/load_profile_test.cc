@@ -10,24 +10,23 @@ namespace {
 using ::testing::ElementsAre;
 using Intervals = std::vector<PrefixInterval>;
 
-constexpr KeyWord kLastPrefix = PrefixInterval().last;
-constexpr std::uint64_t kKeyCount = 100'000;
+constexpr std::uint64_t kProfileKeyCount = 100'000;
 
-// Prefixes 0 to kKeyCount - 1 have a load of 1 each.
+// Prefixes 0 to kProfileKeyCount - 1 have a load of 1 each.
 class LoadProfileTest : public ::testing::Test {
  protected:
   TestRunStore store;
-  RunTable runs{RunList{store.add_keys(create_keys(0, kKeyCount))}};
+  RunTable runs{RunList{store.add_keys(create_keys(0, kProfileKeyCount))}};
   LoadProfile profile{{{runs[kOlderRole]}}, 1000};
 };
 
 TEST_F(LoadProfileTest, WeightsKeysByRole) {
-  runs[kAcceptedRole] = {store.add_keys(create_keys(kKeyCount, kKeyCount))};
+  runs[kAcceptedRole] = {store.add_keys(create_keys(kProfileKeyCount, kProfileKeyCount))};
   const LoadProfile weighted(weight_runs(runs), 4000);
-  EXPECT_NEAR(weighted.get_load({0, kKeyCount - 1}), kKeyCount, 1000);
-  EXPECT_NEAR(weighted.get_load({kKeyCount, kLastPrefix}), kRoleLoads[kAcceptedRole] * kKeyCount,
-              1000);
-  EXPECT_EQ(weighted.get_load({2 * kKeyCount, kLastPrefix}), 0);
+  EXPECT_NEAR(weighted.get_load({0, kProfileKeyCount - 1}), kProfileKeyCount, 1000);
+  EXPECT_NEAR(weighted.get_load({kProfileKeyCount, kMaxPrefix}),
+              kRoleLoads[kAcceptedRole] * kProfileKeyCount, 1000);
+  EXPECT_EQ(weighted.get_load({2 * kProfileKeyCount, kMaxPrefix}), 0);
 }
 
 TEST_F(LoadProfileTest, CutsAtNearbyPowerOfTwo) {
@@ -42,7 +41,7 @@ TEST_F(LoadProfileTest, NeverCutsSinglePrefix) {
 
 TEST_F(LoadProfileTest, TasksPartitionIntervalsWithBoundedLoad) {
   constexpr std::uint64_t kMaxLoad = 8000;
-  const Intervals intervals{{0, 29'999}, {40'000, kLastPrefix}};
+  const Intervals intervals{{0, 29'999}, {40'000, kMaxPrefix}};
   Intervals joined;
   for (const Intervals& task : divide_intervals(profile, intervals, 4, 1000, kMaxLoad)) {
     std::uint64_t load = 0;
@@ -60,10 +59,10 @@ TEST_F(LoadProfileTest, TasksPartitionIntervalsWithBoundedLoad) {
 }
 
 TEST(IntervalSetTest, IntersectsAndSubtractsUpToLastPrefix) {
-  const Intervals left{{0, 9}, {20, kLastPrefix}};
-  const Intervals right{{0, 0}, {9, 20}, {30, kLastPrefix}};
+  const Intervals left{{0, 9}, {20, kMaxPrefix}};
+  const Intervals right{{0, 0}, {9, 20}, {30, kMaxPrefix}};
   EXPECT_EQ(intersect_intervals(left, right),
-            (Intervals{{0, 0}, {9, 9}, {20, 20}, {30, kLastPrefix}}));
+            (Intervals{{0, 0}, {9, 9}, {20, 20}, {30, kMaxPrefix}}));
   EXPECT_EQ(subtract_intervals(left, right), (Intervals{{1, 8}, {21, 29}}));
   EXPECT_EQ(subtract_intervals(left, {}), left);
   EXPECT_THAT(subtract_intervals(left, Intervals(1)), ElementsAre());

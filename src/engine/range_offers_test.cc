@@ -14,9 +14,9 @@ using ::testing::ElementsAre;
 using ::testing::Ge;
 using ::testing::Le;
 
-constexpr std::uint64_t kKeyCount = 200'000;
+constexpr std::uint64_t kDepthKeyCount = 200'000;
 constexpr double kShareTolerance = kWholeShare / 20.0;
-constexpr SearchTuning kTuning = [] {
+constexpr SearchTuning kOfferTuning = [] {
   SearchTuning tuning;
   tuning.imbalance_tolerance_percent = 10;
   tuning.segments_per_member = 4;
@@ -24,25 +24,26 @@ constexpr SearchTuning kTuning = [] {
   return tuning;
 }();
 
-// Slot 0 of two holds all keys of two equal depths, with the prefixes 0 to kKeyCount - 1.
+// Slot 0 of two holds all keys of two equal depths, with the prefixes 0 to kDepthKeyCount - 1.
 class RangeOffersTest : public ::testing::Test {
  protected:
   RangeOffersTest() {
     for (const RunRole role : {kPreviousRole, kAcceptedRole}) {
-      runs[role] = {store.add_keys(create_keys(0, kKeyCount))};
+      runs[role] = {store.add_keys(create_keys(0, kDepthKeyCount))};
     }
   }
 
   [[nodiscard]] wire::RoundSummary create_report(
       const std::vector<PrefixInterval>& intervals) const {
     wire::RoundSummary report;
-    offer_ranges(layout, 0, intervals, LoadForecast(runs, {}, 1, 2000), kKeyCount, kTuning, report);
+    offer_ranges(layout, 0, intervals, LoadForecast(runs, {}, 1, 2000), kDepthKeyCount,
+                 kOfferTuning, report);
     return report;
   }
 
   TestRunStore store;
   RunTable runs;
-  Layout layout = create_load_layout(2, 2, kTuning);
+  Layout layout = create_load_layout(2, 2, kOfferTuning);
 };
 
 TEST_F(RangeOffersTest, OffersExcessInSmallRanges) {
@@ -55,12 +56,12 @@ TEST_F(RangeOffersTest, OffersExcessInSmallRanges) {
 }
 
 TEST_F(RangeOffersTest, OffersNothingWithinTolerance) {
-  EXPECT_FALSE(create_report({{0, kKeyCount * 52 / 100}}).has_offers());
+  EXPECT_FALSE(create_report({{0, kDepthKeyCount * 52 / 100}}).has_offers());
 }
 
 TEST_F(RangeOffersTest, CountsIncomingLoad) {
   layout.incoming_shares[0] = kWholeShare / 4;
-  EXPECT_TRUE(create_report({{0, kKeyCount / 2}}).has_offers());
+  EXPECT_TRUE(create_report({{0, kDepthKeyCount / 2}}).has_offers());
 }
 
 TEST_F(RangeOffersTest, SlotWithoutTargetRetainsNothing) {
@@ -90,21 +91,21 @@ TEST_F(RangeOffersTest, SoleOwnerScalesTargetByOwnForecast) {
 TEST_F(RangeOffersTest, OffersGrowingSegmentsFirst) {
   constexpr PrefixInterval kGrowing{32'768, 49'151};
   runs[kAcceptedRole].push_back(store.add_keys(create_keys(kGrowing.first, 16'384)));
-  const wire::RoundSummary report = create_report({{0, kKeyCount * 4 / 10}});
+  const wire::RoundSummary report = create_report({{0, kDepthKeyCount * 4 / 10}});
   ASSERT_TRUE(report.has_offers());
   EXPECT_THAT(report.offers().firsts(), Each(Ge(kGrowing.first)));
   EXPECT_THAT(report.offers().lasts(), Each(Le(kGrowing.last)));
 }
 
 TEST_F(RangeOffersTest, PrefersSegmentsAtRangeBoundaries) {
-  constexpr PrefixInterval kRange{0, kKeyCount * 58 / 100};
+  constexpr PrefixInterval kRange{0, kDepthKeyCount * 58 / 100};
   const wire::IntervalList offers = create_report({kRange}).offers();
   ASSERT_EQ(offers.values_size(), 1);
   EXPECT_TRUE(offers.firsts(0) == kRange.first || offers.lasts(0) == kRange.last);
 }
 
 TEST_F(RangeOffersTest, RetainsIndivisiblePrefixThatExceedsTwiceTheExcess) {
-  runs[kPreviousRole] = runs[kAcceptedRole] = RunList(kKeyCount * 6 / 10, store.add_keys({7}));
+  runs[kPreviousRole] = runs[kAcceptedRole] = RunList(kDepthKeyCount * 6 / 10, store.add_keys({7}));
   EXPECT_FALSE(create_report({PrefixInterval()}).has_offers());
 }
 

@@ -5,15 +5,15 @@
 namespace neroli {
 namespace {
 
-constexpr SearchTuning kTuning;
-constexpr std::uint64_t kLargeLoad = 100 * kTuning.min_task_key_count;
-constexpr std::uint64_t kSmallLoad = kTuning.min_task_key_count;
+constexpr SearchTuning kDefaultTuning;
+constexpr std::uint64_t kLargeLoad = 100 * kDefaultTuning.min_task_key_count;
+constexpr std::uint64_t kSmallLoad = kDefaultTuning.min_task_key_count;
 
 // Adds `round_count` rounds that take `cost` nanoseconds per unit of load.
 void add_rounds(SpeedEstimate& estimate, int round_count, std::uint64_t cost,
                 std::uint64_t load = kLargeLoad) {
   for (int round = 0; round < round_count; ++round) {
-    estimate.add_round(load, Duration(load * cost), kTuning);
+    estimate.add_round(load, Duration(load * cost), kDefaultTuning);
   }
 }
 

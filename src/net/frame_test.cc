@@ -12,17 +12,17 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
-constexpr std::uint64_t kClusterId = 0x0102030405060708;
+constexpr std::uint64_t kFrameClusterId = 0x0102030405060708;
 constexpr auto kDataStream = static_cast<std::size_t>(Channel::kSearchData);
 
 std::string encode_frame(std::size_t stream, std::size_t message_size, std::string_view payload) {
   std::string bytes;
-  append_frame({kClusterId, stream, message_size, payload}, bytes);
+  append_frame({kFrameClusterId, stream, message_size, payload}, bytes);
   return bytes;
 }
 
 std::vector<DecodedMessage> decode_all(std::string_view bytes, std::size_t chunk_size = 1000) {
-  FrameDecoder decoder(kClusterId);
+  FrameDecoder decoder(kFrameClusterId);
   std::vector<DecodedMessage> messages;
   for (std::size_t offset = 0; offset < bytes.size(); offset += chunk_size) {
     decoder.decode_bytes(bytes.substr(offset, chunk_size), messages);
@@ -84,13 +84,13 @@ TEST(SendQueueTest, LetsControlMessagesOvertakePartlySentData) {
   const std::string data(5000, 'd');
   queue.push_message(kDataStream, data);
   std::string bytes;
-  queue.pop_frames(kClusterId, 1000, bytes);
+  queue.pop_frames(kFrameClusterId, 1000, bytes);
   queue.push_message(3, "first");
   queue.push_message(0, "");
   queue.push_message(kHelloStream, "hello");
   while (queue.get_byte_count() > 0) {
     std::string batch;
-    queue.pop_frames(kClusterId, 1000, batch);
+    queue.pop_frames(kFrameClusterId, 1000, batch);
     EXPECT_LE(batch.size(), 1000 + kFrameHeaderSize);
     bytes += batch;
   }

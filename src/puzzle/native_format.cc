@@ -10,40 +10,40 @@
 namespace neroli {
 namespace {
 
-using Json = nlohmann::json;
+using nlohmann::json;
 
-void require_type(const std::string& key, const Json& value, bool has_expected_type,
+void require_type(const std::string& key, const json& value, bool has_expected_type,
                   std::string_view expected_type) {
   if (has_expected_type) return;
   throw PuzzleError(
       key, fmt::format("expected {}, found a value of type {}", expected_type, value.type_name()));
 }
 
-std::string read_string(const std::string& key, const Json& value) {
+std::string read_string(const std::string& key, const json& value) {
   require_type(key, value, value.is_string(), "a string");
   return value.get<std::string>();
 }
 
-std::string read_label(const std::string& key, const Json& value) {
+std::string read_label(const std::string& key, const json& value) {
   return value.is_number_integer() ? value.dump() : read_string(key, value);
 }
 
-std::vector<std::string> read_labels(const std::string& key, const Json& value) {
+std::vector<std::string> read_labels(const std::string& key, const json& value) {
   require_type(key, value, value.is_array(), R"(a list of labels, such as ["A", "B"])");
   std::vector<std::string> labels;
-  for (const Json& element : value) labels.push_back(read_label(key, element));
+  for (const json& element : value) labels.push_back(read_label(key, element));
   return labels;
 }
 
-std::vector<std::string> read_goals(const std::string& key, const Json& value) {
+std::vector<std::string> read_goals(const std::string& key, const json& value) {
   if (!value.is_array()) return {read_string(key, value)};
   if (value.empty()) throw PuzzleError(key, "the list is empty; omit the key to have no goal");
   std::vector<std::string> goals;
-  for (const Json& element : value) goals.push_back(read_string(key, element));
+  for (const json& element : value) goals.push_back(read_string(key, element));
   return goals;
 }
 
-void read_key(const std::string& key, const Json& value, PuzzleDefinition& definition) {
+void read_key(const std::string& key, const json& value, PuzzleDefinition& definition) {
   if (key == "name") {
     definition.name = read_string(key, value);
   } else if (key == "kind") {
@@ -64,7 +64,7 @@ void read_key(const std::string& key, const Json& value, PuzzleDefinition& defin
     definition.vertical = read_labels(key, value);
   } else if (key == "interchangeable") {
     require_type(key, value, value.is_array(), "a list of lists of labels");
-    for (const Json& group : value) definition.interchangeable.push_back(read_labels(key, group));
+    for (const json& group : value) definition.interchangeable.push_back(read_labels(key, group));
   } else if (key == "distinct") {
     require_type(key, value, value.is_boolean(), "true or false");
     definition.distinct = value.get<bool>();
@@ -80,7 +80,7 @@ void read_key(const std::string& key, const Json& value, PuzzleDefinition& defin
 
 // The library keeps the last of two equal keys, which would hide a mistake. It also copies and
 // prints a value recursively, so deep nesting would overflow the stack.
-class StructureChecker : public nlohmann::detail::json_sax_acceptor<Json> {
+class StructureChecker : public nlohmann::detail::json_sax_acceptor<json> {
  public:
   bool start_object(std::size_t /*size*/) { return enter_container(); }
   bool start_array(std::size_t /*size*/) { return enter_container(); }
@@ -109,7 +109,7 @@ class StructureChecker : public nlohmann::detail::json_sax_acceptor<Json> {
 
 }  // namespace
 
-PuzzleDefinition read_json_definition(const Json& object) {
+PuzzleDefinition read_json_definition(const json& object) {
   require_type("", object, object.is_object(), "a puzzle object");
   PuzzleDefinition definition;
   for (const auto& [key, value] : object.items()) read_key(key, value, definition);
@@ -117,13 +117,13 @@ PuzzleDefinition read_json_definition(const Json& object) {
   return definition;
 }
 
-Json parse_json_text(std::string_view text) {
+json parse_json_text(std::string_view text) {
   try {
-    Json value = Json::parse(text);
+    json value = json::parse(text);
     StructureChecker checker;
-    Json::sax_parse(text, &checker);
+    json::sax_parse(text, &checker);
     return value;
-  } catch (const Json::exception& error) {
+  } catch (const json::exception& error) {
     // what() is "[json.exception.ID] CAUSE", and CAUSE can quote a token of any length.
     constexpr std::size_t kMaxCauseLength = 300;
     const std::string_view message = error.what();
@@ -164,7 +164,7 @@ nlohmann::ordered_json encode_definition(const PuzzleDefinition& definition) {
 }
 
 std::string format_native_json(const PuzzleDefinition& definition) {
-  return encode_definition(definition).dump(-1, ' ', false, Json::error_handler_t::replace);
+  return encode_definition(definition).dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 }  // namespace neroli

@@ -10,7 +10,7 @@
 namespace neroli {
 namespace {
 
-using Json = nlohmann::json;
+using nlohmann::json;
 
 // Returns the index after the string that begins at `index`.
 std::size_t skip_string(std::string_view text, std::size_t index) {
@@ -48,16 +48,16 @@ void check_key_depth(std::string_view text) {
 
 // No key accepts a float, a date or a time, so they become null.
 // NOLINTNEXTLINE(misc-no-recursion): check_key_depth and toml++ bound the depth.
-Json convert_node(const toml::node& node) {
+json convert_node(const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
   if (const auto* integer = node.as_integer()) return integer->get();
   if (const auto* boolean = node.as_boolean()) return boolean->get();
-  Json value;
+  json value;
   if (const auto* array = node.as_array()) {
-    value = Json::array();
+    value = json::array();
     for (const toml::node& element : *array) value.push_back(convert_node(element));
   } else if (const auto* table = node.as_table()) {
-    value = Json::object();
+    value = json::object();
     for (const auto& [key, element] : *table) value[key.str()] = convert_node(element);
   }
   return value;

@@ -15,7 +15,6 @@
 
 namespace neroli {
 
-inline constexpr KeyWord kMaxPrefix = ~KeyWord{0};
 inline constexpr std::uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
 
 // Calls `function` with `key_word_count`, as a compile-time constant for the common widths, so

@@ -7,7 +7,7 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr std::size_t kFaultDepth = 30;
+constexpr std::size_t kDriverLossDepth = 30;
 constexpr Duration kDetectionTime = 1s;
 
 // Members find a silent peer before the coordinator or an election does.
@@ -46,7 +46,7 @@ TEST_P(DriverLossTest, ResumesSoonAfterTheMembersFindTheDriverSilent) {
     LargeJob job(scenario, get_puzzle());
     const NodeId driver_id = (job.get_coordinator_id() + (is_coordinator ? 0 : 1)) % GetParam();
     job.submit_job(driver_id);
-    job.wait_for_depth(driver_id, kFaultDepth);
+    job.wait_for_depth(driver_id, kDriverLossDepth);
     job.cluster.simulator.power_off_node(driver_id);
 
     const Duration outage = measure_outage(job.cluster.simulator);
@@ -63,7 +63,7 @@ TEST(DriverHandoverTest, CutOffMembersDoNotReplaceTheDriver) {
   for (NodeId first_id = 1; first_id <= 5; ++first_id) {
     LargeJob job(create_fast_detection_scenario(9), get_puzzle());
     job.submit_job(0);
-    job.wait_for_depth(0, kFaultDepth);
+    job.wait_for_depth(0, kDriverLossDepth);
     job.cluster.simulator.get_network().partition_nodes(
         {first_id, first_id + 1, first_id + 2, first_id + 3});
     EXPECT_EQ(job.wait_for_end(0).outcome.value().result, get_puzzle().result);
@@ -78,7 +78,7 @@ TEST(DriverHandoverTest, CutOffMembersDoNotReplaceTheDriver) {
 TEST(DriverHandoverTest, JobEndsAlthoughItsDriverAnswersOnlyHeartbeatsInTime) {
   LargeJob job(create_large_job_scenario(40, 1), get_puzzle());
   job.submit_job(0);
-  job.wait_for_depth(0, kFaultDepth);
+  job.wait_for_depth(0, kDriverLossDepth);
   job.cluster.simulator.get_network().set_message_hook([](const Message& message) {
     const bool is_delayed =
         message.channel == Channel::kSearchData && message.sender == 0 && message.receiver != 0;

@@ -7,21 +7,21 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr std::size_t kFaultDepth = 30;
+constexpr std::size_t kSlowNetworkDepth = 30;
 
 struct DelayedRun {
   SearchStatistics statistics;
   Duration duration;  // From the start of the delays.
 };
 
-// Runs a job on `node_count` nodes, and adds `get_delay` to each message from kFaultDepth on.
+// Runs a job on `node_count` nodes, and adds `get_delay` to each message from kSlowNetworkDepth on.
 DelayedRun run_with_delays(std::size_t node_count,
                            const std::function<Duration(const Message&)>& get_delay) {
   const SolvedPuzzle& puzzle = get_workload("small-huarong-dao-piece");
   LargeJob job(create_large_job_scenario(node_count, 1), puzzle);
   Simulator& simulator = job.cluster.simulator;
   job.submit_job(0);
-  job.wait_for_depth(0, kFaultDepth);
+  job.wait_for_depth(0, kSlowNetworkDepth);
   simulator.get_network().set_message_hook(
       [&](const Message& message) { return MessageAction{.extra_delay = get_delay(message)}; });
   const Duration start_time = simulator.get_time();

@@ -6,12 +6,12 @@ namespace neroli::simulation {
 namespace {
 
 constexpr std::size_t kNodeCount = 6;
-constexpr std::uint64_t kFaultDepth = 25;
+constexpr std::uint64_t kSlowNodeDepth = 25;
 // The depth in which the fault starts, two to detect it, one to offer and one to move the ranges.
 constexpr std::uint64_t kSlowDepthCount = 5;
 constexpr std::uint64_t kLastWideDepth = 75;
 
-// Returns the timeline of a job whose node `slow_id` slows down by `factor` after kFaultDepth.
+// Returns the timeline of a job whose node `slow_id` slows down by `factor` after kSlowNodeDepth.
 std::vector<DepthTiming> run_job(NodeId slow_id, std::uint32_t factor) {
   // Every task takes equally long, so many small ones make the time follow the load.
   Scenario scenario;
@@ -25,7 +25,7 @@ std::vector<DepthTiming> run_job(NodeId slow_id, std::uint32_t factor) {
   const SolvedPuzzle& puzzle = get_workload("small-wide-board");
   LargeJob job(scenario, puzzle);
   job.submit_job(0);
-  job.wait_for_depth(0, kFaultDepth);
+  job.wait_for_depth(0, kSlowNodeDepth);
   job.cluster.simulator.slow_down_node(slow_id, factor);
   const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
   EXPECT_EQ(outcome.result, puzzle.result);
@@ -52,7 +52,7 @@ TEST(SlowNodeTest, NodeAtATenthOfItsSpeedLosesItsWork) {
       return sum_seconds(timeline, first_depth, last_depth) /
              sum_seconds(normal_timeline, first_depth, last_depth);
     };
-    std::uint64_t slow_depth = kFaultDepth;
+    std::uint64_t slow_depth = kSlowNodeDepth;
     while (slow_depth < kLastWideDepth && compute_slowdown(slow_depth, slow_depth) < 2)
       ++slow_depth;
     const std::uint64_t relieved_depth = slow_depth + kSlowDepthCount;
