@@ -60,6 +60,11 @@ bound on the cost, compression saves no time; it buys about twice as many checkp
 The timelines put the checkpoint rounds' extra time at 10% for the sliding design and 8% for parking. The whole
 runs differ by 14% and 19%. I did not find the rest; the kernel's later writeback is a candidate.
 
+On 9 local nodes the bound on the cost is not reached, and the three 2-billion workloads take the same time as before
+(three alternating runs). Parking sends 1.0 bytes per position instead of 2.2. A loss at the widest depth of
+`sliding-step-2g` repeats 7.5 to 7.6%, against 7.3 to 10.1%. Wrong guess: I expected the forecast to save a quarter of
+the bytes there. It saves none: the old rule's minimum interval had already omitted the early checkpoints.
+
 A first version charged only the confirmed checkpoints. The driver asks for the next one in the round that reports
 the last one's cost, so they came in pairs. A pending checkpoint now counts like its predecessor.
 
