@@ -45,8 +45,7 @@ class MoveEncoder {
         add_key_column(bitmap.field, batch);
       }
     }
-    if (key_word_count_ > 2 ||
-        (class_index > 0 && (layout.metric == Metric::kStep || board_class_.is_rectangle))) {
+    if (key_word_count_ > 2 || (layout.metric == Metric::kStep && class_index > 0)) {
       carried_columns_.push_back(batch.get_index_column());
     }
     if (layout.metric == Metric::kStep && rank_fields_.size() > 1) {

@@ -22,7 +22,6 @@
 #include "search/board_encoder-inl.h"
 #include "search/board_goals-inl.h"
 #include "search/board_moves-inl.h"
-#include "search/board_regions-inl.h"
 #include "search/board_steps-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -38,7 +37,6 @@ class BoardGenerator final : public MoveGenerator {
         decoder_(layout, kMaxBatchSize),
         goal_finder_(layout, decoder_),
         back_moves_(kMaxBatchSize),
-        back_regions_(layout, decoder_.get_empty_cells(), kMaxBatchSize),
         step_finder_(layout, decoder_, back_moves_, kMaxBatchSize),
         encoders_(create_encoders()),
         was_sparse_(layout.classes.size()),
@@ -57,12 +55,9 @@ class BoardGenerator final : public MoveGenerator {
     decoder_.decode_keys(batch_);
     goal_finder_.find_goals(batch_);
     back_moves_.clear_moves();
-    back_regions_.clear_moves();
     for (std::size_t index = layout_.classes.size(); index-- > 0;) {
-      const ColumnView open_cells = back_regions_.get_open_cells(layout_.classes[index]);
-      if (!step_finder_.find_steps(batch_, index, open_cells)) continue;
-      const std::size_t position_count =
-          collect_positions(encoders_[index], open_cells, was_sparse_[index]);
+      if (!step_finder_.find_steps(batch_, index)) continue;
+      const std::size_t position_count = collect_positions(encoders_[index], was_sparse_[index]);
       was_sparse_[index] = 3 * position_count < batch_.get_key_count();
       if (position_count == 0) continue;
       const std::size_t move_count = list_moves(index, position_count);
@@ -71,15 +66,9 @@ class BoardGenerator final : public MoveGenerator {
       if (previous_depth_ != nullptr &&
           index >= std::max<std::size_t>(1, decoder_.get_constant_class_count())) {
         const ColumnView rows = rows_.get_view();
-        const KeyWord* position_indices = encoders_[index].get_position_indices(rows);
-        const auto back_rows = batch_.remove_known_successors(move_count, *previous_depth_);
-        if (layout_.metric == Metric::kStep) {
-          back_moves_.record_moves(layout_.classes[index], rows, move_count, position_indices,
-                                   back_rows, batch_.get_key_count());
-        } else {
-          back_regions_.record_moves(layout_.classes[index], rows, position_indices, back_rows,
-                                     batch_.get_key_count());
-        }
+        back_moves_.record_moves(
+            layout_.classes[index], rows, move_count, encoders_[index].get_position_indices(rows),
+            batch_.remove_known_successors(move_count, *previous_depth_), batch_.get_key_count());
       }
     }
     return batch_.get_expansion();
@@ -107,13 +96,13 @@ class BoardGenerator final : public MoveGenerator {
   }
 
   // Writes one row per position in which the class can move, and returns the row count. A row
-  // starts with the result of step_finder_, and `open_cells` if that is one board.
-  std::size_t collect_positions(const Encoder& encoder, ColumnView open_cells, bool is_sparse) {
+  // starts with the result of step_finder_, and the empty cells if that is one board.
+  std::size_t collect_positions(const Encoder& encoder, bool is_sparse) {
     const bool is_step = layout_.metric == Metric::kStep;
     const ColumnView result = step_finder_.get_result();
     source_columns_.clear();
     for (const ColumnView board :
-         {result, is_step ? result.skip_columns(kWordCount) : open_cells}) {
+         {result, is_step ? result.skip_columns(kWordCount) : decoder_.get_empty_cells()}) {
       for (std::size_t word = 0; word < kWordCount; ++word) {
         source_columns_.push_back(board.get_column(word));
       }
@@ -154,7 +143,6 @@ class BoardGenerator final : public MoveGenerator {
   GoalFinder<kWordCount> goal_finder_;
   const DuplicateFilter* previous_depth_ = nullptr;
   BackMoves<kWordCount> back_moves_;
-  BackRegions<kWordCount> back_regions_;
   StepFinder<kWordCount> step_finder_;
   std::vector<Encoder> encoders_;
   std::vector<bool> was_sparse_;  // By class: whether it rarely moved in the last batch.

@@ -35,10 +35,8 @@ class StepFinder {
 
   [[nodiscard]] ColumnView get_result() const { return boards_.get_view(); }
 
-  // Returns false, without a result, if it is certain that no piece of the class can move. Steps
-  // enter only `open_cells`, which are empty.
-  bool find_steps(const KeyBatch& batch, std::size_t class_index, ColumnView open_cells) {
-    open_cells_ = open_cells;
+  // Returns false, without a result, if it is certain that no piece of the class can move.
+  bool find_steps(const KeyBatch& batch, std::size_t class_index) {
     const BoardClass& board_class = layout_.classes[class_index];
     const std::size_t row_count = batch.get_key_count();
     if (class_index < decoder_.get_constant_class_count()) {
@@ -97,7 +95,7 @@ class StepFinder {
   HWY_NOINLINE void shift_steps(const Horizontal horizontal, const Vertical vertical,
                                 std::size_t class_index, std::size_t row_count) const {
     const ColumnView anchor_columns = decoder_.get_anchors(class_index);
-    const ColumnView empty_columns = open_cells_;
+    const ColumnView empty_columns = decoder_.get_empty_cells();
     const ColumnView result = get_result();
     if (layout_.metric == Metric::kStep) {
       visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
@@ -160,7 +158,7 @@ class StepFinder {
   HWY_NOINLINE void test_constant_steps(const std::span<const ConstantStep> steps,
                                         const ColumnView result, std::size_t row_count) const {
     constexpr std::size_t kVectorCount = 4 / kWordCount;
-    const ColumnView empty_columns = open_cells_;
+    const ColumnView empty_columns = decoder_.get_empty_cells();
     const ColumnView unchanged_columns = back_moves_.get_unchanged_cells();
     for (std::size_t row = 0; row < row_count; row += kVectorCount * kWordLaneCount) {
       std::array<Board, kVectorCount> empty_cells;
@@ -198,7 +196,6 @@ class StepFinder {
   const BoardLayout& layout_;
   const BoardDecoder<kWordCount>& decoder_;
   const BackMoves<kWordCount>& back_moves_;
-  ColumnView open_cells_;
   ColumnArray boards_;
   std::array<std::vector<ConstantStep>, 2> constant_steps_;  // By board of the result.
 };
