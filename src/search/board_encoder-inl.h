@@ -31,8 +31,8 @@ namespace neroli::HWY_NAMESPACE {
 template <std::size_t kWordCount>
 class MoveEncoder {
  public:
-  MoveEncoder(const BoardLayout& layout, std::size_t class_index, const KeyBatch& batch,
-              const BoardDecoder<kWordCount>& decoder)
+  MoveEncoder(const BoardLayout& layout, std::size_t class_index, bool is_for_steps,
+              const KeyBatch& batch, const BoardDecoder<kWordCount>& decoder)
       : board_class_(layout.classes[class_index]), key_word_count_(layout.key_word_count) {
     if (key_word_count_ == 2) {
       for (const std::size_t word : {0, 1}) add_key_column({.word_index = word}, batch);
@@ -45,10 +45,10 @@ class MoveEncoder {
         add_key_column(bitmap.field, batch);
       }
     }
-    if (key_word_count_ > 2 || (layout.metric == Metric::kStep && class_index > 0)) {
+    if (key_word_count_ > 2 || (is_for_steps && layout.can_omit_successors() && class_index > 0)) {
       carried_columns_.push_back(batch.get_index_column());
     }
-    if (layout.metric == Metric::kStep && rank_fields_.size() > 1) {
+    if (is_for_steps && rank_fields_.size() > 1) {
       source_column_ = add_columns(decoder.get_anchors(class_index), kWordCount);
     }
     for (std::size_t index = class_index; index < layout.classes.size(); ++index) {

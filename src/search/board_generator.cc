@@ -5,6 +5,7 @@
 #define HWY_WANT_AVX3_DL
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 #include <memory>
 #include <ranges>
@@ -38,9 +39,11 @@ class BoardGenerator final : public MoveGenerator {
         goal_finder_(layout, decoder_),
         back_moves_(kMaxBatchSize),
         step_finder_(layout, decoder_, back_moves_, kMaxBatchSize),
-        encoders_(create_encoders()),
-        was_sparse_(layout.classes.size()),
-        rows_(std::ranges::max(encoders_ | std::views::transform(&Encoder::get_column_count)),
+        step_passes_(create_passes(true)),
+        flood_passes_(create_passes(false)),
+        rows_(std::ranges::max(step_passes_ | std::views::transform([](const Pass& pass) {
+                                 return pass.encoder.get_column_count();
+                               })),
               2 * kMaxBatchSize) {}
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
@@ -56,20 +59,9 @@ class BoardGenerator final : public MoveGenerator {
     goal_finder_.find_goals(batch_);
     back_moves_.clear_moves();
     for (std::size_t index = layout_.classes.size(); index-- > 0;) {
-      if (!step_finder_.find_steps(batch_, index)) continue;
-      const std::size_t position_count = collect_positions(encoders_[index], was_sparse_[index]);
-      was_sparse_[index] = 3 * position_count < batch_.get_key_count();
-      if (position_count == 0) continue;
-      const std::size_t move_count = list_moves(index, position_count);
-      encoders_[index].append_successors(rows_.get_view(), move_count, batch_);
-      // The moves of a constant class lead far from the batch, and so from the filter's keys.
-      if (previous_depth_ != nullptr &&
-          index >= std::max<std::size_t>(1, decoder_.get_constant_class_count())) {
-        const ColumnView rows = rows_.get_view();
-        back_moves_.record_moves(
-            layout_.classes[index], rows, move_count, encoders_[index].get_position_indices(rows),
-            batch_.remove_known_successors(move_count, *previous_depth_), batch_.get_key_count());
-      }
+      const FoundMoves found = step_finder_.find_steps(batch_, index);
+      if (found.has_edges) expand_edges(index);
+      if (found.has_sources) expand_sources(index, found.has_edges);
     }
     return batch_.get_expansion();
   }
@@ -79,13 +71,19 @@ class BoardGenerator final : public MoveGenerator {
 
   static constexpr std::size_t kMaxBatchSize = 1024 / kWordCount;
 
-  [[nodiscard]] std::vector<Encoder> create_encoders() const {
-    std::vector<Encoder> encoders;
-    encoders.reserve(layout_.classes.size());
+  // The state for one kind of moves of one class.
+  struct Pass {
+    Encoder encoder;
+    bool was_sparse = false;  // Whether few positions of the last batch had such a move.
+  };
+
+  [[nodiscard]] std::vector<Pass> create_passes(bool is_for_steps) const {
+    std::vector<Pass> passes;
+    passes.reserve(layout_.classes.size());
     for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
-      encoders.emplace_back(layout_, index, batch_, decoder_);
+      passes.push_back({Encoder(layout_, index, is_for_steps, batch_, decoder_)});
     }
-    return encoders;
+    return passes;
   }
 
   // Calls `function` with the number of columns of a class's rows. One-word boards have their own
@@ -95,46 +93,76 @@ class BoardGenerator final : public MoveGenerator {
     return dispatch_count < 4, kWordCount == 1 ? 9 : 0 > (encoder.get_column_count(), function);
   }
 
-  // Writes one row per position in which the class can move, and returns the row count. A row
-  // starts with the result of step_finder_, and the empty cells if that is one board.
-  std::size_t collect_positions(const Encoder& encoder, bool is_sparse) {
-    const bool is_step = layout_.metric == Metric::kStep;
-    const ColumnView result = step_finder_.get_result();
+  // Writes one row per position in which the first kSetCount of the two `boards` are not all empty,
+  // and returns the row count. A row starts with both boards.
+  template <std::size_t kSetCount>
+  std::size_t collect_positions(Pass& pass, const std::array<ColumnView, 2>& boards) {
     source_columns_.clear();
-    for (const ColumnView board :
-         {result, is_step ? result.skip_columns(kWordCount) : decoder_.get_empty_cells()}) {
+    for (const ColumnView board : boards) {
       for (std::size_t word = 0; word < kWordCount; ++word) {
         source_columns_.push_back(board.get_column(word));
       }
     }
-    std::ranges::copy(encoder.get_carried_columns(), std::back_inserter(source_columns_));
-    const ColumnView output = rows_.get_view();
-    return dispatch_columns(encoder, [&](auto count) NEROLI_INLINE_LAMBDA {
-      const KeyWord* const* sources = source_columns_.data();
-      return is_step ? compact_rows<2 * kWordCount, kMaxBatchSize>(
-                           sources, count, batch_.get_key_count(), is_sparse, output)
-                     : compact_rows<kWordCount, kMaxBatchSize>(
-                           sources, count, batch_.get_key_count(), is_sparse, output);
+    std::ranges::copy(pass.encoder.get_carried_columns(), std::back_inserter(source_columns_));
+    const std::size_t key_count = batch_.get_key_count();
+    const std::size_t row_count =
+        dispatch_columns(pass.encoder, [&](auto count) NEROLI_INLINE_LAMBDA {
+          return compact_rows<kSetCount * kWordCount, kMaxBatchSize>(
+              source_columns_.data(), count, key_count, pass.was_sparse, rows_.get_view());
+        });
+    pass.was_sparse = 3 * row_count < key_count;
+    return row_count;
+  }
+
+  template <typename Iterator>
+  std::size_t expand_sets(const Iterator& iterator, const Pass& pass, std::size_t row_count) {
+    return dispatch_columns(pass.encoder, [&](auto count) NEROLI_INLINE_LAMBDA {
+      return expand_rows(iterator, rows_, count, row_count);
     });
   }
 
-  // Replaces the rows of collect_positions by one row per move, and returns the row count.
-  std::size_t list_moves(std::size_t class_index, std::size_t row_count) {
+  // The moves of a constant class lead far from the batch, and so from the filter's keys.
+  [[nodiscard]] bool can_find_back_moves(std::size_t class_index) const {
+    return previous_depth_ != nullptr &&
+           class_index >= std::max<std::size_t>(1, decoder_.get_constant_class_count());
+  }
+
+  // Appends the single steps along the edges that step_finder_ has found.
+  void expand_edges(std::size_t class_index) {
     const BoardClass& board_class = layout_.classes[class_index];
-    const auto expand_sets = [&](const auto& iterator) HWY_ATTR {
-      return dispatch_columns(encoders_[class_index], [&](auto count) NEROLI_INLINE_LAMBDA {
-        return expand_rows(iterator, rows_, count, row_count);
-      });
-    };
-    if (layout_.metric == Metric::kStep) {
-      return expand_sets(StepIterator<kWordCount>{board_class.vertical.distance});
+    Pass& pass = step_passes_[class_index];
+    const ColumnView edges = step_finder_.get_edges();
+    std::size_t row_count = collect_positions<2>(pass, {edges, edges.skip_columns(kWordCount)});
+    if (row_count == 0) return;
+    row_count =
+        expand_sets(StepIterator<kWordCount>{board_class.vertical.distance}, pass, row_count);
+    const ColumnView rows = rows_.get_view();
+    pass.encoder.append_successors(rows, row_count, batch_);
+    if (!can_find_back_moves(class_index)) return;
+    back_moves_.record_moves(board_class, rows, row_count, pass.encoder.get_position_indices(rows),
+                             batch_.remove_known_successors(row_count, *previous_depth_),
+                             batch_.get_key_count());
+  }
+
+  // Appends the moves of the pieces at the sources that step_finder_ has found.
+  void expand_sources(std::size_t class_index, bool skips_single_steps) {
+    const BoardClass& board_class = layout_.classes[class_index];
+    Pass& pass = flood_passes_[class_index];
+    std::size_t row_count =
+        collect_positions<1>(pass, {step_finder_.get_sources(), decoder_.get_empty_cells()});
+    if (row_count == 0) return;
+    if (board_class.piece_indices.size() > 1) {
+      row_count = expand_sets(BitIterator<kWordCount>{}, pass, row_count);
     }
-    if (board_class.piece_indices.size() > 1) row_count = expand_sets(BitIterator<kWordCount>{});
     dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
         board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
-          start_floods<kWordCount>(layout_, board_class, shape, rows_.get_view(), row_count);
+          start_floods<kWordCount>(layout_, board_class, shape, skips_single_steps,
+                                   rows_.get_view(), row_count);
         });
-    return expand_sets(FloodIterator<kWordCount>(board_class));
+    row_count = expand_sets(FloodIterator<kWordCount>(board_class), pass, row_count);
+    pass.encoder.append_successors(rows_.get_view(), row_count, batch_);
+    if (can_find_back_moves(class_index))
+      batch_.remove_known_successors(row_count, *previous_depth_);
   }
 
   const BoardLayout& layout_;
@@ -144,8 +172,8 @@ class BoardGenerator final : public MoveGenerator {
   const DuplicateFilter* previous_depth_ = nullptr;
   BackMoves<kWordCount> back_moves_;
   StepFinder<kWordCount> step_finder_;
-  std::vector<Encoder> encoders_;
-  std::vector<bool> was_sparse_;  // By class: whether it rarely moved in the last batch.
+  std::vector<Pass> step_passes_;  // By class, as the next.
+  std::vector<Pass> flood_passes_;
   std::vector<const KeyWord*> source_columns_;
   ColumnArray rows_;
 };

@@ -23,6 +23,13 @@ bool can_move(const PieceClass& piece_class, CellOffset step) {
   return step.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically;
 }
 
+// Precondition: `shape` is ascending.
+bool is_rectangle(const std::vector<CellOffset>& shape) {
+  const auto [left, right] = std::ranges::minmax(shape, {}, &CellOffset::column);
+  return std::ssize(shape) ==
+         (shape.back().row - shape.front().row + 1) * (right.column - left.column + 1);
+}
+
 // Returns a small set T with `offsets` = T | (T + distance), or nothing if there is none.
 std::optional<std::vector<int>> halve_offsets(const std::vector<int>& offsets, int distance) {
   std::vector<int> half;
@@ -209,6 +216,7 @@ class BoardPlanner {
     std::vector<int> offsets;
     for (const CellOffset offset : piece_class.shape) offsets.push_back(get_bit_distance(offset));
     board_class.shape = factor_offsets(offsets);
+    board_class.is_rectangle = is_rectangle(piece_class.shape);
     for (const CellOffset anchor : anchors) {
       const int bit = get_bit(anchor);
       board_class.anchor_bits.push_back(bit);

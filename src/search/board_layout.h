@@ -87,6 +87,7 @@ struct BoardClass {
   // If true, rank_fields[i] belongs to piece i, and the fields fill a range of one key word.
   bool are_pieces_distinct = false;
   OffsetSet shape;  // Bits relative to the anchor. The first is 0.
+  bool is_rectangle = false;
   StepAxis horizontal;
   StepAxis vertical;
   std::uint32_t mobility = 0;  // Proportional to the probability that a piece can move.
@@ -145,9 +146,7 @@ struct BoardLayout {
   std::vector<BoardClass> classes;  // In key order: the most significant first.
   std::vector<BoardGoal> goals;
 
-  [[nodiscard]] bool can_omit_successors() const {
-    return metric == Metric::kStep && classes.size() > 1;
-  }
+  [[nodiscard]] bool can_omit_successors() const { return classes.size() > 1; }
 
   [[nodiscard]] std::span<const KeyField> get_gap_fields() const {
     return classes.back().gap_fields;

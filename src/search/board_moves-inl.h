@@ -106,7 +106,8 @@ HWY_INLINE Board find_cross(const Board& cell, const Board& first_column, const 
 // is the row's piece, and the second board is the empty cells.
 template <std::size_t kWordCount, typename Shape>
 HWY_NOINLINE void start_floods(const BoardLayout& layout, const BoardClass& board_class,
-                               const Shape shape, const ColumnView rows, std::size_t row_count) {
+                               const Shape shape, bool skips_single_steps, const ColumnView rows,
+                               std::size_t row_count) {
   using Board = BoardVector<kWordCount>;
   const FloodIterator<kWordCount> iterator(board_class);
   const Board anchors = Board::broadcast_board(board_class.reachable_anchors);
@@ -115,10 +116,14 @@ HWY_NOINLINE void start_floods(const BoardLayout& layout, const BoardClass& boar
     visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
       const Board source = Board::load_rows(rows, row).remove_lowest_cell();
       const Board free_cells = Board::load_rows(second_boards, row) | shape.cover_cells(source);
-      const Board fitting = shape.fit_anchors(find_targets(source), free_cells);
-      const Board reached = iterator.find_neighbors(source, fitting);
+      Board unreached = shape.fit_anchors(find_targets(source), free_cells).remove_cells(source);
+      Board reached = iterator.find_neighbors(source, unreached);
+      if (skips_single_steps) {
+        unreached = unreached ^ reached;
+        reached = iterator.find_neighbors(reached, unreached);
+      }
       (source | reached).store_rows(rows, row);
-      (source | (fitting ^ reached)).store_rows(second_boards, row);
+      (source | (unreached ^ reached)).store_rows(second_boards, row);
     });
   };
   if (layout.metric == Metric::kPiece) {

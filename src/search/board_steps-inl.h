@@ -20,6 +20,13 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
+// Which results of a StepFinder are valid. With both, the edges have all single steps, and the
+// sources are the pieces that have a longer move.
+struct FoundMoves {
+  bool has_edges = false;
+  bool has_sources = false;
+};
+
 // Finds the legal steps of one class in each position of a decoded batch. For the step metric, the
 // result is two boards: the horizontal and the vertical edges along which a piece can move. For the
 // other metrics it is one: the anchors of the pieces that can move.
@@ -31,31 +38,57 @@ class StepFinder {
       : layout_(layout),
         decoder_(decoder),
         back_moves_(back_moves),
-        boards_(2 * kWordCount, max_key_count) {}
+        boards_(3 * kWordCount, max_key_count) {}
 
-  [[nodiscard]] ColumnView get_result() const { return boards_.get_view(); }
+  [[nodiscard]] ColumnView get_edges() const { return boards_.get_view(); }
+  [[nodiscard]] ColumnView get_sources() const { return get_edges().skip_columns(2 * kWordCount); }
 
-  // Returns false, without a result, if it is certain that no piece of the class can move.
-  bool find_steps(const KeyBatch& batch, std::size_t class_index) {
+  // Has neither result if it is certain that no piece of the class can move.
+  FoundMoves find_steps(const KeyBatch& batch, std::size_t class_index) {
     const BoardClass& board_class = layout_.classes[class_index];
     const std::size_t row_count = batch.get_key_count();
+    const bool is_step = layout_.metric == Metric::kStep;
     if (class_index < decoder_.get_constant_class_count()) {
-      return find_constant_steps(board_class, batch);
+      if (!find_constant_steps(board_class, batch)) return {};
+      return {.has_edges = is_step, .has_sources = !is_step};
     }
+    const FoundMoves found{
+        .has_edges = is_step || (board_class.is_rectangle && board_class.piece_indices.size() > 1),
+        .has_sources = !is_step};
     dispatch_axis(board_class.horizontal, [&](auto horizontal) NEROLI_INLINE_LAMBDA {
       dispatch_axis(board_class.vertical, [&](auto vertical) NEROLI_INLINE_LAMBDA {
-        shift_steps(horizontal, vertical, class_index, row_count);
+        shift_steps(horizontal, vertical, class_index, found, row_count);
       });
     });
-    if (back_moves_.has_moves())
-      back_moves_.remove_commuting_edges(board_class, get_result(), row_count);
-    return true;
+    if (found.has_edges && back_moves_.has_moves()) {
+      back_moves_.remove_commuting_edges(board_class, get_edges(), row_count);
+    }
+    return found;
   }
 
  private:
   using Board = BoardVector<kWordCount>;
 
   static constexpr std::size_t kMaxFixedEnteredCount = 3;
+
+  // The edges of one axis whose step, to the higher or to the lower anchor, enters only empty
+  // cells.
+  struct OpenEdges {
+    Board forward;
+    Board backward;
+    int distance;
+
+    // Returns the edges along which a piece at one of `anchors` can step.
+    [[nodiscard]] HWY_INLINE Board find_edges(const Board& anchors) const {
+      return (forward & anchors) | (backward & (anchors >> distance));
+    }
+    // Returns a set that contains a piece's anchor if and only if that piece can step.
+    [[nodiscard]] HWY_INLINE Board find_sources() const { return forward | (backward << distance); }
+    // The same for steps to `targets`.
+    [[nodiscard]] HWY_INLINE Board find_sources(const Board& targets) const {
+      return (forward & (targets >> distance)) | ((backward & targets) << distance);
+    }
+  };
 
   template <typename Offsets>
   struct AxisShifts {
@@ -64,15 +97,9 @@ class StepFinder {
     Offsets forward_cells;
     Offsets backward_cells;
 
-    [[nodiscard]] HWY_INLINE Board find_edges(const Board& anchors,
-                                              const Board& empty_cells) const {
-      return edges & (forward_cells.fit_anchors(anchors, empty_cells) |
-                      backward_cells.fit_anchors(anchors >> distance, empty_cells));
-    }
-    // Returns a set that contains a piece's anchor if and only if that piece can move.
-    [[nodiscard]] HWY_INLINE Board find_sources(const Board& empty_cells) const {
-      return forward_cells.fit_anchors(edges, empty_cells) |
-             (backward_cells.fit_anchors(edges, empty_cells) << distance);
+    [[nodiscard]] HWY_INLINE OpenEdges find_open_edges(const Board& empty_cells) const {
+      return {forward_cells.fit_anchors(edges, empty_cells),
+              backward_cells.fit_anchors(edges, empty_cells), distance};
     }
   };
 
@@ -93,25 +120,44 @@ class StepFinder {
 
   template <typename Horizontal, typename Vertical>
   HWY_NOINLINE void shift_steps(const Horizontal horizontal, const Vertical vertical,
-                                std::size_t class_index, std::size_t row_count) const {
+                                std::size_t class_index, FoundMoves found,
+                                std::size_t row_count) const {
     const ColumnView anchor_columns = decoder_.get_anchors(class_index);
     const ColumnView empty_columns = decoder_.get_empty_cells();
-    const ColumnView result = get_result();
-    if (layout_.metric == Metric::kStep) {
+    const ColumnView edges = get_edges();
+    const ColumnView sources = get_sources();
+    const bool can_turn = layout_.metric == Metric::kPiece;
+    const auto visit_rows = [&](auto has_edges, auto has_sources) NEROLI_INLINE_LAMBDA {
       visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
         const Board anchors = Board::load_rows(anchor_columns, row);
         const Board empty_cells = Board::load_rows(empty_columns, row);
-        horizontal.find_edges(anchors, empty_cells).store_rows(result, row);
-        vertical.find_edges(anchors, empty_cells).store_rows(result.skip_columns(kWordCount), row);
+        const OpenEdges in_rows = horizontal.find_open_edges(empty_cells);
+        const OpenEdges in_columns = vertical.find_open_edges(empty_cells);
+        if constexpr (has_edges) {
+          in_rows.find_edges(anchors).store_rows(edges, row);
+          in_columns.find_edges(anchors).store_rows(edges.skip_columns(kWordCount), row);
+        }
+        if constexpr (has_sources) {
+          Board row_sources = in_rows.find_sources();
+          Board column_sources = in_columns.find_sources();
+          if constexpr (has_edges) {
+            // A rectangle's second step enters none of its original cells, unless it is the reverse
+            // of the first.
+            if (can_turn) row_sources = column_sources = row_sources | column_sources;
+            row_sources = in_rows.find_sources(row_sources);
+            column_sources = in_columns.find_sources(column_sources);
+          }
+          (anchors & (row_sources | column_sources)).store_rows(sources, row);
+        }
       });
-      return;
+    };
+    if (!found.has_sources) {
+      visit_rows(std::true_type{}, std::false_type{});
+    } else if (!found.has_edges) {
+      visit_rows(std::false_type{}, std::true_type{});
+    } else {
+      visit_rows(std::true_type{}, std::true_type{});
     }
-    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const Board empty_cells = Board::load_rows(empty_columns, row);
-      const Board sources =
-          horizontal.find_sources(empty_cells) | vertical.find_sources(empty_cells);
-      (Board::load_rows(anchor_columns, row) & sources).store_rows(result, row);
-    });
   }
 
   // Appends the steps from `anchor` along `axis` that no constant piece blocks.
@@ -144,8 +190,9 @@ class StepFinder {
     }
     if (constant_steps_[0].empty() && constant_steps_[1].empty()) return false;
     for (std::size_t index = 0; index < (has_two_results ? 2 : 1); ++index) {
-      const ColumnView result = get_result().skip_columns(index * kWordCount);
-      if (back_moves_.has_moves()) {
+      const ColumnView result =
+          has_two_results ? get_edges().skip_columns(index * kWordCount) : get_sources();
+      if (has_two_results && back_moves_.has_moves()) {
         test_constant_steps<true>(constant_steps_[index], result, batch.get_key_count());
       } else {
         test_constant_steps<false>(constant_steps_[index], result, batch.get_key_count());
