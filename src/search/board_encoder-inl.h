@@ -31,6 +31,7 @@ namespace neroli::HWY_NAMESPACE {
 template <std::size_t kWordCount>
 class MoveEncoder {
  public:
+  // If `is_for_steps`, the rows come from a StepIterator, and otherwise from a FloodIterator.
   MoveEncoder(const BoardLayout& layout, std::size_t class_index, bool is_for_steps,
               const KeyBatch& batch, const BoardDecoder<kWordCount>& decoder)
       : board_class_(layout.classes[class_index]), key_word_count_(layout.key_word_count) {
@@ -74,7 +75,7 @@ class MoveEncoder {
   }
 
   // Returns the index of each row's position. Precondition: the key has over two words, or the
-  // metric is `step` and the class is not the first.
+  // rows are steps, the layout can omit successors and the class is not the first.
   [[nodiscard]] const KeyWord* get_position_indices(ColumnView rows) const {
     return rows.get_column(kKeyColumn + changed_word_indices_.size());
   }

@@ -41,9 +41,8 @@ class BoardGenerator final : public MoveGenerator {
         step_finder_(layout, decoder_, back_moves_, kMaxBatchSize),
         step_passes_(create_passes(true)),
         flood_passes_(create_passes(false)),
-        rows_(std::ranges::max(step_passes_ | std::views::transform([](const Pass& pass) {
-                                 return pass.encoder.get_column_count();
-                               })),
+        // A step pass has at least the columns of its class's flood pass.
+        rows_(std::ranges::max(step_passes_ | std::views::transform(&Pass::get_column_count)),
               2 * kMaxBatchSize) {}
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
@@ -75,6 +74,8 @@ class BoardGenerator final : public MoveGenerator {
   struct Pass {
     Encoder encoder;
     bool was_sparse = false;  // Whether few positions of the last batch had such a move.
+
+    [[nodiscard]] std::size_t get_column_count() const { return encoder.get_column_count(); }
   };
 
   [[nodiscard]] std::vector<Pass> create_passes(bool is_for_steps) const {
@@ -89,8 +90,8 @@ class BoardGenerator final : public MoveGenerator {
   // Calls `function` with the number of columns of a class's rows. One-word boards have their own
   // loops for the common numbers.
   template <typename Function>
-  static HWY_INLINE std::size_t dispatch_columns(const Encoder& encoder, const Function& function) {
-    return dispatch_count < 4, kWordCount == 1 ? 9 : 0 > (encoder.get_column_count(), function);
+  static HWY_INLINE std::size_t dispatch_columns(const Pass& pass, const Function& function) {
+    return dispatch_count < 4, kWordCount == 1 ? 9 : 0 > (pass.get_column_count(), function);
   }
 
   // Writes one row per position in which the first kSetCount of the two `boards` are not all empty,
@@ -105,18 +106,17 @@ class BoardGenerator final : public MoveGenerator {
     }
     std::ranges::copy(pass.encoder.get_carried_columns(), std::back_inserter(source_columns_));
     const std::size_t key_count = batch_.get_key_count();
-    const std::size_t row_count =
-        dispatch_columns(pass.encoder, [&](auto count) NEROLI_INLINE_LAMBDA {
-          return compact_rows<kSetCount * kWordCount, kMaxBatchSize>(
-              source_columns_.data(), count, key_count, pass.was_sparse, rows_.get_view());
-        });
+    const std::size_t row_count = dispatch_columns(pass, [&](auto count) NEROLI_INLINE_LAMBDA {
+      return compact_rows<kSetCount * kWordCount, kMaxBatchSize>(
+          source_columns_.data(), count, key_count, pass.was_sparse, rows_.get_view());
+    });
     pass.was_sparse = 3 * row_count < key_count;
     return row_count;
   }
 
   template <typename Iterator>
   std::size_t expand_sets(const Iterator& iterator, const Pass& pass, std::size_t row_count) {
-    return dispatch_columns(pass.encoder, [&](auto count) NEROLI_INLINE_LAMBDA {
+    return dispatch_columns(pass, [&](auto count) NEROLI_INLINE_LAMBDA {
       return expand_rows(iterator, rows_, count, row_count);
     });
   }
@@ -161,8 +161,9 @@ class BoardGenerator final : public MoveGenerator {
         });
     row_count = expand_sets(FloodIterator<kWordCount>(board_class), pass, row_count);
     pass.encoder.append_successors(rows_.get_view(), row_count, batch_);
-    if (can_find_back_moves(class_index))
+    if (can_find_back_moves(class_index)) {
       batch_.remove_known_successors(row_count, *previous_depth_);
+    }
   }
 
   const BoardLayout& layout_;
@@ -172,8 +173,8 @@ class BoardGenerator final : public MoveGenerator {
   const DuplicateFilter* previous_depth_ = nullptr;
   BackMoves<kWordCount> back_moves_;
   StepFinder<kWordCount> step_finder_;
-  std::vector<Pass> step_passes_;  // By class, as the next.
-  std::vector<Pass> flood_passes_;
+  std::vector<Pass> step_passes_;   // By class.
+  std::vector<Pass> flood_passes_;  // By class.
   std::vector<const KeyWord*> source_columns_;
   ColumnArray rows_;
 };

@@ -24,10 +24,14 @@ bool can_move(const PieceClass& piece_class, CellOffset step) {
 }
 
 // Precondition: `shape` is ascending.
-bool is_rectangle(const std::vector<CellOffset>& shape) {
-  const auto [left, right] = std::ranges::minmax(shape, {}, &CellOffset::column);
-  return std::ssize(shape) ==
-         (shape.back().row - shape.front().row + 1) * (right.column - left.column + 1);
+bool has_gaps(const std::vector<CellOffset>& shape) {
+  return std::ranges::any_of(shape, [&](CellOffset cell) {
+    return std::ranges::any_of(kSteps, [&](CellOffset step) {
+      const CellOffset next = add_offsets(cell, step);
+      return !std::ranges::binary_search(shape, next) &&
+             std::ranges::binary_search(shape, add_offsets(next, step));
+    });
+  });
 }
 
 // Returns a small set T with `offsets` = T | (T + distance), or nothing if there is none.
@@ -216,7 +220,7 @@ class BoardPlanner {
     std::vector<int> offsets;
     for (const CellOffset offset : piece_class.shape) offsets.push_back(get_bit_distance(offset));
     board_class.shape = factor_offsets(offsets);
-    board_class.is_rectangle = is_rectangle(piece_class.shape);
+    board_class.has_gaps = has_gaps(piece_class.shape);
     for (const CellOffset anchor : anchors) {
       const int bit = get_bit(anchor);
       board_class.anchor_bits.push_back(bit);

@@ -87,7 +87,8 @@ struct BoardClass {
   // If true, rank_fields[i] belongs to piece i, and the fields fill a range of one key word.
   bool are_pieces_distinct = false;
   OffsetSet shape;  // Bits relative to the anchor. The first is 0.
-  bool is_rectangle = false;
+  // Whether the second of two steps in one direction can enter a cell that the piece covered.
+  bool has_gaps = false;
   StepAxis horizontal;
   StepAxis vertical;
   std::uint32_t mobility = 0;  // Proportional to the probability that a piece can move.
@@ -146,7 +147,15 @@ struct BoardLayout {
   std::vector<BoardClass> classes;  // In key order: the most significant first.
   std::vector<BoardGoal> goals;
 
-  [[nodiscard]] bool can_omit_successors() const { return classes.size() > 1; }
+  [[nodiscard]] bool can_omit_successors() const {
+    return metric != Metric::kPiece && classes.size() > 1;
+  }
+
+  // Returns whether the class's single steps are enumerated as edges, without a flood fill. That is
+  // no faster under `piece`, where more pieces need both (journal/omitted-successors.md).
+  [[nodiscard]] bool has_step_edges(const BoardClass& board_class) const {
+    return metric == Metric::kStep || (metric == Metric::kSlide && !board_class.has_gaps);
+  }
 
   [[nodiscard]] std::span<const KeyField> get_gap_fields() const {
     return classes.back().gap_fields;

@@ -30,7 +30,7 @@ HWY_INLINE BoardVector<kWordCount> get_board(const BoardPair<kWordCount>& pair, 
       [&](std::size_t word) NEROLI_INLINE_LAMBDA { return pair[(index * kWordCount) + word]; });
 }
 
-// The step metric. The state is the horizontal and the vertical edges along which a piece can move.
+// Single steps. The state is the horizontal and the vertical edges along which a piece can move.
 template <std::size_t kWordCount>
 struct StepIterator {
   using Board = BoardVector<kWordCount>;
@@ -49,8 +49,8 @@ struct StepIterator {
   }
 };
 
-// The other metrics: a flood fill from one piece that advances by one anchor per row. The state is
-// the anchors that are reached but not yet returned, and those that fit but are not yet reached.
+// Moves of any length: a flood fill from one piece that advances by one anchor per row. The state
+// is the anchors that are reached but not yet returned, and those that fit but are not yet reached.
 // The source is the only anchor that is in both boards.
 template <std::size_t kWordCount>
 class FloodIterator {
@@ -103,7 +103,8 @@ HWY_INLINE Board find_cross(const Board& cell, const Board& first_column, const 
 }
 
 // Sets the first state of a FloodIterator in each row. Before, the lowest anchor of the first board
-// is the row's piece, and the second board is the empty cells.
+// is the row's piece, and the second board is the empty cells. Precondition: if
+// `skips_single_steps`, each piece has a longer move.
 template <std::size_t kWordCount, typename Shape>
 HWY_NOINLINE void start_floods(const BoardLayout& layout, const BoardClass& board_class,
                                const Shape shape, bool skips_single_steps, const ColumnView rows,

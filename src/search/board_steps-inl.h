@@ -21,15 +21,15 @@ HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
 // Which results of a StepFinder are valid. With both, the edges have all single steps, and the
-// sources are the pieces that have a longer move.
+// sources are the pieces that can slide further.
 struct FoundMoves {
   bool has_edges = false;
   bool has_sources = false;
 };
 
-// Finds the legal steps of one class in each position of a decoded batch. For the step metric, the
-// result is two boards: the horizontal and the vertical edges along which a piece can move. For the
-// other metrics it is one: the anchors of the pieces that can move.
+// Finds the legal moves of one class in each position of a decoded batch, in two forms. The edges
+// are two boards: the horizontal and the vertical edges along which a piece can step. The sources
+// are one: the anchors of the pieces whose moves need a flood fill.
 template <std::size_t kWordCount>
 class StepFinder {
  public:
@@ -47,14 +47,11 @@ class StepFinder {
   FoundMoves find_steps(const KeyBatch& batch, std::size_t class_index) {
     const BoardClass& board_class = layout_.classes[class_index];
     const std::size_t row_count = batch.get_key_count();
-    const bool is_step = layout_.metric == Metric::kStep;
     if (class_index < decoder_.get_constant_class_count()) {
-      if (!find_constant_steps(board_class, batch)) return {};
-      return {.has_edges = is_step, .has_sources = !is_step};
+      return find_constant_steps(board_class, batch);
     }
-    const FoundMoves found{
-        .has_edges = is_step || (board_class.is_rectangle && board_class.piece_indices.size() > 1),
-        .has_sources = !is_step};
+    const FoundMoves found{.has_edges = layout_.has_step_edges(board_class),
+                           .has_sources = layout_.metric != Metric::kStep};
     dispatch_axis(board_class.horizontal, [&](auto horizontal) NEROLI_INLINE_LAMBDA {
       dispatch_axis(board_class.vertical, [&](auto vertical) NEROLI_INLINE_LAMBDA {
         shift_steps(horizontal, vertical, class_index, found, row_count);
@@ -84,9 +81,9 @@ class StepFinder {
     }
     // Returns a set that contains a piece's anchor if and only if that piece can step.
     [[nodiscard]] HWY_INLINE Board find_sources() const { return forward | (backward << distance); }
-    // The same for steps to `targets`.
-    [[nodiscard]] HWY_INLINE Board find_sources(const Board& targets) const {
-      return (forward & (targets >> distance)) | ((backward & targets) << distance);
+    // The same for two steps in one direction. Precondition: the shape has no gaps.
+    [[nodiscard]] HWY_INLINE Board find_slide_sources() const {
+      return (forward & (forward >> distance)) | ((backward & (backward << distance)) << distance);
     }
   };
 
@@ -103,9 +100,11 @@ class StepFinder {
     }
   };
 
-  // A step of a constant piece. It is legal if all of `entered_cells` are empty.
+  // A straight move of a constant piece. It is legal if all of `entered_cells` are empty.
   struct ConstantStep {
     std::array<KeyWord, kWordCount> entered_cells{};
+    // The move is omitted if there is a back move that changes none of these.
+    std::array<KeyWord, kWordCount> conflict_cells{};
     std::array<KeyWord, kWordCount> result_bit{};
   };
 
@@ -126,7 +125,6 @@ class StepFinder {
     const ColumnView empty_columns = decoder_.get_empty_cells();
     const ColumnView edges = get_edges();
     const ColumnView sources = get_sources();
-    const bool can_turn = layout_.metric == Metric::kPiece;
     const auto visit_rows = [&](auto has_edges, auto has_sources) NEROLI_INLINE_LAMBDA {
       visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
         const Board anchors = Board::load_rows(anchor_columns, row);
@@ -138,16 +136,10 @@ class StepFinder {
           in_columns.find_edges(anchors).store_rows(edges.skip_columns(kWordCount), row);
         }
         if constexpr (has_sources) {
-          Board row_sources = in_rows.find_sources();
-          Board column_sources = in_columns.find_sources();
-          if constexpr (has_edges) {
-            // A rectangle's second step enters none of its original cells, unless it is the reverse
-            // of the first.
-            if (can_turn) row_sources = column_sources = row_sources | column_sources;
-            row_sources = in_rows.find_sources(row_sources);
-            column_sources = in_columns.find_sources(column_sources);
-          }
-          (anchors & (row_sources | column_sources)).store_rows(sources, row);
+          const Board movable = has_edges
+                                    ? in_rows.find_slide_sources() | in_columns.find_slide_sources()
+                                    : in_rows.find_sources() | in_columns.find_sources();
+          (anchors & movable).store_rows(sources, row);
         }
       });
     };
@@ -160,45 +152,59 @@ class StepFinder {
     }
   }
 
-  // Appends the steps from `anchor` along `axis` that no constant piece blocks.
-  void list_constant_steps(const StepAxis& axis, int anchor,
+  // Appends the steps from `anchor` along `axis` that no constant piece blocks. If
+  // `lists_slides`, also appends the moves of two steps.
+  void list_constant_steps(const StepAxis& axis, int anchor, bool lists_slides,
                            std::vector<ConstantStep>& steps) const {
     for (const bool is_forward : {true, false}) {
-      const int edge = is_forward ? anchor : anchor - axis.distance;
-      if (edge < 0 || !axis.edges.has_bit(edge)) continue;
+      int edge = is_forward ? anchor : anchor - axis.distance;
+      if (edge < 0) continue;
       ConstantStep step;
-      bool is_possible = true;
-      for (const int offset : (is_forward ? axis.forward_cells : axis.backward_cells).offsets) {
-        const std::size_t cell = edge + offset;
-        is_possible &= decoder_.get_variable_cells().has_bit(cell);
-        step.entered_cells[cell / 64] |= KeyWord{1} << (cell % 64);
-      }
       const std::size_t bit = layout_.metric == Metric::kStep ? edge : anchor;
       step.result_bit[bit / 64] = KeyWord{1} << (bit % 64);
-      if (is_possible) steps.push_back(step);
+      const auto extend_step = [&] {
+        if (edge < 0 || !axis.edges.has_bit(edge)) return false;
+        for (const int offset : (is_forward ? axis.forward_cells : axis.backward_cells).offsets) {
+          const std::size_t cell = edge + offset;
+          if (!decoder_.get_variable_cells().has_bit(cell)) return false;
+          step.entered_cells[cell / 64] |= KeyWord{1} << (cell % 64);
+        }
+        edge += is_forward ? axis.distance : -axis.distance;
+        return true;
+      };
+      if (!extend_step()) continue;
+      step.conflict_cells = step.entered_cells;
+      steps.push_back(step);
+      step.conflict_cells.fill(~KeyWord{0});
+      if (lists_slides && extend_step()) steps.push_back(step);
     }
   }
 
-  bool find_constant_steps(const BoardClass& board_class, const KeyBatch& batch) {
-    const bool has_two_results = layout_.metric == Metric::kStep;
+  // Under `slide`, these pieces move too rarely for two passes. The result is then only sources:
+  // the pieces that have a step which is not omitted, or a longer move.
+  FoundMoves find_constant_steps(const BoardClass& board_class, const KeyBatch& batch) {
+    const bool is_step = layout_.metric == Metric::kStep;
+    const bool can_omit = back_moves_.has_moves() && layout_.has_step_edges(board_class);
     constant_steps_[0].clear();
     constant_steps_[1].clear();
     for (const KeyField& field : board_class.rank_fields) {
       const int anchor = board_class.decode_anchor(batch.read_first_value(field));
-      list_constant_steps(board_class.horizontal, anchor, constant_steps_[0]);
-      list_constant_steps(board_class.vertical, anchor, constant_steps_[has_two_results ? 1 : 0]);
+      const bool lists_slides = can_omit && !is_step;
+      list_constant_steps(board_class.horizontal, anchor, lists_slides, constant_steps_[0]);
+      list_constant_steps(board_class.vertical, anchor, lists_slides,
+                          constant_steps_[is_step ? 1 : 0]);
     }
-    if (constant_steps_[0].empty() && constant_steps_[1].empty()) return false;
-    for (std::size_t index = 0; index < (has_two_results ? 2 : 1); ++index) {
+    if (constant_steps_[0].empty() && constant_steps_[1].empty()) return {};
+    for (std::size_t index = 0; index < (is_step ? 2 : 1); ++index) {
       const ColumnView result =
-          has_two_results ? get_edges().skip_columns(index * kWordCount) : get_sources();
-      if (has_two_results && back_moves_.has_moves()) {
+          is_step ? get_edges().skip_columns(index * kWordCount) : get_sources();
+      if (can_omit) {
         test_constant_steps<true>(constant_steps_[index], result, batch.get_key_count());
       } else {
         test_constant_steps<false>(constant_steps_[index], result, batch.get_key_count());
       }
     }
-    return true;
+    return {.has_edges = is_step, .has_sources = !is_step};
   }
 
   template <bool kHasBackMoves>
@@ -217,6 +223,7 @@ class StepFinder {
       }
       for (const ConstantStep& step : steps) {
         const Board entered_cells = Board::broadcast_words(step.entered_cells);
+        const Board conflict_cells = Board::broadcast_words(step.conflict_cells);
         const Board result_bit = Board::broadcast_words(step.result_bit);
         HWY_UNROLL(4)
         for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
@@ -226,9 +233,9 @@ class StepFinder {
           if constexpr (kHasBackMoves) {
             const Board unchanged_cells =
                 Board::load_rows(unchanged_columns, row + (vector * kWordLaneCount));
-            is_legal =
-                hn::And(is_legal,
-                        is_nonzero(merge_words(entered_cells.remove_cells(unchanged_cells).words)));
+            is_legal = hn::And(
+                is_legal,
+                is_nonzero(merge_words(conflict_cells.remove_cells(unchanged_cells).words)));
           }
           found[vector] = found[vector] | result_bit.keep_rows(is_legal);
         }

@@ -154,6 +154,19 @@ TEST_F(PruningTest, OmitsOverAQuarterOfTheSuccessorsOfSlidingPuzzlesInTheStepMet
   }
 }
 
+TEST_F(PruningTest, OmitsOverAQuarterOfTheSuccessorsOfSlidingPuzzlesInTheSlideMetric) {
+  const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
+  for (const char* name : {"sliding-slide-30m.toml", "untuned-sliding-7x6.toml",
+                           "untuned-sliding-ten-empty.toml", "small-shapes.toml"}) {
+    SCOPED_TRACE(name);
+    neighbor_count_ = successor_count_ = 0;
+    Puzzle puzzle = read_single_puzzle(directory / name).puzzle;
+    puzzle.metric = Metric::kSlide;
+    check_puzzle(puzzle, 10'000);
+    EXPECT_LT(4 * successor_count_, 3 * neighbor_count_);
+  }
+}
+
 // Identical pieces that pass each other change their order, which the rule within a class must
 // allow.
 TEST_F(PruningTest, KeepsEveryPositionOfIdenticalPiecesOnALargeBoard) {
