@@ -65,51 +65,6 @@ class BoardGenerator final : public MoveGenerator {
     return batch_.get_expansion();
   }
 
-  // The bits, from the lowest, are for steps to the left, to the right, up and down.
-  Expansion expand_unused_moves(std::span<const KeyWord> keys) override {
-    plain_keys_.resize(keys.size());
-    std::ranges::transform(keys, plain_keys_.begin(),
-                           [](KeyWord key) { return key >> kUsedMoveBitCount; });
-    batch_.load_keys(plain_keys_);
-    decoder_.decode_keys(batch_);
-    goal_finder_.find_goals(batch_);
-    step_finder_.find_steps(batch_, 0);
-    const ColumnView edges = step_finder_.get_edges();
-    const KeyWord* empty_cells = decoder_.get_empty_cells().words;
-    const int row_stride = layout_.row_stride;
-    visit_vectors<1>(keys.size(), [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const WordVector key = load_words(keys.data() + row);
-      const WordVector empty = load_words(empty_cells + row);
-      for (const std::size_t axis : {0, 1}) {
-        KeyWord* words = edges.get_column(axis) + row;
-        const WordVector used =
-            hn::IfThenElseZero(hn::TestBit(key, broadcast_word(1 << (2 * axis))), empty) |
-            hn::IfThenElseZero(hn::TestBit(key, broadcast_word(2 << (2 * axis))),
-                               shift_right(empty, axis == 0 ? 1 : row_stride));
-        store_words(hn::AndNot(used, load_words(words)), words);
-      }
-    });
-    Pass& pass = step_passes_.front();
-    const std::size_t row_count =
-        expand_sets(StepIterator<kWordCount>{row_stride}, pass,
-                    collect_positions<2>(pass, {edges, edges.skip_columns(1)}));
-    const ColumnView rows = rows_.get_view();
-    pass.encoder.append_successors(rows, row_count, batch_);
-    KeyWord* successors = batch_.get_expansion().successors.data();
-    const KeyWord* anchors = rows.get_column(pass.get_column_count() - 1);
-    visit_vectors<1>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const WordVector move = load_words(rows.words + row);
-      const WordVector source = move & load_words(anchors + row);
-      const WordVector axis_bit = hn::IfThenElse(hn::Eq(move & (move + move), hn::Zero(kWordTag)),
-                                                 broadcast_word(4), broadcast_word(1));
-      const RowMask is_forward = hn::Eq((move - broadcast_word(1)) & source, hn::Zero(kWordTag));
-      store_words(hn::ShiftLeft<kUsedMoveBitCount>(load_words(successors + row)) |
-                      (axis_bit + hn::IfThenZeroElse(is_forward, axis_bit)),
-                  successors + row);
-    });
-    return batch_.get_expansion();
-  }
-
  private:
   using Encoder = MoveEncoder<kWordCount>;
 
@@ -221,7 +176,6 @@ class BoardGenerator final : public MoveGenerator {
   std::vector<Pass> step_passes_;   // By class.
   std::vector<Pass> flood_passes_;  // By class.
   std::vector<const KeyWord*> source_columns_;
-  Key plain_keys_;
   ColumnArray rows_;
 };
 

@@ -19,8 +19,6 @@ inline constexpr KeyWord kMaxPrefix = ~KeyWord{0};
 
 class DuplicateFilter;
 
-inline constexpr int kUsedMoveBitCount = 4;
-
 // Generates moves for arrays of keys. Owns scratch memory, so only one thread may use it at a time.
 class MoveGenerator {
  public:
@@ -48,9 +46,6 @@ class MoveGenerator {
   // The spans are valid until the next call, and 64 readable bytes follow each.
   // Precondition: `keys` has 1 to get_max_batch_size() valid keys.
   virtual Expansion expand_keys(std::span<const KeyWord> keys) = 0;
-
-  // The same for keys with used-move bits; tests/search_benchmark/frontier_step.h has the details.
-  virtual Expansion expand_unused_moves(std::span<const KeyWord> /*keys*/) { return {}; }
 };
 
 // The key encoding of one puzzle. Immutable and thread-safe. The encoding is a pure function of the

@@ -49,9 +49,7 @@ std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthSte
   RunSet previous;
   RunSet accepted;
   RunSet candidates;
-  Key start_key = space.get_start_key();
-  if (options.has_used_move_bits) start_key.front() <<= kUsedMoveBitCount;
-  accepted.runs.push_back(encode_run(start_key, space.get_key_word_count()));
+  accepted.runs.push_back(encode_run(space.get_start_key(), space.get_key_word_count()));
   for (std::vector<std::uint64_t> histogram;;) {
     const std::size_t depth = histogram.size();
     std::vector<const Run*> input_runs;
@@ -90,7 +88,6 @@ std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthSte
     std::ranges::move(admitted.runs, std::back_inserter(accepted.runs));
     older = std::exchange(previous, std::exchange(accepted, std::move(next_accepted)));
     candidates = std::move(next_candidates);
-    if (options.has_used_move_bits) previous = {};
   }
 }
 

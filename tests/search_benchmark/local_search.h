@@ -19,7 +19,6 @@ struct LocalSearchOptions {
   std::function<DepthPlan(const std::vector<const Run*>&)> plan_depth;
   std::function<void(std::size_t depth, const DepthPlan&, const StepOutput&)> observe_step;
   bool collect_goals = false;
-  bool has_used_move_bits = false;  // For create_frontier_stepper.
 };
 
 // Runs a whole search on the calling thread and returns the depth histogram. Aborts if the digests

@@ -11,7 +11,6 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "frontier_step.h"
 #include "local_search.h"
 #include "puzzle/puzzle_file.h"
 #include "tests/support/run_main.h"
@@ -51,8 +50,7 @@ DepthPlan plan_tasks(const std::vector<const Run*>& runs) {
   DepthPlan plan;
   const std::size_t task_count = std::min(samples.size(), key_count / kTaskKeyCount);
   for (std::size_t index = 1; index < task_count; ++index) {
-    const KeyWord boundary =
-        samples[index * samples.size() / task_count] >> kUsedMoveBitCount << kUsedMoveBitCount;
+    const KeyWord boundary = samples[index * samples.size() / task_count];
     if (boundary <= plan.tasks.back()[0].first) continue;
     plan.tasks.back()[0].last = boundary - 1;
     plan.tasks.push_back({{.first = boundary}});
@@ -61,7 +59,7 @@ DepthPlan plan_tasks(const std::vector<const Run*>& runs) {
 }
 
 // Returns false if the histogram differs from the expected one.
-bool run_benchmark(std::filesystem::path path, int word_bit_limit, bool has_used_move_bits) {
+bool run_benchmark(std::filesystem::path path, int word_bit_limit) {
   const auto space = std::make_shared<TimedSpace>(
       create_position_space(read_single_puzzle(path).puzzle, word_bit_limit));
   RunTotals table_totals;
@@ -79,12 +77,8 @@ bool run_benchmark(std::filesystem::path path, int word_bit_limit, bool has_used
   };
   const auto start_time = std::chrono::steady_clock::now();
   const std::vector<std::uint64_t> histogram =
-      run_local_search(*space,
-                       *(has_used_move_bits ? create_frontier_stepper(space)
-                                            : create_depth_stepper(space, kScratchByteLimit)),
-                       {.plan_depth = plan_tasks,
-                        .observe_step = observe_step,
-                        .has_used_move_bits = has_used_move_bits});
+      run_local_search(*space, *create_depth_stepper(space, kScratchByteLimit),
+                       {.plan_depth = plan_tasks, .observe_step = observe_step});
   const Nanoseconds duration = std::chrono::steady_clock::now() - start_time;
 
   std::ifstream expected_file(path.replace_extension(".expected.json"));
@@ -115,17 +109,13 @@ int run_benchmarks(int argument_count, char** arguments) {
   bool use_avx2 = false;
   int word_bit_limit = kMaxWordBitCount;
   app.add_option("puzzles", paths, "Puzzle files")->required();
-  bool has_used_move_bits = false;
-  app.add_flag("--used-move-bits", has_used_move_bits, "Frontier search, for tile puzzles only");
   app.add_flag("--avx2", use_avx2, "Do not use AVX-512");
   app.add_option("--word-bits", word_bit_limit, "Key bits per word; fewer force wide keys")
       ->check(CLI::Range(1, kMaxWordBitCount));
   CLI11_PARSE(app, argument_count, arguments);
   if (use_avx2) hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL);
-  return std::ranges::all_of(paths,
-                             [&](const std::string& path) {
-                               return run_benchmark(path, word_bit_limit, has_used_move_bits);
-                             })
+  return std::ranges::all_of(
+             paths, [&](const std::string& path) { return run_benchmark(path, word_bit_limit); })
              ? 0
              : 1;
 }

@@ -62,13 +62,6 @@ class TimedSpace final : public PositionSpace {
       return expansion;
     }
 
-    Expansion expand_unused_moves(std::span<const KeyWord> keys) override {
-      const auto start_time = std::chrono::steady_clock::now();
-      const Expansion expansion = generator_->expand_unused_moves(keys);
-      total_time_ += std::chrono::steady_clock::now() - start_time;
-      return expansion;
-    }
-
    private:
     std::unique_ptr<MoveGenerator> generator_;
     Nanoseconds& total_time_;
