@@ -46,8 +46,7 @@ class MoveEncoder {
         add_key_column(bitmap.field, batch);
       }
     }
-    if (key_word_count_ > 2 || ((is_for_steps || layout.metric == Metric::kPiece) &&
-                                layout.can_omit_successors() && class_index > 0)) {
+    if (key_word_count_ > 2 || (is_for_steps && layout.can_omit_successors() && class_index > 0)) {
       carried_columns_.push_back(batch.get_index_column());
     }
     if (is_for_steps && rank_fields_.size() > 1) {

@@ -161,17 +161,9 @@ class BoardGenerator final : public MoveGenerator {
         });
     row_count = expand_sets(FloodIterator<kWordCount>(board_class), pass, row_count);
     pass.encoder.append_successors(rows_.get_view(), row_count, batch_);
-    if (!can_find_back_moves(class_index)) return;
-    const auto back_rows = batch_.remove_known_successors(row_count, *previous_depth_);
-    if (layout_.metric != Metric::kPiece) return;
-    // The other moves of a piece that has a back move are one move from the previous depth.
-    const ColumnView rows = rows_.get_view();
-    KeyWord* sources = rows.get_column(1);
-    visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      store_words(load_words(rows.words + row) & load_words(sources + row), sources + row);
-    });
-    batch_.remove_second_moves(row_count, back_rows, pass.encoder.get_position_indices(rows),
-                               sources, sources);
+    if (can_find_back_moves(class_index)) {
+      batch_.remove_known_successors(row_count, *previous_depth_);
+    }
   }
 
   const BoardLayout& layout_;

@@ -147,7 +147,9 @@ struct BoardLayout {
   std::vector<BoardClass> classes;  // In key order: the most significant first.
   std::vector<BoardGoal> goals;
 
-  [[nodiscard]] bool can_omit_successors() const { return classes.size() > 1; }
+  [[nodiscard]] bool can_omit_successors() const {
+    return metric != Metric::kPiece && classes.size() > 1;
+  }
 
   // Returns whether the class's single steps are enumerated as edges, without a flood fill. That is
   // no faster under `piece`, where more pieces need both (journal/omitted-successors.md).

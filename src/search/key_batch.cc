@@ -73,8 +73,7 @@ HWY_EXPORT(find_varying_bits);
 KeyBatch::KeyBatch(std::size_t key_word_count, std::size_t max_key_count)
     : key_word_count_(key_word_count),
       key_columns_(key_word_count + 1, max_key_count),
-      varying_bits_(key_word_count),
-      implied_bits_(max_key_count) {
+      varying_bits_(key_word_count) {
   KeyWord* indices = key_columns_.get_view().get_column(key_word_count);
   std::iota(indices, indices + key_columns_.get_row_capacity(), 0);
   successors_.reserve_words(0);
@@ -162,35 +161,6 @@ std::span<const KeyWord> KeyBatch::remove_known_successors(std::size_t count,
       filter.remove_known_keys(successors_.get_words().last(count * key_word_count_), indices);
   remove_last_successors(known_count);
   return {indices, known_count};
-}
-
-void KeyBatch::remove_second_moves(std::size_t count, std::span<const KeyWord> known_rows,
-                                   const KeyWord* position_indices, KeyWord* move_bits,
-                                   const KeyWord* implied_bits) {
-  if (known_rows.empty()) return;
-  KeyWord* const position_bits = implied_bits_.data();
-  for (const KeyWord row : known_rows) {
-    position_bits[position_indices[row]] |= implied_bits[row];
-    move_bits[row] = 0;
-  }
-  KeyWord* const words = successors_.get_words().data();
-  const std::size_t successors_size = successors_.get_size();
-  const std::size_t first_word = successors_size - ((count - known_rows.size()) * key_word_count_);
-  successors_.truncate_words(dispatch_word_count(key_word_count_, [=](auto word_count) {
-    std::size_t input = first_word;
-    std::size_t output = first_word;
-    for (std::size_t row = 0; row < count && input < successors_size; ++row) {
-      const KeyWord bits = move_bits[row];
-      const std::size_t size = (bits != 0 ? 1 : 0) * word_count;
-      const bool is_kept = (bits & position_bits[position_indices[row]]) == 0;
-      for (std::size_t word = 0; word < word_count; ++word)
-        words[output + word] = words[input + word];
-      input += size;
-      output += size & -static_cast<std::size_t>(is_kept);
-    }
-    return output;
-  }));
-  for (const KeyWord row : known_rows) position_bits[position_indices[row]] = 0;
 }
 
 }  // namespace neroli

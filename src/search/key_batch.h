@@ -74,13 +74,6 @@ class KeyBatch {
   std::span<const KeyWord> remove_known_successors(std::size_t count,
                                                    const DuplicateFilter& filter);
 
-  // Follows remove_known_successors(count), which returned `known_rows`. Removes each other row
-  // whose `move_bits` intersect the `implied_bits` of a known row of the same position. Overwrites
-  // `move_bits`. Precondition: none of them is 0.
-  void remove_second_moves(std::size_t count, std::span<const KeyWord> known_rows,
-                           const KeyWord* position_indices, KeyWord* move_bits,
-                           const KeyWord* implied_bits);
-
   [[nodiscard]] MoveGenerator::Expansion get_expansion() const {
     return {successors_.get_words(), goal_keys_.get_words()};
   }
@@ -91,7 +84,6 @@ class KeyBatch {
   std::span<const KeyWord> keys_;
   ColumnArray key_columns_;
   Key varying_bits_;
-  Key implied_bits_;  // By position. All 0 between calls.
   KeyBuffer successors_;
   KeyBuffer goal_keys_;
   KeyBuffer known_indices_;

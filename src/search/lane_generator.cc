@@ -133,9 +133,7 @@ class LaneGenerator final : public MoveGenerator {
       // The moves of the leading constant groups end far from the batch and the filter's keys.
       if (previous_depth_ == nullptr || index < constant_count) continue;
       const auto parent_rows = batch_.remove_known_successors(row_count, *previous_depth_);
-      if (parent_rows.empty()) continue;
-      record_parents(index, parent_rows);
-      remove_second_moves(layout_.groups[index], row_count, parent_rows);
+      if (!parent_rows.empty()) record_parents(index, parent_rows);
     }
     return batch_.get_expansion();
   }
@@ -239,25 +237,6 @@ class LaneGenerator final : public MoveGenerator {
         store_words(load_words(words) | find_nonzero_bytes(entering), words);
       }
     }
-  }
-
-  // Drops the other moves of each car that can move to a parent. They are one move from the parent,
-  // so they do not lead to the next depth.
-  void remove_second_moves(const LaneGroup& group, std::size_t row_count,
-                           std::span<const KeyWord> parent_rows) {
-    const ColumnView rows = rows_.get_view();
-    KeyWord* sets = rows.get_column(kSetColumn);
-    KeyWord* parent_moves = rows.get_column(kKeyColumn);
-    for (const KeyWord row : parent_rows) {
-      const int state = std::countr_zero(sets[row]);
-      parent_moves[row] = group.moves[0].bytes[state] | (group.moves[1].bytes[state] << 8);
-    }
-    visit_vectors<1>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const WordVector set = load_words(sets + row);
-      store_words(hn::AndNot(set - broadcast_word(1), set), sets + row);
-    });
-    batch_.remove_second_moves(row_count, parent_rows, rows.get_column(kIndexColumn), sets,
-                               parent_moves);
   }
 
   void find_goals(std::size_t row) {
