@@ -108,10 +108,7 @@ class LaneGenerator final : public MoveGenerator {
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
 
   [[nodiscard]] bool can_omit_successors() const override { return true; }
-  void set_previous_depth(const DuplicateFilter* filter) override {
-    previous_depth_ = filter;
-    records_.fill({});
-  }
+  void set_previous_depth(const DuplicateFilter* filter) override { previous_depth_ = filter; }
 
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
@@ -129,11 +126,8 @@ class LaneGenerator final : public MoveGenerator {
       const KeyField field = layout_.groups[index].field;
       if (field.value_mask == 0) continue;
       find_moves(index);
-      std::size_t row_count = collect_moves(field);
-      if (previous_depth_ != nullptr && layout_.key_word_count == 1 && index >= constant_count) {
-        row_count = remove_repeated_lanes(field, row_count);
-      }
-      row_count = expand_rows(BitIterator<1>{}, rows_, Constant<kRowColumnCount>{}, row_count);
+      const std::size_t row_count =
+          expand_rows(BitIterator<1>{}, rows_, Constant<kRowColumnCount>{}, collect_moves(field));
       if (row_count == 0) continue;
       append_successors(field, row_count);
       // The moves of the leading constant groups end far from the batch and the filter's keys.
@@ -147,13 +141,6 @@ class LaneGenerator final : public MoveGenerator {
  private:
   // The columns of rows_: a set of next states, the key word with their field, and the key's index.
   enum RowColumn : std::uint8_t { kSetColumn, kKeyColumn, kIndexColumn, kRowColumnCount };
-
-  // The positions that differ from a key only by the moves of one group.
-  struct LaneRecord {
-    KeyWord key = 0;     // With all bits of the group's field set.
-    KeyWord states = 0;  // The set of their states, below the field's shift.
-  };
-  static constexpr int kRecordIndexWidth = 13;
 
   using ByteColumn = std::array<KeyWord, kColumnWordCount>;
 
@@ -309,31 +296,6 @@ class LaneGenerator final : public MoveGenerator {
     return row_count;
   }
 
-  // Removes the rows whose record was expanded before at this depth, and returns the new row count.
-  // The successors of such a row are those of the earlier one, and that row's own position.
-  HWY_NOINLINE std::size_t remove_repeated_lanes(KeyField field, std::size_t row_count) {
-    const ColumnView rows = rows_.get_view();
-    KeyWord* sets = rows.get_column(kSetColumn);
-    KeyWord* keys = rows.get_column(kKeyColumn);
-    KeyWord* indices = rows.get_column(kIndexColumn);
-    std::size_t kept_count = 0;
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const KeyWord key = keys[row];
-      const KeyWord own_state = KeyWord{1} << ((key >> field.shift) & field.value_mask);
-      const LaneRecord record{key | field.get_word_mask(),
-                              sets[row] | own_state | (static_cast<KeyWord>(field.shift) << 16)};
-      LaneRecord& slot = records_[((record.key + record.states) * kWordHashMultiplier) >>
-                                  (64 - kRecordIndexWidth)];
-      const KeyWord difference = (slot.key ^ record.key) | (slot.states ^ record.states);
-      slot = record;
-      sets[kept_count] = sets[row];
-      keys[kept_count] = key;
-      indices[kept_count] = indices[row];
-      kept_count += difference != 0 ? 1 : 0;
-    }
-    return kept_count;
-  }
-
   // Appends, for each row, its key with the lowest state of its set in `field`.
   HWY_NOINLINE void append_successors(KeyField field, std::size_t row_count) {
     const ColumnView rows = rows_.get_view();
@@ -356,7 +318,6 @@ class LaneGenerator final : public MoveGenerator {
   const LaneLayout& layout_;
   KeyBatch batch_;
   const DuplicateFilter* previous_depth_ = nullptr;
-  std::array<LaneRecord, 1 << kRecordIndexWidth> records_{};
   ColumnArray rows_;
   KeyBuffer state_storage_;
   KeyBuffer cell_storage_;
