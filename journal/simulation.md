@@ -17,6 +17,8 @@ The engine's thresholds are drawn low, so that tiny puzzles reach every mechanis
 | Most faults follow a message of a search. | Without that, 30 seeds had 9 recoveries (0.3 each). With it and longer workloads, 3,000 had 2,327 (0.8 each). |
 | Some seeds delay node 0's messages and wipe the nodes that answer it. | Without them, 4,000 seeds did not find the missing confirmation round. With them, seed 1848 does. |
 | Each reply is checked against the stores, not only against earlier replies. | That check reports four of the five planted replication bugs, without the further disk losses that a client would need to notice. |
+| A fault slows all links of a node, and is added to a fifth of the seeds whose faults follow search messages. | `engine.retire_member` was reached in 13 of 50 groups of 20 seeds, and is now in 27. |
+| The imported results include two equal ones. | Without them, `records_equal_results_merged` was reached in 2 or 3 of those groups. |
 | In half of the seeds, a minority's faults persist until the jobs end. | Four of the liveness faults below show only then. |
 
 ## Faults found

@@ -142,7 +142,15 @@ bool AttemptMember::advance_once() {
 void AttemptMember::install_join(const wire::Join& join) {
   if (join.state().round() < next_round_) return;
   const Slot slot = find_own_slot(join, environment_);
-  load_tasks_ = create_load_tasks(join, slot, job_id_, shard_store_);
+  std::optional<wire::Failure> failure = capture_failure(
+      node_.node_id, [&] { load_tasks_ = create_load_tasks(join, slot, job_id_, shard_store_); });
+  if (failure) {
+    // A shard is missing because the driver's copy of it has failed, which must not exclude this
+    // node.
+    failure->set_suspect_id(driver_id_);
+    fail_attempt(*failure);
+    return;
+  }
   record_probe("engine.join");
   table_ = std::make_shared<MemberTable>(get_context(), slot, join.state(),
                                          decode_layout(join.layout()));

@@ -76,8 +76,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
     return;
   }
   if (is_recovery) {
-    attempt_->recruiter->invite_first_members(
-        list_usable_nodes(), bind_to_attempt(std::bind_front(&JobDriver::collect_shards, this)));
+    invite_first_members();
     return;
   }
   wire::MemberId own_id;
@@ -94,25 +93,14 @@ void JobDriver::end_attempt() {
                                       environment_.node_id, "the driver ended the attempt"));
 }
 
-// A node that is left out of the attempt can hold the only copy of a shard.
-void JobDriver::collect_shards(Recruitment recruitment) {
-  if (recruitment.members.empty()) {
-    schedule_recovery({});
-    return;
-  }
-  if (is_driver_cut_off(recruitment.members.size(), recruitment.unreachable_ids.size()))
-    resign_job();
-  const InviteReplies& replies = recruitment.replies;
-  std::vector<NodeId> other_ids = host_.list_live_nodes();
-  std::erase_if(other_ids,
-                [&](NodeId node_id) { return recruitment.invited_ids.contains(node_id); });
-  if (other_ids.empty() || !may_lack_shards(replies, choose_manifest(replies), state_)) {
-    resume_search(recruitment);
-    return;
-  }
-  record_probe("engine.list_excluded_shards");
-  attempt_->recruiter->list_shards(
-      std::move(other_ids), std::move(recruitment),
+void JobDriver::invite_first_members() {
+  // A node that is left out of the attempt can hold the only copy of a shard.
+  const auto find_holders = [this](const InviteReplies& replies) {
+    return may_lack_shards(replies, choose_manifest(replies), state_) ? host_.list_live_nodes()
+                                                                      : std::vector<NodeId>();
+  };
+  attempt_->recruiter->invite_first_members(
+      list_usable_nodes(), find_holders,
       bind_to_attempt(std::bind_front(&JobDriver::resume_search, this)));
 }
 
@@ -122,6 +110,13 @@ std::optional<wire::SearchState> JobDriver::choose_manifest(const InviteReplies&
 }
 
 void JobDriver::resume_search(const Recruitment& recruitment) {
+  if (recruitment.members.empty()) {
+    schedule_recovery({});
+    return;
+  }
+  if (is_driver_cut_off(recruitment.members.size(), recruitment.unreachable_ids.size())) {
+    resign_job();
+  }
   *state_.mutable_counters() =
       recover_counters(recruitment.replies, state_.counters(), request_.earlier_driver_count);
   std::optional<wire::SearchState> manifest = choose_manifest(recruitment.replies);
@@ -230,7 +225,8 @@ void JobDriver::wait_for_turn(std::function<void()> action) {
 }
 
 void JobDriver::invite_missing_nodes() {
-  if (turn_ != Turn::kGranted || !attempt_->stall_detector) return;
+  const bool has_members = attempt_->stall_detector != nullptr;
+  if (turn_ != Turn::kGranted || !has_members) return;
   attempt_->recruiter->invite_missing_members(
       list_usable_nodes(), state_, bind_to_attempt([this](const Recruitment& recruitment) {
         record_probe("engine.add_members");
@@ -357,6 +353,7 @@ void JobDriver::resign_job() {
 
 void JobDriver::schedule_recovery(Duration delay) {
   attempt_->has_failed = true;
+  attempt_->stall_detector = nullptr;
   timer_ = environment_.clock->start_timer(delay, [this] { begin_attempt(true); });
 }
 

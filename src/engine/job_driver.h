@@ -44,7 +44,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::shared_ptr<AttemptMember> member;
     std::shared_ptr<SolutionTracer> tracer;
     std::shared_ptr<MemberRecruiter> recruiter;
-    std::shared_ptr<StallDetector> stall_detector;  // Set when the first members start.
+    std::shared_ptr<StallDetector> stall_detector;  // While its members run.
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;
     std::uint64_t checkpoint_id = 0;  // The checkpoint that it resumed from.
@@ -63,7 +63,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
 
   void begin_attempt(bool is_recovery);
   void end_attempt();
-  void collect_shards(Recruitment recruitment);
+  void invite_first_members();
   [[nodiscard]] std::optional<wire::SearchState> choose_manifest(
       const InviteReplies& replies) const;
   void resume_search(const Recruitment& recruitment);

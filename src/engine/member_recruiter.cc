@@ -31,15 +31,28 @@ MemberRecruiter::MemberRecruiter(SearchNode& node, ExclusionList& exclusions,
   *invite_call_.mutable_invite() = invite;
 }
 
-void MemberRecruiter::invite_first_members(std::vector<NodeId> node_ids, Completion completion) {
+void MemberRecruiter::invite_first_members(std::vector<NodeId> node_ids, HolderFinder find_holders,
+                                           Completion completion) {
+  auto ask_other_holders = [this, invited_ids = std::set(node_ids.begin(), node_ids.end()),
+                            find_holders = std::move(find_holders),
+                            completion = std::move(completion)](Recruitment recruitment) {
+    std::vector<NodeId> holder_ids = find_holders(recruitment.replies);
+    std::erase_if(holder_ids, [&](NodeId node_id) { return invited_ids.contains(node_id); });
+    if (holder_ids.empty() || recruitment.members.empty()) {
+      completion(std::move(recruitment));
+    } else {
+      list_shards(std::move(holder_ids), std::move(recruitment), completion);
+    }
+  };
   send_invitation({.node_ids = std::move(node_ids),
                    .lists_shards = true,
                    .checks_links = exclusions_.needs_link_check(),
-                   .completion = std::move(completion)});
+                   .completion = std::move(ask_other_holders)});
 }
 
 void MemberRecruiter::list_shards(std::vector<NodeId> node_ids, Recruitment recruitment,
                                   Completion completion) {
+  record_probe("engine.list_excluded_shards");
   wire::SearchCall call = invite_call_;
   call.mutable_invite()->set_lists_shards(true);
   auto& slot_order = *call.mutable_invite()->mutable_link_check_node_ids();
@@ -79,8 +92,9 @@ void MemberRecruiter::invite_missing_members(const std::vector<NodeId>& node_ids
     if (enrolled_ids_.contains(node_id)) continue;
     (exclusions_.is_unverified(node_id) ? checked : unchecked).node_ids.push_back(node_id);
   }
-  for (const NodeId node_id : arrange_invited_nodes(unchecked))
+  for (const NodeId node_id : arrange_invited_nodes(unchecked)) {
     checked.member_ids.push_back(node_id);
+  }
   for (const Invitation& invitation : {unchecked, checked}) {
     if (invitation.node_ids.empty()) continue;
     ++pending_invitation_count_;
@@ -99,8 +113,9 @@ void MemberRecruiter::send_invitation(Invitation invitation) {
   }
   node_.call_nodes(call, invitation.node_ids,
                    [weak_self = weak_from_this(), invitation](const GatherReplies& replies) {
-                     if (const auto self = weak_self.lock())
+                     if (const auto self = weak_self.lock()) {
                        self->handle_replies(invitation, replies);
+                     }
                    });
 }
 
@@ -113,7 +128,6 @@ void MemberRecruiter::handle_replies(Invitation invitation, const GatherReplies&
   parse_replies(replies, invitation.recruitment.replies);
   for (const auto& [node_id, reply] : replies) exclusions_.record_boot_id(node_id, reply.boot_id);
   const std::size_t invited_count = invitation.node_ids.size();
-  invitation.recruitment.invited_ids.insert(invitation.node_ids.begin(), invitation.node_ids.end());
   if (invitation.lists_shards || invitation.checks_links) {
     remove_unreachable_nodes(invitation, replies);
   }
@@ -156,8 +170,8 @@ void MemberRecruiter::remove_unreachable_nodes(Invitation& invitation,
   if (!invitation.checks_links) return;
   record_probe("engine.link_check_failed");
   for (const FailedLink& link : links) {
-    if (link.reporter_id == driver_id)
-      invitation.recruitment.unreachable_ids.insert(link.suspect_id);
+    if (link.reporter_id != driver_id) continue;
+    invitation.recruitment.unreachable_ids.insert(link.suspect_id);
   }
 }
 

@@ -15,9 +15,8 @@ namespace neroli {
 // The outcome of an invitation.
 struct Recruitment {
   std::vector<wire::MemberId> members;  // The new ones, in slot order.
-  std::set<NodeId> invited_ids;
-  InviteReplies replies;             // Also those of the nodes that a link check has excluded.
-  std::set<NodeId> unreachable_ids;  // The link check excluded these for a link to the driver.
+  InviteReplies replies;                // Also those of nodes that are not members.
+  std::set<NodeId> unreachable_ids;     // The link check excluded these for a link to the driver.
 };
 
 // Invites the nodes of one attempt, on its driver. After link failures, it has the invited nodes
@@ -26,16 +25,17 @@ struct Recruitment {
 class MemberRecruiter : public std::enable_shared_from_this<MemberRecruiter> {
  public:
   using Completion = std::function<void(Recruitment)>;
+  // Returns the nodes that can hold shards which the replies lack.
+  using HolderFinder = std::function<std::vector<NodeId>(const InviteReplies&)>;
 
   MemberRecruiter(SearchNode& node, ExclusionList& exclusions, const std::string& job_id,
                   const wire::Invite& invite);
 
-  // Invites `node_ids` to resume the search, and lists their shards. There are no members if this
-  // node has not answered in time. Precondition: `node_ids` contains this node.
-  void invite_first_members(std::vector<NodeId> node_ids, Completion completion);
-  // Adds the replies of `node_ids`, which do not become members, to `recruitment`. They
-  // check their links to its members.
-  void list_shards(std::vector<NodeId> node_ids, Recruitment recruitment, Completion completion);
+  // Invites `node_ids` to resume the search, and lists their shards, then those of the other nodes
+  // from `find_holders`. There are no members if this node has not answered in time.
+  // Precondition: `node_ids` contains this node.
+  void invite_first_members(std::vector<NodeId> node_ids, HolderFinder find_holders,
+                            Completion completion);
   // Invites those of `node_ids` that have never been in `state`. Runs `completion` up to twice.
   // Does nothing if the last invitation is unfinished or has just ended.
   void invite_missing_members(const std::vector<NodeId>& node_ids, const wire::SearchState& state,
@@ -51,6 +51,8 @@ class MemberRecruiter : public std::enable_shared_from_this<MemberRecruiter> {
     Recruitment recruitment = {};
   };
 
+  // Adds the replies of `node_ids`, which check their links to the members, to `recruitment`.
+  void list_shards(std::vector<NodeId> node_ids, Recruitment recruitment, Completion completion);
   void send_invitation(Invitation invitation);
   void handle_replies(Invitation invitation, const GatherReplies& replies);
   // Excludes an end of each failed link, and removes those nodes from the invitation.

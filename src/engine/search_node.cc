@@ -212,18 +212,23 @@ void SearchNode::copy_shards(const wire::SearchCall& call, const Reply& reply) {
   const wire::CopyShards& copies = call.copy_shards();
   // A failed copy needs no report: the member that lacks the shard fails the attempt.
   const auto remaining_count = std::make_shared<std::size_t>(1);
-  const auto count_copy = [remaining_count, reply](bool /*was_delivered*/) {
+  const auto count_copy = [remaining_count, reply] {
     if (--*remaining_count == 0) reply({});
   };
   for (const wire::ShardCopy& copy : copies.copies()) {
     if (copy.source_id() != resources_.node_id) continue;
     if (auto shard = shard_store_.find_shard(call.job_id(), copies.set_id(), copy.index())) {
       ++*remaining_count;
-      shard_store_.copy_shard(std::move(shard), copy.destination_id(), get_counters(call.job_id()),
-                              count_copy);
+      shard_store_.copy_shard(shard, copy.destination_id(), get_counters(call.job_id()),
+                              [this, shard, count_copy](TransferOutcome outcome) {
+                                // The next attempt would otherwise choose the same source.
+                                if (outcome == TransferOutcome::kUnreadable)
+                                  shard_store_.remove_shard(*shard);
+                                count_copy();
+                              });
     }
   }
-  count_copy(true);
+  count_copy();
 }
 
 void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {

@@ -83,7 +83,7 @@ void ShardStore::write_shard(const std::shared_ptr<const Shard>& shard,
   ++jobs_[shard->footer.job_id()].pending_save_count;
   auto completion = [this, shard, replica_id, counters,
                      start_time = environment_.clock->get_time()](
-                        std::optional<Shard> written_shard, bool was_delivered) {
+                        std::optional<Shard> written_shard, TransferOutcome outcome) {
     if (shard->is_checkpoint) {
       // A transfer occupies at most about one core.
       const Duration cost =
@@ -96,7 +96,7 @@ void ShardStore::write_shard(const std::shared_ptr<const Shard>& shard,
       remove_file(*shard);
       return;
     }
-    if (!was_delivered && !shard->is_checkpoint)
+    if (outcome != TransferOutcome::kDelivered && !shard->is_checkpoint)
       job.unreplicated_shards[get_key(*shard)] = replica_id;
     if (written_shard) {
       add_shard(std::move(*written_shard));
@@ -116,22 +116,23 @@ void ShardStore::replicate_retained_depths(const std::string& job_id, NodeId rep
     if (failed_id == replica_id) continue;
     job.unreplicated_shards.erase(key);
     record_probe("engine.replicate_retained_depth");
-    copy_shard(job.shards.at(key), replica_id, counters, [=, this, key = key](bool was_delivered) {
-      if (!was_delivered && find_shard(job_id, key.first, key.second)) {
-        jobs_[job_id].unreplicated_shards[key] = replica_id;
-      }
-    });
+    copy_shard(
+        job.shards.at(key), replica_id, counters, [=, this, key = key](TransferOutcome outcome) {
+          if (outcome != TransferOutcome::kDelivered && find_shard(job_id, key.first, key.second)) {
+            jobs_[job_id].unreplicated_shards[key] = replica_id;
+          }
+        });
   }
 }
 
 void ShardStore::copy_shard(std::shared_ptr<const Shard> shard, NodeId destination,
                             std::shared_ptr<JobCounters> counters,
-                            std::function<void(bool)> completion) {
+                            std::function<void(TransferOutcome)> completion) {
   record_probe("engine.copy_shard");
   transfers_.start_transfer(
       {std::move(shard), destination, std::move(counters),
        [completion = std::move(completion)](const std::optional<Shard>& /*written_shard*/,
-                                            bool was_delivered) { completion(was_delivered); },
+                                            TransferOutcome outcome) { completion(outcome); },
        /*writes_local_file=*/false});
 }
 

@@ -32,7 +32,8 @@ class ShardStore {
                   const std::shared_ptr<JobCounters>& counters);
   // Runs `completion` when `destination` has the shard or the copy has failed.
   void copy_shard(std::shared_ptr<const Shard> shard, NodeId destination,
-                  std::shared_ptr<JobCounters> counters, std::function<void(bool)> completion);
+                  std::shared_ptr<JobCounters> counters,
+                  std::function<void(TransferOutcome)> completion);
   [[nodiscard]] std::size_t count_pending_saves(const std::string& job_id) const;
 
   [[nodiscard]] std::vector<std::string> list_job_ids() const;

@@ -107,8 +107,10 @@ void ShardTransfers::advance_transfer(std::uint64_t transfer_id) {
   }
   if (is_finished) {
     outgoing_.erase(transfer_id);
-    transfer->request.completion(std::move(transfer->output.written_shard),
-                                 transfer->request.destination.has_value());
+    TransferOutcome outcome = TransferOutcome::kUndelivered;
+    if (transfer->request.destination) outcome = TransferOutcome::kDelivered;
+    if (transfer->is_unreadable) outcome = TransferOutcome::kUnreadable;
+    transfer->request.completion(std::move(transfer->output.written_shard), outcome);
     return;
   }
 

@@ -15,6 +15,9 @@
 
 namespace neroli {
 
+// kUndelivered also applies to a transfer without a destination.
+enum class TransferOutcome : std::uint8_t { kDelivered, kUndelivered, kUnreadable };
+
 // Writes shards to this node's disk and to other nodes' disks, block by block in the background.
 class ShardTransfers {
  public:
@@ -23,7 +26,7 @@ class ShardTransfers {
     std::optional<NodeId> destination;
     std::shared_ptr<JobCounters> counters;
     // Runs once, with the shard's local file if this transfer wrote one.
-    std::function<void(std::optional<Shard> written_shard, bool was_delivered)> completion;
+    std::function<void(std::optional<Shard> written_shard, TransferOutcome outcome)> completion;
     bool writes_local_file = true;
   };
 

@@ -104,18 +104,19 @@ TEST(MembershipTest, BrokenLinksAndOneWayCutsCauseAtMostOneElection) {
   }
 }
 
-TEST(MembershipTest, NodeThatOnlySomeDetoursReachCausesFewHeartbeats) {
-  TestCluster cluster(9);
+TEST(MembershipTest, NodesThatOnlySomeDetoursReachCauseFewHeartbeats) {
+  TestCluster cluster(23);
   const NodeId coordinator_id = cluster.get_coordinator_id();
   auto& network = cluster.simulator.get_network();
-  for (const NodeId faulty_offset : {1, 2, 3, 4}) {
-    for (const NodeId healthy_offset : {0, 5, 6}) {
-      network.set_link_state((coordinator_id + healthy_offset) % 9,
-                             (coordinator_id + faulty_offset) % 9, LinkState::kReset);
+  for (NodeId faulty_offset = 0; faulty_offset < 10; ++faulty_offset) {
+    for (NodeId healthy_offset = 10; healthy_offset < 23; ++healthy_offset) {
+      if (!cluster.simulator.get_random().draw_boolean(0.6)) continue;
+      network.set_link_state((coordinator_id + faulty_offset) % 23,
+                             (coordinator_id + healthy_offset) % 23, LinkState::kReset);
     }
   }
-  cluster.simulator.run_for(60s);
-  EXPECT_LT(network.get_channel_traffic(Channel::kGather).message_count, 60 * 200);
+  cluster.simulator.run_for(20s);
+  EXPECT_LT(network.get_channel_traffic(Channel::kGather).message_count, 20 * 600);
 }
 
 TEST(MembershipTest, BrieflyPausedNodesStayLive) {

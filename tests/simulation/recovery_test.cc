@@ -66,19 +66,26 @@ TEST(RecoveryTest, ReplicatesARetainedDepthAgainAfterItsTransferHasFailed) {
   RunningJob job(create_long_job_scenario(5, 1));
   const std::uint64_t restart_count = count_restarts_at_depth_zero();
   // Node 2 stores the replicas of node 1.
-  job.network.set_message_hook([](const Message& message) {
-    const bool is_lost =
-        message.receiver == 2 && message.channel == Channel::kSearchData &&
-        message.payload.back() == static_cast<char>(SearchMessageType::kShardBlock);
-    return MessageAction{.copy_count = is_lost ? 0U : 1U};
-  });
+  job.simulator.get_disk(2).set_faulty(true);
   job.wait_for_depth(0, kFaultDepth + 15);
-  job.network.set_message_hook(nullptr);
+  job.simulator.get_disk(2).set_faulty(false);
   job.simulator.restart_node(2);
   job.wait_for_depth(0, kFaultDepth + 35);
   job.simulator.crash_node(1);
   job.verify_result(0);
   EXPECT_EQ(count_restarts_at_depth_zero(), restart_count);
+}
+
+TEST(RecoveryTest, DropsAShardThatItsOnlyHolderCannotCopy) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  RunningJob job(scenario);
+  // Nodes 0 and 1 hold the two copies of shard 0.
+  job.simulator.get_disk(0).set_faulty(true);
+  job.simulator.crash_node(1);
+  const Duration start_time = job.simulator.get_time();
+  job.verify_result(0);
+  EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 25) << "the job has waited for capacity";
 }
 
 TEST(RecoveryTest, KeepsCheckpointsUnderACrashEveryFiveSeconds) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "tests/simulation/clients.h"
 #include "tests/simulation/conflicting_results.h"
 #include "tests/simulation/fault_injector.h"
@@ -18,6 +19,8 @@ constexpr Duration kHealthTimeout = 2min;
 constexpr Duration kFileRemovalTimeout = 2min;
 // Ends a livelock that takes no simulated time.
 constexpr std::uint64_t kMaxEventsPerNode = 3'000'000;
+
+std::uint64_t count_stalled_attempts() { return get_probe_counts()["engine.stalled_attempt"]; }
 
 class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
@@ -46,6 +49,7 @@ class SeedRun {
   ~SeedRun() { spdlog::set_level(spdlog::level::off); }
 
   SeedReport run_phases() {
+    const std::uint64_t earlier_stall_count = count_stalled_attempts();
     // With faults, the first start of the cluster is sometimes exposed to them too.
     if (scenario_.fault_kinds.empty() || simulator_.get_random().draw_boolean(0.9)) {
       wait_until_healthy();
@@ -75,6 +79,10 @@ class SeedRun {
     check_final_reads(clients);
     check_idle_nodes(conflicts);
     if (scenario_.fault_kinds.empty()) check_search_count(clients.get_jobs().size());
+    // The recovery from a stall must not hide a deadlock of the protocol.
+    cluster_.expect_true(
+        cluster_.has_lost_parcel || count_stalled_attempts() == earlier_stall_count,
+        "liveness: an attempt has stalled without a lost parcel");
     return {cluster_.violation,         clients.get_jobs().size(),
             injector.get_fault_count(), simulator_.get_event_count(),
             simulator_.get_time(),      simulator_.get_network().get_trace_checksum()};
