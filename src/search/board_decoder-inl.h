@@ -54,10 +54,12 @@ class BoardDecoder {
       if (const auto& planes = board_class.bit_planes) {
         decode_planes(*planes, batch.get_key_column(planes->lowest_plane.word_index),
                       get_anchors(index).words, row_count);
-      } else if (board_class.bitmap_fields.empty()) {
-        decode_rank_fields(batch, index, row_count);
-      } else {
+      } else if (!board_class.rank_fields.empty()) {
+        decode_rank_fields(batch, index, board_class.rank_fields, row_count);
+      } else if (!board_class.bitmap_fields.empty()) {
         decode_bitmap_fields(batch, index, row_count);
+      } else {
+        decode_gap_fields(batch, index, row_count);
       }
       dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
           board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
@@ -153,7 +155,8 @@ class BoardDecoder {
     });
   }
 
-  void decode_rank_fields(const KeyBatch& batch, std::size_t class_index, std::size_t row_count) {
+  void decode_rank_fields(const KeyBatch& batch, std::size_t class_index,
+                          std::span<const KeyField> fields, std::size_t row_count) {
     const BoardClass& board_class = layout_.classes[class_index];
     const ColumnView anchors = get_anchors(class_index);
     // With consecutive anchors, a rank plus the bias is the anchor's bit. Otherwise it is the rank
@@ -165,11 +168,9 @@ class BoardDecoder {
       biases[word] = bias;
       bias -= is_consecutive ? 64 : std::popcount(board_class.anchors.words[word]);
     }
-    dispatch_count<1, kWordCount == 1 ? 4 : 0>(
-        board_class.rank_fields.size(), [&](auto count) NEROLI_INLINE_LAMBDA {
-          set_rank_bits(board_class.rank_fields.data(), count, biases, batch.get_key_columns(),
-                        anchors, row_count);
-        });
+    dispatch_count<1, kWordCount == 1 ? 4 : 0>(fields.size(), [&](auto count) NEROLI_INLINE_LAMBDA {
+      set_rank_bits(fields.data(), count, biases, batch.get_key_columns(), anchors, row_count);
+    });
     if (is_consecutive) return;
     for (std::size_t word = 0; word < kWordCount; ++word) {
       KeyWord* column = anchors.get_column(word);
@@ -177,6 +178,16 @@ class BoardDecoder {
                       [mask = board_class.anchors.words[word]](KeyWord bits, KeyWord)
                           NEROLI_INLINE_LAMBDA { return deposit_bits(bits, mask); });
     }
+  }
+
+  // The class covers each cell that is still empty and is not in the list.
+  void decode_gap_fields(const KeyBatch& batch, std::size_t class_index, std::size_t row_count) {
+    decode_rank_fields(batch, class_index, layout_.classes[class_index].gap_fields, row_count);
+    const ColumnView anchors = get_anchors(class_index);
+    const ColumnView free_cells = get_empty_cells();
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      (Board::load_rows(free_cells, row) ^ Board::load_rows(anchors, row)).store_rows(anchors, row);
+    });
   }
 
   HWY_NOINLINE void decode_bitmap_fields(const KeyBatch& batch, std::size_t class_index,

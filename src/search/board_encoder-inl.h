@@ -23,8 +23,8 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-// Converts the moves of one class to keys. A move changes the class's own fields and the bitmap
-// fields of all later classes.
+// Converts the moves of one class to keys. A move changes the class's own fields, the bitmap
+// fields of all later classes and the gap list.
 //
 // It works on rows with the two boards of board_moves-inl.h, followed by copies of
 // get_carried_columns().
@@ -46,11 +46,18 @@ class MoveEncoder {
         add_key_column(bitmap.field, batch);
       }
     }
+    for (const KeyField& field : layout.get_gap_fields()) {
+      gap_fields_.push_back(add_key_column(field, batch));
+    }
     if (key_word_count_ > 2 || (is_for_steps && layout.can_omit_successors() && class_index > 0)) {
       carried_columns_.push_back(batch.get_index_column());
     }
     if (is_for_steps && rank_fields_.size() > 1) {
       source_column_ = add_columns(decoder.get_anchors(class_index), kWordCount);
+    }
+    if (!gap_fields_.empty()) {
+      gap_anchors_ = &layout.classes.back().anchors;
+      empty_column_ = add_columns(decoder.get_empty_cells(), kWordCount);
     }
     for (std::size_t index = class_index; index < layout.classes.size(); ++index) {
       if (layout.classes[index].bitmap_fields.empty()) continue;
@@ -92,15 +99,20 @@ class MoveEncoder {
                    rows.get_column(field.word_index), rows.get_column(field.word_index), row_count);
     }
     // The last pass over a one-word key writes it to the output.
-    const KeyField& last_field =
-        rank_fields_.empty() ? own_bitmaps_.back().bitmap.field : rank_fields_.back();
+    const KeyField& last_field = !gap_fields_.empty()   ? gap_fields_.back()
+                                 : rank_fields_.empty() ? own_bitmaps_.back().bitmap.field
+                                                        : rank_fields_.back();
     KeyWord* output = key_word_count_ > 1 ? rows.get_column(last_field.word_index)
                                           : batch.append_narrow_successors(row_count);
-    if (rank_fields_.empty()) {
-      update_own_bitmaps(rows, row_count, output);
-    } else {
-      update_ranks(rows, row_count, output);
+    const auto get_output = [&](const KeyField& field) {
+      return gap_fields_.empty() ? output : rows.get_column(field.word_index);
+    };
+    if (!rank_fields_.empty()) {
+      update_ranks(rows, row_count, get_output(rank_fields_.back()));
+    } else if (!own_bitmaps_.empty()) {
+      update_own_bitmaps(rows, row_count, get_output(own_bitmaps_.back().bitmap.field));
     }
+    if (!gap_fields_.empty()) update_gaps(rows, row_count, output);
     if (key_word_count_ == 2) {
       batch.append_word_pairs(rows.skip_columns(kKeyColumn), row_count);
     } else if (key_word_count_ > 2) {
@@ -249,6 +261,38 @@ class MoveEncoder {
     });
   }
 
+  // Writes the ranks of the cells that are empty after the move, in one pass per field.
+  void update_gaps(const ColumnView rows, std::size_t row_count, KeyWord* output) const {
+    const ColumnView empty_columns = rows.skip_columns(empty_column_);
+    dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
+        board_class_.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+          toggle_changed_cells(shape, rows.skip_columns(kMoveColumn), empty_columns, row_count);
+        });
+    const Board anchors = Board::broadcast_board(*gap_anchors_);
+    for (std::size_t index = 0; index < gap_fields_.size(); ++index) {
+      const KeyField field = gap_fields_[index];
+      KeyWord* keys = rows.get_column(field.word_index);
+      KeyWord* new_keys = index + 1 == gap_fields_.size() ? output : keys;
+      visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+        Board empty_cells = Board::load_rows(empty_columns, row);
+        const WordVector rank = empty_cells.remove_lowest_cell().count_lower_cells(anchors);
+        empty_cells.store_rows(empty_columns, row);
+        store_words(hn::AndNot(broadcast_word(field.get_word_mask()), load_words(keys + row)) |
+                        shift_left(rank, field.shift),
+                    new_keys + row);
+      });
+    }
+  }
+
+  template <typename Shape>
+  HWY_NOINLINE static void toggle_changed_cells(const Shape shape, const ColumnView moves,
+                                                const ColumnView cells, std::size_t row_count) {
+    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      (Board::load_rows(cells, row) ^ shape.find_changed_cells(Board::load_rows(moves, row)))
+          .store_rows(cells, row);
+    });
+  }
+
   void update_ranks(ColumnView rows, std::size_t row_count, KeyWord* output) const {
     if (rank_fields_.size() == 1) {
       replace_rank(rows, row_count, output);
@@ -361,6 +405,9 @@ class MoveEncoder {
   // A board that contains the source of each move, but not its destination.
   std::size_t source_column_ = kWordCount;
   std::vector<KeyField> rank_fields_;
+  std::vector<KeyField> gap_fields_;
+  const Bitboard* gap_anchors_ = nullptr;  // The cells that have a rank in gap_fields_.
+  std::size_t empty_column_ = 0;           // A board: the empty cells, if there is a gap list.
   std::vector<CarriedBitmap> own_bitmaps_;
   std::vector<CarriedBitmap> later_bitmaps_;
 };

@@ -107,7 +107,8 @@ void prefer_gap_list(BoardLayout& layout, std::vector<std::vector<int>>& widths,
                      int word_bit_limit) {
   BoardClass& board_class = layout.classes.back();
   const std::size_t gap_count = layout.count_empty_cells();
-  if (board_class.shape.offsets.size() > 1 || board_class.anchors != layout.floor || gap_count == 0)
+  if (board_class.piece_indices.size() == 1 || board_class.shape.offsets.size() > 1 ||
+      board_class.anchors != layout.floor || gap_count == 0)
     return;
   std::vector<std::vector<int>> new_widths = widths;
   new_widths.back().assign(gap_count, get_rank_width(board_class.anchor_bits.size()));
@@ -133,11 +134,8 @@ void fill_anchor_gaps(BoardClass& board_class) {
 
 void assign_key_fields(BoardLayout& layout, int word_bit_limit) {
   std::vector<std::vector<int>> widths = choose_short_codes(layout);
-  if (layout.is_bit_sliced) {
-    prefer_gap_list(layout, widths, word_bit_limit);
-  } else {
-    prefer_rank_lists(layout, widths, word_bit_limit);
-  }
+  prefer_gap_list(layout, widths, word_bit_limit);
+  if (!layout.is_bit_sliced) prefer_rank_lists(layout, widths, word_bit_limit);
   const KeyPacking packing = pack_classes(layout, widths, word_bit_limit);
   layout.key_word_count = packing.word_count;
   auto field = packing.fields.begin();

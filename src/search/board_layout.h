@@ -103,7 +103,7 @@ struct BoardClass {
       rank_fields;  // The anchors' ranks: ascending, unless the pieces are distinct.
   std::vector<BitmapField> bitmap_fields;
   // For single cells that are the last class and can reach the whole floor: the ranks of the empty
-  // cells, ascending. Only in a bit-sliced layout.
+  // cells, ascending.
   std::vector<KeyField> gap_fields;
   // If set, the rank_fields are interleaved, and have labels instead of ranks.
   std::optional<BitPlanes> bit_planes;

@@ -59,9 +59,9 @@ DepthPlan plan_tasks(const std::vector<const Run*>& runs) {
 }
 
 // Returns false if the histogram differs from the expected one.
-bool run_benchmark(std::filesystem::path path, int word_bit_limit) {
+bool run_benchmark(std::filesystem::path path, int word_bit_limit, bool keeps_all_moves) {
   const auto space = std::make_shared<TimedSpace>(
-      create_position_space(read_single_puzzle(path).puzzle, word_bit_limit));
+      create_position_space(read_single_puzzle(path).puzzle, word_bit_limit), keeps_all_moves);
   RunTotals table_totals;
   RunTotals admitted_totals;
   RunTotals candidate_totals;
@@ -107,15 +107,19 @@ int run_benchmarks(int argument_count, char** arguments) {
   CLI::App app("Single-thread search benchmark");
   std::vector<std::string> paths;
   bool use_avx2 = false;
+  bool keeps_all_moves = false;
   int word_bit_limit = kMaxWordBitCount;
   app.add_option("puzzles", paths, "Puzzle files")->required();
   app.add_flag("--avx2", use_avx2, "Do not use AVX-512");
+  app.add_flag("--all-moves", keeps_all_moves, "Omit no successor, which counts the legal moves");
   app.add_option("--word-bits", word_bit_limit, "Key bits per word; fewer force wide keys")
       ->check(CLI::Range(1, kMaxWordBitCount));
   CLI11_PARSE(app, argument_count, arguments);
   if (use_avx2) hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL);
-  return std::ranges::all_of(
-             paths, [&](const std::string& path) { return run_benchmark(path, word_bit_limit); })
+  return std::ranges::all_of(paths,
+                             [&](const std::string& path) {
+                               return run_benchmark(path, word_bit_limit, keeps_all_moves);
+                             })
              ? 0
              : 1;
 }

@@ -13,7 +13,9 @@ using Nanoseconds = std::chrono::duration<double, std::nano>;
 // Forwards to another space and measures the time in its move generators. Not thread-safe.
 class TimedSpace final : public PositionSpace {
  public:
-  explicit TimedSpace(std::shared_ptr<const PositionSpace> space) : space_(std::move(space)) {}
+  // With `keeps_all_moves`, the generators omit no successor.
+  TimedSpace(std::shared_ptr<const PositionSpace> space, bool keeps_all_moves)
+      : space_(std::move(space)), keeps_all_moves_(keeps_all_moves) {}
 
   [[nodiscard]] Nanoseconds get_generator_time() const { return generator_time_; }
 
@@ -35,21 +37,25 @@ class TimedSpace final : public PositionSpace {
     return space_->find_smallest_position(keys);
   }
   [[nodiscard]] std::unique_ptr<MoveGenerator> create_move_generator() const override {
-    return std::make_unique<TimedGenerator>(space_->create_move_generator(), generator_time_);
+    return std::make_unique<TimedGenerator>(space_->create_move_generator(), keeps_all_moves_,
+                                            generator_time_);
   }
 
  private:
   class TimedGenerator final : public MoveGenerator {
    public:
-    TimedGenerator(std::unique_ptr<MoveGenerator> generator, Nanoseconds& total_time)
-        : generator_(std::move(generator)), total_time_(total_time) {}
+    TimedGenerator(std::unique_ptr<MoveGenerator> generator, bool keeps_all_moves,
+                   Nanoseconds& total_time)
+        : generator_(std::move(generator)),
+          keeps_all_moves_(keeps_all_moves),
+          total_time_(total_time) {}
 
     [[nodiscard]] std::size_t get_max_batch_size() const override {
       return generator_->get_max_batch_size();
     }
 
     [[nodiscard]] bool can_omit_successors() const override {
-      return generator_->can_omit_successors();
+      return !keeps_all_moves_ && generator_->can_omit_successors();
     }
     void set_previous_depth(const DuplicateFilter* filter) override {
       generator_->set_previous_depth(filter);
@@ -64,10 +70,12 @@ class TimedSpace final : public PositionSpace {
 
    private:
     std::unique_ptr<MoveGenerator> generator_;
+    bool keeps_all_moves_;
     Nanoseconds& total_time_;
   };
 
   std::shared_ptr<const PositionSpace> space_;
+  bool keeps_all_moves_;
   mutable Nanoseconds generator_time_{};
 };
 
