@@ -79,7 +79,7 @@ class BoardDecoder {
   // Returns the cells of the floor that no constant class covers.
   [[nodiscard]] const Bitboard& get_variable_cells() const { return variable_cells_; }
 
-  // Precondition: the class has several pieces or is not constant.
+  // Precondition: the class is not constant, or is not one piece that is identical to no other.
   [[nodiscard]] ColumnView get_anchors(std::size_t class_index) const {
     return boards_.get_view().skip_columns(class_index * kWordCount);
   }
@@ -129,7 +129,7 @@ class BoardDecoder {
       for (const int offset : board_class.shape.offsets) free_cells.clear_bit(anchor + offset);
       anchors.set_bit(anchor);
     }
-    if (fields.size() > 1) fill_rows(get_anchors(constant_class_count_), anchors, row_count);
+    if (fields.size() > 1 || board_class.identical_pieces.count > 1) fill_rows(get_anchors(constant_class_count_), anchors, row_count);
     return true;
   }
 

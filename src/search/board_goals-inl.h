@@ -83,8 +83,10 @@ class GoalFinder {
     }
     for (const BoardGoal::Placement& placement : goal.placements) {
       rows &= collect_row_bits(first_row, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        const Board anchors =
-            Board::load_rows(decoder_.get_anchors(placement.class_indices.front()), row);
+        Board anchors = Board::create_empty();
+        for (const std::size_t class_index : placement.class_indices) {
+          anchors = anchors | Board::load_rows(decoder_.get_anchors(class_index), row);
+        }
         return is_nonzero(merge_words((anchors & Board::broadcast_board(placement.anchors)).words));
       });
     }

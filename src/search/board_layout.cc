@@ -100,18 +100,18 @@ class BoardPlanner {
   BoardPlanner(const Puzzle& puzzle, int word_bit_limit)
       : puzzle_(puzzle), word_bit_limit_(word_bit_limit) {}
 
-  // A board of over kMaxBitboardCellCount cells is always bit-sliced.
-  BoardLayout plan_layout(bool is_bit_sliced) {
+  // A bit-sliced layout has one class per region in any case, because classes cost it no time.
+  BoardLayout plan_layout(bool has_class_per_region) {
     layout_.metric = puzzle_.metric;
     std::vector<std::vector<Region>> regions;
     for (const PieceClass& piece_class : puzzle_.classes)
       regions.push_back(find_regions(piece_class));
     crop_board(regions);
-    layout_.is_bit_sliced = is_bit_sliced || layout_.cell_by_bit.size() > kMaxBitboardCellCount;
+    layout_.is_bit_sliced = layout_.cell_by_bit.size() > kMaxBitboardCellCount;
     for (std::size_t index = 0; index < regions.size(); ++index) {
       const PieceClass& piece_class = puzzle_.classes[index];
       identical_pieces_.push_back({layout_.piece_count, piece_class.pieces.size()});
-      if (!layout_.is_bit_sliced) regions[index] = {join_regions(regions[index])};
+      if (!layout_.is_bit_sliced && !has_class_per_region) regions[index] = {join_regions(regions[index])};
       for (const Region& region : regions[index]) add_class(piece_class, region);
     }
     order_classes();
@@ -276,8 +276,7 @@ class BoardPlanner {
   // Joins adjacent one-piece classes that move alike, so that one pass generates all their moves.
   void merge_distinct_pieces() {
     const auto can_merge = [](const BoardClass& group, const BoardClass& next) {
-      return (group.are_pieces_distinct || group.piece_indices.size() == 1) &&
-             next.piece_indices.size() == 1 && group.shape.offsets == next.shape.offsets &&
+      return group.identical_pieces.count == 1 && next.identical_pieces.count == 1 && group.shape.offsets == next.shape.offsets &&
              group.anchors == next.anchors && group.horizontal.edges == next.horizontal.edges &&
              group.vertical.edges == next.vertical.edges &&
              group.rank_fields.back().word_index == next.rank_fields.back().word_index;
@@ -362,10 +361,10 @@ std::size_t BoardLayout::count_empty_cells() const {
 }
 
 BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit) {
-  BoardLayout layout = BoardPlanner(puzzle, word_bit_limit).plan_layout(/*is_bit_sliced=*/false);
+  BoardLayout layout = BoardPlanner(puzzle, word_bit_limit).plan_layout(/*has_class_per_region=*/false);
   if (layout.is_bit_sliced || layout.key_word_count == 1) return layout;
-  BoardLayout sliced = BoardPlanner(puzzle, word_bit_limit).plan_layout(/*is_bit_sliced=*/true);
-  return sliced.key_word_count < layout.key_word_count ? sliced : layout;
+  BoardLayout split = BoardPlanner(puzzle, word_bit_limit).plan_layout(/*has_class_per_region=*/true);
+  return split.key_word_count < layout.key_word_count ? split : layout;
 }
 
 }  // namespace neroli

@@ -79,8 +79,7 @@ struct PieceRange {
 };
 
 // The geometry and the key fields of pieces that move alike: identical pieces, or several distinct
-// pieces of one shape. In a bit-sliced layout, identical pieces that cannot reach each other's
-// anchors are in different classes.
+// pieces of one shape. Identical pieces that cannot reach each other's anchors may be in different classes.
 struct BoardClass {
   std::vector<std::size_t> piece_indices;  // In a Position.
   PieceRange identical_pieces;             // Of the first piece, in this class or another.
@@ -119,7 +118,7 @@ struct BoardClass {
 
 struct BoardGoal {
   struct Placement {
-    std::vector<std::size_t> class_indices;  // In BoardLayout::classes. One unless bit-sliced.
+    std::vector<std::size_t> class_indices;  // In BoardLayout::classes.
     Bitboard anchors;
   };
   // The placement of a piece that is identical to no other. Not in a bit-sliced layout.

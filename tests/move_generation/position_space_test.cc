@@ -39,7 +39,7 @@ TEST(PositionSpaceTest, KeepsTheKeysOfItsEncodingVersion) {
       {"untuned-sliding-14x14", {0x4e002180587929c, 0x18416c898d51bd04}},
       {"untuned-sliding-32x32", {0x1d0c}},
       {"untuned-sliding-many-classes", {0x60cd454ef8e}},
-      {"untuned-sliding-wide-key", {0x31ccd41b11d4a6}},
+      {"untuned-sliding-wide-key", {0x741ea83623bf7ef}},
   };
   for (const auto& [name, expected_key] : expected_keys) {
     EXPECT_EQ(create_position_space(read_workload(name))->get_start_key(), expected_key) << name;
