@@ -19,10 +19,9 @@ namespace neroli::HWY_NAMESPACE {
 
 // Records, for each position of a batch, the first known step back to the previous depth. A step of
 // an earlier class that enters none of the cells which that step changes is omitted (docs/keys.md).
-template <std::size_t kWordCount>
 class BackMoves {
  public:
-  explicit BackMoves(std::size_t max_key_count) : unchanged_cells_(kWordCount, max_key_count) {}
+  explicit BackMoves(std::size_t max_key_count) : unchanged_cells_(1, max_key_count) {}
 
   void clear_moves() { has_moves_ = false; }
   [[nodiscard]] bool has_moves() const { return has_moves_; }
@@ -38,35 +37,26 @@ class BackMoves {
                     std::size_t key_count) {
     if (back_rows.empty()) return;
     if (board_class.shape.offsets.size() > 1) {
-      dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
-          board_class.shape,
-          [&](auto shape) NEROLI_INLINE_LAMBDA { find_changed_cells(shape, rows, row_count); });
+      dispatch_offsets<kMaxFixedShapeSize>(board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+        find_changed_cells(shape, rows, row_count);
+      });
     }
     const ColumnView output = unchanged_cells_.get_view();
     if (!has_moves_) {
       has_moves_ = true;
       visit_vectors<4>(key_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        Board::create_empty().store_rows(output, row);
+        BoardVector::create_empty().store_rows(output, row);
       });
       HWY_UNROLL(4)
-      for (const std::size_t row : back_rows) {
-        const std::size_t index = position_indices[row];
-        for (std::size_t word = 0; word < kWordCount; ++word) {
-          output.get_column(word)[index] = ~rows.get_column(word)[row];
-        }
-      }
+      for (const std::size_t row : back_rows)
+        output.words[position_indices[row]] = ~rows.words[row];
       return;
     }
     HWY_UNROLL(2)
     for (const std::size_t row : back_rows) {
-      const std::size_t index = position_indices[row];
-      KeyWord any_bits = 0;
-      for (std::size_t word = 0; word < kWordCount; ++word)
-        any_bits |= output.get_column(word)[index];
-      const KeyWord is_first = KeyWord{0} - static_cast<KeyWord>(any_bits == 0);
-      for (std::size_t word = 0; word < kWordCount; ++word) {
-        output.get_column(word)[index] |= ~rows.get_column(word)[row] & is_first;
-      }
+      KeyWord& cells = output.words[position_indices[row]];
+      const KeyWord is_first = KeyWord{0} - static_cast<KeyWord>(cells == 0);
+      cells |= ~rows.words[row] & is_first;
     }
   }
 
@@ -74,29 +64,26 @@ class BackMoves {
   // with its back move. Precondition: has_moves().
   void remove_commuting_edges(const BoardClass& board_class, ColumnView edges,
                               std::size_t key_count) const {
-    dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
-        board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
-          remove_unchanged_edges(shape, board_class.vertical.distance, edges, key_count);
-        });
+    dispatch_offsets<kMaxFixedShapeSize>(board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+      remove_unchanged_edges(shape, board_class.vertical.distance, edges, key_count);
+    });
   }
 
  private:
-  using Board = BoardVector<kWordCount>;
-
   // Removes the edges at both ends of which `shape` covers only unchanged cells.
   template <typename Shape>
   HWY_NOINLINE void remove_unchanged_edges(const Shape shape, int vertical_distance,
                                            const ColumnView horizontal,
                                            std::size_t key_count) const {
-    const ColumnView vertical = horizontal.skip_columns(kWordCount);
+    const ColumnView vertical = horizontal.skip_columns(1);
     const ColumnView unchanged_cells = get_unchanged_cells();
-    visit_vectors<Board::kUnrollCount>(key_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const Board cells = Board::load_rows(unchanged_cells, row);
-      const Board anchors = shape.fit_anchors(cells, cells);
-      Board::load_rows(horizontal, row)
+    visit_vectors(key_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      const BoardVector cells = BoardVector::load_rows(unchanged_cells, row);
+      const BoardVector anchors = shape.fit_anchors(cells, cells);
+      BoardVector::load_rows(horizontal, row)
           .remove_cells(anchors & (anchors >> 1))
           .store_rows(horizontal, row);
-      Board::load_rows(vertical, row)
+      BoardVector::load_rows(vertical, row)
           .remove_cells(anchors & (anchors >> vertical_distance))
           .store_rows(vertical, row);
     });
@@ -105,8 +92,8 @@ class BackMoves {
   template <typename Shape>
   HWY_NOINLINE static void find_changed_cells(const Shape shape, const ColumnView rows,
                                               std::size_t row_count) {
-    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      shape.find_changed_cells(Board::load_rows(rows, row)).store_rows(rows, row);
+    visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      shape.find_changed_cells(BoardVector::load_rows(rows, row)).store_rows(rows, row);
     });
   }
 

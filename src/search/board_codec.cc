@@ -13,7 +13,7 @@ namespace {
 template <typename Visitor>
 void visit_bitmap_cells(const BitmapField& bitmap, const Bitboard& covered_cells, Visitor visit) {
   int field_bit = 0;
-  for (std::size_t word = bitmap.first_board_word; word <= bitmap.last_board_word; ++word) {
+  for (std::size_t word = 0; word < Bitboard::kMaxWordCount; ++word) {
     for (std::uint64_t cells = bitmap.cells.words[word] & ~covered_cells.words[word]; cells != 0;
          cells &= cells - 1) {
       visit(static_cast<int>(word * 64) + std::countr_zero(cells), field_bit++);
@@ -71,10 +71,10 @@ void BoardLayout::write_key(const Position& position, std::span<KeyWord> key) co
     }
     cover_cells(board_class, bits, covered_cells);
   }
-  auto gap_field = get_gap_fields().begin();
-  for (std::size_t rank = 0; gap_field != get_gap_fields().end(); ++rank) {
+  auto empty_cell_field = get_empty_cell_fields().begin();
+  for (std::size_t rank = 0; empty_cell_field != get_empty_cell_fields().end(); ++rank) {
     if (!covered_cells.has_bit(classes.back().anchor_bits[rank]))
-      (gap_field++)->write_value(rank, key);
+      (empty_cell_field++)->write_value(rank, key);
   }
 }
 
@@ -94,8 +94,8 @@ Position BoardLayout::read_position(std::span<const KeyWord> key) const {
                            if (((value >> field_bit) & 1) != 0) bits.push_back(bit);
                          });
     }
-    if (!board_class.gap_fields.empty()) {
-      for (const KeyField& field : board_class.gap_fields) {
+    if (!board_class.empty_cell_fields.empty()) {
+      for (const KeyField& field : board_class.empty_cell_fields) {
         covered_cells.set_bit(board_class.anchor_bits[field.read_value(key)]);
       }
       std::ranges::remove_copy_if(board_class.anchor_bits, std::back_inserter(bits),

@@ -24,16 +24,15 @@ HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
 // Converts the moves of one class to keys. A move changes the class's own fields, the bitmap
-// fields of all later classes and the gap list.
+// fields of all later classes and the empty-cell list.
 //
 // It works on rows with the two boards of board_moves-inl.h, followed by copies of
 // get_carried_columns().
-template <std::size_t kWordCount>
 class MoveEncoder {
  public:
   // If `is_for_steps`, the rows come from a StepIterator, and otherwise from a FloodIterator.
   MoveEncoder(const BoardLayout& layout, std::size_t class_index, bool is_for_steps,
-              const KeyBatch& batch, const BoardDecoder<kWordCount>& decoder)
+              const KeyBatch& batch, const BoardDecoder& decoder)
       : board_class_(layout.classes[class_index]), key_word_count_(layout.key_word_count) {
     if (key_word_count_ == 2) {
       for (const std::size_t word : {0, 1}) add_key_column({.word_index = word}, batch);
@@ -46,30 +45,28 @@ class MoveEncoder {
         add_key_column(bitmap.field, batch);
       }
     }
-    for (const KeyField& field : layout.get_gap_fields()) {
-      gap_fields_.push_back(add_key_column(field, batch));
+    for (const KeyField& field : layout.get_empty_cell_fields()) {
+      empty_cell_fields_.push_back(add_key_column(field, batch));
     }
     if (key_word_count_ > 2 || (is_for_steps && layout.can_omit_successors() && class_index > 0)) {
       carried_columns_.push_back(batch.get_index_column());
     }
     if (is_for_steps && rank_fields_.size() > 1) {
-      source_column_ = add_columns(decoder.get_anchors(class_index), kWordCount);
+      source_column_ = add_column(decoder.get_anchors(class_index));
     }
-    if (!gap_fields_.empty()) {
-      gap_anchors_ = &layout.classes.back().anchors;
-      empty_column_ = add_columns(decoder.get_empty_cells(), kWordCount);
+    if (!empty_cell_fields_.empty()) {
+      ranked_cells_ = &layout.classes.back().anchors;
+      empty_column_ = add_column(decoder.get_empty_cells());
     }
     for (std::size_t index = class_index; index < layout.classes.size(); ++index) {
       if (layout.classes[index].bitmap_fields.empty()) continue;
       const bool is_own = index == class_index;
-      const std::size_t bit_column =
-          is_own ? kMoveColumn : add_columns(decoder.get_anchors(index), kWordCount);
+      const std::size_t bit_column = is_own ? kMoveColumn : add_column(decoder.get_anchors(index));
       ColumnView masks = decoder.get_bitmap_masks(index);
       for (BitmapField bitmap : layout.classes[index].bitmap_fields) {
         bitmap.field = add_key_column(bitmap.field, batch);
-        (is_own ? own_bitmaps_ : later_bitmaps_)
-            .push_back({bitmap, bit_column, add_columns(masks, bitmap.get_word_count())});
-        masks = masks.skip_columns(bitmap.get_word_count());
+        (is_own ? own_bitmaps_ : later_bitmaps_).push_back({bitmap, bit_column, add_column(masks)});
+        masks = masks.skip_columns(1);
       }
     }
   }
@@ -90,7 +87,7 @@ class MoveEncoder {
   // Overwrites the carried columns, except for the indices.
   void append_successors(ColumnView rows, std::size_t row_count, KeyBatch& batch) const {
     for (const CarriedBitmap& bitmap : later_bitmaps_) {
-      dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
+      dispatch_offsets<kMaxFixedShapeSize>(
           board_class_.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
             update_masks(shape, bitmap.bitmap, rows, bitmap.mask_column, row_count);
           });
@@ -99,20 +96,20 @@ class MoveEncoder {
                    rows.get_column(field.word_index), rows.get_column(field.word_index), row_count);
     }
     // The last pass over a one-word key writes it to the output.
-    const KeyField& last_field = !gap_fields_.empty()   ? gap_fields_.back()
-                                 : rank_fields_.empty() ? own_bitmaps_.back().bitmap.field
-                                                        : rank_fields_.back();
+    const KeyField& last_field = !empty_cell_fields_.empty() ? empty_cell_fields_.back()
+                                 : rank_fields_.empty()      ? own_bitmaps_.back().bitmap.field
+                                                             : rank_fields_.back();
     KeyWord* output = key_word_count_ > 1 ? rows.get_column(last_field.word_index)
                                           : batch.append_narrow_successors(row_count);
     const auto get_output = [&](const KeyField& field) {
-      return gap_fields_.empty() ? output : rows.get_column(field.word_index);
+      return empty_cell_fields_.empty() ? output : rows.get_column(field.word_index);
     };
     if (!rank_fields_.empty()) {
       update_ranks(rows, row_count, get_output(rank_fields_.back()));
     } else if (!own_bitmaps_.empty()) {
       update_own_bitmaps(rows, row_count, get_output(own_bitmaps_.back().bitmap.field));
     }
-    if (!gap_fields_.empty()) update_gaps(rows, row_count, output);
+    if (!empty_cell_fields_.empty()) update_empty_cells(rows, row_count, output);
     if (key_word_count_ == 2) {
       batch.append_word_pairs(rows.skip_columns(kKeyColumn), row_count);
     } else if (key_word_count_ > 2) {
@@ -122,96 +119,53 @@ class MoveEncoder {
   }
 
  private:
-  using Board = BoardVector<kWordCount>;
-
   static constexpr std::size_t kMoveColumn = 0;
-  static constexpr std::size_t kKeyColumn = 2 * kWordCount;
+  static constexpr std::size_t kKeyColumn = 2;
 
   // In the fields of this class, word_index is the index of a column of the rows.
   struct CarriedBitmap {
     BitmapField bitmap;
     std::size_t bit_column;  // A board: the move for an own field, or the anchors of a later class.
-    std::size_t mask_column;  // The first of the columns with the cells that have a bit.
+    std::size_t mask_column;  // A board: the cells that have a bit.
   };
-
-  // Ranks are small, so they are compared as signed 32-bit lanes, which every target supports.
-  using RankTag = std::conditional_t<kWordLaneCount == 1, hn::RebindToSigned<WordTag>,
-                                     hn::Repartition<std::int32_t, WordTag>>;
-  using RankVector = hn::Vec<RankTag>;
 
   // Carries the key word of `field` in the rows. Returns the field with that column's index.
   KeyField add_key_column(KeyField field, const KeyBatch& batch) {
-    const std::size_t index =
-        std::ranges::find(changed_word_indices_, field.word_index) - changed_word_indices_.begin();
-    if (index == changed_word_indices_.size()) {
-      changed_word_indices_.push_back(field.word_index);
+    const KeyField column_field = assign_column(field, kKeyColumn, changed_word_indices_);
+    if (carried_columns_.size() < changed_word_indices_.size()) {
       carried_columns_.push_back(batch.get_key_column(field.word_index));
     }
-    field.word_index = kKeyColumn + index;
-    return field;
+    return column_field;
   }
 
-  // Returns the index of the first added column.
-  std::size_t add_columns(ColumnView columns, std::size_t count) {
-    for (std::size_t index = 0; index < count; ++index) {
-      carried_columns_.push_back(columns.get_column(index));
-    }
-    return get_column_count() - count;
-  }
-
-  // Calls visit_word(board_word, index_in_field) for the board words of `bitmap`, unrolled.
-  template <typename Visitor>
-  static HWY_INLINE void visit_board_words(std::size_t first_word, std::size_t last_word,
-                                           Visitor visit_word) {
-    HWY_UNROLL(4)
-    for (std::size_t word = 0; word < kWordCount; ++word) {
-      if constexpr (kWordCount == 1) {
-        visit_word(0, 0);
-      } else if (word >= first_word && word <= last_word) {
-        visit_word(word, word - first_word);
-      }
-    }
+  // Carries the first of `columns` in the rows, and returns its index there.
+  std::size_t add_column(ColumnView columns) {
+    carried_columns_.push_back(columns.words);
+    return get_column_count() - 1;
   }
 
   template <typename Shape>
   HWY_NOINLINE static void update_masks(const Shape shape, const BitmapField& bitmap,
                                         const ColumnView rows, std::size_t mask_column,
                                         std::size_t row_count) {
-    const Board cells = Board::broadcast_board(bitmap.cells);
+    const BoardVector cells = BoardVector::broadcast_board(bitmap.cells);
     const ColumnView moves = rows.skip_columns(kMoveColumn);
     const ColumnView masks = rows.skip_columns(mask_column);
-    const std::size_t first_word = bitmap.first_board_word;
-    const std::size_t last_word = bitmap.last_board_word;
-    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const Board changed = shape.find_changed_cells(Board::load_rows(moves, row)) & cells;
-      visit_board_words(first_word, last_word,
-                        [&](std::size_t word, std::size_t index) NEROLI_INLINE_LAMBDA {
-                          KeyWord* words = masks.get_column(index) + row;
-                          store_words(load_words(words) ^ changed.words[word], words);
-                        });
+    visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      const BoardVector changed =
+          shape.find_changed_cells(BoardVector::load_rows(moves, row)) & cells;
+      (BoardVector::load_rows(masks, row) ^ changed).store_rows(masks, row);
     });
   }
 
   // Packs the bits at the cells of the masks, with scalar instructions. Returns the column of the
-  // results, which replace a column of the masks.
+  // results, which replace the masks.
   HWY_NOINLINE static const KeyWord* extract_values(const CarriedBitmap& carried, ColumnView rows,
                                                     std::size_t row_count) {
-    const ColumnView bits = rows.skip_columns(carried.bit_column + carried.bitmap.first_board_word);
-    const ColumnView masks = rows.skip_columns(carried.mask_column);
-    std::size_t index = carried.bitmap.get_word_count() - 1;
-    KeyWord* values = masks.get_column(index);
-    combine_columns(bits.get_column(index), values, values, row_count,
+    KeyWord* values = rows.get_column(carried.mask_column);
+    combine_columns(rows.get_column(carried.bit_column), values, values, row_count,
                     [](KeyWord word, KeyWord mask)
                         NEROLI_INLINE_LAMBDA { return extract_bits(word, mask); });
-    while (kWordCount > 1 && index-- > 0) {
-      const KeyWord* word_masks = masks.get_column(index);
-      const KeyWord* words = bits.get_column(index);
-      HWY_UNROLL(4)
-      for (std::size_t row = 0; row < row_count; ++row) {
-        values[row] = (values[row] << hwy::PopCount(word_masks[row])) |
-                      extract_bits(words[row], word_masks[row]);
-      }
-    }
     return values;
   }
 
@@ -245,16 +199,10 @@ class MoveEncoder {
     const KeyWord* keys = rows.get_column(carried.bitmap.field.word_index);
     const WordVector first_bit = broadcast_word(KeyWord{1} << carried.bitmap.field.shift);
     const ColumnView mask_columns = rows.skip_columns(carried.mask_column);
-    const std::size_t first_word = carried.bitmap.first_board_word;
-    const std::size_t last_word = carried.bitmap.last_board_word;
-    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      Board masks = Board::create_empty();
-      visit_board_words(first_word, last_word,
-                        [&](std::size_t word, std::size_t index) NEROLI_INLINE_LAMBDA {
-                          masks.words[word] = load_words(mask_columns.get_column(index) + row);
-                        });
-      Board higher = Board::load_rows(rows.skip_columns(kMoveColumn), row);
-      const Board lower = higher.remove_lowest_cell();
+    visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      const BoardVector masks = BoardVector::load_rows(mask_columns, row);
+      BoardVector higher = BoardVector::load_rows(rows.skip_columns(kMoveColumn), row);
+      const BoardVector lower = higher.remove_lowest_cell();
       store_words(load_words(keys + row) ^ hn::Shl(first_bit, lower.count_lower_cells(masks)) ^
                       hn::Shl(first_bit, higher.count_lower_cells(masks)),
                   output + row);
@@ -262,19 +210,18 @@ class MoveEncoder {
   }
 
   // Writes the ranks of the cells that are empty after the move, in one pass per field.
-  void update_gaps(const ColumnView rows, std::size_t row_count, KeyWord* output) const {
+  void update_empty_cells(const ColumnView rows, std::size_t row_count, KeyWord* output) const {
     const ColumnView empty_columns = rows.skip_columns(empty_column_);
-    dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
-        board_class_.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
-          toggle_changed_cells(shape, rows.skip_columns(kMoveColumn), empty_columns, row_count);
-        });
-    const Board anchors = Board::broadcast_board(*gap_anchors_);
-    for (std::size_t index = 0; index < gap_fields_.size(); ++index) {
-      const KeyField field = gap_fields_[index];
+    dispatch_offsets<kMaxFixedShapeSize>(board_class_.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+      toggle_changed_cells(shape, rows.skip_columns(kMoveColumn), empty_columns, row_count);
+    });
+    const BoardVector anchors = BoardVector::broadcast_board(*ranked_cells_);
+    for (std::size_t index = 0; index < empty_cell_fields_.size(); ++index) {
+      const KeyField field = empty_cell_fields_[index];
       KeyWord* keys = rows.get_column(field.word_index);
-      KeyWord* new_keys = index + 1 == gap_fields_.size() ? output : keys;
-      visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        Board empty_cells = Board::load_rows(empty_columns, row);
+      KeyWord* new_keys = index + 1 == empty_cell_fields_.size() ? output : keys;
+      visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+        BoardVector empty_cells = BoardVector::load_rows(empty_columns, row);
         const WordVector rank = empty_cells.remove_lowest_cell().count_lower_cells(anchors);
         empty_cells.store_rows(empty_columns, row);
         store_words(hn::AndNot(broadcast_word(field.get_word_mask()), load_words(keys + row)) |
@@ -287,8 +234,9 @@ class MoveEncoder {
   template <typename Shape>
   HWY_NOINLINE static void toggle_changed_cells(const Shape shape, const ColumnView moves,
                                                 const ColumnView cells, std::size_t row_count) {
-    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      (Board::load_rows(cells, row) ^ shape.find_changed_cells(Board::load_rows(moves, row)))
+    visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      (BoardVector::load_rows(cells, row) ^
+       shape.find_changed_cells(BoardVector::load_rows(moves, row)))
           .store_rows(cells, row);
     });
   }
@@ -315,12 +263,12 @@ class MoveEncoder {
   template <typename Visitor>
   HWY_INLINE void visit_move_ranks(const ColumnView rows, std::size_t row_count,
                                    Visitor visit_ranks) const {
-    const Board anchors = Board::broadcast_board(board_class_.anchors);
+    const BoardVector anchors = BoardVector::broadcast_board(board_class_.anchors);
     const ColumnView moves = rows.skip_columns(kMoveColumn);
     const ColumnView sources = rows.skip_columns(source_column_);
-    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const Board move = Board::load_rows(moves, row);
-      const Board source = move & Board::load_rows(sources, row);
+    visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      const BoardVector move = BoardVector::load_rows(moves, row);
+      const BoardVector source = move & BoardVector::load_rows(sources, row);
       visit_ranks(row, source.count_lower_cells(anchors),
                   (move ^ source).count_lower_cells(anchors));
     });
@@ -329,12 +277,12 @@ class MoveEncoder {
   // For a single piece, it does not matter which anchor is the source.
   HWY_NOINLINE void replace_rank(const ColumnView rows, std::size_t row_count,
                                  KeyWord* output) const {
-    const Board anchors = Board::broadcast_board(board_class_.anchors);
+    const BoardVector anchors = BoardVector::broadcast_board(board_class_.anchors);
     const int shift = rank_fields_.front().shift;
     const KeyWord* keys = rows.get_column(rank_fields_.front().word_index);
-    visit_vectors<Board::kUnrollCount>(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      Board higher = Board::load_rows(rows.skip_columns(kMoveColumn), row);
-      const Board lower = higher.remove_lowest_cell();
+    visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
+      BoardVector higher = BoardVector::load_rows(rows.skip_columns(kMoveColumn), row);
+      const BoardVector lower = higher.remove_lowest_cell();
       const WordVector change =
           lower.count_lower_cells(anchors) ^ higher.count_lower_cells(anchors);
       store_words(load_words(keys + row) ^ shift_left(change, shift), output + row);
@@ -403,11 +351,11 @@ class MoveEncoder {
   std::vector<std::size_t> changed_word_indices_;  // The key words in the first carried columns.
   std::vector<const KeyWord*> carried_columns_;
   // A board that contains the source of each move, but not its destination.
-  std::size_t source_column_ = kWordCount;
+  std::size_t source_column_ = 1;
   std::vector<KeyField> rank_fields_;
-  std::vector<KeyField> gap_fields_;
-  const Bitboard* gap_anchors_ = nullptr;  // The cells that have a rank in gap_fields_.
-  std::size_t empty_column_ = 0;           // A board: the empty cells, if there is a gap list.
+  std::vector<KeyField> empty_cell_fields_;
+  const Bitboard* ranked_cells_ = nullptr;  // The cells that have a rank in empty_cell_fields_.
+  std::size_t empty_column_ = 0;  // A board: the empty cells, if there is an empty-cell list.
   std::vector<CarriedBitmap> own_bitmaps_;
   std::vector<CarriedBitmap> later_bitmaps_;
 };

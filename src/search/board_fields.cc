@@ -37,8 +37,6 @@ std::vector<int> plan_bitmap(BoardClass& board_class, int free_cell_count) {
     const auto field_bits = bits.subspan(first, std::min(field_cell_count, bits.size() - first));
     BitmapField& bitmap = board_class.bitmap_fields.emplace_back();
     for (const int bit : field_bits) bitmap.cells.set_bit(bit);
-    bitmap.first_board_word = field_bits.front() / 64;
-    bitmap.last_board_word = field_bits.back() / 64;
     widths.push_back(std::min(max_width, static_cast<int>(field_bits.size())));
   }
   return widths;
@@ -102,21 +100,21 @@ void prefer_rank_lists(BoardLayout& layout, std::vector<std::vector<int>>& width
   }
 }
 
-// Gives the last class a gap list if it can have one, and the key then has fewer words.
-void prefer_gap_list(BoardLayout& layout, std::vector<std::vector<int>>& widths,
-                     int word_bit_limit) {
+// Gives the last class an empty-cell list if it can have one, and the key then has fewer words.
+void prefer_empty_cell_list(BoardLayout& layout, std::vector<std::vector<int>>& widths,
+                            int word_bit_limit) {
   BoardClass& board_class = layout.classes.back();
-  const std::size_t gap_count = layout.count_empty_cells();
+  const std::size_t empty_cell_count = layout.count_empty_cells();
   if (board_class.piece_indices.size() == 1 || board_class.shape.offsets.size() > 1 ||
-      board_class.anchors != layout.floor || gap_count == 0)
+      board_class.anchors != layout.floor || empty_cell_count == 0)
     return;
   std::vector<std::vector<int>> new_widths = widths;
-  new_widths.back().assign(gap_count, get_rank_width(board_class.anchor_bits.size()));
+  new_widths.back().assign(empty_cell_count, get_rank_width(board_class.anchor_bits.size()));
   if (pack_classes(layout, new_widths, word_bit_limit).word_count <
       pack_classes(layout, widths, word_bit_limit).word_count) {
     widths = std::move(new_widths);
     board_class.bitmap_fields.clear();
-    board_class.gap_fields.resize(gap_count);
+    board_class.empty_cell_fields.resize(empty_cell_count);
   }
 }
 
@@ -134,15 +132,15 @@ void fill_anchor_gaps(BoardClass& board_class) {
 
 void assign_key_fields(BoardLayout& layout, int word_bit_limit) {
   std::vector<std::vector<int>> widths = choose_short_codes(layout);
-  prefer_gap_list(layout, widths, word_bit_limit);
+  prefer_empty_cell_list(layout, widths, word_bit_limit);
   if (!layout.is_bit_sliced) prefer_rank_lists(layout, widths, word_bit_limit);
   const KeyPacking packing = pack_classes(layout, widths, word_bit_limit);
   layout.key_word_count = packing.word_count;
   auto field = packing.fields.begin();
   for (BoardClass& board_class : layout.classes) {
     for (BitmapField& bitmap : board_class.bitmap_fields) bitmap.field = *field++;
-    for (KeyField& gap_field : board_class.gap_fields) gap_field = *field++;
-    if (!board_class.bitmap_fields.empty() || !board_class.gap_fields.empty()) continue;
+    for (KeyField& empty_cell_field : board_class.empty_cell_fields) empty_cell_field = *field++;
+    if (!board_class.bitmap_fields.empty() || !board_class.empty_cell_fields.empty()) continue;
     if (!layout.is_bit_sliced) fill_anchor_gaps(board_class);
     while (board_class.rank_fields.size() < board_class.piece_indices.size()) {
       board_class.rank_fields.push_back(*field++);

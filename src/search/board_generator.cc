@@ -29,7 +29,6 @@ HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 namespace {
 
-template <std::size_t kWordCount>
 class BoardGenerator final : public MoveGenerator {
  public:
   explicit BoardGenerator(const BoardLayout& layout)
@@ -66,13 +65,11 @@ class BoardGenerator final : public MoveGenerator {
   }
 
  private:
-  using Encoder = MoveEncoder<kWordCount>;
-
-  static constexpr std::size_t kMaxBatchSize = 1024 / kWordCount;
+  static constexpr std::size_t kMaxBatchSize = 1024;
 
   // The state for one kind of moves of one class.
   struct Pass {
-    Encoder encoder;
+    MoveEncoder encoder;
     bool was_sparse = false;  // Whether few positions of the last batch had such a move.
 
     [[nodiscard]] std::size_t get_column_count() const { return encoder.get_column_count(); }
@@ -82,33 +79,28 @@ class BoardGenerator final : public MoveGenerator {
     std::vector<Pass> passes;
     passes.reserve(layout_.classes.size());
     for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
-      passes.push_back({Encoder(layout_, index, is_for_steps, batch_, decoder_)});
+      passes.push_back({MoveEncoder(layout_, index, is_for_steps, batch_, decoder_)});
     }
     return passes;
   }
 
-  // Calls `function` with the number of columns of a class's rows. One-word boards have their own
-  // loops for the common numbers.
+  // Calls `function` with the number of columns of a class's rows. The common numbers have their
+  // own loops.
   template <typename Function>
   static HWY_INLINE std::size_t dispatch_columns(const Pass& pass, const Function& function) {
-    return dispatch_count < 4, kWordCount == 1 ? 9 : 0 > (pass.get_column_count(), function);
+    return dispatch_count<4, 9>(pass.get_column_count(), function);
   }
 
   // Writes one row per position in which the first kSetCount of the two `boards` are not all empty,
   // and returns the row count. A row starts with both boards.
   template <std::size_t kSetCount>
   std::size_t collect_positions(Pass& pass, const std::array<ColumnView, 2>& boards) {
-    source_columns_.clear();
-    for (const ColumnView board : boards) {
-      for (std::size_t word = 0; word < kWordCount; ++word) {
-        source_columns_.push_back(board.get_column(word));
-      }
-    }
+    source_columns_ = {boards[0].words, boards[1].words};
     std::ranges::copy(pass.encoder.get_carried_columns(), std::back_inserter(source_columns_));
     const std::size_t key_count = batch_.get_key_count();
     const std::size_t row_count = dispatch_columns(pass, [&](auto count) NEROLI_INLINE_LAMBDA {
-      return compact_rows<kSetCount * kWordCount, kMaxBatchSize>(
-          source_columns_.data(), count, key_count, pass.was_sparse, rows_.get_view());
+      return compact_rows<kSetCount, kMaxBatchSize>(source_columns_.data(), count, key_count,
+                                                    pass.was_sparse, rows_.get_view());
     });
     pass.was_sparse = 3 * row_count < key_count;
     return row_count;
@@ -132,10 +124,9 @@ class BoardGenerator final : public MoveGenerator {
     const BoardClass& board_class = layout_.classes[class_index];
     Pass& pass = step_passes_[class_index];
     const ColumnView edges = step_finder_.get_edges();
-    std::size_t row_count = collect_positions<2>(pass, {edges, edges.skip_columns(kWordCount)});
+    std::size_t row_count = collect_positions<2>(pass, {edges, edges.skip_columns(1)});
     if (row_count == 0) return;
-    row_count =
-        expand_sets(StepIterator<kWordCount>{board_class.vertical.distance}, pass, row_count);
+    row_count = expand_sets(StepIterator{board_class.vertical.distance}, pass, row_count);
     const ColumnView rows = rows_.get_view();
     pass.encoder.append_successors(rows, row_count, batch_);
     if (!can_find_back_moves(class_index)) return;
@@ -152,14 +143,12 @@ class BoardGenerator final : public MoveGenerator {
         collect_positions<1>(pass, {step_finder_.get_sources(), decoder_.get_empty_cells()});
     if (row_count == 0) return;
     if (board_class.piece_indices.size() > 1) {
-      row_count = expand_sets(BitIterator<kWordCount>{}, pass, row_count);
+      row_count = expand_sets(BitIterator{}, pass, row_count);
     }
-    dispatch_offsets<kWordCount, kMaxFixedShapeSize>(
-        board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
-          start_floods<kWordCount>(layout_, board_class, shape, skips_single_steps,
-                                   rows_.get_view(), row_count);
-        });
-    row_count = expand_sets(FloodIterator<kWordCount>(board_class), pass, row_count);
+    dispatch_offsets<kMaxFixedShapeSize>(board_class.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
+      start_floods(layout_, board_class, shape, skips_single_steps, rows_.get_view(), row_count);
+    });
+    row_count = expand_sets(FloodIterator(board_class), pass, row_count);
     pass.encoder.append_successors(rows_.get_view(), row_count, batch_);
     if (can_find_back_moves(class_index)) {
       batch_.remove_known_successors(row_count, *previous_depth_);
@@ -168,11 +157,11 @@ class BoardGenerator final : public MoveGenerator {
 
   const BoardLayout& layout_;
   KeyBatch batch_;
-  BoardDecoder<kWordCount> decoder_;
-  GoalFinder<kWordCount> goal_finder_;
+  BoardDecoder decoder_;
+  GoalFinder goal_finder_;
   const DuplicateFilter* previous_depth_ = nullptr;
-  BackMoves<kWordCount> back_moves_;
-  StepFinder<kWordCount> step_finder_;
+  BackMoves back_moves_;
+  StepFinder step_finder_;
   std::vector<Pass> step_passes_;   // By class.
   std::vector<Pass> flood_passes_;  // By class.
   std::vector<const KeyWord*> source_columns_;
@@ -182,7 +171,7 @@ class BoardGenerator final : public MoveGenerator {
 }  // namespace
 
 std::unique_ptr<MoveGenerator> create_board_generator(const BoardLayout& layout) {
-  return std::make_unique<BoardGenerator<1>>(layout);
+  return std::make_unique<BoardGenerator>(layout);
 }
 
 }  // namespace neroli::HWY_NAMESPACE

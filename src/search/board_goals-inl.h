@@ -21,10 +21,9 @@ HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
 // Finds the goal positions of a decoded batch.
-template <std::size_t kWordCount>
 class GoalFinder {
  public:
-  GoalFinder(const BoardLayout& layout, const BoardDecoder<kWordCount>& decoder)
+  GoalFinder(const BoardLayout& layout, const BoardDecoder& decoder)
       : layout_(layout), decoder_(decoder) {}
 
   void find_goals(KeyBatch& batch) {
@@ -41,10 +40,8 @@ class GoalFinder {
   }
 
  private:
-  using Board = BoardVector<kWordCount>;
-
   static constexpr std::size_t kBlockRowCount = 4 * kWordLaneCount;
-  static_assert(kBlockRowCount <= BoardDecoder<kWordCount>::kRowMultiple);
+  static_assert(kBlockRowCount <= BoardDecoder::kRowMultiple);
 
   // Returns false if the fields that are equal in the whole batch contradict `goal`.
   static bool test_constant_fields(const BoardGoal& goal, const KeyBatch& batch) {
@@ -83,23 +80,23 @@ class GoalFinder {
     }
     for (const BoardGoal::Placement& placement : goal.placements) {
       rows &= collect_row_bits(first_row, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        Board anchors = Board::create_empty();
+        BoardVector anchors = BoardVector::create_empty();
         for (const std::size_t class_index : placement.class_indices) {
-          anchors = anchors | Board::load_rows(decoder_.get_anchors(class_index), row);
+          anchors = anchors | BoardVector::load_rows(decoder_.get_anchors(class_index), row);
         }
-        return is_nonzero(merge_words((anchors & Board::broadcast_board(placement.anchors)).words));
+        return is_nonzero((anchors & BoardVector::broadcast_board(placement.anchors)).bits);
       });
     }
     return rows & collect_row_bits(first_row, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-             const Board covered_cells =
-                 Board::broadcast_board(goal.empty_cells)
-                     .remove_cells(Board::load_rows(decoder_.get_empty_cells(), row));
-             return hn::Eq(merge_words(covered_cells.words), hn::Zero(kWordTag));
+             const BoardVector covered_cells =
+                 BoardVector::broadcast_board(goal.empty_cells)
+                     .remove_cells(BoardVector::load_rows(decoder_.get_empty_cells(), row));
+             return hn::Eq(covered_cells.bits, hn::Zero(kWordTag));
            });
   }
 
   const BoardLayout& layout_;
-  const BoardDecoder<kWordCount>& decoder_;
+  const BoardDecoder& decoder_;
   std::vector<const BoardGoal*> possible_goals_;
 };
 

@@ -71,8 +71,7 @@ OffsetSet factor_offsets(const std::vector<int>& offsets) {
   }
   std::uint64_t offset = 0;
   for (const std::uint64_t base : bases) {
-    for (; base - offset >= 64; offset += 63) set.base_steps.push_back({63, false});
-    if (base > 0) set.base_steps.push_back({base - offset, true});
+    if (base > 0) set.base_steps.push_back(base - offset);
     offset = base;
   }
   return set;
@@ -111,7 +110,8 @@ class BoardPlanner {
     for (std::size_t index = 0; index < regions.size(); ++index) {
       const PieceClass& piece_class = puzzle_.classes[index];
       identical_pieces_.push_back({layout_.piece_count, piece_class.pieces.size()});
-      if (!layout_.is_bit_sliced && !has_class_per_region) regions[index] = {join_regions(regions[index])};
+      if (!layout_.is_bit_sliced && !has_class_per_region)
+        regions[index] = {join_regions(regions[index])};
       for (const Region& region : regions[index]) add_class(piece_class, region);
     }
     order_classes();
@@ -209,6 +209,10 @@ class BoardPlanner {
     }
   }
 
+  [[nodiscard]] OffsetSet create_offset_set(const std::vector<int>& offsets) const {
+    return layout_.is_bit_sliced ? OffsetSet{offsets, {}, {}} : factor_offsets(offsets);
+  }
+
   void add_class(const PieceClass& piece_class, const Region& region) {
     const std::vector<CellOffset>& anchors = region.anchors;
     BoardClass& board_class = layout_.classes.emplace_back();
@@ -219,7 +223,7 @@ class BoardPlanner {
     layout_.piece_count += region.piece_count;
     std::vector<int> offsets;
     for (const CellOffset offset : piece_class.shape) offsets.push_back(get_bit_distance(offset));
-    board_class.shape = factor_offsets(offsets);
+    board_class.shape = create_offset_set(offsets);
     board_class.has_gaps = has_gaps(piece_class.shape);
     for (const CellOffset anchor : anchors) {
       const int bit = get_bit(anchor);
@@ -246,8 +250,9 @@ class BoardPlanner {
   // Also adds the axis to the mobility of `board_class`.
   StepAxis plan_axis(const PieceClass& piece_class, const std::vector<CellOffset>& anchors,
                      CellOffset step, BoardClass& board_class) const {
-    StepAxis axis{
-        .edges = {}, .forward_cells = factor_offsets({0}), .backward_cells = factor_offsets({0})};
+    StepAxis axis{.edges = {},
+                  .forward_cells = create_offset_set({0}),
+                  .backward_cells = create_offset_set({0})};
     if (!can_move(piece_class, step)) return axis;
     const int distance = get_bit_distance(step);
     const std::vector<int> forward_offsets = find_leading_offsets(piece_class, step, distance);
@@ -259,9 +264,9 @@ class BoardPlanner {
     }
     if (axis.edges == Bitboard{}) return axis;
     axis.distance = distance;
-    axis.forward_cells = factor_offsets(forward_offsets);
+    axis.forward_cells = create_offset_set(forward_offsets);
     axis.backward_cells =
-        factor_offsets(find_leading_offsets(piece_class, {-step.row, -step.column}, 0));
+        create_offset_set(find_leading_offsets(piece_class, {-step.row, -step.column}, 0));
     return axis;
   }
 
@@ -276,8 +281,9 @@ class BoardPlanner {
   // Joins adjacent one-piece classes that move alike, so that one pass generates all their moves.
   void merge_distinct_pieces() {
     const auto can_merge = [](const BoardClass& group, const BoardClass& next) {
-      return group.identical_pieces.count == 1 && next.identical_pieces.count == 1 && group.shape.offsets == next.shape.offsets &&
-             group.anchors == next.anchors && group.horizontal.edges == next.horizontal.edges &&
+      return group.identical_pieces.count == 1 && next.identical_pieces.count == 1 &&
+             group.shape.offsets == next.shape.offsets && group.anchors == next.anchors &&
+             group.horizontal.edges == next.horizontal.edges &&
              group.vertical.edges == next.vertical.edges &&
              group.rank_fields.back().word_index == next.rank_fields.back().word_index;
     };
@@ -361,9 +367,11 @@ std::size_t BoardLayout::count_empty_cells() const {
 }
 
 BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit) {
-  BoardLayout layout = BoardPlanner(puzzle, word_bit_limit).plan_layout(/*has_class_per_region=*/false);
+  BoardLayout layout =
+      BoardPlanner(puzzle, word_bit_limit).plan_layout(/*has_class_per_region=*/false);
   if (layout.is_bit_sliced || layout.key_word_count == 1) return layout;
-  BoardLayout split = BoardPlanner(puzzle, word_bit_limit).plan_layout(/*has_class_per_region=*/true);
+  BoardLayout split =
+      BoardPlanner(puzzle, word_bit_limit).plan_layout(/*has_class_per_region=*/true);
   return split.key_word_count < layout.key_word_count ? split : layout;
 }
 

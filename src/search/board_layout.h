@@ -36,17 +36,12 @@ struct Bitboard {
 
 // A set of bit offsets, factored so that few shifts apply it: each element is a base plus any
 // subset of `doublings`. A 4x4 square has one base and four doublings. Every distance is under 64,
-// and is a whole word so that one load broadcasts it.
+// and is a whole word so that one load broadcasts it. A bit-sliced layout has only `offsets`.
 struct OffsetSet {
-  struct BaseStep {
-    std::uint64_t distance = 0;
-    bool is_base = true;  // False for the first parts of a longer distance.
-  };
-
   std::vector<int> offsets;  // All elements, ascending.
   std::vector<std::uint64_t> doublings;
   // The steps from offset 0 through the other bases, ascending.
-  std::vector<BaseStep> base_steps;
+  std::vector<std::uint64_t> base_steps;
 };
 
 // The steps of a class along one axis. An edge joins two anchors that are one step apart on a board
@@ -64,12 +59,6 @@ struct StepAxis {
 struct BitmapField {
   KeyField field;
   Bitboard cells;
-  std::size_t first_board_word = 0;  // The words in which `cells` is not 0.
-  std::size_t last_board_word = 0;
-
-  [[nodiscard]] std::size_t get_word_count() const {
-    return last_board_word - first_board_word + 1;
-  }
 };
 
 // Consecutive elements of a Position.
@@ -79,7 +68,8 @@ struct PieceRange {
 };
 
 // The geometry and the key fields of pieces that move alike: identical pieces, or several distinct
-// pieces of one shape. Identical pieces that cannot reach each other's anchors may be in different classes.
+// pieces of one shape. Identical pieces that cannot reach each other's anchors may be in different
+// classes.
 struct BoardClass {
   std::vector<std::size_t> piece_indices;  // In a Position.
   PieceRange identical_pieces;             // Of the first piece, in this class or another.
@@ -103,7 +93,7 @@ struct BoardClass {
   std::vector<BitmapField> bitmap_fields;
   // For single cells that are the last class and can reach the whole floor: the ranks of the empty
   // cells, ascending.
-  std::vector<KeyField> gap_fields;
+  std::vector<KeyField> empty_cell_fields;
   // If set, the rank_fields are interleaved, and have labels instead of ranks.
   std::optional<BitPlanes> bit_planes;
 
@@ -156,8 +146,8 @@ struct BoardLayout {
     return metric == Metric::kStep || (metric == Metric::kSlide && !board_class.has_gaps);
   }
 
-  [[nodiscard]] std::span<const KeyField> get_gap_fields() const {
-    return classes.back().gap_fields;
+  [[nodiscard]] std::span<const KeyField> get_empty_cell_fields() const {
+    return classes.back().empty_cell_fields;
   }
   [[nodiscard]] std::size_t count_empty_cells() const;
 

@@ -6,6 +6,15 @@
 
 namespace neroli {
 
+KeyField assign_column(KeyField field, std::size_t first_column,
+                       std::vector<std::size_t>& word_indices) {
+  const std::size_t index =
+      std::ranges::find(word_indices, field.word_index) - word_indices.begin();
+  if (index == word_indices.size()) word_indices.push_back(field.word_index);
+  field.word_index = first_column + index;
+  return field;
+}
+
 KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit) {
   // First pass: word_index counts from the top word, and shift from the top of the used bits.
   KeyPacking packing;

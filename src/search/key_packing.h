@@ -24,8 +24,12 @@ struct KeyField {
   void write_value(KeyWord value, std::span<KeyWord> key) const {
     key[word_index] |= value << shift;
   }
-  void toggle_bits(KeyWord bits, std::span<KeyWord> key) const { key[word_index] ^= bits << shift; }
 };
+
+// For a table that has the key words `word_indices` in the columns from `first_column` on: adds
+// the field's word unless it is there, and returns the field with that column as its word_index.
+KeyField assign_column(KeyField field, std::size_t first_column,
+                       std::vector<std::size_t>& word_indices);
 
 struct KeyPacking {
   std::size_t word_count = 1;  // A power of two.

@@ -127,7 +127,7 @@ class LaneGenerator final : public MoveGenerator {
       if (field.value_mask == 0) continue;
       find_moves(index);
       const std::size_t row_count =
-          expand_rows(BitIterator<1>{}, rows_, Constant<kRowColumnCount>{}, collect_moves(field));
+          expand_rows(BitIterator{}, rows_, Constant<kRowColumnCount>{}, collect_moves(field));
       if (row_count == 0) continue;
       append_successors(field, row_count);
       // The moves of the leading constant groups end far from the batch and the filter's keys.
@@ -305,7 +305,7 @@ class LaneGenerator final : public MoveGenerator {
     const WordVector word_mask = broadcast_word(field.get_word_mask());
     for (std::size_t row = 0; row < row_count; row += kWordLaneCount) {
       const WordVector set = load_words(rows.get_column(kSetColumn) + row);
-      const WordVector state = count_bits<1>({hn::AndNot(set, set - broadcast_word(1))});
+      const WordVector state = count_bits(hn::AndNot(set, set - broadcast_word(1)));
       const WordVector key = hn::AndNot(word_mask, load_words(rows.get_column(kKeyColumn) + row));
       store_words(key | shift_left(state, field.shift), output + row);
     }

@@ -49,20 +49,13 @@ HWY_INLINE WordVector shift_right(WordVector vector, std::uint64_t bit_count) {
 // Only this target counts the bits of a lane in one instruction.
 inline constexpr bool kHasVectorPopcount = HWY_TARGET == HWY_AVX3_DL;
 
-// Returns, for each lane, the number of set bits in all of `words`.
-template <std::size_t kCount>
-HWY_INLINE WordVector count_bits(const std::array<WordVector, kCount>& words) {
+// Returns the number of set bits in each lane.
+HWY_INLINE WordVector count_bits(WordVector words) {
 #if HWY_TARGET == HWY_AVX3_DL || HWY_TARGET == HWY_SCALAR
-  WordVector counts = hn::PopulationCount(words[0]);
-  for (std::size_t index = 1; index < kCount; ++index) counts += hn::PopulationCount(words[index]);
-  return counts;
+  return hn::PopulationCount(words);
 #else
   const hn::Repartition<std::uint8_t, WordTag> byte_tag;
-  auto counts = hn::PopulationCount(hn::BitCast(byte_tag, words[0]));
-  for (std::size_t index = 1; index < kCount; ++index) {
-    counts += hn::PopulationCount(hn::BitCast(byte_tag, words[index]));
-  }
-  return hn::SumsOf8(counts);
+  return hn::SumsOf8(hn::PopulationCount(hn::BitCast(byte_tag, words)));
 #endif
 }
 
@@ -225,14 +218,12 @@ HWY_INLINE WordVector merge_words(const std::array<WordVector, kCount>& words) {
 
 // An iterator for expand_rows over a bit set. A row's element is the lowest bit of its set, which
 // stays in the row.
-template <std::size_t kSetWordCount>
 struct BitIterator {
-  static constexpr std::size_t kStateColumnCount = kSetWordCount;
+  static constexpr std::size_t kStateColumnCount = 1;
 
-  HWY_INLINE WordVector advance_state(std::array<WordVector, kSetWordCount>& set,
-                                      ColumnView /*rows*/, std::size_t /*row*/) const {
-    remove_lowest_bit(set);
-    return merge_words(set);
+  static HWY_INLINE WordVector advance_state(std::array<WordVector, 1>& set, ColumnView /*rows*/,
+                                             std::size_t /*row*/) {
+    return set[0] &= set[0] - broadcast_word(1);
   }
 };
 

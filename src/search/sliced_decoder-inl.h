@@ -52,7 +52,8 @@ class SlicedDecoder {
         decode_rank_field(batch, board_class, field, output);
       }
       decode_bitmap_fields(batch, board_class, output);
-      if (!board_class.gap_fields.empty()) decode_gap_fields(batch, board_class, output);
+      if (!board_class.empty_cell_fields.empty())
+        decode_empty_cell_fields(batch, board_class, output);
       for (const Placement& placement : get_placements(index)) {
         toggle_piece(board_class, placement.anchor, load_mask(placement.keys));
       }
@@ -166,25 +167,25 @@ class SlicedDecoder {
   }
 
   // The class covers each cell that is still empty and is not in the list.
-  void decode_gap_fields(const KeyBatch& batch, const BoardClass& board_class,
-                         ClassPlacements& output) {
-    gaps_.count = 0;
-    gaps_.field_starts.clear();
-    for (const KeyField& field : board_class.gap_fields) {
-      decode_rank_field(batch, board_class, field, gaps_);
+  void decode_empty_cell_fields(const KeyBatch& batch, const BoardClass& board_class,
+                                ClassPlacements& output) {
+    listed_cells_.count = 0;
+    listed_cells_.field_starts.clear();
+    for (const KeyField& field : board_class.empty_cell_fields) {
+      decode_rank_field(batch, board_class, field, listed_cells_);
     }
-    const auto toggle_gaps = [&]() NEROLI_INLINE_LAMBDA {
-      for (const Placement& gap : std::span(gaps_.storage).first(gaps_.count)) {
-        toggle_piece(board_class, gap.anchor, load_mask(gap.keys));
+    const auto toggle_listed_cells = [&]() NEROLI_INLINE_LAMBDA {
+      for (const Placement& cell : std::span(listed_cells_.storage).first(listed_cells_.count)) {
+        toggle_piece(board_class, cell.anchor, load_mask(cell.keys));
       }
     };
-    toggle_gaps();
+    toggle_listed_cells();
     Placement* end = output.reserve_placements(board_class.anchor_bits.size());
     for (const int anchor : board_class.anchor_bits) {
       end = append_placement(end, anchor, load_mask(empty_cells_[anchor]));
     }
     output.count = end - output.storage.data();
-    toggle_gaps();
+    toggle_listed_cells();
   }
 
   StoredMask all_keys_{};
@@ -194,7 +195,7 @@ class SlicedDecoder {
   const BoardLayout& layout_;
   std::vector<StoredMask> empty_cells_;
   std::vector<ClassPlacements> class_placements_;
-  ClassPlacements gaps_;
+  ClassPlacements listed_cells_;
 };
 
 }  // namespace neroli::HWY_NAMESPACE

@@ -26,7 +26,7 @@ namespace neroli::HWY_NAMESPACE {
 struct MovingPiece {
   std::size_t class_index = 0;
   std::size_t field_index = 0;  // For a class with rank fields.
-  // Only one if the class has no rank fields, or if the layout has a gap list.
+  // Only one if the class has no rank fields, or if the layout has an empty-cell list.
   std::span<const Placement> sources;
 };
 
@@ -52,7 +52,7 @@ class SlicedEncoder {
     } else if (!tables.bitmap_bits.empty()) {
       toggle_bitmap_bits(tables, piece.sources.front().anchor);
     }
-    if (!tables.gap_fields.empty()) update_gaps(piece, moves);
+    if (!tables.empty_cell_fields.empty()) update_empty_cells(piece, moves);
     write_successors(tables, batch);
     return row_count_;
   }
@@ -110,7 +110,7 @@ class SlicedEncoder {
     std::vector<std::size_t> word_indices;  // The key words in the columns from kKeyColumn on.
     std::vector<KeyField> rank_fields;
     std::vector<KeyField> bitmap_bits;  // By rank.
-    std::vector<KeyField> gap_fields;
+    std::vector<KeyField> empty_cell_fields;
     std::vector<std::uint16_t> ranks;  // By anchor.
     Bitboard shape;
   };
@@ -122,18 +122,14 @@ class SlicedEncoder {
 
   [[nodiscard]] ClassTables create_tables(const BoardClass& board_class) const {
     ClassTables tables;
-    const auto add_column = [&](KeyField field) {
-      std::vector<std::size_t>& indices = tables.word_indices;
-      const std::size_t index = std::ranges::find(indices, field.word_index) - indices.begin();
-      if (index == indices.size()) indices.push_back(field.word_index);
-      field.word_index = kKeyColumn + index;
-      return field;
+    const auto add_column = [&](const KeyField& field) {
+      return assign_column(field, kKeyColumn, tables.word_indices);
     };
     if (layout_.key_word_count == 2) tables.word_indices = {0, 1};
     for (const KeyField& field : board_class.rank_fields)
       tables.rank_fields.push_back(add_column(field));
-    for (const KeyField& field : layout_.get_gap_fields())
-      tables.gap_fields.push_back(add_column(field));
+    for (const KeyField& field : layout_.get_empty_cell_fields())
+      tables.empty_cell_fields.push_back(add_column(field));
     for (const BitmapField& bitmap : board_class.bitmap_fields) {
       const KeyField field = add_column(bitmap.field);
       for (int bit = 0; bit < std::countr_one(field.value_mask); ++bit) {
@@ -165,7 +161,7 @@ class SlicedEncoder {
         tags += broadcast_word(kWordLaneCount);
       }
     }
-    row_count_ = expand_rows(BitIterator<1>{}, rows_, Constant<2>{}, row_count);
+    row_count_ = expand_rows(BitIterator{}, rows_, Constant<2>{}, row_count);
   }
 
   void copy_parents(const ClassTables& tables, const KeyBatch& batch) const {
@@ -230,8 +226,9 @@ class SlicedEncoder {
     WordVector any_change = hn::Zero(kWordTag);
     visit_vectors<1>(row_count_, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
       const WordVector first_rank = load_field(rows, row, first);
-      const WordVector change =
-          first_rank ^ find_least_rank(first_rank, load_field(rows, row, second));
+      const RankVector least = hn::Min(hn::BitCast(RankTag(), first_rank),
+                                       hn::BitCast(RankTag(), load_field(rows, row, second)));
+      const WordVector change = first_rank ^ hn::BitCast(kWordTag, least);
       toggle_field(rows, row, first, change);
       toggle_field(rows, row, second, change);
       any_change |= change;
@@ -258,13 +255,13 @@ class SlicedEncoder {
   }
 
   // Replaces the cells that each move enters by those that it vacates, and sorts the list.
-  void update_gaps(const MovingPiece& piece, std::span<const SlicedMove> moves) {
-    const std::span<const KeyField> fields = tables_[piece.class_index].gap_fields;
+  void update_empty_cells(const MovingPiece& piece, std::span<const SlicedMove> moves) {
+    const std::span<const KeyField> fields = tables_[piece.class_index].empty_cell_fields;
     const ColumnView rows = rows_.get_view();
     KeyWord* changes = rows.get_column(kBitColumn);
-    const std::size_t change_count = list_gap_changes(piece, moves);
+    const std::size_t change_count = list_cell_changes(piece, moves);
     for (std::size_t index = 0; index < change_count; ++index) {
-      const KeyWord* move_changes = &gap_changes_[index * moves.size()];
+      const KeyWord* move_changes = &cell_changes_[index * moves.size()];
       for (std::size_t row = 0, row_count = row_count_; row < row_count; ++row) {
         changes[row] = move_changes[get_move_index(rows.get_column(kTagColumn)[row])];
       }
@@ -282,16 +279,16 @@ class SlicedEncoder {
       restore_order(fields.first(index + 1), index);
   }
 
-  // Sets gap_changes_, and returns the greatest number of cells that a move enters.
-  std::size_t list_gap_changes(const MovingPiece& piece, std::span<const SlicedMove> moves) {
+  // Sets cell_changes_, and returns the greatest number of cells that a move enters.
+  std::size_t list_cell_changes(const MovingPiece& piece, std::span<const SlicedMove> moves) {
     const std::vector<int>& offsets = layout_.classes[piece.class_index].shape.offsets;
     const Bitboard& shape = tables_[piece.class_index].shape;
     const auto is_covered = [&](int anchor, int cell) {
       return cell >= anchor && shape.has_bit(cell - anchor);
     };
     const std::vector<std::uint16_t>& ranks = tables_.back().ranks;
-    gap_changes_.assign(moves.size() * std::min(offsets.size(), layout_.get_gap_fields().size()),
-                        0);
+    cell_changes_.assign(
+        moves.size() * std::min(offsets.size(), layout_.get_empty_cell_fields().size()), 0);
     std::size_t max_count = 0;
     for (std::size_t index = 0; index < moves.size(); ++index) {
       const int source = piece.sources.front().anchor;
@@ -302,7 +299,7 @@ class SlicedEncoder {
         if (is_covered(source, destination + offset)) continue;
         while (is_covered(destination, source + *vacated_offset)) ++vacated_offset;
         const KeyWord entered_rank = ranks[destination + offset];
-        gap_changes_[(count++ * moves.size()) + index] =
+        cell_changes_[(count++ * moves.size()) + index] =
             (entered_rank << 32) | (entered_rank ^ ranks[source + *vacated_offset++]);
       }
       max_count = std::max(max_count, count);
@@ -316,7 +313,7 @@ class SlicedEncoder {
   std::size_t row_count_ = 0;
   // By entered cell of a move, then by move: its rank in the high half, and the XOR of that and a
   // vacated cell's rank in the low half. 0 if the move enters fewer cells.
-  std::vector<KeyWord> gap_changes_;
+  std::vector<KeyWord> cell_changes_;
 };
 
 }  // namespace neroli::HWY_NAMESPACE

@@ -90,7 +90,7 @@ class SlicedGenerator final : public MoveGenerator {
     if (board_class.rank_fields.empty()) move_each_source(0, decoder_.get_placements(class_index));
     for (std::size_t field_index = board_class.rank_fields.size(); field_index-- > 0;) {
       const std::span<const Placement> sources = decoder_.get_placements(class_index, field_index);
-      if (layout_.get_gap_fields().empty()) {
+      if (layout_.get_empty_cell_fields().empty()) {
         move_piece({class_index, field_index, sources});
       } else {
         move_each_source(field_index, sources);
@@ -129,7 +129,7 @@ class SlicedGenerator final : public MoveGenerator {
 
 }  // namespace
 
-std::unique_ptr<MoveGenerator> create_target_generator(const BoardLayout& layout) {
+std::unique_ptr<MoveGenerator> create_sliced_generator_for_target(const BoardLayout& layout) {
   return std::make_unique<SlicedGenerator>(layout);
 }
 
@@ -139,10 +139,10 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace neroli {
 
-HWY_EXPORT(create_target_generator);
+HWY_EXPORT(create_sliced_generator_for_target);
 
 std::unique_ptr<MoveGenerator> create_sliced_generator(const BoardLayout& layout) {
-  return HWY_DYNAMIC_DISPATCH(create_target_generator)(layout);
+  return HWY_DYNAMIC_DISPATCH(create_sliced_generator_for_target)(layout);
 }
 
 }  // namespace neroli
