@@ -31,11 +31,12 @@ constexpr std::size_t count_groups(std::size_t value_count) {
   return (value_count + kGroupSize - 1) / kGroupSize;
 }
 
-// Writes a bitmap of the values that this plane does not exhaust, then the kByteCount low bytes
+// Writes a bitmap of the values that this plane does not exhaust, then, if kHasBytes, the low byte
 // of each value. Leaves their remainders in `values` and their number in `count`.
-template <std::size_t kByteCount>
+template <bool kHasBytes>
 HWY_INLINE std::uint8_t* encode_plane(KeyWord* values, std::size_t& count, std::uint8_t* output) {
   const WordTag tag;
+  const hn::Rebind<std::uint8_t, WordTag> byte_tag;
   const std::size_t group_count = count_groups(count);
   std::fill_n(values + count, kGroupSize, 0);
   std::uint8_t* bytes = output + group_count;
@@ -44,13 +45,9 @@ HWY_INLINE std::uint8_t* encode_plane(KeyWord* values, std::size_t& count, std::
     unsigned bits = 0;
     for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
       auto words = hn::LoadU(tag, values + (group * kGroupSize) + lane);
-      if constexpr (kByteCount > 0) {
-        using Digit = hwy::UnsignedFromSize<kByteCount>;
-        const hn::Rebind<Digit, WordTag> digit_tag;
-        const auto digits = hn::TruncateTo(digit_tag, words);
-        std::memcpy(bytes + (((group * kGroupSize) + lane) * kByteCount), &digits,
-                    kWordLaneCount * kByteCount);
-        words = hn::ShiftRight<8 * kByteCount>(words);
+      if constexpr (kHasBytes) {
+        hn::StoreU(hn::TruncateTo(byte_tag, words), byte_tag, bytes + (group * kGroupSize) + lane);
+        words = hn::ShiftRight<8>(words);
       }
       const auto has_remainder = hn::Ne(words, hn::Zero(tag));
       bits |= get_mask_bits(has_remainder) << lane;
@@ -58,7 +55,7 @@ HWY_INLINE std::uint8_t* encode_plane(KeyWord* values, std::size_t& count, std::
     }
     output[group] = static_cast<std::uint8_t>(bits);
   }
-  output = bytes + (kByteCount * count);
+  output = bytes + (kHasBytes ? count : 0);
   count = remaining_count;
   return output;
 }
@@ -85,10 +82,9 @@ std::size_t encode_payload(std::span<const KeyWord> keys, std::size_t key_word_c
         }
       }
     });
-    output = encode_plane<0>(values.data(), count, output);
-    while (count > 0) output = encode_plane<2>(values.data(), count, output);
+    output = encode_plane<false>(values.data(), count, output);
   }
-  while (count > 0) output = encode_plane<1>(values.data(), count, output);
+  while (count > 0) output = encode_plane<true>(values.data(), count, output);
   return output - payload;
 }
 
@@ -97,21 +93,8 @@ struct Plane {
   std::size_t count;
 };
 
-// Reads two bytes per lane.
-HWY_INLINE hn::Vec<WordTag> load_byte_pairs(const std::uint8_t* bytes) {
-  hn::Vec<hn::Rebind<std::uint16_t, WordTag>> lanes{};
-  std::memcpy(&lanes.raw, bytes, 2 * kWordLaneCount);
-#if HWY_TARGET <= HWY_AVX3
-  return {_mm512_cvtepu16_epi64(lanes.raw)};
-#elif HWY_TARGET == HWY_AVX2
-  return {_mm256_cvtepu16_epi64(_mm_loadl_epi64(reinterpret_cast<const __m128i*>(bytes)))};
-#else
-  return hn::PromoteTo(WordTag(), hn::PromoteTo(hn::Rebind<std::uint32_t, WordTag>(), lanes));
-#endif
-}
-
 // Calls `consume` with the index and the values of each vector of `plane`.
-template <std::size_t kByteCount>
+template <bool kHasBytes>
 HWY_INLINE void decode_plane(Plane plane, const KeyWord* remainders, const auto& consume) {
   const std::size_t group_count = count_groups(plane.count);
   const std::uint8_t* bytes = plane.bitmap + group_count;
@@ -123,10 +106,7 @@ HWY_INLINE void decode_plane(Plane plane, const KeyWord* remainders, const auto&
       const std::size_t index = (first_group * kGroupSize) + lane;
       auto words = load_expanded(remainders, static_cast<std::uint8_t>(bits));
       remainders += std::popcount(bits);
-      if constexpr (kByteCount == 1)
-        words = hn::Or(hn::ShiftLeft<8>(words), load_bytes(bytes + index));
-      if constexpr (kByteCount == 2)
-        words = hn::Or(hn::ShiftLeft<16>(words), load_byte_pairs(bytes + (2 * index)));
+      if constexpr (kHasBytes) words = hn::Or(hn::ShiftLeft<8>(words), load_bytes(bytes + index));
       consume(index, words);
     }
   }
@@ -179,19 +159,19 @@ HWY_INLINE hn::Vec<WordTag> accumulate_pairs(hn::Vec<WordTag> words) {
   }
 }
 
-// Returns false if the planes do not fill `payload` exactly. Precondition: 32 readable bytes follow
+// Returns false if the planes do not fill `payload` exactly. Precondition: 16 readable bytes follow
 // `payload`, 16 writable words follow `keys`, and keys.size() <= kMaxChunkWordCount.
 bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
                     std::size_t key_word_count, std::span<KeyWord> keys) {
   const WordTag tag;
   const bool is_wide = key_word_count > 1;
-  std::array<Plane, kMaxPlaneCount> planes;
+  std::array<Plane, kMaxPlaneCount + 1> planes;
   std::size_t plane_count = 0;
   std::size_t size = 0;
   for (std::size_t count = keys.size() - (is_wide ? 0 : 1); count > 0; ++plane_count) {
-    if (plane_count == (is_wide ? 1 + (kMaxPlaneCount / 2) : kMaxPlaneCount)) return false;
+    if (plane_count == kMaxPlaneCount + (is_wide ? 1 : 0)) return false;
     planes[plane_count] = {payload.data() + size, count};
-    size += count_groups(count) + (is_wide ? (plane_count == 0 ? 0 : 2 * count) : count);
+    size += count_groups(count) + (is_wide && plane_count == 0 ? 0 : count);
     if (size > payload.size()) return false;
     count = count_remainders(planes[plane_count]);
   }
@@ -202,19 +182,15 @@ bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
   std::fill_n(values[plane_count % 2].begin(), 2 * kGroupSize, 0);
   for (std::size_t plane = plane_count; plane-- > 1;) {
     KeyWord* output = values[plane % 2].data();
-    const auto store_words = [&](std::size_t index, auto words)
-                                 HWY_ATTR { hn::StoreU(words, tag, output + index); };
-    if (is_wide) {
-      decode_plane<2>(planes[plane], values[(plane + 1) % 2].data(), store_words);
-    } else {
-      decode_plane<1>(planes[plane], values[(plane + 1) % 2].data(), store_words);
-    }
+    decode_plane<true>(planes[plane], values[(plane + 1) % 2].data(),
+                       [&](std::size_t index, auto words)
+                           HWY_ATTR { hn::StoreU(words, tag, output + index); });
   }
 
   if (key_word_count == 2 && kWordLaneCount > 1) {
     const std::array<KeyWord, 2> first_key{0, first_prefix};
     auto base = hn::LoadDup128(tag, first_key.data());
-    decode_plane<0>(planes[0], values[1].data(), [&](std::size_t index, auto words) HWY_ATTR {
+    decode_plane<false>(planes[0], values[1].data(), [&](std::size_t index, auto words) HWY_ATTR {
       const auto sums = accumulate_pairs(words);
       hn::StoreU(combine_pairs(base, sums), tag, keys.data() + index);
       base = combine_pairs(base, permute_lanes(sums, [](std::size_t lane) {
@@ -224,7 +200,7 @@ bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
     return true;
   }
   if (is_wide) {
-    decode_plane<0>(planes[0], values[1].data(), [&](std::size_t index, auto words) HWY_ATTR {
+    decode_plane<false>(planes[0], values[1].data(), [&](std::size_t index, auto words) HWY_ATTR {
       hn::StoreU(words, tag, keys.data() + index);
     });
     keys[key_word_count - 1] += first_prefix;
@@ -241,7 +217,7 @@ bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
   keys[0] = first_prefix;
   if (plane_count == 0) return true;
   auto base = hn::Set(tag, first_prefix);
-  decode_plane<1>(planes[0], values[1].data(), [&](std::size_t index, auto gaps) HWY_ATTR {
+  decode_plane<true>(planes[0], values[1].data(), [&](std::size_t index, auto gaps) HWY_ATTR {
     const auto sums = compute_prefix_sums(gaps);
     hn::StoreU(hn::Add(base, sums), tag, keys.data() + 1 + index);
     base = hn::Add(base, permute_lanes(sums, [](std::size_t) { return kWordLaneCount - 1; }));
@@ -257,7 +233,7 @@ namespace neroli {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
-constexpr std::size_t kPayloadPaddingSize = 32;
+constexpr std::size_t kPayloadPaddingSize = 16;
 
 [[noreturn]] void throw_corrupt_chunk(const Chunk& chunk, std::string_view problem) {
   throw CorruptDataError(
