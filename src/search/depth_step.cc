@@ -20,7 +20,7 @@ namespace {
 
 // Input keys of a block. journal/block-filter.md has the measurements of these sizes.
 constexpr std::size_t kBlockWordCount = 48 << 10;
-constexpr std::size_t kMaxFilterWordCount = 32 << 10;
+constexpr std::size_t kMaxFilterWordCount = 32 << 10;  // Of both filters together.
 // A small task clears only a small filter.
 constexpr std::size_t kSlotsPerKey = 8;
 // The filter receives the known positions this far ahead of the expansion.
@@ -58,7 +58,7 @@ class BlockStepper final : public DepthStepper {
         block_key_count_(std::min(kBlockWordCount, scratch_byte_limit / kScratchBytesPerWord) /
                          key_word_count_),
         max_slot_count_(std::min(kMaxFilterWordCount, scratch_byte_limit / kScratchBytesPerWord) /
-                        key_word_count_),
+                        key_word_count_ / (generator_->can_omit_successors() ? 2 : 1)),
         remote_word_limit_(std::min(kRemoteWordLimit, scratch_byte_limit / kScratchBytesPerWord)) {}
 
   StepOutput run_step(const StepInput& input) override {
