@@ -206,12 +206,13 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
         shared_candidates->push_back(run);
         continue;
       }
-      const auto clusters = run->get_clusters();
-      for (auto cluster = clusters.begin(); cluster != clusters.end(); ++last_prefix) {
-        last_prefix = std::lower_bound(last_prefix, last_prefixes.end(), cluster->first);
+      const std::shared_ptr<const Run> index = run->get_index();
+      for (auto chunk = index->chunks.begin(); chunk != index->chunks.end(); ++last_prefix) {
+        last_prefix = std::lower_bound(last_prefix, last_prefixes.end(), chunk->first_prefix);
         if (last_prefix == last_prefixes.end()) break;
         tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run);
-        while (cluster != clusters.end() && cluster->last <= *last_prefix) ++cluster;
+        chunk = std::ranges::upper_bound(chunk, index->chunks.end(), *last_prefix, {},
+                                         &Chunk::last_prefix);
       }
     }
   }

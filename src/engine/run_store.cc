@@ -35,25 +35,6 @@ std::span<const Chunk> find_overlap(std::span<const Chunk> chunks, const PrefixI
           std::ranges::upper_bound(first, chunks.end(), interval.last, {}, &Chunk::first_prefix)};
 }
 
-std::vector<PrefixInterval> find_clusters(const std::vector<Chunk>& chunks) {
-  constexpr std::size_t kMaxClusterCount = 32;
-  std::vector<KeyWord> gaps(chunks.size());
-  for (std::size_t index = 1; index < chunks.size(); ++index) {
-    gaps[index] = chunks[index].first_prefix - chunks[index - 1].last_prefix;
-  }
-  const std::size_t cut_count = std::min(kMaxClusterCount, chunks.size()) - 1;
-  std::ranges::nth_element(gaps, gaps.begin() + cut_count, std::greater());
-  std::vector<PrefixInterval> clusters;
-  clusters.reserve(cut_count + 1);
-  for (const Chunk& chunk : chunks) {
-    if (clusters.empty() || chunk.first_prefix - clusters.back().last > gaps[cut_count]) {
-      clusters.push_back({.first = chunk.first_prefix});
-    }
-    clusters.back().last = chunk.last_prefix;
-  }
-  return clusters;
-}
-
 std::uint64_t get_resident_size(const Run& run) {
   constexpr std::uint64_t kObjectBytes = 320;
   return kObjectBytes + run.chunks.capacity() * sizeof(Chunk) + run.payload.capacity();
@@ -108,7 +89,6 @@ struct StoredRun::SpillLocation {
 StoredRun::StoredRun(Run run, std::shared_ptr<std::atomic<std::uint64_t>> used_bytes)
     : digest_(run.digest),
       bounds_{run.chunks.front().first_prefix, run.chunks.back().last_prefix},
-      clusters_(find_clusters(run.chunks)),
       used_bytes_(std::move(used_bytes)),
       run_(std::make_shared<const Run>(std::move(run))) {
   *used_bytes_ += get_resident_size(*run_);

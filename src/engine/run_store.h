@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
-#include <span>
 #include <vector>
 
 #include "runtime/file_system.h"
@@ -38,8 +37,6 @@ class StoredRun {
 
   [[nodiscard]] const KeyDigest& get_digest() const { return digest_; }
   [[nodiscard]] const PrefixInterval& get_bounds() const { return bounds_; }
-  // Returns a few ascending intervals that cover the keys, and omit the largest gaps between chunks.
-  [[nodiscard]] std::span<const PrefixInterval> get_clusters() const { return clusters_; }
   // Only the prefixes of the returned run's chunks are valid, and each can span several chunks.
   [[nodiscard]] std::shared_ptr<const Run> get_index() const;
   [[nodiscard]] bool is_index_spilled() const;
@@ -55,7 +52,6 @@ class StoredRun {
 
   KeyDigest digest_;
   PrefixInterval bounds_;
-  std::vector<PrefixInterval> clusters_;
   std::shared_ptr<std::atomic<std::uint64_t>> used_bytes_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Run> run_;
