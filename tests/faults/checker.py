@@ -15,7 +15,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from history import Record, read_records
+from history import Record, compute_digest, read_records
 from oracle import DEFAULT_BINARY, Oracle
 from promises import Promise, Violation
 
@@ -25,10 +25,13 @@ DOCUMENTED_STATUSES = {
     "get": (200, 404, 503),
     "cancel": (200, 404, 503),
     "list": (200, 503),
+    "export": (200, 503),
     "health": (200, 503),
 }
 # Heartbeats detect a partition within 2.4 s; /healthz may lag by this much.
 HEALTH_DETECTION_SECONDS = 5.0
+# With up to this many nodes, a submission reads its job from a majority before it stores anything.
+SMALL_CLUSTER_SIZE = 32
 
 
 @dataclasses.dataclass(frozen=True)
@@ -45,6 +48,10 @@ class Observation:
 
 def format_request(request: Record) -> str:
     return "{operation} on node {node_id} at {start:.3f}..{end:.3f} ({status})".format(**request)
+
+
+def get_shown_ids(request: Record) -> list[str]:
+    return request.get("job_ids") or [job["id"] for job in request["jobs"]]
 
 
 class History:
@@ -81,6 +88,10 @@ class History:
             self._expected_results[puzzle_name] = result
         return self._expected_results[puzzle_name]
 
+    def has_second_search(self, submission: Record) -> bool:
+        goal_count = self.get_expected_result(submission["puzzle"])["goal_positions"]
+        return submission["hardest_start"] and goal_count > 0
+
 
 def check_durability(history: History) -> Iterator[Violation]:
     first_observations = {job_id: items[0] for job_id, items in history.observations.items()}
@@ -89,7 +100,7 @@ def check_durability(history: History) -> Iterator[Violation]:
         if request["status"] == 404:
             missing_ids = {request.get("job_id")} & first_observations.keys()
         elif request.get("is_exhaustive"):
-            missing_ids = first_observations.keys() - {job["id"] for job in request["jobs"]}
+            missing_ids = first_observations.keys() - get_shown_ids(request)
         for job_id in sorted(missing_ids):
             first = first_observations[job_id]
             if first.request["end"] < request["start"]:
@@ -121,8 +132,42 @@ def check_results(history: History) -> Iterator[Violation]:
             yield Violation(Promise.FINAL_RESULT, message)
 
 
+def check_hardest_starts(history: History) -> Iterator[Violation]:
+    first_values: dict[str, Record] = {}
+    for observation, submission in history.iterate_observations():
+        if observation.job["state"] != "complete":
+            continue
+        value, puzzle_name = observation.job.get("hardest_start"), submission["puzzle"]
+        if (value is not None) != history.has_second_search(submission):
+            message = f"{observation} of {submission} with hardest_start={value}"
+            yield Violation(Promise.EXACT_RESULT, message)
+        elif value and puzzle_name not in first_values:
+            first_values[puzzle_name] = value
+            puzzle, expected = (
+                history.puzzles[puzzle_name],
+                history.get_expected_result(puzzle_name),
+            )
+            if error := history.oracle.find_hardest_start_error(puzzle, expected, value):
+                yield Violation(Promise.EXACT_RESULT, f"{observation} of {puzzle_name}: {error}")
+        elif value and value != first_values[puzzle_name]:
+            message = f"{observation} with hardest_start={value}, not {first_values[puzzle_name]}"
+            yield Violation(Promise.FINAL_RESULT, message)
+
+
+def check_progress(history: History) -> Iterator[Violation]:
+    for observation, submission in history.iterate_observations():
+        progress = observation.job.get("progress", {})
+        if "histogram_digest" in progress and not history.has_second_search(submission):
+            histogram = history.get_expected_result(submission["puzzle"])["depth_histogram"]
+            prefix = histogram[: progress["depth"] + 1]
+            actual = (progress["histogram_digest"], progress["positions_so_far"])
+            if actual != (compute_digest(prefix), sum(prefix)):
+                message = f"{observation} with {progress=}, expected the histogram {prefix}"
+                yield Violation(Promise.EXACT_RESULT, message)
+
+
 def check_job_fields(history: History) -> Iterator[Violation]:
-    for observation, _ in history.iterate_observations():
+    for observation, submission in history.iterate_observations():
         job = observation.job
         for field in ("result_digest", "statistics"):
             if (field in job) != (job["state"] == "complete"):
@@ -131,6 +176,9 @@ def check_job_fields(history: History) -> Iterator[Violation]:
         for field, state in (("progress", "running"), ("error", "failed")):
             if field in job and job["state"] != state:
                 yield Violation(Promise.DOCUMENTED_REPLY, f"{observation} with {field}")
+        if job.get("from_stored_result") and submission["force"]:
+            message = f"{observation} from a stored result, despite force"
+            yield Violation(Promise.DOCUMENTED_REPLY, message)
 
 
 def check_state_order(history: History) -> Iterator[Violation]:
@@ -162,9 +210,10 @@ def check_expansions(history: History) -> Iterator[Violation]:
             continue
         checked.add((observation.job["id"], expanded, recoveries))
         reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
-        is_bounded = reachable <= expanded <= reachable * (recoveries + 1)
+        minimum = reachable * (2 if history.has_second_search(submission) else 1)
+        is_bounded = minimum <= expanded <= minimum * (recoveries + 1)
         if not is_bounded or (is_fault_free and recoveries):
-            figures = f"{expanded=}, {reachable=}, {recoveries=}, {is_fault_free=}"
+            figures = f"{expanded=}, {minimum=}, {recoveries=}, {is_fault_free=}"
             yield Violation(Promise.SINGLE_EXPANSION, f"{observation} with {figures}")
 
 
@@ -179,25 +228,30 @@ def check_search_count(history: History) -> Iterator[Violation]:
             yield Violation(Promise.SINGLE_EXPANSION, message)
 
 
+def is_isolated(request: Record, isolation: Record) -> bool:
+    return (
+        request["node_id"] in isolation["node_ids"]
+        and isolation["start"] < request["start"] <= request["end"] < isolation["end"]
+    )
+
+
 def find_contested_ids(history: History) -> set[str]:
     """Returns the jobs whose `submitted_at` may change, by the limits of docs/guarantees.md."""
     submit_requests: dict[str, list[Record]] = collections.defaultdict(list)
     for request in history.requests:
         if request["operation"] == "submit" and not history.is_fault_free:
             submit_requests[request["name"]].append(request)
+    is_large_cluster = any(item["node_id"] >= SMALL_CLUSTER_SIZE for item in history.requests)
     contested_ids = set()
-    for job_id, observations in history.observations.items():
-        first = observations[0]
+    for job_id, (first, *_) in history.observations.items():
         requests = submit_requests[first.job["name"]]
-        if len(requests) < 2:
-            continue
-        # Only a submission that can reuse a stored result may change a complete job.
-        deadline = math.inf
-        if history.submissions[first.job["name"]]["force"]:
-            ends = (item.request["end"] for item in observations if item.job["state"] == "complete")
-            deadline = next(ends, math.inf)
-        is_refused = any(item["status"] != 202 and item["start"] < deadline for item in requests)
-        if is_refused or sum(item["start"] < first.request["end"] for item in requests) > 1:
+        racing_count = sum(
+            request["start"] < first.request["end"]
+            and not any(is_isolated(request, item) for item in history.records["isolation"])
+            for request in requests
+        )
+        is_refused = len(requests) > 1 and any(item["status"] in (None, 503) for item in requests)
+        if racing_count > 1 or (is_large_cluster and is_refused):
             contested_ids.add(job_id)
     return contested_ids
 
@@ -264,11 +318,7 @@ def check_minority(history: History) -> Iterator[Violation]:
             if request["operation"] == "submit" and request["start"] < isolation["start"]
         }
         for request in history.requests:
-            if (
-                request["node_id"] not in isolation["node_ids"]
-                or not isolation["start"] < request["start"] <= request["end"] < isolation["end"]
-                or request["status"] in (None, 429, 503)
-            ):
+            if not is_isolated(request, isolation) or request["status"] in (None, 429, 503):
                 continue
             if request["operation"] == "health":
                 is_permitted = request["start"] < isolation["start"] + HEALTH_DETECTION_SECONDS
@@ -309,7 +359,7 @@ def check_statuses(history: History) -> Iterator[Violation]:
         if status in (429, 503) and not request["has_retry_after"]:
             message = f"{format_request(request)} has no Retry-After"
             yield Violation(Promise.DOCUMENTED_REPLY, message)
-        if len({job["id"] for job in request["jobs"]}) < len(request["jobs"]):
+        if len(set(job_ids := get_shown_ids(request))) < len(job_ids):
             yield Violation(Promise.DOCUMENTED_REPLY, f"{format_request(request)} repeats a job")
 
 
@@ -321,6 +371,8 @@ def check_driver_findings(history: History) -> Iterator[Violation]:
 CHECKS = (
     check_durability,
     check_results,
+    check_hardest_starts,
+    check_progress,
     check_job_fields,
     check_state_order,
     check_expansions,

@@ -4,6 +4,7 @@ import unittest
 
 import puzzles
 from checker import History, find_violations
+from history import compute_digest
 from oracle import DEFAULT_BINARY, Oracle
 from promises import Promise
 
@@ -51,8 +52,8 @@ def create_request(operation, start, status, job=None, **fields):
     }
 
 
-def create_submission(name, max_positions=0, force=True):
-    options = {"max_positions": max_positions, "force": force}
+def create_submission(name, max_positions=0, force=True, hardest_start=False):
+    options = {"max_positions": max_positions, "force": force, "hardest_start": hardest_start}
     return {"type": "submission", "name": name, "puzzle": "row", **options}
 
 
@@ -120,6 +121,7 @@ class CheckerTest(unittest.TestCase):
             create_request("get", 12, 404),
             create_request("cancel", 12, 404),
             create_request("list", 12, 200, is_exhaustive=True),
+            create_request("export", 12, 200, is_exhaustive=True, job_ids=["id-b"]),
         ):
             with self.subTest(operation=request["operation"]):
                 self.assert_violations([request], Promise.DURABILITY)
@@ -147,6 +149,28 @@ class CheckerTest(unittest.TestCase):
         records[1]["result"] = RESULT | {"solution": [{"piece": "A", "path": "L"}] * 2}
         violations = find_violations(History(records, WorkloadOracle(DEFAULT_BINARY)))
         self.assertEqual([item.promise for item in violations], [Promise.OPTIMAL_SOLUTION])
+
+    def test_checks_hardest_start(self):
+        correct = {"optimal_moves": 2, "distance_histogram": [1, 1, 1], "start": "A.."}
+        for value, expanded, expected in (
+            (correct, 6, []),
+            (correct, 3, [Promise.SINGLE_EXPANSION]),
+            (None, 6, [Promise.EXACT_RESULT]),
+            (correct | {"distance_histogram": [1, 2, 1]}, 6, [Promise.EXACT_RESULT]),
+            (correct | {"start": ".A."}, 6, [Promise.EXACT_RESULT]),
+        ):
+            with self.subTest(value=value, expanded=expanded):
+                job = create_job("complete", "b", expanded, hardest_start=value)
+                submission = create_submission("b", hardest_start=True)
+                self.assert_violations([submission, create_request("get", 60, 200, job)], *expected)
+
+    def test_requires_unfinished_histogram_to_be_a_prefix(self):
+        for histogram, expected in (([1, 1], []), ([1, 2], [Promise.EXACT_RESULT])):
+            with self.subTest(histogram=histogram):
+                progress = {"depth": 1, "positions_so_far": 2}
+                progress["histogram_digest"] = compute_digest(histogram)
+                request = create_request("get", 20, 200, create_job("running", progress=progress))
+                self.assert_violations([request], *expected)
 
     def test_rejects_retracted_result(self):
         request = create_request("get", 52, 200, create_job("running"))
@@ -191,15 +215,16 @@ class CheckerTest(unittest.TestCase):
     def test_accepts_changed_submission_time_only_within_the_documented_limits(self):
         changed = create_request("get", 70, 200, create_job("complete", submitted_at=LATE_TIME))
         overlapping = create_request("submit", 10.5, 202, create_job("running"))
-        refused_after_completion = create_request("submit", 60, 503)
+        refused = create_request("submit", 5, 503)
         for records, is_valid in (
             ([], False),
             ([overlapping], True),
             ([overlapping, FAULT_FREE_HEADER], False),
             ([create_request("submit", 20, 202, create_job("running"))], False),
-            ([create_request("submit", 20, 503)], True),
-            ([refused_after_completion], False),
-            ([refused_after_completion, create_submission("a", force=False)], True),
+            ([refused], True),
+            ([refused, ISOLATION | {"start": 4, "end": 7}], False),
+            ([create_request("submit", 20, 503)], False),
+            ([create_request("submit", 20, 503, node_id=32)], True),
         ):
             with self.subTest(records=records):
                 expected = [] if is_valid else [Promise.IDEMPOTENCY]
@@ -241,6 +266,7 @@ class CheckerTest(unittest.TestCase):
             create_request("get", 30, 200, create_job("running")),
             create_request("get", 30, 404, job_id="unknown"),
             create_request("list", 30, 200),
+            create_request("export", 30, 200),
             create_request("health", 30, 200),
         ):
             with self.subTest(request=request):
@@ -263,6 +289,8 @@ class CheckerTest(unittest.TestCase):
             create_request("get", 20, 500),
             create_request("get", 20, 503, has_retry_after=False),
             create_request("list", 20, 200, jobs=[create_job("running")] * 2),
+            create_request("export", 20, 200, job_ids=["id-a"] * 2),
+            create_request("get", 60, 200, create_job("complete", from_stored_result=True)),
         ):
             with self.subTest(request=request):
                 self.assert_violations([request], Promise.DOCUMENTED_REPLY)

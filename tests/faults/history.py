@@ -2,9 +2,11 @@
 
 header        seed, is_fault_free
 puzzle        name, definition, expected (null if the reference must compute it)
-submission    name, key, puzzle, max_positions, force; the job gets the same name
-request       operation, node_id, start, end, status (null without a reply), jobs, and arguments
-result        digest, result; a job in a request record has only `result_digest`
+submission    name, key, puzzle, max_positions, force, hardest_start; the job gets the same name
+request       operation, node_id, start, end, status (null without a reply), jobs, and arguments;
+              each entry of a batch is one request, and an export has only `job_ids`
+result        digest, result; a job in a request record has only `result_digest`, and its
+              progress only `histogram_digest`
 fault         time, action, node_ids
 isolation     node_ids, start, end: these nodes, a minority, exchanged no packet with the others
 settlement    start, node_ids: the final reads began, on these healthy nodes
@@ -30,6 +32,10 @@ def get_time() -> float:
     return time.monotonic() + _CLOCK_OFFSET
 
 
+def compute_digest(value: object) -> str:
+    return hashlib.sha256(json.dumps(value, sort_keys=True).encode()).hexdigest()[:16]
+
+
 class HistoryWriter:
     """Appends records to a new file. Thread-safe."""
 
@@ -50,9 +56,10 @@ class HistoryWriter:
         for key, array in (("statistics", "timeline"), ("progress", "unfinished_histogram")):
             if key in job:
                 compact[key] = {name: value for name, value in job[key].items() if name != array}
+        if histogram := job.get("progress", {}).get("unfinished_histogram"):
+            compact["progress"]["histogram_digest"] = compute_digest(histogram)
         if "result" in job:
-            text = json.dumps(job["result"], sort_keys=True)
-            digest = compact["result_digest"] = hashlib.sha256(text.encode()).hexdigest()[:16]
+            digest = compact["result_digest"] = compute_digest(job["result"])
             with self._lock:
                 if digest not in self._result_digests:
                     self._result_digests.add(digest)

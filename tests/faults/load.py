@@ -19,10 +19,9 @@ from pathlib import Path
 
 import puzzles
 from history import HistoryWriter, get_time
-from recording_client import RecordingClient, Reply, Submission
+from recording_client import ALL_PAGES, RecordingClient, Reply, Submission
 
 ENDED_STATES = ("complete", "cancelled", "failed")
-ALL_PAGES = 1_000_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,7 +49,7 @@ class Load:
         self._executor = concurrent.futures.ThreadPoolExecutor(options.client_count + 2)
         self._futures: list[concurrent.futures.Future[None]] = []
         self._small_puzzles = puzzles.load_small_workloads() + [
-            puzzles.generate_puzzle(f"small-{options.seed}-{index}", puzzles.SMALL)
+            puzzles.generate_small_puzzle(options.seed, index)
             for index in range(options.small_puzzle_count)
         ]
         self._shared_key_puzzles = [
@@ -104,6 +103,7 @@ class Load:
             # A list is long, so a large cluster is sampled.
             listing_ids = random.sample(healthy_ids, min(len(healthy_ids), 16))
             list(executor.map(lambda i: self._client.list_jobs(i, 500, ALL_PAGES), listing_ids))
+            list(executor.map(self._client.export_records, listing_ids[:1]))
             list(executor.map(self._client.get_job, itertools.cycle(healthy_ids), self._job_ids))
 
     def _have_jobs_ended(self, node_id: int) -> bool:
@@ -130,11 +130,12 @@ class Load:
                 break
         return reply
 
-    def _submit_small_job(self, generator: random.Random) -> None:
+    def _create_small_submission(self, generator: random.Random) -> Submission:
         puzzle = generator.choice(self._small_puzzles)
         options = {
             "force": generator.random() < 0.8,
             "max_positions": generator.choice([0] * 9 + [2000]),
+            "hardest_start": generator.random() < 0.1,
         }
         if generator.random() < 0.1:
             # One key with different puzzles gives different jobs. Each puzzle is popped once.
@@ -143,6 +144,10 @@ class Load:
                 options["key"] = self._name_prefix
         submission = self.create_submission(puzzle, **options)
         self._submissions.append(submission)
+        return submission
+
+    def _submit_small_job(self, generator: random.Random) -> None:
+        submission = self._create_small_submission(generator)
         reply = self._submit_with_retries(generator, submission, generator.choice([1, 5]))
         if reply.status == 202:
             self._cancellable_job_ids.append(reply.body["id"])
@@ -158,6 +163,14 @@ class Load:
             replies = executor.map(self._client.submit_job, node_ids, itertools.repeat(submission))
             self._job_ids.extend({reply.body["id"] for reply in replies if reply.status == 202})
 
+    def _submit_batch(self, generator: random.Random) -> None:
+        """A batch of over 16 jobs is spread over several drivers."""
+        count = generator.choice([2, 5, 36])
+        submissions = [self._create_small_submission(generator) for _ in range(count)]
+        replies = self._client.submit_batch(self._choose_node(generator), submissions)
+        self._job_ids.extend(reply.body["id"] for reply in replies if reply.status == 202)
+        self._client.get_batch(self._choose_node(generator), self._job_ids[-count:])
+
     def _send_operations(self, generator: random.Random) -> None:
         client = self._client
         while not self._stop_event.wait(generator.uniform(0, 2 * self._options.mean_delay_seconds)):
@@ -169,6 +182,10 @@ class Load:
                 self._submit_with_retries(generator, generator.choice(self._submissions[-10:]), 3)
             elif draw < 0.65:
                 client.get_job(node_id, generator.choice(self._job_ids[-10:]))
+            elif draw < 0.655:
+                self._submit_batch(generator)
+            elif draw < 0.658:
+                client.export_records(node_id)
             elif draw < 0.80:
                 client.get_job(node_id, generator.choice(self._job_ids))
             elif draw < 0.83:
@@ -189,7 +206,8 @@ class Load:
         for index, puzzle in enumerate(itertools.cycle(choices), start=1):
             if self._stop_event.wait(5 * self._options.mean_delay_seconds):
                 return
-            reply = self._submit_with_retries(generator, self.create_submission(puzzle), 1000)
+            submission = self.create_submission(puzzle, hardest_start=index % 4 == 0)
+            reply = self._submit_with_retries(generator, submission, 1000)
             job_id = reply.body.get("id")
             while job_id and reply.body.get("state") not in ENDED_STATES:
                 if self._stop_event.wait(0.1):

@@ -104,9 +104,14 @@ class LocalCluster:
                 return reply.body["coordinator_id"]
         return None
 
-    def count_log_matches(self, pattern: str) -> int:
+    def find_log_lines(self, pattern: str) -> list[str]:
+        """Returns the matching lines of all nodes, ordered by their leading timestamps."""
         paths = self._directory.glob("node-*.log")
-        return sum(len(re.findall(pattern, path.read_text())) for path in paths)
+        lines = [line for path in paths for line in path.read_text().splitlines()]
+        return sorted(filter(re.compile(pattern).search, lines))
+
+    def count_log_matches(self, pattern: str) -> int:
+        return len(self.find_log_lines(pattern))
 
     def report_violation(self, promise: Promise, message: str) -> None:
         self._history.append_record("violation", promise=promise.name, message=message)

@@ -16,6 +16,7 @@ class Promise(enum.Enum):
     MINORITY_REFUSAL = "A minority accepts nothing and answers only with committed results."
     LIVENESS = "Once a majority is connected, it answers and every job ends."
     DOCUMENTED_REPLY = "Every reply has a documented status, and 429 and 503 have Retry-After."
+    RESUMPTION = "Failures of one node after another do not set a search back to its start."
     NO_CRASH = "A node process ends only when it is signalled."
     MEMORY_LIMIT = "The peak RSS of a node stays within --memory."
     FILE_REMOVAL = "The position files of an ended job are removed."

@@ -10,6 +10,7 @@ import tomllib
 from pathlib import Path
 
 from history import Record
+from puzzle_families import FAMILIES, format_grid
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "workloads"
@@ -44,13 +45,13 @@ class SizeClass:
 
 SMALL = SizeClass(5, 4, 3, range(5_000, 300_000))
 MEDIUM = SizeClass(5, 5, 6, range(4_000_000, 12_000_000))
-LARGE = SizeClass(5, 5, 7, range(50_000_000, 150_000_000))
 
 
 def load_workload(name: str) -> Puzzle:
+    """`name` is a stem in `workloads/`, or an absolute one from generate_workload.py."""
     definition = tomllib.loads((WORKLOAD_DIRECTORY / f"{name}.toml").read_text())
     expected = json.loads((WORKLOAD_DIRECTORY / f"{name}.expected.json").read_text())
-    return Puzzle(name, definition, expected)
+    return Puzzle(Path(name).name, definition, expected)
 
 
 def load_small_workloads() -> list[Puzzle]:
@@ -103,15 +104,14 @@ def generate_pieces(generator: random.Random, size: SizeClass) -> list[tuple[Sha
     return sorted(pieces, key=lambda piece: -len(piece[0]))
 
 
-def format_grid(size: SizeClass, masks: list[int]) -> str:
-    labels = list(zip(string.ascii_uppercase, masks, strict=False))
-    text = "".join(
-        next((label for label, mask in labels if mask >> cell & 1), ".")
-        for cell in range(size.row_count * size.column_count)
-    )
-    return "\n".join(
-        text[start : start + size.column_count] for start in range(0, len(text), size.column_count)
-    )
+def format_masks(size: SizeClass, masks: list[int]) -> str:
+    symbols = {
+        divmod(cell, size.column_count): label
+        for label, mask in zip(string.ascii_uppercase, masks, strict=False)
+        for cell in range(mask.bit_length())
+        if mask >> cell & 1
+    }
+    return format_grid(size.row_count, size.column_count, symbols)
 
 
 def generate_puzzle(name: str, size: SizeClass) -> Puzzle:
@@ -130,7 +130,16 @@ def generate_puzzle(name: str, size: SizeClass) -> Puzzle:
     definition = {
         "kind": "sliding",
         "metric": generator.choice(["step", "slide", "piece"]),
-        "start": format_grid(size, [mask for _, mask in pieces]),
-        "goal": format_grid(size, [goal_mask]),
+        "start": format_masks(size, [mask for _, mask in pieces]),
+        "goal": format_masks(size, [goal_mask]),
     }
     return Puzzle(name, definition)
+
+
+def generate_small_puzzle(seed: int, index: int) -> Puzzle:
+    """Consecutive indices give puzzles of different families."""
+    name = f"small-{seed}-{index}"
+    family = ("sliding", "tiles", "parking", "large-board")[index % 4]
+    if family == "sliding":
+        return generate_puzzle(name, SMALL)
+    return Puzzle(name, FAMILIES[family](random.Random(name), 100_000))

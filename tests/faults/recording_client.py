@@ -16,6 +16,9 @@ from puzzles import Puzzle
 
 # A node answers 503 after 3 s without a majority, so only a paused or cut-off node is this slow.
 REQUEST_TIMEOUT_SECONDS = 6.0
+ALL_PAGES = 1_000_000
+# The ID is field 1 of the record: a tag, the length 32 and the bytes.
+EXPORTED_ID_PATTERN = re.compile(r"neroli-record-1:[0-9a-f]+:0a20([0-9a-f]{64})")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -25,6 +28,13 @@ class Submission:
     puzzle: Puzzle
     force: bool = True
     max_positions: int = 0
+    hardest_start: bool = False
+
+    def get_options(self) -> Record:
+        return {name: vars(self)[name] for name in ("force", "max_positions", "hardest_start")}
+
+    def get_definition(self) -> Record:
+        return self.puzzle.definition | {"name": self.name}
 
 
 @dataclasses.dataclass(frozen=True)
@@ -95,17 +105,14 @@ class RecordingClient:
         self.history.append_record("submission", **fields)
 
     def submit_job(self, node_id: int, submission: Submission, wait_seconds: float = 0) -> Reply:
-        query = {
-            "force": str(submission.force).lower(),
-            "max_positions": submission.max_positions,
-            "wait": wait_seconds,
-        }
+        options = submission.get_options() | {"wait": wait_seconds}
+        query = {name: json.dumps(value) for name, value in options.items()}
         start = get_time()
         reply = self.send_request(
             node_id,
             "POST",
             "/v1/jobs?" + urllib.parse.urlencode(query),
-            submission.puzzle.definition | {"name": submission.name},
+            submission.get_definition(),
             submission.key,
             REQUEST_TIMEOUT_SECONDS + wait_seconds,
         )
@@ -118,6 +125,18 @@ class RecordingClient:
         reply = self.send_request(node_id, "GET", target, timeout=timeout)
         return self._record_reply("get", node_id, start, reply, job_id=job_id)
 
+    def submit_batch(self, node_id: int, submissions: list[Submission]) -> list[Reply]:
+        entries = [
+            {"puzzle": item.get_definition(), "idempotency_key": item.key, **item.get_options()}
+            for item in submissions
+        ]
+        arguments = [{"name": item.name} for item in submissions]
+        return self._send_batch("submit", node_id, {"entries": entries}, arguments)
+
+    def get_batch(self, node_id: int, job_ids: list[str]) -> list[Reply]:
+        arguments = [{"job_id": job_id} for job_id in job_ids]
+        return self._send_batch("get", node_id, {"ids": job_ids}, arguments)
+
     def cancel_job(self, node_id: int, job_id: str) -> Reply:
         start = get_time()
         reply = self.send_request(node_id, "POST", f"/v1/jobs/{job_id}/cancel")
@@ -126,19 +145,17 @@ class RecordingClient:
     def list_jobs(self, node_id: int, page_size: int, max_page_count: int) -> Reply:
         """Records the pages as one request, with `is_exhaustive` if they include the last."""
         start = get_time()
-        query: Record = {"limit": page_size}
-        jobs = []
-        for _ in range(max_page_count):
-            reply = self.send_request(node_id, "GET", "/v1/jobs?" + urllib.parse.urlencode(query))
-            if reply.status != 200:
-                return self._record_reply("list", node_id, start, reply, is_exhaustive=False)
-            jobs += reply.body["jobs"]
-            query["cursor"] = reply.body["next_cursor"]
-            if query["cursor"] is None:
-                break
-        reply = Reply(200, {"jobs": jobs})
-        is_exhaustive = query["cursor"] is None
+        reply = self._read_pages(node_id, "jobs", {"limit": page_size}, max_page_count)
+        is_exhaustive = reply.status == 200 and reply.body["next_cursor"] is None
         return self._record_reply("list", node_id, start, reply, is_exhaustive=is_exhaustive)
+
+    def export_records(self, node_id: int) -> Reply:
+        """Records the pages as one request."""
+        start = get_time()
+        reply = self._read_pages(node_id, "records", {}, ALL_PAGES)
+        job_ids = [EXPORTED_ID_PATTERN.match(text)[1] for text in reply.body.get("records", [])]
+        arguments = {"is_exhaustive": reply.status == 200, "job_ids": job_ids}
+        return self._record_reply("export", node_id, start, reply, **arguments)
 
     def is_healthy(self, node_id: int) -> bool:
         start = get_time()
@@ -153,6 +170,37 @@ class RecordingClient:
         if len(counts) != 2 * len(texts):
             raise ValueError(f"expected 2 metrics per node to match {pattern=}, found {counts=}")
         self.history.append_record("search_count", count=sum(counts))
+
+    def _read_pages(self, node_id: int, resource: str, query: Record, max_page_count: int) -> Reply:
+        """Returns the pages as one, or the first reply that is no page."""
+        items = []
+        for _ in range(max_page_count):
+            target = f"/v1/{resource}?{urllib.parse.urlencode(query)}"
+            reply = self.send_request(node_id, "GET", target)
+            if reply.status != 200:
+                return reply
+            items += reply.body[resource]
+            query = query | {"cursor": reply.body["next_cursor"]}
+            if query["cursor"] is None:
+                break
+        return Reply(200, reply.body | {resource: items})
+
+    def _send_batch(
+        self, operation: str, node_id: int, body: Record, entry_arguments: list[Record]
+    ) -> list[Reply]:
+        start = get_time()
+        reply = self.send_request(node_id, "POST", f"/v1/batch/{operation}", body)
+        replies = [reply] * len(entry_arguments)
+        if reply.status == 200:
+            # An entry has no headers, so it cannot lack Retry-After.
+            replies = [
+                Reply(entry["status"], entry.get("job", entry), has_retry_after=True)
+                for entry in reply.body["entries"]
+            ]
+        return [
+            self._record_reply(operation, node_id, start, entry_reply, **arguments)
+            for entry_reply, arguments in zip(replies, entry_arguments, strict=True)
+        ]
 
     def _record_reply(
         self, operation: str, node_id: int, start: float, reply: Reply, **arguments: Any

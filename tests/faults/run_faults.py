@@ -5,7 +5,6 @@ Exit status: 0 if every promise holds, 1 otherwise, 77 if the system refuses net
 """
 
 import argparse
-import dataclasses
 import random
 import shutil
 import sys
@@ -24,10 +23,11 @@ from random_faults import RandomFaults
 from scenarios import SCENARIOS, LargeJob, ScenarioError
 
 SKIPPED_STATUS = 77
-GENERATED_WORKLOAD = "generated"
 # The log messages that show which mechanisms a run has reached.
 EVENTS = {
     "failed attempts": "attempt ended",
+    "restarts at depth 0": "starting at depth 0",
+    "link checks": "for their failed links",
     "retirements": "leaves the search",
     "handovers": "taking over",
     "trace rollbacks": "retained depth is unreadable",
@@ -43,9 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=9)
     parser.add_argument("--threads", type=int, default=1, help="per node")
     parser.add_argument("--memory", type=int, default=2048, help="MiB per node")
-    parser.add_argument(
-        "--workload", default="sliding-step-2g", help=f"the large job, or {GENERATED_WORKLOAD!r}"
-    )
+    parser.add_argument("--workload", default="sliding-step-2g", help="a name or an absolute stem")
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--delay", type=float, default=0.1, help="mean seconds between operations")
     parser.add_argument("--small", type=int, default=10, help="count of new small puzzles")
@@ -55,18 +53,6 @@ def parse_arguments() -> argparse.Namespace:
     group.add_argument("--rounds", type=int, default=3, help="each has every kind of fault")
     group.add_argument("--fault-seconds", type=float, default=6, help="the longest fault")
     return parser.parse_args()
-
-
-def create_large_puzzle(arguments: argparse.Namespace) -> puzzles.Puzzle:
-    """Returns the workload, or a new puzzle with the reference's result, solution included."""
-    if arguments.workload != GENERATED_WORKLOAD:
-        return puzzles.load_workload(arguments.workload)
-    oracle, generator = Oracle(arguments.binary), random.Random(arguments.seed)
-    while True:
-        puzzle = puzzles.generate_puzzle(f"large-{generator.getrandbits(32)}", puzzles.LARGE)
-        expected = oracle.get_expected_result(vars(puzzle))
-        if 2 * expected["reachable_positions"] >= puzzles.LARGE.packing_counts.start:
-            return dataclasses.replace(puzzle, expected=expected)
 
 
 def print_large_job(large: LargeJob, history: HistoryWriter) -> None:
@@ -85,7 +71,7 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
     generator = random.Random(arguments.seed)
     history = cluster.client.history
     is_random = arguments.scenario == "random"
-    puzzle = create_large_puzzle(arguments)
+    puzzle = puzzles.load_workload(arguments.workload)
     options = LoadOptions(
         seed=arguments.seed,
         client_count=arguments.clients,

@@ -1,6 +1,7 @@
 """Faults at chosen moments of one large job, while the load of small jobs continues."""
 
 import functools
+import itertools
 import random
 import signal
 import time
@@ -9,6 +10,7 @@ from collections.abc import Callable
 from history import Record, get_time
 from load import ENDED_STATES, Load
 from local_cluster import LocalCluster, wait_until
+from promises import Promise
 from puzzles import Puzzle
 
 
@@ -89,11 +91,23 @@ class LargeJob:
         node_ids.sort(key=lambda node_id: node_id not in role_ids)
         return node_ids[: self.cluster.max_faulty_count]
 
-    def require_recovery(self) -> None:
-        """Waits for the job's end, and raises ScenarioError if the faults caused no recovery."""
+    def require_recovery(self, minimum: int = 1) -> None:
+        """Waits for the job's end, and raises ScenarioError if it counts too few recoveries."""
         self.wait_for_end()
-        if not self.job.get("statistics", {}).get("recoveries"):
-            raise ScenarioError(f"the job is {self.job['state']} and counts no recovery")
+        recoveries = self.job.get("statistics", {}).get("recoveries", 0)
+        if recoveries < minimum:
+            raise ScenarioError(f"the job is {self.job['state']} with {recoveries=}, {minimum=}")
+
+    def require_resumption(self) -> None:
+        """Waits for the job's end. Once it has resumed from a checkpoint, it always must."""
+        self.wait_for_end()
+        pattern = f"job {self.job['id']}: (resuming at depth|no whole checkpoint)"
+        lines = self.cluster.find_log_lines(pattern)
+        if not lines:
+            raise ScenarioError(f"no log line matches {pattern=}")
+        for earlier, later in itertools.pairwise(lines):
+            if "resuming" in earlier and "resuming" not in later:
+                self.cluster.report_violation(Promise.RESUMPTION, f"{earlier!r}, then {later!r}")
 
     def destroy_nodes(self, node_ids: list[int]) -> None:
         self.cluster.kill_nodes(node_ids)
@@ -103,11 +117,13 @@ class LargeJob:
 def lose_node(large: LargeJob, role: str) -> None:
     large.wait_for_progress("depth", large.widest_depth)
     large.destroy_nodes([large.get_role_id(role)])
+    large.require_recovery()
 
 
 def lose_minority(large: LargeJob) -> None:
     large.wait_for_progress("depth", large.widest_depth)
     large.destroy_nodes(large.choose_largest_minority())
+    large.require_recovery()
 
 
 def kill_periodically(large: LargeJob) -> None:
@@ -117,6 +133,7 @@ def kill_periodically(large: LargeJob) -> None:
         large.cluster.kill_nodes(node_ids)
         time.sleep(2)
         large.cluster.start_nodes(node_ids)
+    large.require_resumption()
 
 
 def lose_node_before_commit(large: LargeJob, role: str) -> None:
@@ -155,6 +172,19 @@ def kill_all_nodes(large: LargeJob) -> None:
     large.cluster.kill_nodes(large.cluster.node_ids)
     time.sleep(1)
     large.cluster.start_nodes(large.cluster.node_ids)
+    large.require_recovery()
+
+
+def kill_all_nodes_with_damage(large: LargeJob) -> None:
+    """Kills all nodes twice. Like a power loss, each kill damages the unsynced files."""
+    cluster = large.cluster
+    for fraction in (0.3, 0.6):
+        large.wait_for_fraction(fraction)
+        cluster.pause_nodes(cluster.node_ids)
+        cluster.damage_position_files(cluster.node_ids, large.generator)
+        cluster.kill_nodes(cluster.node_ids)
+        cluster.start_nodes(cluster.node_ids)
+    large.require_recovery(minimum=2)
 
 
 def isolate_minority(large: LargeJob) -> None:
@@ -180,6 +210,22 @@ def cut_links_until_end(large: LargeJob, kind: str) -> None:
         links += [(b, a) for a, b in cluster.get_outgoing_links([other_id]) if b != node_id]
     restore_links = cluster.cut_links(f"{kind} cut", [node_id], links)
     large.wait_for_end()
+    restore_links()
+
+
+def cut_many_links_until_end(large: LargeJob) -> None:
+    """Each node of a largest minority loses 60% of its outgoing links, incoming links or both."""
+    cluster, generator = large.cluster, large.generator
+    large.wait_for_fraction(0.2)
+    node_ids = generator.sample(cluster.node_ids, cluster.max_faulty_count)
+    links = set()
+    for node_id in node_ids:
+        outgoing = cluster.get_outgoing_links([node_id])
+        incoming = [(b, a) for a, b in outgoing]
+        candidates = generator.choice([outgoing, incoming, outgoing + incoming])
+        links.update(generator.sample(candidates, round(0.6 * len(candidates))))
+    restore_links = cluster.cut_links(f"cut of {sorted(links)}", node_ids, sorted(links))
+    large.require_recovery()
     restore_links()
 
 
@@ -263,6 +309,19 @@ def damage_spill_files(large: LargeJob) -> None:
     large.destroy_nodes([large.get_role_id("worker")])
 
 
+def damage_shards(large: LargeJob) -> None:
+    """Three times, kills one node right after damaging the files of the rest of a minority."""
+    cluster = large.cluster
+    for fraction in (0.3, 0.5, 0.7):
+        large.wait_for_fraction(fraction)
+        killed_id, *damaged_ids = large.generator.sample(cluster.node_ids, cluster.max_faulty_count)
+        cluster.damage_position_files(damaged_ids, large.generator)
+        cluster.kill_nodes([killed_id])
+        cluster.start_nodes([killed_id])
+        cluster.wait_until_healthy([killed_id])
+    large.require_recovery()
+
+
 def fail_writes_until_end(large: LargeJob) -> None:
     large.wait_for_fraction(0.3)
     node_ids = [large.get_role_id("worker"), large.get_role_id("driver")]
@@ -298,6 +357,7 @@ def restart_each_node(large: LargeJob) -> None:
         large.cluster.start_nodes([node_id])
         large.cluster.wait_until_healthy([node_id])
         large.wait_for_end(timeout=1)
+    large.require_resumption()
 
 
 SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
@@ -312,9 +372,11 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "driver-during-commit": functools.partial(lose_node_during_commit, role="driver"),
     "minority-after-commit": lose_nodes_after_commit,
     "kill-all": kill_all_nodes,
+    "kill-all-damaged": kill_all_nodes_with_damage,
     "partition": isolate_minority,
     "cut-link": functools.partial(cut_links_until_end, kind="link"),
     "cut-one-way": functools.partial(cut_links_until_end, kind="one-way"),
+    "cut-many-links": cut_many_links_until_end,
     "pause-coordinator": functools.partial(pause_node, role="coordinator"),
     "pause-driver": functools.partial(pause_node, role="driver"),
     "slow-worker": functools.partial(throttle_node_until_end, role="worker", pause_seconds=0.09),
@@ -327,6 +389,7 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "kill-lookahead": kill_during_lookahead,
     "kill-recovery": kill_during_recovery,
     "damage-spill": damage_spill_files,
+    "damage-shards": damage_shards,
     "fail-writes": fail_writes_until_end,
     "damage-trace": functools.partial(interrupt_trace, fault="damage"),
     "kill-trace": functools.partial(interrupt_trace, fault="kill"),
