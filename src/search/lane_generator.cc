@@ -9,6 +9,7 @@
 #include <memory>
 #include <ranges>
 #include <type_traits>
+#include <vector>
 
 #include "search/key_batch.h"
 #include "search/lane_layout.h"
@@ -18,80 +19,24 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/lane_bytes-inl.h"
 #include "search/simd_rows-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 namespace {
 
-constexpr std::size_t kMaxBatchSize = 256;
-
-// A byte vector describes a block of eight vectors of keys: byte b of lane l belongs to the key in
-// lane l of vector b. So converting between bytes and words moves no data between lanes.
-constexpr std::size_t kBlockKeyCount = 8 * kWordLaneCount;
-
-// A byte column has one byte per key of the batch.
-constexpr std::size_t kColumnWordCount = kMaxBatchSize / 8;
-
-// By key index: the offset of its byte in a byte column.
-constexpr auto kByteOffsets = [] {
-  static_assert(std::endian::native == std::endian::little);
-  std::array<std::uint16_t, kMaxBatchSize> offsets{};
-  for (std::size_t index = 0; index < kMaxBatchSize; ++index) {
-    const std::size_t row = index % kBlockKeyCount;
-    offsets[index] = index - row + (row % kWordLaneCount * 8) + (row / kWordLaneCount);
-  }
-  return offsets;
-}();
-
 // One pass over a group's tables handles this many byte vectors.
 constexpr std::size_t kSliceBlockCount = 2;
 constexpr std::size_t kSliceWordCount = kSliceBlockCount * kWordLaneCount;
 using Slice = std::array<WordVector, kSliceBlockCount>;
 
-HWY_INLINE WordVector look_up_states(const StateTable& table, WordVector states) {
-#if HWY_TARGET == HWY_SCALAR
-  KeyWord bytes = 0;
-  for (int shift = 0; shift < 64; shift += 8) {
-    bytes |= KeyWord{table.bytes[(hn::GetLane(states) >> shift) % kMaxStateCount]} << shift;
-  }
-  return broadcast_word(bytes);
-#else
-  const hn::Repartition<std::uint8_t, WordTag> byte_tag;
-  return hn::BitCast(kWordTag, hn::TableLookupBytes(hn::LoadDup128(byte_tag, table.bytes.data()),
-                                                    hn::BitCast(byte_tag, states)));
-#endif
-}
-
-// Returns 0xFF for each byte that is not 0.
-HWY_INLINE WordVector find_nonzero_bytes(WordVector bytes) {
-#if HWY_TARGET == HWY_SCALAR
-  const WordVector low_bits = broadcast_word(0x7F7F7F7F7F7F7F7F);
-  const WordVector top_bits = hn::AndNot(low_bits, ((bytes & low_bits) + low_bits) | bytes);
-  return top_bits | (top_bits - hn::ShiftRight<7>(top_bits));
-#else
-  const hn::Repartition<std::uint8_t, WordTag> byte_tag;
-  return hn::BitCast(kWordTag, hn::VecFromMask(byte_tag, hn::Ne(hn::BitCast(byte_tag, bytes),
-                                                                hn::Zero(byte_tag))));
-#endif
-}
-
-// Returns the byte vector of (word >> shift) & mask, for one block of `words`.
-HWY_INLINE WordVector pack_bytes(const KeyWord* words, int shift, KeyWord mask) {
-  WordVector bytes = hn::Zero(kWordTag);
-  HWY_UNROLL(8)
-  for (int byte = 0; byte < 8; ++byte) {
-    const WordVector values = shift_right(load_words(words + (byte * kWordLaneCount)), shift);
-    bytes |= hn::ShiftLeftSame(values & broadcast_word(mask), 8 * byte);
-  }
-  return bytes;
-}
-
-// Returns 0xFF for the first `key_count` keys of a block. Precondition: it has more keys.
-HWY_INLINE WordVector select_first_bytes(std::size_t key_count) {
-  const KeyWord full_bytes = (KeyWord{1} << (key_count / kWordLaneCount * 8)) - 1;
-  return hn::IfThenElse(hn::FirstN(kWordTag, key_count % kWordLaneCount),
-                        broadcast_word((full_bytes << 8) | 0xFF), broadcast_word(full_bytes));
+// A lot with many cells gets smaller batches, so that the cells' columns stay in the cache.
+std::size_t choose_batch_size(const LaneLayout& layout) {
+  constexpr std::size_t kMinBatchSize = 256;
+  constexpr std::size_t kCellByteLimit = 256 << 10;
+  return std::clamp(std::bit_floor(kCellByteLimit / (2 * (layout.shared_cell_count + 1))),
+                    kMinBatchSize, kMaxColumnKeyCount);
 }
 
 // Handles the groups from the least significant to the most. Once a move leads back to the previous
@@ -100,12 +45,17 @@ class LaneGenerator final : public MoveGenerator {
  public:
   explicit LaneGenerator(const LaneLayout& layout)
       : layout_(layout),
-        batch_(layout.key_word_count, kMaxBatchSize),
-        rows_(kRowColumnCount, 4 * kMaxBatchSize),
+        max_batch_size_(choose_batch_size(layout)),
+        // A cache line staggers the cells' cache sets.
+        cell_word_count_((2 * max_batch_size_ / 8) + 8),
+        batch_(layout.key_word_count, max_batch_size_),
+        rows_(kRowColumnCount, 4 * max_batch_size_),
+        key_bytes_(key_byte_storage_.reserve_words(layout.key_word_count * 8 * kColumnWordCount)),
+        is_always_covered_(layout.shared_cell_count),
         states_(state_storage_.reserve_words(layout.groups.size() * kColumnWordCount)),
-        cells_(cell_storage_.reserve_words(layout.shared_cell_count * 2 * kColumnWordCount)) {}
+        cells_(cell_storage_.reserve_words(layout.shared_cell_count * cell_word_count_)) {}
 
-  [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaxBatchSize; }
+  [[nodiscard]] std::size_t get_max_batch_size() const override { return max_batch_size_; }
 
   [[nodiscard]] bool can_omit_successors() const override { return true; }
   void set_previous_depth(const DuplicateFilter* filter) override { previous_depth_ = filter; }
@@ -113,19 +63,17 @@ class LaneGenerator final : public MoveGenerator {
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
     word_count_ = hwy::DivCeil(batch_.get_key_count(), 8 * kSliceWordCount) * kSliceWordCount;
-    std::fill_n(cells_, layout_.shared_cell_count * 2 * kColumnWordCount, 0);
-    has_parent_.fill(0);
+    std::fill_n(has_parent_.begin(), word_count_, 0);
     const std::size_t constant_count =
         std::ranges::find_if_not(
             layout_.groups,
             [&](const LaneGroup& group) { return batch_.is_constant(group.field); }) -
         layout_.groups.begin();
-    for (std::size_t index = 0; index < layout_.groups.size(); ++index) decode_group(index);
+    decode_keys();
     for (std::size_t row = 0; row < batch_.get_key_count(); row += kBlockKeyCount) find_goals(row);
     for (std::size_t index = layout_.groups.size(); index-- > 0;) {
       const KeyField field = layout_.groups[index].field;
-      if (field.value_mask == 0) continue;
-      find_moves(index);
+      if (!find_moves(index)) continue;
       const std::size_t row_count =
           expand_rows(BitIterator{}, rows_, Constant<kRowColumnCount>{}, collect_moves(field));
       if (row_count == 0) continue;
@@ -147,26 +95,71 @@ class LaneGenerator final : public MoveGenerator {
   [[nodiscard]] KeyWord* get_states(std::size_t group_index) const {
     return states_ + (group_index * kColumnWordCount);
   }
-  // Each cell has two byte columns: whether a piece covers it, and whether the move back to the
-  // recorded parent enters it.
-  static constexpr std::size_t kCellWordCount = 2 * kColumnWordCount;
-  static constexpr std::size_t kParentPathOffset = kColumnWordCount;
+  // Each cell has two interleaved byte columns. For each slice: whether a piece covers the cell,
+  // then whether the move back to the recorded parent enters it.
+  static constexpr std::size_t kParentPathOffset = kSliceWordCount;
+
+  // Fills the states and the cells. A constant group has one state in the whole batch.
+  HWY_NOINLINE void decode_keys() {
+    std::ranges::fill(is_always_covered_, 0);
+    for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
+      const LaneGroup& group = layout_.groups[index];
+      if (!batch_.is_constant(group.field)) continue;
+      const KeyWord state = batch_.read_first_value(group.field);
+      std::fill_n(get_states(index), word_count_, hn::GetLane(broadcast_byte(state)));
+      for (const SharedCell& cell : group.shared_cells) {
+        is_always_covered_[cell.index] |= cell.is_covered.bytes[state];
+      }
+    }
+    for (std::size_t index = 0; index < layout_.shared_cell_count; ++index) {
+      const WordVector is_covered = broadcast_byte(is_always_covered_[index]);
+      KeyWord* words = cells_ + (index * cell_word_count_);
+      for (const KeyWord* end = words + (2 * word_count_); words < end;
+           words += kParentPathOffset) {
+        for (std::size_t block = 0; block < kSliceBlockCount; ++block, words += kWordLaneCount) {
+          store_words(is_covered, words);
+          store_words(hn::Zero(kWordTag), words + kParentPathOffset);
+        }
+      }
+    }
+    for (std::size_t word = 0; word < layout_.key_word_count; ++word) {
+      for (std::size_t offset = 0; offset < word_count_; offset += kWordLaneCount) {
+        split_bytes(batch_.get_key_column(word) + (8 * offset), get_key_bytes(word, 0) + offset);
+      }
+    }
+    for (std::size_t index = 0; index < layout_.groups.size(); ++index) {
+      if (!batch_.is_constant(layout_.groups[index].field)) decode_group(index);
+    }
+  }
+
+  // Returns the byte column that has `bit` of a key word.
+  [[nodiscard]] KeyWord* get_key_bytes(std::size_t word_index, int bit) const {
+    return key_bytes_ + (((8 * word_index) + (bit / 8)) * kColumnWordCount);
+  }
 
   // Fills the group's states, and marks the cells that it covers.
   HWY_NOINLINE void decode_group(std::size_t group_index) {
     const std::span<const SharedCell> shared_cells = layout_.groups[group_index].shared_cells;
     const KeyField field = layout_.groups[group_index].field;
-    const KeyWord* keys = batch_.get_key_column(field.word_index);
+    // The field is in one or two bytes.
+    const KeyWord* low_bytes = get_key_bytes(field.word_index, field.shift);
+    const KeyWord* high_bytes =
+        get_key_bytes(field.word_index, std::bit_width(field.get_word_mask()) - 1);
+    const int shift = field.shift % 8;
+    const WordVector low_mask = broadcast_byte(field.value_mask & (0xFF >> shift));
+    const WordVector high_mask = broadcast_byte(field.value_mask) ^ low_mask;
     KeyWord* const cells = cells_;
+    const std::size_t cell_word_count = cell_word_count_;
     for (std::size_t offset = 0; offset < word_count_; offset += kSliceWordCount) {
       Slice states;
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
         const std::size_t word = offset + (block * kWordLaneCount);
-        states[block] = pack_bytes(keys + (8 * word), field.shift, field.value_mask);
+        states[block] = (shift_right(load_words(low_bytes + word), shift) & low_mask) |
+                        (shift_left(load_words(high_bytes + word), 8 - shift) & high_mask);
         store_words(states[block], get_states(group_index) + word);
       }
       for (const SharedCell& cell : shared_cells) {
-        KeyWord* words = cells + (cell.index * kCellWordCount) + offset;
+        KeyWord* words = cells + (cell.index * cell_word_count) + (2 * offset);
         for (std::size_t block = 0; block < kSliceBlockCount; ++block, words += kWordLaneCount) {
           store_words(load_words(words) | look_up_states(cell.is_covered, states[block]), words);
         }
@@ -174,10 +167,43 @@ class LaneGenerator final : public MoveGenerator {
     }
   }
 
-  // Fills moves_. A move never enters a cell that its own group covers, so the covered cells need
-  // not exclude that group.
-  HWY_NOINLINE void find_moves(std::size_t group_index) {
+  // Fills moves_, or returns false if it is certain that the group cannot move.
+  bool find_moves(std::size_t group_index) {
     const LaneGroup& group = layout_.groups[group_index];
+    unsigned possible_moves = (1U << group.state_count) - 1;
+    tested_cells_.clear();
+    if (batch_.is_constant(group.field)) {
+      const KeyWord state = batch_.read_first_value(group.field);
+      possible_moves = read_state_set(group.moves, state);
+      for (const SharedCell& cell : group.shared_cells) {
+        if (is_always_covered_[cell.index] != 0) {
+          possible_moves &= ~read_state_set(cell.entering_moves, state);
+        }
+      }
+      if (possible_moves == 0) return false;
+      for (const SharedCell& cell : group.shared_cells) {
+        if ((read_state_set(cell.entering_moves, state) & possible_moves) != 0) {
+          tested_cells_.push_back(&cell);
+        }
+      }
+    } else {
+      for (const SharedCell& cell : group.shared_cells) tested_cells_.push_back(&cell);
+    }
+    if (possible_moves > 0xFF) {
+      test_cells<2>(group_index, possible_moves);
+    } else {
+      test_cells<1>(group_index, possible_moves);
+    }
+    return true;
+  }
+
+  // Fills moves_ with those `possible_moves` that tested_cells_ allow. They are all in the first
+  // kHalfCount halves. A move never enters a cell that its own group covers, so the covered cells
+  // need not exclude that group.
+  template <std::size_t kHalfCount>
+  HWY_NOINLINE void test_cells(std::size_t group_index, unsigned possible_moves) {
+    const LaneGroup& group = layout_.groups[group_index];
+    const std::span<const SharedCell* const> tested_cells = tested_cells_;
     for (std::size_t offset = 0; offset < word_count_; offset += kSliceWordCount) {
       Slice states;
       std::array<Slice, 2> blocked;
@@ -185,14 +211,16 @@ class LaneGenerator final : public MoveGenerator {
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
         const std::size_t word = offset + (block * kWordLaneCount);
         states[block] = load_words(get_states(group_index) + word);
-        blocked[0][block] = blocked[1][block] = hn::Zero(kWordTag);
-        required[0][block] = required[1][block] = hn::Not(load_words(&has_parent_[word]));
+        for (std::size_t half = 0; half < 2; ++half) {
+          blocked[half][block] = broadcast_byte(~possible_moves >> (8 * half));
+          required[half][block] = hn::Not(load_words(&has_parent_[word]));
+        }
       }
-      for (const SharedCell& cell : group.shared_cells) {
-        const KeyWord* words = cells_ + (cell.index * kCellWordCount) + offset;
+      for (const SharedCell* cell : tested_cells) {
+        const KeyWord* words = cells_ + (cell->index * cell_word_count_) + (2 * offset);
         for (std::size_t block = 0; block < kSliceBlockCount; ++block, words += kWordLaneCount) {
-          for (std::size_t half = 0; half < 2; ++half) {
-            const WordVector entering = look_up_states(cell.entering_moves[half], states[block]);
+          for (std::size_t half = 0; half < kHalfCount; ++half) {
+            const WordVector entering = look_up_states(cell->entering_moves[half], states[block]);
             blocked[half][block] |= entering & load_words(words);
             required[half][block] |= entering & load_words(words + kParentPathOffset);
           }
@@ -200,7 +228,9 @@ class LaneGenerator final : public MoveGenerator {
       }
       for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
         for (std::size_t half = 0; half < 2; ++half) {
-          const WordVector moves = look_up_states(group.moves[half], states[block]);
+          const WordVector moves = half < kHalfCount
+                                       ? look_up_states(group.moves[half], states[block])
+                                       : hn::Zero(kWordTag);
           store_words(hn::AndNot(blocked[half][block], moves & required[half][block]),
                       &moves_[half][offset + (block * kWordLaneCount)]);
         }
@@ -211,7 +241,8 @@ class LaneGenerator final : public MoveGenerator {
   // Records one parent for each key of `parent_rows` that has none yet.
   HWY_NOINLINE void record_parents(std::size_t group_index, std::span<const KeyWord> parent_rows) {
     // Two byte columns: the halves of a set that contains only the state of one parent.
-    alignas(64) std::array<ByteColumn, 2> parent_sets{};
+    alignas(64) std::array<ByteColumn, 2> parent_sets;
+    for (ByteColumn& column : parent_sets) std::fill_n(column.begin(), word_count_, 0);
     const std::span low_bytes = std::as_writable_bytes(std::span(parent_sets[0]));
     const std::span high_bytes = std::as_writable_bytes(std::span(parent_sets[1]));
     const ColumnView rows = rows_.get_view();
@@ -223,18 +254,28 @@ class LaneGenerator final : public MoveGenerator {
     }
     const std::span<const SharedCell> shared_cells = layout_.groups[group_index].shared_cells;
     KeyWord* const parent_paths = cells_ + kParentPathOffset;
-    for (std::size_t word = 0; word < word_count_; word += kWordLaneCount) {
-      const WordVector had_parent = load_words(&has_parent_[word]);
-      const WordVector low = hn::AndNot(had_parent, load_words(&parent_sets[0][word]));
-      const WordVector high = hn::AndNot(had_parent, load_words(&parent_sets[1][word]));
-      store_words(had_parent | find_nonzero_bytes(low | high), &has_parent_[word]);
-      const WordVector states = load_words(get_states(group_index) + word);
+    const std::size_t cell_word_count = cell_word_count_;
+    for (std::size_t offset = 0; offset < word_count_; offset += kSliceWordCount) {
+      Slice low;
+      Slice high;
+      Slice states;
+      for (std::size_t block = 0; block < kSliceBlockCount; ++block) {
+        const std::size_t word = offset + (block * kWordLaneCount);
+        const WordVector had_parent = load_words(&has_parent_[word]);
+        low[block] = hn::AndNot(had_parent, load_words(&parent_sets[0][word]));
+        high[block] = hn::AndNot(had_parent, load_words(&parent_sets[1][word]));
+        store_words(had_parent | find_nonzero_bytes(low[block] | high[block]), &has_parent_[word]);
+        states[block] = load_words(get_states(group_index) + word);
+      }
       for (const SharedCell& cell : shared_cells) {
         if (!cell.is_in_earlier_group) continue;
-        KeyWord* words = parent_paths + (cell.index * kCellWordCount) + word;
-        const WordVector entering = (low & look_up_states(cell.entering_moves[0], states)) |
-                                    (high & look_up_states(cell.entering_moves[1], states));
-        store_words(load_words(words) | find_nonzero_bytes(entering), words);
+        KeyWord* words = parent_paths + (cell.index * cell_word_count) + (2 * offset);
+        for (std::size_t block = 0; block < kSliceBlockCount; ++block, words += kWordLaneCount) {
+          const WordVector entering =
+              (low[block] & look_up_states(cell.entering_moves[0], states[block])) |
+              (high[block] & look_up_states(cell.entering_moves[1], states[block]));
+          store_words(load_words(words) | find_nonzero_bytes(entering), words);
+        }
       }
     }
   }
@@ -316,13 +357,20 @@ class LaneGenerator final : public MoveGenerator {
   }
 
   const LaneLayout& layout_;
+  std::size_t max_batch_size_;
+  std::size_t cell_word_count_;
   KeyBatch batch_;
   const DuplicateFilter* previous_depth_ = nullptr;
   ColumnArray rows_;
+  KeyBuffer key_byte_storage_;
+  KeyWord* key_bytes_;  // One byte column per byte of the key.
+  std::vector<std::uint8_t>
+      is_always_covered_;  // By shared cell: 0xFF if a constant group covers it.
+  std::vector<const SharedCell*> tested_cells_;
   KeyBuffer state_storage_;
   KeyBuffer cell_storage_;
   KeyWord* states_;             // One byte column per group.
-  KeyWord* cells_;              // kCellWordCount words per shared cell.
+  KeyWord* cells_;              // cell_word_count_ words per shared cell.
   std::size_t word_count_ = 0;  // The words of a byte column that this batch uses, in whole slices.
   alignas(64) std::array<ByteColumn, 2> moves_{};  // The halves of the current group's next states.
   alignas(64) ByteColumn has_parent_{};

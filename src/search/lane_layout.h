@@ -24,6 +24,10 @@ struct alignas(kMaxStateCount) StateTable {
 // One set of states per state: [0] has the bits of states 0-7, and [1] those of states 8-15.
 using StateSetTable = std::array<StateTable, 2>;
 
+inline unsigned read_state_set(const StateSetTable& table, std::size_t state) {
+  return table[0].bytes[state] | (table[1].bytes[state] << 8U);
+}
+
 // A cell that the pieces of more than one group can cover.
 struct SharedCell {
   StateTable is_covered;             // 0xFF in the states in which this group covers the cell.
