@@ -159,7 +159,7 @@ std::span<const KeyWord> KeyBatch::remove_known_successors(std::size_t count,
   KeyWord* indices = known_indices_.reserve_words(count);
   const std::size_t known_count =
       filter.remove_known_keys(successors_.get_words().last(count * key_word_count_), indices);
-  remove_last_successors(known_count);
+  successors_.truncate_words(successors_.get_size() - (known_count * key_word_count_));
   return {indices, known_count};
 }
 

@@ -65,10 +65,6 @@ class KeyBatch {
                               std::span<const std::size_t> changed_word_indices,
                               ColumnView changed_words);
 
-  void remove_last_successors(std::size_t count) {
-    successors_.truncate_words(successors_.get_size() - (count * key_word_count_));
-  }
-
   // Removes those of the last `count` successors that are in `filter`. Returns their indices among
   // these `count`, valid until the next call.
   std::span<const KeyWord> remove_known_successors(std::size_t count,

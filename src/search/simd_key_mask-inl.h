@@ -29,9 +29,6 @@ struct alignas(64) StoredMask {
   void add_key(std::size_t index) {
     words[index % kMaskWordCount] |= KeyWord{1} << (index / kMaskWordCount);
   }
-  [[nodiscard]] bool has_key(std::size_t index) const {
-    return ((words[index % kMaskWordCount] >> (index / kMaskWordCount)) & 1) != 0;
-  }
 };
 
 // The same in registers.
@@ -39,6 +36,16 @@ struct KeyMask {
   static constexpr std::size_t kVectorCount = kMaskWordCount / kWordLaneCount;
 
   std::array<WordVector, kVectorCount> vectors;
+
+  // g++ copies a large trivial struct in 16-byte parts, and the vector loads that follow stall.
+  HWY_INLINE KeyMask() = default;
+  HWY_INLINE KeyMask(const KeyMask& other) { *this = other; }
+  HWY_INLINE KeyMask& operator=(const KeyMask& other) {
+    HWY_UNROLL(16)
+    for (std::size_t index = 0; index < kVectorCount; ++index)
+      vectors[index].raw = other.vectors[index].raw;
+    return *this;
+  }
 
   // Returns the mask of compute_vector(vector_index).
   template <typename Function>

@@ -32,7 +32,7 @@ class SlicedDecoder {
  public:
   explicit SlicedDecoder(const BoardLayout& layout)
       : layout_(layout),
-        empty_cells_(layout.cell_by_bit.size()),
+        empty_cells_(2 * layout.cell_by_bit.size()),
         class_placements_(layout.classes.size()) {}
 
   void decode_keys(const KeyBatch& batch) {
@@ -41,7 +41,7 @@ class SlicedDecoder {
       const std::size_t bit_count = (key_count + kMaskWordCount - 1 - word) / kMaskWordCount;
       all_keys_.words[word] = bit_count == 0 ? 0 : ~KeyWord{0} >> (64 - bit_count);
     }
-    fill_masks(empty_cells_, load_mask(all_keys_));
+    fill_masks(std::span(empty_cells_).first(layout_.cell_by_bit.size()), load_mask(all_keys_));
     transposed_word_index_ = layout_.key_word_count;
     for (std::size_t index = 0; index < layout_.classes.size(); ++index) {
       const BoardClass& board_class = layout_.classes[index];
@@ -62,7 +62,8 @@ class SlicedDecoder {
 
   [[nodiscard]] const StoredMask& get_all_keys() const { return all_keys_; }
 
-  // Returns, by cell, the keys in which no piece covers it.
+  // Returns, by cell, the keys in which no piece covers it. As many cells follow that are never
+  // empty.
   [[nodiscard]] const StoredMask* get_empty_cells() const { return empty_cells_.data(); }
 
   // Returns the placements of all pieces of the class. Without rank fields, they are ascending.

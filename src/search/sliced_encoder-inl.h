@@ -57,34 +57,6 @@ class SlicedEncoder {
     return row_count_;
   }
 
-  // Replaces the successors of the last call, of which `remaining_count` are still in `batch`, by
-  // those whose key is not in dropped_keys[direction / 2].
-  void drop_successors(const MovingPiece& piece, std::size_t remaining_count,
-                       const std::array<StoredMask, 2>& dropped_keys, KeyBatch& batch) {
-    const ClassTables& tables = tables_[piece.class_index];
-    const ColumnView rows = rows_.get_view();
-    KeyWord* is_kept = rows.get_column(kBitColumn);
-    const KeyWord* tags = rows.get_column(kTagColumn);
-    const KeyWord* key_indices = rows.get_column(kIndexColumn);
-    for (std::size_t row = 0, row_count = row_count_; row < row_count; ++row) {
-      is_kept[row] = dropped_keys[get_direction(tags[row]) / 2].has_key(key_indices[row]) ? 0 : 1;
-    }
-    store_words(hn::Zero(kWordTag), is_kept + row_count_);
-    std::size_t kept_count = 0;
-    visit_vectors<1>(row_count_, [&, end_column = kKeyColumn + tables.word_indices.size()](
-                                     std::size_t row) NEROLI_INLINE_LAMBDA {
-      const LaneSelection selection(is_nonzero(load_words(is_kept + row)));
-      for (std::size_t column = kIndexColumn; column < end_column; ++column) {
-        selection.store_lanes(load_words(rows.get_column(column) + row),
-                              rows.get_column(column) + kept_count);
-      }
-      kept_count += selection.get_count();
-    });
-    row_count_ = kept_count;
-    batch.remove_last_successors(remaining_count);
-    write_successors(tables, batch);
-  }
-
   // Adds the key of each of `rows` of the last call to keys[d], where d is its move's direction.
   void collect_keys(std::span<const KeyWord> rows,
                     std::array<StoredMask, kDirectionCount>& keys) const {

@@ -80,7 +80,7 @@ class SlicedGenerator final : public MoveGenerator {
 
   void move_class(std::size_t class_index) {
     const BoardClass& board_class = layout_.classes[class_index];
-    move_finder_.start_class(board_class);
+    move_finder_.start_class(class_index);
     const auto move_each_source = [&](std::size_t field_index,
                                       std::span<const Placement> sources) HWY_ATTR {
       for (std::size_t index = sources.size(); index-- > 0;) {
@@ -108,15 +108,9 @@ class SlicedGenerator final : public MoveGenerator {
     if (back_rows.empty()) return;
     std::array<StoredMask, kDirectionCount> back_keys{};
     encoder_.collect_keys(back_rows, back_keys);
-    move_finder_.record_back_moves(piece.sources, back_keys);
-    if (layout_.metric == Metric::kStep) return;
-    // The other destinations of a back move's piece, on its axis under `slide`, are one move from
-    // the previous depth.
-    std::array<StoredMask, 2> dropped_keys{};
-    for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
-      add_keys(load_mask(back_keys[direction]), dropped_keys[direction / 2]);
-    }
-    encoder_.drop_successors(piece, row_count - back_rows.size(), dropped_keys, batch_);
+    const bool is_last_of_class =
+        piece.field_index == 0 && !layout_.classes[piece.class_index].rank_fields.empty();
+    move_finder_.record_back_moves(piece.sources, is_last_of_class, back_keys);
   }
 
   SlicedDecoder decoder_;

@@ -43,7 +43,14 @@ class SlicedMoveFinder {
         decoder_(decoder),
         back_move_cells_(layout.cell_by_bit.size()),
         back_source_rows_(layout.cell_by_bit.size() / layout.row_stride),
-        flood_anchors_(layout.metric == Metric::kPiece ? layout.cell_by_bit.size() : 0) {}
+        flood_anchors_(layout.metric == Metric::kPiece ? layout.cell_by_bit.size() : 0) {
+    for (const BoardClass& board_class : layout.classes) {
+      class_directions_.push_back({create_direction(board_class.horizontal, true),
+                                   create_direction(board_class.horizontal, false),
+                                   create_direction(board_class.vertical, true),
+                                   create_direction(board_class.vertical, false)});
+    }
+  }
 
   void start_batch() {
     if (std::exchange(has_back_moves_, false)) fill_masks(back_move_cells_, create_empty_mask());
@@ -51,18 +58,10 @@ class SlicedMoveFinder {
   }
 
   // The pieces of a class must follow in descending order of their anchors.
-  void start_class(const BoardClass& board_class) {
-    board_class_ = &board_class;
+  void start_class(std::size_t class_index) {
+    board_class_ = &layout_.classes[class_index];
+    directions_ = class_directions_[class_index].data();
     if (std::exchange(has_back_sources_, false)) fill_masks(back_source_rows_, create_empty_mask());
-    for (std::size_t index = 0; index < kDirectionCount; ++index) {
-      const StepAxis& axis = index < kDownDirection ? board_class.horizontal : board_class.vertical;
-      const bool is_forward = index % 2 == 0;
-      directions_[index] = {
-          .edges = &axis.edges,
-          .entered_offsets = (is_forward ? axis.forward_cells : axis.backward_cells).offsets,
-          .edge_offset = is_forward ? 0 : -axis.distance,
-          .distance = is_forward ? axis.distance : -axis.distance};
-    }
   }
 
   // Returns the moves of the piece that has the placements `sources`, valid until the next call.
@@ -91,15 +90,17 @@ class SlicedMoveFinder {
   }
 
   // Records that in back_keys[d], one of the last moves with direction d leads to the previous
-  // depth. A key keeps its first back move.
-  void record_back_moves(std::span<const Placement> sources,
-                         std::array<StoredMask, kDirectionCount> back_keys) {
+  // depth. A key keeps its first back move. Changes `back_keys`.
+  void record_back_moves(std::span<const Placement> sources, bool is_last_of_class,
+                         std::array<StoredMask, kDirectionCount>& back_keys) {
     const KeyMask old_keys = load_mask(back_move_keys_);
     for (StoredMask& keys : back_keys) {
       const KeyMask new_keys = load_mask(keys).remove_keys(load_mask(back_move_keys_));
       store_mask(new_keys, keys);
       add_keys(new_keys, back_move_keys_);
     }
+    const KeyMask new_keys = load_mask(back_move_keys_) ^ old_keys;
+    if (new_keys.is_empty()) return;
     has_back_moves_ = true;
     for (const SlicedMove& move : get_moves()) {
       const KeyMask keys = load_mask(move.keys) & load_mask(back_keys[move.direction]);
@@ -108,17 +109,17 @@ class SlicedMoveFinder {
       const Direction& direction = directions_[move.direction];
       const bool is_flood = layout_.metric == Metric::kPiece;
       StoredMask* cells =
-          &back_move_cells_[move.destination +
-                            (is_flood ? 0 : direction.edge_offset - direction.distance)];
+          &back_move_cells_[is_flood ? move.destination
+                                     : direction.edges[move.destination - direction.distance]];
       for (const int offset : is_flood ? board_class_->shape.offsets : direction.entered_offsets) {
         add_keys(keys, cells[offset]);
       }
     }
-    if (board_class_->piece_indices.size() == 1) return;
+    if (is_last_of_class) return;
     has_back_sources_ = true;
-    const KeyMask new_keys = load_mask(back_move_keys_) ^ old_keys;
     for (const Placement& source : sources) {
       const KeyMask keys = load_mask(source.keys) & new_keys;
+      if (keys.is_empty()) continue;
       const std::size_t row = get_row(source.anchor);
       add_keys(keys, back_source_rows_[row]);
       if (row > 0) add_keys(keys, back_source_rows_[row - 1]);
@@ -127,11 +128,14 @@ class SlicedMoveFinder {
 
  private:
   struct Direction {
-    const Bitboard* edges = nullptr;
+    // By source: the edge of its step. Without one, the first of the cells that are never empty.
+    std::vector<std::uint16_t> edges;
     std::span<const int> entered_offsets;  // Relative to the edge.
-    int edge_offset = 0;                   // The step's edge, relative to its source.
     int distance = 0;
   };
+
+  // The most entered cells for which a step has its own loop.
+  static constexpr std::size_t kMaxFixedEnteredCount = 4;
 
   // A piece's way to `anchor`, which a step may extend.
   struct Path {
@@ -161,28 +165,34 @@ class SlicedMoveFinder {
     return moves_.data() + move_count_;
   }
 
-  // Returns those `keys` in which the step from `anchor` is legal.
-  static HWY_INLINE KeyMask test_step(const Direction& direction, const StoredMask* empty_cells,
-                                      int anchor, KeyMask keys) {
-    const int edge = std::max(0, anchor + direction.edge_offset);
-    const KeyWord is_edge =
-        KeyWord{0} - (static_cast<KeyWord>(direction.edges->has_bit(edge)) &
-                      static_cast<KeyWord>(anchor + direction.edge_offset >= 0));
-    keys = keys & broadcast_mask(is_edge);
-    const StoredMask* cells = empty_cells + (edge & is_edge);
-    for (const int offset : direction.entered_offsets) keys = keys & load_mask(cells[offset]);
+  [[nodiscard]] Direction create_direction(const StepAxis& axis, bool is_forward) const {
+    const std::size_t cell_count = layout_.cell_by_bit.size();
+    Direction direction{
+        .edges = std::vector<std::uint16_t>(cell_count, cell_count),
+        .entered_offsets = (is_forward ? axis.forward_cells : axis.backward_cells).offsets,
+        .distance = is_forward ? axis.distance : -axis.distance};
+    for (std::size_t edge = 0; edge < cell_count; ++edge) {
+      if (axis.edges.has_bit(edge)) direction.edges[edge + (is_forward ? 0 : axis.distance)] = edge;
+    }
+    return direction;
+  }
+
+  // Returns those `keys` that are in the masks of all `offsets` from `cells`.
+  static HWY_INLINE KeyMask intersect_cells(KeyMask keys, const StoredMask* cells,
+                                            const auto& offsets) {
+    for (const int offset : offsets) keys = keys & load_mask(cells[offset]);
     return keys;
   }
 
   // Returns the keys in which the legal step from `anchor` enters a cell of the back move, or may
   // pass the source of an identical piece's back move, whose reverse it then precedes.
-  [[nodiscard]] HWY_INLINE KeyMask find_conflicts(std::size_t direction_index, int anchor) const {
-    const Direction& direction = directions_[direction_index];
+  [[nodiscard]] HWY_INLINE KeyMask find_conflicts(std::size_t direction_index, int anchor,
+                                                  const auto& entered_offsets) const {
     KeyMask keys = has_back_sources_ && direction_index == kDownDirection
                        ? load_mask(back_source_rows_[get_row(anchor)])
                        : create_empty_mask();
-    const StoredMask* cells = &back_move_cells_[anchor + direction.edge_offset];
-    for (const int offset : direction.entered_offsets) keys = keys | load_mask(cells[offset]);
+    const StoredMask* cells = &back_move_cells_[directions_[direction_index].edges[anchor]];
+    for (const int offset : entered_offsets) keys = keys | load_mask(cells[offset]);
     return keys;
   }
 
@@ -190,27 +200,39 @@ class SlicedMoveFinder {
   template <typename GetPath>
   HWY_INLINE void append_steps(std::size_t path_count, std::size_t direction_index,
                                GetPath get_path) {
-    const Direction direction = directions_[direction_index];
+    const Direction& direction = directions_[direction_index];
     if (direction.distance == 0) return;
     const StoredMask* empty_cells = decoder_.get_empty_cells();
+    const std::uint16_t* edges = direction.edges.data();
     SlicedMove* const first = reserve_moves(path_count);
-    SlicedMove* end = first;
-    for (std::size_t index = 0; index < path_count; ++index) {
-      const Path path = get_path(index);
-      const KeyMask keys = test_step(direction, empty_cells, path.anchor, path.keys);
-      store_mask(keys, end->keys);
-      store_mask(keys & path.required_keys, end->required_keys);
-      end->destination = path.anchor + direction.distance;
-      end->direction = direction_index;
-      end += keys.is_empty() ? 0 : 1;
-    }
-    move_count_ += end - first;
-    if (!has_back_moves_) return;
-    for (SlicedMove& move : std::span(first, end)) {
-      add_keys(find_conflicts(direction_index, move.destination - direction.distance) &
-                   load_mask(move.keys),
-               move.required_keys);
-    }
+    dispatch_count<1, kMaxFixedEnteredCount>(
+        direction.entered_offsets.size(), [&](auto count) NEROLI_INLINE_LAMBDA {
+          const auto offsets = copy_if_constant(direction.entered_offsets.data(), count);
+          SlicedMove* end = first;
+          for (std::size_t index = 0; index < path_count; ++index) {
+            const Path path = get_path(index);
+            const KeyMask keys =
+                intersect_cells(path.keys, empty_cells + edges[path.anchor], offsets);
+            store_mask(keys, end->keys);
+            end->destination = static_cast<int>(index);  // Until the next loop.
+            end += keys.is_empty() ? 0 : 1;
+          }
+          SlicedMove* output = first;
+          for (const SlicedMove& move : std::span(first, end)) {
+            const Path path = get_path(move.destination);
+            KeyMask keys = load_mask(move.keys);
+            const KeyMask required_keys =
+                keys & (path.required_keys | find_conflicts(direction_index, path.anchor, offsets));
+            // Only a longer move can be required where its first step is not.
+            if (layout_.metric == Metric::kStep) keys = required_keys;
+            store_mask(keys, output->keys);
+            store_mask(required_keys, output->required_keys);
+            output->destination = path.anchor + direction.distance;
+            output->direction = direction_index;
+            output += keys.is_empty() ? 0 : 1;
+          }
+          move_count_ += output - first;
+        });
   }
 
   // A later step of a move can enter the cells of its source.
@@ -255,16 +277,18 @@ class SlicedMoveFinder {
       FloodAnchor& state = flood_anchors_[anchor];
       const KeyMask pending_keys = load_mask(state.pending_keys);
       store_mask(create_empty_mask(), state.pending_keys);
-      for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
-        KeyMask keys =
-            test_step(directions_[direction], decoder_.get_empty_cells(), anchor, pending_keys);
-        const int destination = anchor + directions_[direction].distance;
-        // Without an edge, `keys` is empty and the destination may be outside the board.
-        const std::size_t index = std::min<std::size_t>(destination, flood_anchors_.size() - 1);
-        keys = keys.remove_keys(load_mask(flood_anchors_[index].reached_keys));
+      for (std::size_t direction_index = 0; direction_index < kDirectionCount; ++direction_index) {
+        const Direction& direction = directions_[direction_index];
+        const std::size_t edge = direction.edges[anchor];
+        if (edge == flood_anchors_.size()) continue;
+        const int destination = anchor + direction.distance;
+        const KeyMask keys = intersect_cells(
+            pending_keys.remove_keys(load_mask(flood_anchors_[destination].reached_keys)),
+            decoder_.get_empty_cells() + edge, direction.entered_offsets);
         if (keys.is_empty()) continue;
         reach_anchor(destination, keys,
-                     keys & (load_mask(state.required_keys) | find_conflicts(direction, anchor)));
+                     keys & (load_mask(state.required_keys) |
+                             find_conflicts(direction_index, anchor, direction.entered_offsets)));
       }
     }
     for (const Placement& source : sources) {
@@ -275,7 +299,11 @@ class SlicedMoveFinder {
     for (const int anchor : flood_queue_) {
       FloodAnchor& state = flood_anchors_[anchor];
       if (load_mask(state.reached_keys).is_empty()) continue;
-      *reserve_moves(1) = {state.reached_keys, state.required_keys, anchor, 0};
+      SlicedMove& move = *reserve_moves(1);
+      store_mask(load_mask(state.reached_keys), move.keys);
+      store_mask(load_mask(state.required_keys), move.required_keys);
+      move.destination = anchor;
+      move.direction = 0;
       ++move_count_;
       store_mask(create_empty_mask(), state.reached_keys);
       store_mask(create_empty_mask(), state.required_keys);
@@ -286,7 +314,8 @@ class SlicedMoveFinder {
   const BoardLayout& layout_;
   SlicedDecoder& decoder_;
   const BoardClass* board_class_ = nullptr;
-  std::array<Direction, kDirectionCount> directions_;
+  std::vector<std::array<Direction, kDirectionCount>> class_directions_;
+  const Direction* directions_ = nullptr;  // Of board_class_.
   std::vector<SlicedMove> moves_;
   std::size_t move_count_ = 0;
 
