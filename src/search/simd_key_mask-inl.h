@@ -43,7 +43,7 @@ struct KeyMask {
   HWY_INLINE KeyMask& operator=(const KeyMask& other) {
     HWY_UNROLL(16)
     for (std::size_t index = 0; index < kVectorCount; ++index)
-      vectors[index].raw = other.vectors[index].raw;
+      vectors[index] = other.vectors[index];
     return *this;
   }
 

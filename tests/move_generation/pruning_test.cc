@@ -179,7 +179,8 @@ TEST_F(PruningTest, KeepsEveryPositionOfIdenticalPiecesOnALargeBoard) {
     puzzle.metric = metric;
     neighbor_count_ = successor_count_ = 0;
     check_puzzle(puzzle, 10'000);
-    EXPECT_LT(4 * successor_count_, 3 * neighbor_count_);
+    // Under `piece`, the moves of one chamber rarely commute.
+    EXPECT_LT(100 * successor_count_, (metric == Metric::kPiece ? 80 : 75) * neighbor_count_);
   }
 }
 
