@@ -17,8 +17,6 @@ Scenario create_fast_detection_scenario(std::size_t node_count) {
   return scenario;
 }
 
-const SolvedPuzzle& get_puzzle() { return get_workload("small-huarong-dao-piece"); }
-
 // Returns the time from now until any node sends the rounds of a new attempt.
 Duration measure_outage(Simulator& simulator) {
   // Pings and their answers have only a trailer.
@@ -43,7 +41,7 @@ TEST_P(DriverLossTest, ResumesSoonAfterTheMembersFindTheDriverSilent) {
   for (const bool is_coordinator : {true, false}) {
     SCOPED_TRACE(testing::Message() << "is_coordinator=" << is_coordinator);
     const Scenario scenario = create_fast_detection_scenario(GetParam());
-    LargeJob job(scenario, get_puzzle());
+    LargeJob job(scenario, get_large_job_puzzle());
     const NodeId driver_id = (job.get_coordinator_id() + (is_coordinator ? 0 : 1)) % GetParam();
     job.submit_job(driver_id);
     job.wait_for_depth(driver_id, kDriverLossDepth);
@@ -52,7 +50,7 @@ TEST_P(DriverLossTest, ResumesSoonAfterTheMembersFindTheDriverSilent) {
     const Duration outage = measure_outage(job.cluster.simulator);
     EXPECT_LT(outage / 1ms, (kDetectionTime + 400ms) / 1ms);
     const SearchOutcome outcome = job.wait_for_end((driver_id + 1) % GetParam()).outcome.value();
-    EXPECT_EQ(outcome.result, get_puzzle().result);
+    EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
     EXPECT_EQ(outcome.statistics.recoveries, 1);
   }
 }
@@ -61,12 +59,12 @@ INSTANTIATE_TEST_SUITE_P(NodeCounts, DriverLossTest, testing::Values(3, 9, 64));
 
 TEST(DriverHandoverTest, CutOffMembersDoNotReplaceTheDriver) {
   for (NodeId first_id = 1; first_id <= 5; ++first_id) {
-    LargeJob job(create_fast_detection_scenario(9), get_puzzle());
+    LargeJob job(create_fast_detection_scenario(9), get_large_job_puzzle());
     job.submit_job(0);
     job.wait_for_depth(0, kDriverLossDepth);
     job.cluster.simulator.get_network().partition_nodes(
         {first_id, first_id + 1, first_id + 2, first_id + 3});
-    EXPECT_EQ(job.wait_for_end(0).outcome.value().result, get_puzzle().result);
+    EXPECT_EQ(job.wait_for_end(0).outcome.value().result, get_large_job_puzzle().result);
     job.cluster.simulator.run_for(10s);
     for (NodeId node_id = 1; node_id < 9; ++node_id) {
       EXPECT_EQ(job.cluster.get_service(node_id).get_metrics().searches_started, 0)
@@ -76,7 +74,7 @@ TEST(DriverHandoverTest, CutOffMembersDoNotReplaceTheDriver) {
 }
 
 TEST(DriverHandoverTest, JobEndsAlthoughItsDriverAnswersOnlyHeartbeatsInTime) {
-  LargeJob job(create_large_job_scenario(40, 1), get_puzzle());
+  LargeJob job(create_large_job_scenario(40, 1), get_large_job_puzzle());
   job.submit_job(0);
   job.wait_for_depth(0, kDriverLossDepth);
   job.cluster.simulator.get_network().set_message_hook([](const Message& message) {
@@ -85,7 +83,7 @@ TEST(DriverHandoverTest, JobEndsAlthoughItsDriverAnswersOnlyHeartbeatsInTime) {
     return MessageAction{.extra_delay = is_delayed ? 10s : 0s};
   });
   const Duration start_time = job.cluster.simulator.get_time();
-  EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_puzzle().result);
+  EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_large_job_puzzle().result);
   EXPECT_LT((job.cluster.simulator.get_time() - start_time) / 1s, 30);
 }
 

@@ -35,6 +35,8 @@ Scenario create_large_job_scenario(std::size_t node_count, std::uint64_t seed) {
   return scenario;
 }
 
+const SolvedPuzzle& get_large_job_puzzle() { return get_workload("small-huarong-dao-piece"); }
+
 LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle)
     : cluster(scenario), puzzle_(puzzle) {
   spdlog::set_level(spdlog::level::off);

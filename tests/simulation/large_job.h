@@ -11,6 +11,9 @@ namespace neroli::simulation {
 // Returns a scenario with the production timeouts, in which a small puzzle uses many nodes.
 Scenario create_large_job_scenario(std::size_t node_count, std::uint64_t seed);
 
+// Returns a puzzle that uses many nodes for about a hundred depths in that scenario.
+const SolvedPuzzle& get_large_job_puzzle();
+
 // One job on a simulated cluster, for tests that inject a particular fault. A method that waits
 // throws std::runtime_error at its timeout.
 class LargeJob {

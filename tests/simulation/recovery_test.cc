@@ -17,12 +17,10 @@ namespace {
 
 constexpr std::size_t kFaultDepth = 30;
 
-const SolvedPuzzle& get_puzzle() { return get_workload("small-huarong-dao-piece"); }
-
 // A job that node 0 drives, and that has reached kFaultDepth.
 class RunningJob : public LargeJob {
  public:
-  explicit RunningJob(const Scenario& scenario) : LargeJob(scenario, get_puzzle()) {
+  explicit RunningJob(const Scenario& scenario) : LargeJob(scenario, get_large_job_puzzle()) {
     submit_job(0);
     wait_for_depth(0, kFaultDepth);
   }
@@ -30,7 +28,7 @@ class RunningJob : public LargeJob {
   // Waits for the job's end on `node_id`, and checks the result.
   SearchStatistics verify_result(NodeId node_id) {
     const SearchOutcome outcome = wait_for_end(node_id).outcome.value();
-    EXPECT_EQ(outcome.result, get_puzzle().result);
+    EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
     return outcome.statistics;
   }
 

@@ -17,7 +17,7 @@ struct DelayedRun {
 // Runs a job on `node_count` nodes, and adds `get_delay` to each message from kSlowNetworkDepth on.
 DelayedRun run_with_delays(std::size_t node_count,
                            const std::function<Duration(const Message&)>& get_delay) {
-  const SolvedPuzzle& puzzle = get_workload("small-huarong-dao-piece");
+  const SolvedPuzzle& puzzle = get_large_job_puzzle();
   LargeJob job(create_large_job_scenario(node_count, 1), puzzle);
   Simulator& simulator = job.cluster.simulator;
   job.submit_job(0);
