@@ -3,6 +3,21 @@ add_custom_target(generated_sources)
 # Every GoogleTest executable.
 add_custom_target(unit_tests)
 
+# neroli_configure_vector_sources(files...)
+#
+# Highway includes some of the files once per target, so a unity build compiles those separately.
+# UndefinedBehaviorSanitizer's pointer checks would take most of their compile time.
+function(neroli_configure_vector_sources)
+  foreach(source IN LISTS ARGN)
+    file(STRINGS ${source} target_include REGEX "^#define HWY_TARGET_INCLUDE")
+    if(target_include)
+      set_source_files_properties(
+        ${source} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON COMPILE_OPTIONS
+        $<$<CONFIG:Sanitize>:-fno-sanitize=null,alignment,pointer-overflow,object-size,vptr>)
+    endif()
+  endforeach()
+endfunction()
+
 # neroli_add_module(NAME [DEPENDS targets...] [TEST_DEPENDS targets...]
 #                   [GENERATED_SOURCES files...])
 #
@@ -30,6 +45,10 @@ function(neroli_add_module name)
     list(APPEND module_GENERATED_SOURCES ${outputs})
     list(APPEND module_DEPENDS protobuf::libprotobuf-lite)
   endforeach()
+
+  neroli_configure_vector_sources(${sources})
+  # The lint must not see generated code through a unity file.
+  set_source_files_properties(${module_GENERATED_SOURCES} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
   # The tests of these modules compute little, and -O0 halves their compile time with a sanitizer.
   if(name MATCHES "^(api|net|node|render|storage|web)$")

@@ -67,6 +67,27 @@ the lint, 2,170 for ASan, 800 for TSan and 570 for the fuzzers. The next 10,000 
 0.3 s per file each were removed. The sanitizer presets compile the modules whose tests compute little with
 `-O0`, which took one file from 13.0 to 6.0 s. Neither cut was timed by itself on the whole tree.
 
+### Unity builds
+
+At d1fbc6a the whole CI took 9,660 s of CPU, or 80 minutes on two cores, with a limit of 90. clang-tidy spent about
+5 s of a typical file's 7 on matching its checks against the system headers, and the compilers parse those
+again for every file too. All figures are seconds of CPU, from one run each at a load average of 15 to 40.
+
+| stage | d1fbc6a | after | change |
+| --- | ---: | ---: | --- |
+| `lint` | 2,430 | 1,130 | One translation unit per module |
+| `asan` | 2,960 | 2,180 | The same; measured before the next row's change |
+| `board_generator.cc` under `asan`, AVX2 and the fallback target | 165 | 63 | No pointer checks of UndefinedBehaviorSanitizer in vector code |
+| `tsan` | 950 | 480 | Unity build, and only Highway's static target |
+| `fuzz` | 960 | 360 | Unity build, no pointer checks, and only the static target in the move generators |
+
+The price is that file-local names must be distinct within a module, which took 14 renames, and that
+`misc-unused-using-decls` and `misc-unused-alias-decls` no longer apply. The release build keeps one translation unit
+per file, so it still finds a missing include, and its inlining is unchanged.
+
+Three options gained too little: `-fdelayed-template-parsing` for clang-tidy (from 21% less to 23% more on four
+files), and for `board_generator.cc` `-fsanitize-trap` (18%) and no use-after-scope checks (2%).
+
 ## A fresh root file system
 
 Both README commands ran in a `debootstrap --variant=minbase` tree as a user with sudo. The page test
