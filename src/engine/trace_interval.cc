@@ -1,15 +1,19 @@
 #include "engine/trace_interval.h"
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 #include <vector>
 
 namespace neroli {
 
 bool is_sampling_round(const wire::SearchState& state) {
-  constexpr std::uint64_t kSamplingInterval = 8;
+  constexpr std::uint64_t kMinSamplingInterval = 8;
+  // A sample costs as much as a whole thin round, and only a deep search has many of those.
+  const std::uint64_t interval =
+      std::max(kMinSamplingInterval, std::bit_floor(std::uint64_t{state.depth()} / 16));
   return state.goal_count() == 0 &&
-         (state.depth() < kSamplingInterval / 2 || state.depth() % kSamplingInterval == 0);
+         (state.depth() < kMinSamplingInterval / 2 || state.depth() % interval == 0);
 }
 
 void sample_neighbors(const PositionSpace& space, const StepOutput& output, SumList& counters) {
