@@ -186,7 +186,7 @@ HWY_INLINE void mark_by_merge(std::span<const KeyWord> keys, std::span<const Key
   using Part = Merge<kWordCount>;
   Part high{keys.data(), bitmap,     known_keys.data(), known_keys.data() + known_keys.size(),
             0,           keys.size()};
-  if (keys.size() >= 32 * Part::kGroupWordCount) {
+  if (keys.size() >= 8 * Part::kGroupWordCount) {
     // Each step waits for the loads of the one before, so two halves are merged side by side.
     Part low = high;
     low.size = high.offset = keys.size() / Part::kGroupWordCount / 2 * Part::kGroupWordCount;

@@ -61,7 +61,9 @@ HWY_INLINE KeyWord* insert_key(const KeyWord* key, auto word_count, const KeyWor
 // Clears all but the `bit_count` most significant bits of `masks`.
 HWY_INLINE void keep_top_bits(auto& masks, int bit_count) {
   for (std::size_t word = masks.size(); word-- > 0;) {
-    while (std::popcount(masks[word]) > bit_count) masks[word] &= masks[word] - 1;
+    if (const int excess = std::popcount(masks[word]) - bit_count; excess > 0) {
+      masks[word] &= ~deposit_bits(~KeyWord{0} >> (64 - excess), masks[word]);
+    }
     bit_count -= std::popcount(masks[word]);
   }
 }
@@ -71,6 +73,14 @@ HWY_INLINE void keep_top_bits(auto& masks, int bit_count) {
 KeyWord* sort_wide_keys(std::span<KeyWord> keys, auto word_count, KeyWord* spare, KeyWord* entries,
                         SortScratch& scratch, KeyWord* output) {
   const std::size_t key_count = keys.size() / word_count;
+  if (key_count <= kMaxInsertionSortSize) {
+    std::ranges::copy(keys, spare);
+    KeyWord* end = output;
+    for (std::size_t index = 0; index < key_count; ++index) {
+      end = insert_key(spare + (index * word_count), word_count, output, end);
+    }
+    return end;
+  }
   auto first_key = create_zero_key(word_count);
   copy_key(keys.data(), word_count, first_key.data());
   auto masks = create_zero_key(word_count);
