@@ -12,7 +12,8 @@ namespace neroli {
 namespace {
 
 // A straight move takes the piece's foremost cell to an empty cell, which with the direction
-// identifies the move. Any move takes the piece's first or last cell to an empty one.
+// identifies the move. On n anchors, a shape of k cells covers at least n + k - 1 cells, so a piece
+// has at most one destination per empty cell.
 std::size_t compute_max_move_count(const Puzzle& puzzle) {
   std::size_t piece_count = 0;
   std::size_t empty_count =
@@ -23,7 +24,7 @@ std::size_t compute_max_move_count(const Puzzle& puzzle) {
   }
   if (puzzle.metric == Metric::kStep) return 4 * std::min(piece_count, empty_count);
   if (puzzle.metric == Metric::kSlide) return 4 * empty_count;
-  return std::min(piece_count, 4 * empty_count) * 2 * empty_count;
+  return std::min(piece_count, 4 * empty_count) * empty_count;
 }
 
 template <typename Layout>

@@ -124,7 +124,7 @@ class SlicedDecoder {
                          const KeyField& field, ClassPlacements& output) {
     const KeyWord varying_bits = batch.get_varying_bits(field);
     Placement* const first = output.reserve_placements(
-        std::min(board_class.anchor_bits.size(), batch.get_key_count()) + 1);
+        std::min(std::size_t{1} << std::popcount(varying_bits), batch.get_key_count()) + 1);
     // Until the last loop, an anchor is a rank.
     Placement* end =
         append_placement(first, static_cast<int>(batch.read_first_value(field) & ~varying_bits),
