@@ -158,7 +158,8 @@ submissions, spilled indices and successor pruning. This time `src/` was read, t
 
 ### Findings
 
-No run gave a wrong result or lost a job.
+No run gave a wrong result or lost a job. [repeated-failures.md](repeated-failures.md) has the later fixes of the open
+findings.
 
 | Finding | Seeds | Outcome |
 | --- | --- | --- |

@@ -48,7 +48,8 @@ mostly blamed its healthy end, and took 4 s, which was also the length of the fi
 | Have the invited nodes probe their links, and exclude a vertex cover. | Chosen. The seed ends after 13 s. |
 
 A node probes only its row and column of the planned slots, so a check on 600 nodes is 48 probes per node. Excluding
-nodes changes the slots, so the check repeats until it finds nothing. One lost node causes no check.
+nodes changes the slots, so the check repeats until it finds nothing. One lost node causes no check: with 600
+simulated nodes, the search resumes 1.09 to 1.13 s after a silent loss of its driver, against 1.13 s before.
 
 `PartialCutTest`, in simulated seconds from the cut to the result:
 

@@ -54,6 +54,7 @@ A very slow driver that still answered heartbeats stalled its job (seed 62729 at
 | 986e498 | 100,000 | 434,465 | 333,572 | 13 days | 62 min | 2, both liveness: fixed in dacfc5c and 429d49b |
 | f5d6da2 | 30,000 | 130,870 | 106,047 | 4 days | 17 min | 0 |
 | 63f0e50 | 60,000 | 262,262 | 317,065 | 8 days | 37 min | 0 |
+| 63dc117 | 20,000 | 87,075 | 103,552 | 3 days | not measured | 0 |
 
 No run had a wrong result, a lost job or a crash. The first two never reached `engine.digest_mismatch`,
 `records_quarantined` or `records_corrupt_row`, which need a bug or damaged memory. The simulator now
@@ -94,6 +95,10 @@ recovery; `no_frame_sequence_check` now removes the second.
 One seed exceeded the bound on `positions_expanded` by 1 after two parcel losses. The count was right: a
 round without a run of known positions expands them again. No fault of the model removes a run, so the
 bound is wider only in a seed that has done so.
+
+At aed2954, 16 of the 17 bugs were found, the last by seed 6938. `silent_peer_is_never_suspected` survived 20,000
+seeds, because the new recovery from a stalled attempt ended its jobs. A stall without a lost parcel now fails its
+seed, and seed 116 finds that bug.
 
 At 5a80ec2, `no_confirmation_round` seemed to be found by seed 316, but through the expansion count,
 which an unfixed counter fault could also explain. A planted bug counts only if its symptom fits.
