@@ -108,7 +108,49 @@ of the exact table. The measurement is the fastest of 12 runs on the shared mach
 
 ## Not built
 
-- **32-bit keys by `pext`.** In 8,192 adjacent keys, a median of 38 bits vary on `sliding-step-100m`, 48 on
-  `sliding-piece-150m` and 35 on `parking-slide-70m`.
+- **32-bit keys in the filter and the merges.** In 8,192 adjacent keys, a median of 38 bits vary on `sliding-step-100m`, 48 on
+  `sliding-piece-150m` and 35 on `parking-slide-70m`. So only [the sort](block-sort.md#packed-half-words) uses them.
 - **Sorting each batch's own key range apart.** It saves about a sixth of the partition passes: 1% of a search.
 - **Storing the survivors as candidates,** to share one merge with the next depth. Coding them twice costs more.
+
+## Second round
+
+Times are seconds in one stage of a whole search, from `perf` samples, with the variants side by side on one CPU of
+the Zen 5 machine. They repeat within about 5%.
+
+### Merges of unequal arrays
+
+On `sliding-piece-150m`, two thirds of the merge time was in arrays whose sizes differ by a factor of 2 or more. They
+cost more per key than equal ones, because they ran as one stream and the skips mispredicted. The binary search above
+had lost only to its own latency. 6475b46 runs eight searches in lockstep, inside the window that a search for every
+eighth key gives. It replaces the skips, and also serves keys of any width.
+
+| merge time, AVX2 | skips | search from a ratio of 2 | 4 | 8 |
+| --- | ---: | ---: | ---: | ---: |
+| `sliding-slide-30m` | 0.33 | 0.25 | 0.24 | 0.24 |
+| the same with AVX-512 | 0.19 | 0.15 | 0.13 | 0.12 |
+| `untuned-parking-12x12` | 0.29 | 0.36 | 0.26 | 0.26 |
+| `untuned-sliding-one-empty`, then two words | 0.14 | 0.08 | 0.07 | 0.08 |
+
+The threshold is 5. The small runs are now cheap, so folding them into the large ones was not built. Nor was skipping
+the chunks of depth d-2 that no candidate falls in: on `sliding-piece-150m` those are 1.5% of the chunks.
+
+### The filter
+
+| change | filter time | kept |
+| --- | --- | --- |
+| The hash by hand, in 9 instructions per 8 keys; the compiler's had 17 (e72bcca) | 8 to 10% less, and unchanged on parking | yes |
+| Compare each slot as it is loaded, without the array in between | Equal for one word, 30% more for two | no |
+| Copy the slots to that array with scalar stores | 15 to 40% more for one word | no |
+| Half the slots in each filter when there are two (4efce20) | 15 to 20% less; the sort gains 3%. A search takes 2.5% less. | yes |
+| No filter for the successors when the generator has left under 1.8 per position | A search takes 0 to 4% less than with the large filters, and as long as with the small ones. At 2.9 successors it takes 20% more. | no |
+
+Wrong guess: the samples of every compressing loop pile up behind its stores, so I suspected that loads wait for the
+stores' addresses. A scatter loop takes 0.42 ns per key whether or not its loads come first. Moving all loads before
+the stores in the partition pass and in the encoder changed nothing.
+
+### Huge pages
+
+With a huge page for every buffer from 128 KiB, the stages of a one-core search take as long as before, and clearing
+the pages adds about 70 ms. On 32 Zen 3 vCPUs, `sliding-piece-2g` took 6.61 and 6.57 s against 6.60 and 6.90 s,
+`sliding-step-2g` 5.25 and 5.52 s against 5.38 and 5.11 s, and both needed 400 MiB more. The threshold stays at 2 MiB.

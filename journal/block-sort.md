@@ -72,3 +72,22 @@ Step time in ns per position, AVX-512 and AVX2, with each pair of variants side 
 
 Wrong guess: I blamed the ties' mispredicted branches. The version without them needs 65 scalar instructions per
 key and round, which costs as much.
+
+Later, the ties became one insertion pass over the whole array (41864e4). They stay in input order, which is mostly
+ascending, so only an inversion mispredicts, not the end of each group. The time outside the one-word sort fell by 11
+to 24% on the three designs tried, which is 3 to 4% of a search. Insertion for groups of 24 or 48 gained nothing more.
+
+## Packed half words
+
+Few parts span less than 2^32, but more vary in at most 32 bits. a78aac2 packs those bits with `pext`, sorts 32-bit lanes,
+and unpacks with `pdep`. Seconds in the sort with AVX2, side by side on Zen 5:
+
+| variant | `sliding-slide-30m` | `untuned-sliding-many-classes` | `untuned-parking-12x12` |
+| --- | ---: | ---: | ---: |
+| 32-bit lanes only for a common prefix of 32 bits | 0.45 | 1.24 | 0.46 |
+| **packed bits** | 0.45 | 1.19 | 0.40 |
+| also pivots with many trailing zeros | 0.44 | 1.14 | 0.38 |
+| packed bits; wider parts are split down to 512 keys | 0.47 | 1.24 | 0.39 |
+| both | 0.45 | 1.15 | 0.39 |
+
+Splitting further cuts the network's time by up to a third, and the extra partition passes take it all back.

@@ -78,7 +78,23 @@ puzzle 330, and two pieces on an empty 32×32 board 1,200. Peak resident MiB, si
 | slices drop the rest of their spill pages | 57 | 142 | 115, in 46 s |
 
 The last depth of the two pieces reads 625 MB of candidates, all duplicates, which the first change cut into
-tasks of about 3,000 keys. A step that stops when its output is full would need no estimate; it was not built.
+tasks of about 3,000 keys. That still depended on the estimate.
+
+f883955 adds bounds that do not. Stopping a step when its output is full would not have been enough, because one block
+of 16,000 positions can write 60 MB. So the step goes on and hands its runs to the run store, which can spill them.
+Four other things grew with the moves per position: the generator's batch, the new successors of one block, the slices
+that one task reads, and the generator that samples neighbors. Merging a task's candidates before they leave it also
+removes most of the quadratic reading. Peak resident MiB with `--memory 64MiB`, single runs on a busy machine:
+
+| one-cell pieces, `piece` metric | before | after |
+| --- | --- | --- |
+| two on 24×24 | 73, in 73 s | 37, in 12 s |
+| two on 32×32 | 60, and the job fails | 49, in 85 s |
+| three on 16×16, to depth 2 | 73 | 36 |
+| three on 32×32, to depth 2 | 83 | @THREE@ |
+| ten on 16×16, to depth 2 | 1,796 | @TEN@ |
+
+The last one has two-word keys, and about 180,000 of them share one prefix. A block cannot be smaller than a prefix.
 
 ### The trace
 

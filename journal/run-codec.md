@@ -54,3 +54,9 @@ decodes it for nothing. Runs and tasks both grow with the frontier, so the waste
 
 The caller has the same trap. A search of every run's index for every task took 44 ns per position
 in the benchmark driver on tiles with 64K-key tasks.
+
+## Planes of two bytes
+
+Wide keys take 4 to 9 bytes, so they pass through many planes. Planes of two bytes (e8f087c, removed in eb42734) cut
+the time to decode and encode `untuned-sliding-10x10` by 30%, which is 3.5% of the search, and gained 1 to 4% on four
+other wide designs. The runs grew by 6 to 16%. On a cluster, the bytes cost more.

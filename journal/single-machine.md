@@ -96,3 +96,49 @@ No run exceeded `--memory` (one run each, 5e011d2):
 | `parking-slide-2g` | 1 × 16 | 512 | 361 |
 | `sliding-step-2g` | 1 × 8 | 128 | 103 |
 | `untuned-sliding-wide-key` | 2 × 4 | 64 | 43 |
+
+## What limits the parallel efficiency
+
+**The vCPUs share physical cores.** Two loops without memory accesses ran on the first n vCPUs of the idle machine.
+Each figure is the rate per vCPU over that of one alone, in two runs:
+
+| vCPUs | 4 | 8 | 16 | 24 | 32 |
+| --- | --- | --- | --- | --- | --- |
+| a chain of dependent multiplications | 99% | 99% | 99% | 99% | 98% |
+| independent vector additions | 88, 98% | 78, 84% | 63, 66% | 65, 66% | 62, 65% |
+
+So the clock rate holds, and the execution units are shared, which is simultaneous multithreading. The guest sees one
+thread per core, and no vCPU has a fixed sibling: of 62 pairs with vCPU 0, one ran at 51% and the others at 83 to 100%.
+Pinning therefore cannot help. Code that fills the vector units gets 62 to 65%, and every instruction saved by a kernel
+moves the search toward that figure, not toward 70%.
+
+**The engine's own part is 7%.** With the start and end time of every task of `sliding-piece-2g`, at 41864e4, in
+seconds of all 32 workers out of 6.6 (the median of three runs):
+
+| setting | tasks | between depths | start of a depth | end of a depth | thin depths | sum |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| **defaults** | 16,800 | 0.22 | 0.06 | 0.13 | 0.05 | 0.46 |
+| tasks take 1/2 of the remaining share, not 3/4 | 21,500 | 0.24 | 0.07 | 0.14 | 0.06 | 0.51 |
+| 1/3 of it, and the smallest are half as large | 31,200 | 0.32 | 0.10 | 0.09 | 0.05 | 0.56 |
+| 1/2 of it, a third of the samples, tasks from 8,000 keys | 27,200 | 0.25 | 0.15 | 0.15 | 0.02 | 0.57 |
+
+Smaller tasks shorten the end of a depth and lengthen its planning by more. `sliding-step-2g` idles for 0.46 s of 5.2,
+and `parking-slide-2g` for 0.31 s of 5.3. Filters of half the size, with or without blocks of half the size, were within
+the noise of 3%, so the shared 512 KiB cache is not the limit.
+
+Planning is mostly cache misses: 133,000 runs are assigned to tasks 547,000 times. Letting the worker that writes a run
+summarize its index in 32 intervals (3213b4c, removed in da00e2d) took that from 0.14 to 0.10 s, or 0.6% of the job, for up
+to 512 bytes per run. Only an overlap of the depths would remove the rest.
+
+## Thin searches
+
+`parking-deep` has 160 positions per depth, and became 10% slower in release 0.2.0. Samples of the compute thread, with
+the versions side by side on one CPU, show the cause: at that size, the filter, the merges and the sort of two-word keys
+cost more than the exact table did. Sampling neighbors added 3% of a run, because it builds a generator.
+
+| version | compute time, relative |
+| --- | ---: |
+| `baseline` | 1 |
+| 0.2.0 | 1.11 |
+| with the [second round](block-filter.md#second-round) of the depth step, and a faster lane generator | 1.01 |
+| fewer samples in deep searches; insertion sort for up to 16 wide keys; two merge streams from 64 keys (15e313e) | 0.98 |
