@@ -91,10 +91,11 @@ removes most of the quadratic reading. Peak resident MiB with `--memory 64MiB`, 
 | two on 24×24 | 73, in 73 s | 37, in 12 s |
 | two on 32×32 | 60, and the job fails | 49, in 85 s |
 | three on 16×16, to depth 2 | 73 | 36 |
-| three on 32×32, to depth 2 | 83 | @THREE@ |
-| ten on 16×16, to depth 2 | 1,796 | @TEN@ |
+| three on 32×32, to depth 2 | 83 | 54, and the job fails at the limit of its sparse indices |
+| ten on 16×16, to depth 2 | 1,796 | **96** |
 
 The last one has two-word keys, and about 180,000 of them share one prefix. A block cannot be smaller than a prefix.
+Hashing all but 16 low bits into the prefix, not all but 24, gave 84 MiB and cost up to 9% more bytes per key; it was not kept.
 
 ### The trace
 

@@ -15,6 +15,7 @@
 #include "search/duplicate_filter.h"
 #include "search/key_array.h"
 #include "search/key_difference.h"
+#include "search/run_merge.h"
 #include "search/run_writer.h"
 
 namespace neroli {
@@ -224,6 +225,49 @@ TEST_P(KeyPropertyTest, SplitGivesEachOwnerExactlyItsKeys) {
       EXPECT_EQ(run.digest, compute_digest(parts[owner], key_word_count));
     }
     EXPECT_EQ(parts, expected_parts);
+  });
+}
+
+TEST_P(KeyPropertyTest, MergeGivesEachOwnerItsDistinctKeysOfTheInterval) {
+  for_each_key_array([&](const Words&, const Words& sorted_words, std::size_t key_word_count) {
+    const std::size_t key_count = sorted_words.size() / key_word_count;
+    const auto get_key = [&](std::size_t index) {
+      return std::span(sorted_words).subspan(index * key_word_count, key_word_count);
+    };
+    const PrefixInterval interval{get_key(key_count / 8).back(), get_key(key_count * 7 / 8).back()};
+    const KeyWord boundary = std::max<KeyWord>(1, get_key(key_count / 2).back());
+    const PartitionMap partition_map{{0, boundary}, {0, 1}};
+    // Input i has every (i + 1)-th key.
+    std::array<Words, 3> inputs;
+    std::map<std::uint32_t, Words> expected_parts;
+    KeyDigest expected_digest;
+    for (std::size_t index = 0; index < key_count; ++index) {
+      const auto key = get_key(index);
+      const bool is_inside = key.back() >= interval.first && key.back() <= interval.last;
+      if (is_inside)
+        std::ranges::copy(key, std::back_inserter(expected_parts[key.back() < boundary ? 0 : 1]));
+      for (std::size_t input = 0; input < inputs.size(); ++input) {
+        if (index % (input + 1) != 0) continue;
+        std::ranges::copy(key, std::back_inserter(inputs[input]));
+        if (is_inside) expected_digest += compute_digest(key, key_word_count);
+      }
+    }
+    StepInput step;
+    step.intervals = {interval};
+    step.partition_map = &partition_map;
+    std::array<neroli::Run, inputs.size()> runs;
+    for (std::size_t input = 0; input < inputs.size(); ++input) {
+      runs[input] = encode_run(inputs[input], key_word_count);
+      step.candidates.push_back({runs[input].chunks, runs[input].payload});
+    }
+
+    const MergedRuns merged = merge_candidates(step, key_word_count);
+    std::map<std::uint32_t, Words> parts;
+    for (const auto& [owner, run] : merged.runs) {
+      decode_slice({run.chunks, run.payload}, key_word_count, parts[owner]);
+    }
+    EXPECT_EQ(parts, expected_parts);
+    EXPECT_EQ(merged.input_digest, expected_digest);
   });
 }
 
