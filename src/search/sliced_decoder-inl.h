@@ -137,12 +137,14 @@ class SlicedDecoder {
         // The placement keeps the keys without the bit, unless there are none.
         const KeyMask keys = load_mask(placement.keys);
         const KeyMask low_keys = keys.remove_keys(has_bit);
-        const bool has_low_keys = !low_keys.is_empty();
-        const int rank = placement.anchor;
-        store_mask(low_keys, placement.keys);
-        Placement* const high = has_low_keys ? end : &placement;
-        end += (append_placement(high, rank | (1 << bit), keys & has_bit) - high) &
-               static_cast<std::ptrdiff_t>(has_low_keys);
+        const KeyMask high_keys = keys & has_bit;
+        const std::size_t low_count = low_keys.is_empty() ? 0 : 1;
+        const std::size_t high_count = high_keys.is_empty() ? 0 : 1;
+        end->anchor = placement.anchor | (1 << bit);
+        store_mask(high_keys, end->keys);
+        placement.anchor |= static_cast<int>(low_count ^ 1) << bit;
+        store_mask(low_keys | (keys & broadcast_mask(low_count - 1)), placement.keys);
+        end += low_count & high_count;
       }
     }
     for (Placement& placement : std::span(first, end)) {

@@ -104,7 +104,6 @@ class SlicedMoveFinder {
     has_back_moves_ = true;
     for (const SlicedMove& move : get_moves()) {
       const KeyMask keys = load_mask(move.keys) & load_mask(back_keys[move.direction]);
-      if (keys.is_empty()) continue;
       // No other piece can enter the source, so a whole shape counts as its entered cells.
       const Direction& direction = directions_[move.direction];
       const bool is_flood = layout_.metric == Metric::kPiece;
