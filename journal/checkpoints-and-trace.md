@@ -94,7 +94,8 @@ removes most of the quadratic reading. Peak resident MiB with `--memory 64MiB`, 
 | three on 32×32, to depth 2 | 83 | 54, and the job fails at the limit of its sparse indices |
 | ten on 16×16, to depth 2 | 1,796 | **96** |
 
-The last one has two-word keys, and about 180,000 of them share one prefix. A block cannot be smaller than a prefix.
+The last one has two-word keys, and about 180,000 of them share one prefix. A block cannot be smaller than a prefix,
+so it also peaks at 160 MiB with `--memory 128MiB`. Blocks that end at any key would fix that; they were not built.
 Hashing all but 16 low bits into the prefix, not all but 24, gave 84 MiB and cost up to 9% more bytes per key; it was not kept.
 
 ### The trace
