@@ -12,7 +12,7 @@ The rule needs one move by which a position was reached.
 
 | option | verdict |
 | --- | --- |
-| Store the last move, or used-move bits, with each key | Not built. It adds 4 or more bits to about 14 per stored key, and every table, digest and trace would have to mask them. |
+| Store the last move, or used-move bits, with each key | It adds 4 or more bits to about 14 per stored key, and every table, digest and trace would have to mask them. [Built later](#used-move-bits) for tiles. |
 | Look successors up in the previous depth, from the lowest lane up | Built (8ecd1ba). The block has that depth decoded anyway, and no format changes. Any subset of it is safe, so the lookup table may be lossy. |
 
 Per position, on a busy machine:
@@ -57,17 +57,115 @@ The times below are CPU times of whole searches that shared one core, so that bo
 | Also order the moves within a class (aa576fb) | ×0.61 and ×1.08; 15.1 successors become 2.6 on the first | kept |
 | Also `slide` (449ec8a), on the same two boards | ×0.71 and ×0.89 | kept |
 
-On bitboards, `piece` and `slide` omit nothing. Their lookups already lose 7%, the rule would omit only
-another 0.4 successors on `sliding-piece-150m`, and it could do so only after a move has its row, because
-a piece whose first step commutes may reach the back move's cells with its second.
-
 With the rule for `step`, the generator takes about a fifth longer and the depth step a quarter less.
 
-## Estimated and not built
+## `slide` and `piece` on bitboards
 
-- **No second move of the same piece under `piece`.** `sliding-piece-150m` has 4.86 successors of 3.55
-  pieces, so fewer than 1.3 qualify. Finding the back move looks all of them up anyway.
-- **No second move of the same car.** It would remove about one more successor, but needs a second pass
-  with a gather, which costs about what the lookup of that successor costs.
-- **Bitmap records over the lowest field.** A depth holds 1 to 4% of the positions, so a record for one
-  placement of the larger pieces would have only a few bits set.
+**Problem.** `sliding-piece-2g` missed its target by 10%, and `sliding-slide-30m` was 7% slower than
+`sliding-piece-150m`. Neither metric omitted anything.
+
+**Method.** From here on, a ratio is the CPU time of a whole `search_benchmark` run over that of the version
+without the change. Both ran at the same time on one CPU of a busy Zen 5 machine, which repeats within 1 to 2%. A
+pair is AVX2 / AVX-512. Every variant gave the expected histogram or, for a design without one, the same position count.
+
+A scalar model counted first, per position of the first depth with over 150,000:
+
+| | `sliding-slide-30m` | `sliding-piece-2g` | `sliding-piece-150m` |
+| --- | ---: | ---: | ---: |
+| legal moves | 5.49 | 5.65 | 5.33 |
+| of these, single steps | 4.88 | 4.44 | 4.18 |
+| left after the lookups in depth d − 1 | 3.61 | 4.03 | 3.75 |
+| and one order for commuting moves | 2.60 | 3.27 | 3.07 |
+| or no second move of a piece or axis | 3.13 | 3.17 | 2.91 |
+| both | 2.22 | 2.50 | 2.29 |
+
+The difficulty is that a piece whose first step commutes with the back move may reach its cells with the second.
+
+**Regions (f674a97, removed).** The cells that one move of a rectangle enters are connected, so they lie in one
+region of the empty cells. After a back move, the other regions are treated as covered, and the rest of the
+generator stays as it is. A move is then either generated or disjoint from the back move, so the proof holds.
+
+**Edges (e53d3b3 for both metrics; b78b9f7, kept, for `slide` only).** Single steps use the `step` metric's
+edges and its rule. Two shifts find the pieces that have a longer move. Only those get a flood fill, and a longer move is never omitted.
+
+| design | metric | regions | edges, nothing omitted | edges |
+| --- | --- | --- | --- | --- |
+| `sliding-slide-30m` | slide | 1.03 / 1.02 | 0.96 / 0.98 | 1.00 / 1.06 |
+| `untuned-sliding-7x6` | slide | 0.97 / 0.98 | 0.94 / 0.97 | 0.89 / 0.96 |
+| `sliding-piece-150m` | piece | 1.09 / 1.09 | 1.00 / 1.02 | 1.08 / 1.12 |
+| `untuned-sliding-6x7` | piece | 1.05 / 1.09 | 1.00 / 1.01 | 1.05 / 1.13 |
+| `untuned-sliding-ten-empty` | piece | 1.01 / 1.04 | 1.00 / 1.02 | 1.08 / 1.13 |
+
+With regions, `sliding-piece-150m` passes 2.96 successors to the depth step instead of 4.86. But the lookups add 9% to
+the search and the regions 7%, while the depth step saves 6%: its filter had dropped most of those successors for one
+lookup each. **So `piece` is unchanged.** Batches of 2,048 keys cost 1 to 2%, and another threshold for sparse classes did nothing.
+
+The kept version also omits the steps of the constant classes and of most shapes that are not rectangles. Those are the
+moves that leave the block. A constant class has one pass for all its moves; two passes were equal, or 6% faster with
+ten empty cells. The last columns are from an idle Zen 3 machine (AVX2), three or nine alternating runs:
+
+| under `slide` | successors | leave the block | Zen 5 | 6b78de4, s | b78b9f7, s |
+| --- | --- | --- | --- | --- | --- |
+| `sliding-slide-30m` | 5.14 to 2.55 | 0.14 to 0.06 | 0.95 / 1.03 | 2.37 (2.19–2.99) | 2.18 (2.06–2.25) |
+| `untuned-sliding-7x6` | 6.00 to 2.86 | 0.26 to 0.10 | 0.86 / 0.94 | 6.19 (5.80–6.54) | 5.21 (4.87–5.36) |
+| `sliding-piece-150m` | 4.36 to 2.16 | 0.18 to 0.09 | 1.01 / 1.04 | 11.0 (10.6–11.5) | 10.2 (10.1–10.3) |
+| `untuned-sliding-many-classes` | 4.54 to 2.55 | 0.17 to 0.09 | 1.02 / 1.09 | 5.27 (5.18–5.30) | 5.28 (5.09–5.31) |
+| `untuned-sliding-ten-empty` | 13.1 to 7.7 | 1.64 to 0.82 | 0.82 / 0.90 | 1.15 (0.82–1.30) | 0.71 (0.70–0.95) |
+
+**With AVX-512, three of the five are 3 to 9% slower.** I kept it because it halves the candidates, which a cluster sends.
+
+In those runs `sliding-slide-30m` reached 14.3 M positions/s and `sliding-piece-150m` 15.1, so **it is still 5% slower**.
+That is a property of the design, which has two bitmap classes: under `piece` it reaches 13.4, and the other design
+under `slide` 15.8.
+
+Wrong guess: I expected whole rays per piece to beat the flood fill. By instruction count they would save 3%, so I did
+not build them. Nine in ten slides are single steps, and it pays more to give those no row per piece at all.
+
+## No second move of the same piece
+
+If a piece has a back move to o, each of its other moves ends one move from o, so not at depth d + 1. The same holds for
+a car under `slide`. 5acf897 (removed) drops those moves after the lookups, in a scalar pass over the rows.
+
+| | successors | time |
+| --- | --- | --- |
+| `parking-slide-70m` | 3.54 to 2.70 | 1.15 / 1.21 |
+| `untuned-parking-9x9` | 2.28 to 1.55 | 1.20 / 1.22 |
+| `sliding-piece-150m`, including the lookups | 4.86 to 2.75 | 1.27 / 1.34 |
+| `untuned-sliding-ten-empty`, the same | 20.7 to 12.1 | 1.25 / 1.38 |
+
+At most 3% fewer successors leave the block. A back move is found only if its piece moves within the block, where the
+other moves cost one lookup each.
+
+## One record per lane
+
+Positions that differ only in one lane, and are one move from each other, have the same successors in that lane.
+9b2dca9 (removed) forms a record of the key without the lane's field and the set of those states. It expands the lane only
+if a cache of 8,192 records has not seen it at this depth. Nothing is lost: the successors of a skipped lane are those of
+the earlier position, and that position itself.
+
+| | successors | leave the block | time |
+| --- | --- | --- | --- |
+| `parking-slide-70m` | 3.54 to 3.44 | 0.36 to 0.37 | 1.17 / 1.27 |
+| `untuned-parking-9x9` | 2.28 to 2.32 | 0.08 to 0.16 | 1.34 / 1.38 |
+| `untuned-parking-12x12` | 3.97 to 3.94 | 0.16 | 1.35 / 1.33 |
+
+A skipped lane hides its back move, so fewer commuting moves are omitted. Records cannot shorten messages either: the states of a
+top lane have different owners. `PruningTest` passed with this prototype and with the previous one.
+
+## Used-move bits
+
+With one empty cell no two moves commute, and half of all successors lead back. 31e6e12 (removed) is a frontier search for
+`search_benchmark`. Each key has four more bits, one per direction that leads to depth d − 1, and duplicates are merged
+by OR. In a bipartite graph every such neighbor has set its bit, so the other moves are exactly those to depth d + 1. It
+needs no filter, no subtraction and no earlier depth. A test compared its histograms with the depth step's.
+
+| against [bit planes](bit-planes.md) alone | time | successors | leave the block | their bytes per position | stored bytes per key |
+| --- | --- | --- | --- | --- | --- |
+| 3×4 tiles | 0.76 / 0.73 | 2.83 to 1.42 | 0.55 to 0.27 | 1.29 to 0.83 | 2.14 to 2.66 |
+| 2×6 tiles | 0.82 / 0.79 | 2.67 to 1.33 | 0.36 to 0.17 | 0.87 to 0.53 | 2.20 to 2.71 |
+
+**It wins on tiles and is not kept.** Four bits identify a move only if a position has one step per direction, so the other
+puzzles would need the present step beside it. The trace, the range bounds and the splitting of runs would have to mask the
+bits, and a search from several goals has no parity. The prototype also does not write the admitted keys, which the trace needs.
+
+[Bitmap records](bitmap-records.md) have their own entry.

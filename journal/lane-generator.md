@@ -1,0 +1,27 @@
+# The second pass over the lane generator
+
+**Problem.** With [omitted successors](omitted-successors.md), the generator took half of a parking search. Decoding and
+testing the cells of every group, in every key, were a third of that, although the top groups are constant in a batch.
+
+A ratio is the CPU time of a whole `search_benchmark` run, AVX2 / AVX-512, over that of the version before the change. Both ran at the
+same time on one CPU of a busy Zen 5 machine.
+
+| change | `parking-slide-70m` | `untuned-parking-12x12` | verdict |
+| --- | --- | --- | --- |
+| Not measured apart: decode a constant group once and test only the cells that its moves enter; transpose the keys to bytes once, not per group; skip the upper half of a set of at most 8 states | 0.97 / 0.98 | 0.93 / 0.95 | kept |
+| Batches of 512 keys, not 256 | 0.98 / 0.95 | 0.97 / 0.96 | replaced |
+| Batches of 1,024 keys, not 256 | 0.96 / 0.92 | 0.94 / 0.94 | kept, while the cells' columns fit in 256 KiB |
+| Interleave a cell's two columns, stagger the cells by a cache line, and clear only the rows in use | 0.98 / 0.98 | 1.01 / 0.99 | kept; it also undoes a loss of 4 to 9% on `parking-deep` |
+| The key's index in the set's column, so that a row has two columns | 0.99 / 1.00 | 0.99 / 0.98 | not worth its own iterator |
+| Four byte vectors per pass, not two | 1.02 / 0.99 | 1.00 / 0.99 | no gain |
+
+The first version had found no gain in batches of 512 keys. I did not find out what has changed since.
+
+On an idle Zen 3 machine (AVX2), in seconds, three or nine alternating runs:
+
+| workload | 63dc117 | 84b7016 |
+| --- | --- | --- |
+| `parking-slide-70m` | 4.96 (4.77–5.54) | 4.56 (4.29–5.02) |
+| `untuned-parking-9x9` | 7.46 (7.35–8.29) | 6.71 (6.58–6.88) |
+| `untuned-parking-12x12` | 2.45 (2.35–2.71) | 2.32 (2.17–2.47) |
+| `untuned-parking-step` | 1.44 (1.39–1.76) | 1.38 (1.31–1.39) |
