@@ -229,3 +229,22 @@ The simulator had never measured a speed before, because its rounds were below a
 
 Not tried: work stealing inside a depth. A block's input is about 5 bytes per position, which costs
 as much CPU to send and receive on these machines as to search.
+
+## Frontiers that grow quickly
+
+A new width takes effect three depths after it is chosen, and the driver invited the others only once a depth was
+large. A board with few pieces under `piece` grows 4 to 26 times per depth, so a design of 28 million positions ran its
+depths of 0.2, 1.3 and 4.8 million on one of nine nodes. The width now follows the frontier times the square of its growth,
+rounded down and at most 8. Growth below 2 is ignored, so the widths of the tuned workloads' large depths are unchanged.
+
+Nine one-thread nodes on a busy machine, three alternating runs, in seconds:
+
+| workload | before | after |
+| --- | --- | --- |
+| that design | 5.0 to 5.7 | 3.6 to 4.1 |
+| `untuned-sliding-ten-empty` | 0.63 to 0.69 | 0.33 to 0.36 |
+| `untuned-sliding-14x14` | 0.79 to 1.04 | 0.92 to 1.00 |
+| `untuned-sliding-12x12` | 3.1 to 3.4 | 3.0 to 3.5 |
+| `untuned-parking-12x12` | 0.40 to 0.44 | 0.36 to 0.41 |
+
+The first design's imbalance is still 4.0, because ranges that are cut from a small depth predict a large one badly.

@@ -280,10 +280,11 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     return true;
   }
 
-  const std::uint64_t frontier_size = get_frontier_size(state);
-  if (frontier_size >= tuning_.positions_per_thread || state.is_driver_diskless()) request_turn();
+  if (forecast_frontier_size(state) >= tuning_.positions_per_thread || state.is_driver_diskless())
+    request_turn();
   invite_missing_nodes();
-  if (turn_ == Turn::kGranted || frontier_size < tuning_.max_waiting_frontier) return true;
+  if (turn_ == Turn::kGranted || get_frontier_size(state) < tuning_.max_waiting_frontier)
+    return true;
   wait_for_turn([this] { attempt_->member->resume(); });
   return false;
 }

@@ -268,8 +268,7 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
     runs_[kAcceptedRole] = std::move(goals);
   }
   const LayoutInput input{
-      .frontier_size = std::max(get_frontier_size(state_),
-                                get_digest(state_.expected_digests(), kAcceptedRole).count),
+      .frontier_size = forecast_frontier_size(state_),
       .bytes_per_member = estimate_bytes_per_member(summary, layout_.input_width),
       .member_count = count_usable_members(state_),
       .node_count = context_->node.node_count,

@@ -191,6 +191,15 @@ std::uint64_t get_confirmed_progress(const wire::SearchState& state) {
   return checkpoints.empty() ? 0 : checkpoints.rbegin()->progress();
 }
 
+std::uint64_t forecast_frontier_size(const wire::SearchState& state) {
+  constexpr std::uint64_t kMaxGrowth = 8;
+  const std::uint64_t size = get_frontier_size(state);
+  const std::uint64_t older_size = get_digest(state.expected_digests(), kOlderRole).count;
+  const std::uint64_t growth = std::clamp<std::uint64_t>(size / (older_size + 1), 1, kMaxGrowth);
+  return growth *
+         std::max(growth * size, get_digest(state.expected_digests(), kAcceptedRole).count);
+}
+
 std::uint64_t get_frontier_size(const wire::SearchState& state) {
   return get_digest(state.expected_digests(), kPreviousRole).count;
 }

@@ -28,4 +28,8 @@ std::uint64_t get_frontier_size(const wire::SearchState& state);
 // Returns the progress of the newest confirmed checkpoint, or 0.
 std::uint64_t get_confirmed_progress(const wire::SearchState& state);
 
+// Returns the depth size to choose the width for. A new width takes effect three depths later, so a
+// frontier that has at least doubled is extrapolated.
+std::uint64_t forecast_frontier_size(const wire::SearchState& state);
+
 }  // namespace neroli

@@ -29,5 +29,19 @@ TEST(SearchStateTest, RoundMustReadTheExpectedKeysOfEveryRole) {
   }
 }
 
+TEST(SearchStateTest, ForecastExtrapolatesOnlyAFrontierThatHasDoubled) {
+  const auto forecast_size = [](std::uint64_t older_count, std::uint64_t accepted_count) {
+    wire::SearchState state;
+    add_digest(*state.mutable_expected_digests(), kOlderRole, {older_count, 0});
+    add_digest(*state.mutable_expected_digests(), kPreviousRole, {1000, 0});
+    add_digest(*state.mutable_expected_digests(), kAcceptedRole, {accepted_count, 0});
+    return forecast_frontier_size(state);
+  };
+  EXPECT_EQ(forecast_size(3000, 300), 1000);
+  EXPECT_EQ(forecast_size(600, 1500), 1500);
+  EXPECT_EQ(forecast_size(300, 1500), 9000);
+  EXPECT_EQ(forecast_size(1, 0), 64'000);
+}
+
 }  // namespace
 }  // namespace neroli
