@@ -114,6 +114,8 @@ class BoardPlanner {
         regions[index] = {join_regions(regions[index])};
       for (const Region& region : regions[index]) add_class(piece_class, region);
     }
+    // With one empty cell, the only step that can follow a step of the same piece is its reverse.
+    if (layout_.count_empty_cells() == 1) layout_.metric = Metric::kStep;
     order_classes();
     assign_key_fields(layout_, word_bit_limit_);
     if (!layout_.is_bit_sliced) {

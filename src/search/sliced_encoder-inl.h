@@ -26,7 +26,7 @@ namespace neroli::HWY_NAMESPACE {
 struct MovingPiece {
   std::size_t class_index = 0;
   std::size_t field_index = 0;  // For a class with rank fields.
-  // Only one if the class has no rank fields, or if the layout has an empty-cell list.
+  // Only one for a bitmap class, and in the `piece` metric if the layout has an empty-cell list.
   std::span<const Placement> sources;
 };
 
@@ -263,7 +263,7 @@ class SlicedEncoder {
         moves.size() * std::min(offsets.size(), layout_.get_empty_cell_fields().size()), 0);
     std::size_t max_count = 0;
     for (std::size_t index = 0; index < moves.size(); ++index) {
-      const int source = piece.sources.front().anchor;
+      const int source = moves[index].source;
       const int destination = moves[index].destination;
       auto vacated_offset = offsets.begin();
       std::size_t count = 0;

@@ -29,6 +29,7 @@ class SlicedGenerator final : public MoveGenerator {
       : decoder_(layout),
         move_finder_(layout, decoder_),
         layout_(layout),
+        has_one_empty_cell_(layout.count_empty_cells() == 1),
         batch_(layout.key_word_count, kMaskKeyCount),
         encoder_(layout) {}
 
@@ -87,10 +88,14 @@ class SlicedGenerator final : public MoveGenerator {
         move_piece({class_index, field_index, sources.subspan(index, 1)});
       }
     };
-    if (board_class.rank_fields.empty()) move_each_source(0, decoder_.get_placements(class_index));
+    if (has_one_empty_cell_ && !board_class.empty_cell_fields.empty()) {
+      move_piece({class_index, 0, decoder_.get_placements(class_index)});
+    } else if (board_class.rank_fields.empty()) {
+      move_each_source(0, decoder_.get_placements(class_index));
+    }
     for (std::size_t field_index = board_class.rank_fields.size(); field_index-- > 0;) {
       const std::span<const Placement> sources = decoder_.get_placements(class_index, field_index);
-      if (layout_.get_empty_cell_fields().empty()) {
+      if (layout_.metric != Metric::kPiece || layout_.get_empty_cell_fields().empty()) {
         move_piece({class_index, field_index, sources});
       } else {
         move_each_source(field_index, sources);
@@ -105,7 +110,7 @@ class SlicedGenerator final : public MoveGenerator {
     if (previous_depth_ == nullptr || row_count == 0) return;
     const std::span<const KeyWord> back_rows =
         batch_.remove_known_successors(row_count, *previous_depth_);
-    if (back_rows.empty()) return;
+    if (back_rows.empty() || has_one_empty_cell_) return;
     std::array<StoredMask, kDirectionCount> back_keys{};
     encoder_.collect_keys(back_rows, back_keys);
     const bool is_last_of_class =
@@ -116,6 +121,7 @@ class SlicedGenerator final : public MoveGenerator {
   SlicedDecoder decoder_;
   SlicedMoveFinder move_finder_;
   const BoardLayout& layout_;
+  bool has_one_empty_cell_;  // Then the metric is `step`, and no two moves commute.
   KeyBatch batch_;
   SlicedEncoder encoder_;
   const DuplicateFilter* previous_depth_ = nullptr;

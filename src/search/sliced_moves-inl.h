@@ -26,6 +26,7 @@ struct SlicedMove {
   StoredMask keys;
   // Those of `keys` in which the move may not be omitted.
   StoredMask required_keys;
+  int source;  // In the `piece` metric, valid only if the piece has one placement.
   int destination;
   // Right, left, down or up. 0 in the `piece` metric.
   std::size_t direction;
@@ -65,14 +66,15 @@ class SlicedMoveFinder {
   }
 
   // Returns the moves of the piece that has the placements `sources`, valid until the next call.
-  // Precondition: no key is in two of them.
+  // Precondition: no key is in two of them, or the metric is `step` and no back move is recorded.
   std::span<SlicedMove> find_moves(std::span<const Placement> sources) {
     move_count_ = 0;
     const KeyMask back_move_keys = load_mask(back_move_keys_);
     for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
       append_steps(sources.size(), direction, [&](std::size_t index) NEROLI_INLINE_LAMBDA {
         const KeyMask keys = load_mask(sources[index].keys);
-        return Path{keys, keys.remove_keys(back_move_keys), sources[index].anchor};
+        return Path{keys, keys.remove_keys(back_move_keys), sources[index].anchor,
+                    sources[index].anchor};
       });
     }
     if (move_count_ > 0 && layout_.metric != Metric::kStep) {
@@ -136,10 +138,11 @@ class SlicedMoveFinder {
   // The most entered cells for which a step has its own loop.
   static constexpr std::size_t kMaxFixedEnteredCount = 4;
 
-  // A piece's way to `anchor`, which a step may extend.
+  // A piece's path from `source` to `anchor`, which a step may extend.
   struct Path {
     KeyMask keys;
     KeyMask required_keys;
+    int source;
     int anchor;
   };
 
@@ -226,6 +229,7 @@ class SlicedMoveFinder {
             if (layout_.metric == Metric::kStep) keys = required_keys;
             store_mask(keys, output->keys);
             store_mask(required_keys, output->required_keys);
+            output->source = path.source;
             output->destination = path.anchor + direction.distance;
             output->direction = direction_index;
             output += keys.is_empty() ? 0 : 1;
@@ -249,7 +253,8 @@ class SlicedMoveFinder {
       while (end < move_count_ && moves_[end].direction == direction) ++end;
       append_steps(end - first, direction, [&](std::size_t index) NEROLI_INLINE_LAMBDA {
         const SlicedMove& move = moves_[first + index];
-        return Path{load_mask(move.keys), load_mask(move.required_keys), move.destination};
+        return Path{load_mask(move.keys), load_mask(move.required_keys), move.source,
+                    move.destination};
       });
     }
   }
@@ -301,6 +306,7 @@ class SlicedMoveFinder {
       SlicedMove& move = *reserve_moves(1);
       store_mask(load_mask(state.reached_keys), move.keys);
       store_mask(load_mask(state.required_keys), move.required_keys);
+      move.source = sources.front().anchor;
       move.destination = anchor;
       move.direction = 0;
       ++move_count_;
