@@ -142,12 +142,27 @@ the chunks of depth d-2 that no candidate falls in: on `sliding-piece-150m` thos
 | The hash by hand, in 9 instructions per 8 keys; the compiler's had 17 (e72bcca) | 8 to 10% less, and unchanged on parking | yes |
 | Compare each slot as it is loaded, without the array in between | Equal for one word, 30% more for two | no |
 | Copy the slots to that array with scalar stores | 15 to 40% more for one word | no |
-| Half the slots in each filter when there are two (4efce20) | 15 to 20% less; the sort gains 3%. A search takes 2.5% less. | yes |
-| No filter for the successors when the generator has left under 1.8 per position | A search takes 0 to 4% less than with the large filters, and as long as with the small ones. At 2.9 successors it takes 20% more. | no |
+| Half the slots in each filter when there are two (4efce20) | 15 to 20% less; the sort grows a little. A search takes 2.5% less. | yes |
+| No filter for the successors when the generator has left under 1.8 per position | A search takes 0 to 4% less than with the large filters, and within 3% of the time with the small ones, except for 10% less with four-word keys. At 2.9 successors it takes 20% more. | no |
 
 Wrong guess: the samples of every compressing loop pile up behind its stores, so I suspected that loads wait for the
 stores' addresses. A scatter loop takes 0.42 ns per key whether or not its loads come first. Moving all loads before
 the stores in the partition pass and in the encoder changed nothing.
+
+### Result
+
+CPU time of whole searches at 15e313e, over that of the same commit with the filter, merges and sorts of 5434ac4. The
+machine is the idle Zen 3 one (AVX2), with four side-by-side pairs per workload.
+
+| workload | ratio | workload | ratio |
+| --- | --- | --- | --- |
+| `sliding-piece-150m` | 0.96 to 0.97 | `untuned-sliding-many-classes` | 0.96 to 0.97 |
+| `sliding-slide-30m` | 0.92 to 0.94 | `untuned-sliding-9x9`, two words | 0.91 to 0.93 |
+| `sliding-step-100m` | 0.95 | `untuned-sliding-10x10`, two words | 0.94 to 0.95 |
+| `parking-slide-70m` | 0.91 to 0.96 | `untuned-sliding-14x14`, two words | 0.93 to 0.94 |
+
+The step is a little over half of a search, so it gained 6 to 15%, and remains at about a third of its roofline. In the
+same runs, aligned pivots, smaller parts and a search threshold of 3 each changed the time by under 1%.
 
 ### Huge pages
 
