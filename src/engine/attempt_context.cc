@@ -48,4 +48,8 @@ std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function
   }
 }
 
+std::optional<wire::Failure> capture_failure(const std::function<void()>& work) {
+  return capture_failure(NodeId{}, work);
+}
+
 }  // namespace neroli

@@ -53,5 +53,7 @@ wire::Failure create_failure(wire::FailureCause cause, NodeId reporter_id, NodeI
 
 // Runs `work`, and converts a StorageError or a CorruptDataError to this node's failure.
 std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function<void()>& work);
+// The same for a failure that no other node learns of, and that therefore names none.
+std::optional<wire::Failure> capture_failure(const std::function<void()>& work);
 
 }  // namespace neroli

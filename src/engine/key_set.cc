@@ -1,6 +1,6 @@
 #include "engine/key_set.h"
 
-#include <algorithm>
+#include "search/key_array.h"
 
 namespace neroli {
 namespace {
@@ -10,13 +10,11 @@ std::vector<KeyWord> filter_keys(std::span<const KeyWord> left, std::span<const 
   std::vector<KeyWord> result;
   for (; !left.empty(); left = left.subspan(key_word_count)) {
     const std::span<const KeyWord> key = left.first(key_word_count);
-    const auto precedes_key = [&](std::span<const KeyWord> other) {
-      return std::lexicographical_compare(other.rbegin(), other.rend(), key.rbegin(), key.rend());
-    };
-    while (!right.empty() && precedes_key(right.first(key_word_count))) {
+    while (!right.empty() && is_key_less(right.data(), key.data(), key_word_count)) {
       right = right.subspan(key_word_count);
     }
-    const bool is_common = !right.empty() && std::ranges::equal(key, right.first(key_word_count));
+    const bool is_common =
+        !right.empty() && are_keys_equal(key.data(), right.data(), key_word_count);
     if (is_common == keeps_common_keys) result.insert(result.end(), key.begin(), key.end());
   }
   return result;

@@ -7,7 +7,8 @@
 #include "engine/engine.pb.h"
 #include "engine/exchange_grid.h"
 #include "engine/search_tuning.h"
-#include "search/depth_step.h"
+#include "search/prefix_interval.h"
+#include "search/run.h"
 
 namespace neroli {
 

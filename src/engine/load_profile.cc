@@ -1,7 +1,6 @@
 #include "engine/load_profile.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 namespace neroli {
@@ -73,8 +72,7 @@ PrefixInterval LoadProfile::cut_interval(const PrefixInterval& interval, std::ui
   const KeyWord low = samples[std::max<std::size_t>(count - slack, 1) - 1];
   const auto high = std::ranges::upper_bound(samples.subspan(count + slack), low);
   if (high == samples.end()) return interval;
-  const KeyWord alignment = std::bit_floor(low ^ *high);
-  return {interval.first, (*high & ~(alignment - 1)) - 1};
+  return {interval.first, find_aligned_prefix(low, *high) - 1};
 }
 
 std::vector<std::vector<PrefixInterval>> divide_intervals(const LoadProfile& profile,

@@ -7,6 +7,7 @@
 #include "engine/round_summary.h"
 #include "engine/step_runner.h"
 #include "engine/trace_interval.h"
+#include "search/key_sorter.h"
 
 namespace neroli {
 namespace {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "runtime/file_system.h"
-#include "search/depth_step.h"
+#include "search/prefix_interval.h"
 #include "search/run.h"
 
 namespace neroli {

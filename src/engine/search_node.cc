@@ -246,7 +246,7 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
   environment_.compute_executor->submit_work(
       [lookup, query = call.find_keys()] {
         for (const auto& shard : lookup->shards) {
-          const auto failure = capture_failure(0, [&] {
+          const auto failure = capture_failure([&] {
             std::string_view input = query.run();
             const Run run = parse_run(input);
             std::vector<KeyWord> keys;

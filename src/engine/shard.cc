@@ -100,10 +100,8 @@ std::vector<KeyWord> find_shard_keys(const Shard& shard, std::span<const KeyWord
         for (const Chunk& chunk : run.chunks) {
           const auto query_keys = list_keys_inside({chunk.first_prefix, chunk.last_prefix});
           if (query_keys.empty()) continue;
-          const std::string_view payload = run.payload;
           chunk_keys.clear();
-          decode_slice({{&chunk, 1}, payload.substr(chunk.payload_offset, chunk.payload_size)},
-                       key_word_count, chunk_keys);
+          decode_slice(get_chunk_slice(run, chunk), key_word_count, chunk_keys);
           const std::vector<KeyWord> common =
               intersect_keys(query_keys, chunk_keys, key_word_count);
           found_keys.insert(found_keys.end(), common.begin(), common.end());

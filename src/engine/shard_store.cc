@@ -10,12 +10,12 @@ constexpr std::uint64_t kMaxDeferredKeyCount = 4'000'000;
 // Removes the files that are incomplete, corrupt or of another version.
 std::vector<Shard> open_shard_files(FileSystem& file_system) {
   std::vector<std::string> names;
-  capture_failure(0, [&] { names = file_system.list_files(); });
+  capture_failure([&] { names = file_system.list_files(); });
   std::vector<Shard> shards;
   for (const std::string& name : names) {
-    if (capture_failure(0, [&] { shards.push_back(open_shard(file_system.open_file(name))); })) {
+    if (capture_failure([&] { shards.push_back(open_shard(file_system.open_file(name))); })) {
       record_probe("engine.unreadable_shard_file");
-      capture_failure(0, [&] { file_system.remove_file(name); });
+      capture_failure([&] { file_system.remove_file(name); });
     }
   }
   return shards;
@@ -184,7 +184,7 @@ void ShardStore::remove_orphaned_files(std::function<bool(const std::string&)> i
   const auto names = std::make_shared<std::vector<std::string>>();
   environment_.file_executor->submit_work(
       [names, file_system = environment_.file_system] {
-        capture_failure(0, [&] { *names = file_system->list_files(); });
+        capture_failure([&] { *names = file_system->list_files(); });
       },
       [this, names, is_ended = std::move(is_ended)] {
         for (const std::string& name : *names) {
@@ -204,7 +204,7 @@ void ShardStore::remove_file(std::string name, std::shared_ptr<File> file) {
   environment_.file_executor->submit_work(
       [file_system = environment_.file_system, name = std::move(name),
        file = std::move(file)]() mutable {
-        capture_failure(0, [&] { file_system->remove_file(name); });
+        capture_failure([&] { file_system->remove_file(name); });
         file = nullptr;
       },
       [] {});

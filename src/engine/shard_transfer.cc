@@ -36,7 +36,7 @@ struct ShardTransfers::Output {
   // After a failure, removes the file and ignores all further blocks.
   void append_block(FileSystem& file_system, std::string_view block, bool is_last) {
     if (has_failed) return;
-    const auto failure = capture_failure(0, [&] {
+    const auto failure = capture_failure([&] {
       if (!file) file = file_system.create_file(name);
       file->append_bytes(block);
       if (is_last) written_shard = open_shard(file);
@@ -49,7 +49,7 @@ struct ShardTransfers::Output {
 
   void discard_file(FileSystem& file_system) {
     has_failed = true;
-    if (std::exchange(file, nullptr)) capture_failure(0, [&] { file_system.remove_file(name); });
+    if (std::exchange(file, nullptr)) capture_failure([&] { file_system.remove_file(name); });
   }
 };
 
@@ -119,7 +119,7 @@ void ShardTransfers::advance_transfer(std::uint64_t transfer_id) {
   const TimePoint start_time = environment_.clock->get_time();
   environment_.file_executor->submit_work(
       [transfer, block, file_system = environment_.file_system, size = node_.memory.frame_size] {
-        if (capture_failure(0, [&] { *block = transfer->serializer.read_block(size); })) {
+        if (capture_failure([&] { *block = transfer->serializer.read_block(size); })) {
           transfer->output.discard_file(*file_system);
         } else if (transfer->request.writes_local_file) {
           transfer->output.append_block(*file_system, *block, transfer->serializer.is_finished());

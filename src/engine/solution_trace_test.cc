@@ -9,6 +9,7 @@
 #include "puzzle/puzzle_file.h"
 #include "puzzle_generator/random_puzzle.h"
 #include "reference/solver.h"
+#include "search/key_sorter.h"
 #include "search/run.h"
 #include "search/solution_moves.h"
 

@@ -21,7 +21,7 @@ struct SolutionTracer::Work {
     for (auto keys = trace.prepare_query(); !keys.empty(); keys = trace.prepare_query()) {
       const wire::ShardSet& layer = trace.get_query_layer();
       const auto shard = local_layers.find(layer.id());
-      if (shard != local_layers.end() && !capture_failure(0, [&] {
+      if (shard != local_layers.end() && !capture_failure([&] {
             trace.apply_query_result(find_shard_keys(*shard->second, keys, key_word_count));
           })) {
         continue;
@@ -90,7 +90,7 @@ void SolutionTracer::start_trace() {
 void SolutionTracer::advance_trace() {
   node_.get_environment().compute_executor->submit_work(
       [work = work_] {
-        work->has_failed = capture_failure(0, [&] { work->run_local_queries(); }).has_value();
+        work->has_failed = capture_failure([&] { work->run_local_queries(); }).has_value();
       },
       [this, weak_self = weak_from_this()] {
         const std::shared_ptr<SolutionTracer> self = weak_self.lock();

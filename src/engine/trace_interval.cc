@@ -25,9 +25,7 @@ void sample_neighbors(const PositionSpace& space, const StepOutput& output, SumL
   const Chunk& chunk = run.chunks[run.chunks.size() / 2];
   const std::size_t word_count = space.get_key_word_count();
   std::vector<KeyWord> keys;
-  decode_slice(
-      {{&chunk, 1}, std::string_view(run.payload).substr(chunk.payload_offset, chunk.payload_size)},
-      word_count, keys);
+  decode_slice(get_chunk_slice(run, chunk), word_count, keys);
 
   const std::unique_ptr<MoveGenerator> generator = space.create_move_generator();
   const std::size_t sample_size =

@@ -1,7 +1,6 @@
 #include "search/block_plan.h"
 
 #include <algorithm>
-#include <bit>
 #include <span>
 
 namespace neroli {
@@ -32,11 +31,6 @@ std::vector<Sample> collect_samples(const StepInput& input, std::size_t target_k
   });
   std::ranges::stable_sort(samples, {}, &Sample::prefix);
   return samples;
-}
-
-// Returns the value in (low, high] with the most trailing zero bits. Precondition: low < high.
-KeyWord find_aligned_prefix(KeyWord low, KeyWord high) {
-  return high & ~(std::bit_floor(low ^ high) - 1);
 }
 
 // Precondition: `samples` are those inside `interval`.

@@ -9,16 +9,10 @@
 #include <vector>
 
 #include "search/position_space.h"
+#include "search/prefix_interval.h"
 #include "search/run.h"
 
 namespace neroli {
-
-// The prefixes from `first` to `last`, both included.
-struct PrefixInterval {
-  KeyWord first = 0;
-  KeyWord last = ~KeyWord{0};
-  bool operator==(const PrefixInterval&) const = default;
-};
 
 struct StepOutput;
 

@@ -6,24 +6,29 @@
 #include <span>
 #include <type_traits>
 
-#include "search/depth_step.h"
 #include "search/key_buffer.h"
 #include "search/position_space.h"
+#include "search/prefix_interval.h"
 #include "search/run.h"
 
-// Operations on arrays of keys. sort_unique_keys, the other one, is declared in run.h.
+// Operations on arrays of keys.
 
 namespace neroli {
 
 inline constexpr std::uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
 
-// Calls `function` with `key_word_count`, as a compile-time constant for the common widths, so
-// that the loops over the words of one key unroll.
+// Calls `function` with `key_word_count`, as a compile-time constant if it is a power of two up to
+// kMaxConstant, so that the loops over the words of one key unroll.
+template <std::size_t kMaxConstant = 4>
 [[gnu::always_inline]] inline auto specialize_word_count(std::size_t key_word_count,
                                                          const auto& function) {
+  static_assert(kMaxConstant == 4 || kMaxConstant == 8);
   if (key_word_count == 1) return function(std::integral_constant<std::size_t, 1>());
   if (key_word_count == 2) return function(std::integral_constant<std::size_t, 2>());
   if (key_word_count == 4) return function(std::integral_constant<std::size_t, 4>());
+  if constexpr (kMaxConstant == 8) {
+    if (key_word_count == 8) return function(std::integral_constant<std::size_t, 8>());
+  }
   return function(key_word_count);
 }
 

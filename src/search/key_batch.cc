@@ -7,6 +7,7 @@
 #include <numeric>
 #include <type_traits>
 
+#include "search/key_array.h"
 #include "search/key_packing.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -89,13 +90,13 @@ void KeyBatch::load_keys(std::span<const KeyWord> keys) {
   if (key_word_count_ == 1) {
     std::ranges::copy(keys, columns.words);
   } else {
-    std::size_t row = 0;
+    std::size_t first_row = 0;
     if (key_word_count_ == 2) {
-      row = key_count_ / kMaxLaneCount * kMaxLaneCount;
-      HWY_DYNAMIC_DISPATCH(split_word_pairs)(keys.first(2 * row), columns);
+      first_row = key_count_ / kMaxLaneCount * kMaxLaneCount;
+      HWY_DYNAMIC_DISPATCH(split_word_pairs)(keys.first(2 * first_row), columns);
     }
-    dispatch_word_count(key_word_count_, [=, key_count = key_count_](auto word_count) mutable {
-      for (; row < key_count; ++row) {
+    specialize_word_count<8>(key_word_count_, [=, key_count = key_count_](auto word_count) {
+      for (std::size_t row = first_row; row < key_count; ++row) {
         const auto key = keys.subspan(row * word_count, word_count);
         for (std::size_t word = 0; word < word_count; ++word) {
           columns.get_column(word)[row] = key[word];
@@ -125,7 +126,7 @@ void KeyBatch::append_wide_successors(std::span<const KeyWord> parent_indices,
   successors_.commit_words(row_count * key_word_count_);
   const KeyWord* parents = keys_.data();
   const KeyWord* parent_prefixes = get_key_column(key_word_count_ - 1);
-  dispatch_word_count(key_word_count_, [=](auto word_count) {
+  specialize_word_count<8>(key_word_count_, [=](auto word_count) {
     const auto build_keys = [=](auto changed_word_count) {
       for (std::size_t row = 0; row < row_count; ++row) {
         KeyWord* key = output + (row * word_count);

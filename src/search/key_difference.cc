@@ -13,8 +13,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "search/simd_bits.h"
-#include "search/simd_compress.h"
+#include "search/simd_bits-inl.h"
+#include "search/simd_compress-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {

@@ -3,7 +3,6 @@
 #include <bit>
 #include <cstddef>
 #include <span>
-#include <type_traits>
 #include <vector>
 
 #include "search/position_space.h"
@@ -70,23 +69,6 @@ inline constexpr int kUnhashedBitCount = 24;
 // top word never move. Is its own inverse, and leaves a one-word key unchanged.
 [[gnu::always_inline]] inline void toggle_prefix_hash(std::span<KeyWord> key) {
   if (key.size() > 1) key.back() ^= compute_prefix_hash(key);
-}
-
-// Calls `function` with `word_count`, as a compile-time constant for the common values.
-template <typename Function>
-auto dispatch_word_count(std::size_t word_count, Function function) {
-  switch (word_count) {
-    case 1:
-      return function(std::integral_constant<std::size_t, 1>{});
-    case 2:
-      return function(std::integral_constant<std::size_t, 2>{});
-    case 4:
-      return function(std::integral_constant<std::size_t, 4>{});
-    case 8:
-      return function(std::integral_constant<std::size_t, 8>{});
-    default:
-      return function(word_count);
-  }
 }
 
 }  // namespace neroli

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "search/key_array.h"
-#include "search/run.h"
 #include "search/word_sort.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -17,7 +16,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "search/simd_bits.h"
+#include "search/simd_bits-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {

@@ -8,7 +8,7 @@
 
 namespace neroli {
 
-// sort_unique_keys with scratch memory that is reused between calls.
+// Sorts arrays of keys, with scratch memory that is reused between calls.
 class KeySorter {
  public:
   explicit KeySorter(std::size_t key_word_count) : key_word_count_(key_word_count) {}
@@ -22,5 +22,8 @@ class KeySorter {
   KeyBuffer entries_;
   KeyBuffer spare_keys_;
 };
+
+// The same with temporary scratch memory.
+std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys, std::size_t key_word_count);
 
 }  // namespace neroli

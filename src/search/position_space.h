@@ -15,7 +15,6 @@ namespace neroli {
 // concatenated words. The last word of a key is its prefix.
 using KeyWord = std::uint64_t;
 using Key = std::vector<KeyWord>;
-inline constexpr KeyWord kMaxPrefix = ~KeyWord{0};
 
 class DuplicateFilter;
 

@@ -70,14 +70,17 @@ struct OwnedRun {
   Run run;
 };
 
-// Sorts `keys` in place and removes duplicates. Returns the shortened array.
-std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys, std::size_t key_word_count);
-
 // Precondition: `keys` is not empty and strictly ascending.
 Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count);
 
 // Appends the keys of `slice` to `keys`. Throws CorruptDataError; is memory-safe for any payload.
 void decode_slice(const RunSlice& slice, std::size_t key_word_count, std::vector<KeyWord>& keys);
+
+// Returns the slice of only `chunk`, which is an element of run.chunks.
+inline RunSlice get_chunk_slice(const Run& run, const Chunk& chunk) {
+  return {{&chunk, 1},
+          std::string_view(run.payload).substr(chunk.payload_offset, chunk.payload_size)};
+}
 
 // Returns the keys of `run` that are not among the ascending `removed_keys`, as one run per owner.
 // An unchanged chunk with one owner is copied, not encoded.

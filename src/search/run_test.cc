@@ -15,6 +15,7 @@
 #include "search/duplicate_filter.h"
 #include "search/key_array.h"
 #include "search/key_difference.h"
+#include "search/key_sorter.h"
 #include "search/run_merge.h"
 #include "search/run_writer.h"
 

@@ -14,7 +14,7 @@
 #include <span>
 
 #include "search/board_layout.h"
-#include "search/simd_bits.h"
+#include "search/simd_bits-inl.h"
 #include "search/simd_rows-inl.h"
 
 HWY_BEFORE_NAMESPACE();

@@ -17,7 +17,7 @@
 #include <type_traits>
 
 #include "search/column_array.h"
-#include "search/simd_compress.h"
+#include "search/simd_compress-inl.h"
 
 #define NEROLI_INLINE_LAMBDA HWY_ATTR __attribute__((always_inline))
 

@@ -4,9 +4,9 @@
 #include <span>
 #include <vector>
 
-#include "search/depth_step.h"
 #include "search/key_buffer.h"
 #include "search/key_segments.h"
+#include "search/prefix_interval.h"
 #include "search/run.h"
 
 namespace neroli {

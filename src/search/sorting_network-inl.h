@@ -18,7 +18,7 @@
 #include <bit>
 #include <limits>
 
-#include "search/simd_compress.h"
+#include "search/simd_compress-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {

@@ -13,8 +13,8 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
-#include "search/simd_bits.h"
-#include "search/simd_compress.h"
+#include "search/simd_bits-inl.h"
+#include "search/simd_compress-inl.h"
 #include "search/sorting_network-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -135,9 +135,7 @@ HWY_INLINE hn::Vec<WordTag> partition_lanes(hn::Vec<WordTag> words,
   return hn::TableLookupLanes(
       words, hn::IndicesFromVec(WordTag(), load_bytes(kPermutations[mask_bits].data())));
 #else
-  const hn::Repartition<Index, WordTag> half_tag;
-  const auto indexes = hn::SetTableIndices(half_tag, kPermutations[mask_bits].data());
-  return hn::BitCast(WordTag(), hn::TableLookupLanes(hn::BitCast(half_tag, words), indexes));
+  return permute_words(words, hn::SetTableIndices(HalfWordTag(), kPermutations[mask_bits].data()));
 #endif
 #endif
 }

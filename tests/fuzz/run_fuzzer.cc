@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "search/key_sorter.h"
 #include "search/run.h"
 
 namespace neroli {

@@ -1,9 +1,9 @@
 // Included once per Highway target, after hwy/highway.h.
-#if defined(NEROLI_SEARCH_SIMD_COMPRESS_H) == defined(HWY_TARGET_TOGGLE)
-#ifdef NEROLI_SEARCH_SIMD_COMPRESS_H
-#undef NEROLI_SEARCH_SIMD_COMPRESS_H
+#if defined(NEROLI_SEARCH_SIMD_COMPRESS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_SIMD_COMPRESS_INL_H
+#undef NEROLI_SEARCH_SIMD_COMPRESS_INL_H
 #else
-#define NEROLI_SEARCH_SIMD_COMPRESS_H
+#define NEROLI_SEARCH_SIMD_COMPRESS_INL_H
 #endif
 
 #include <hwy/highway.h>
