@@ -14,6 +14,8 @@ option(NEROLI_BUILD_TESTS "Build the tests and microbenchmarks" ON)
 option(NEROLI_BUILD_FUZZERS "Link the libFuzzer targets; requires clang" OFF)
 option(NEROLI_STATIC_LIBRARIES "Link third-party libraries statically where possible" OFF)
 add_compile_options(-Wall -Wextra -Werror)
+# clang does not report an unused constant in a unity build.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wunused-const-variable=1>)
 # clang 19 reports std::get_temporary_buffer inside libstdc++ 12's std::stable_sort.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 
