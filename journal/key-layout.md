@@ -23,6 +23,20 @@ piece blocks it from all of its own anchors. It saved nothing on seven sliding d
 three, but took the 12×12 lot from 188 bits of anchor fields to 80. So only lanes use it (d3f4aad). That
 lot went from two words to one, and from 9.3 s to 4.1 s.
 
+**Empty-cell lists and regions.** A two-word key makes the depth step two to three times as slow, and two kinds of
+board needed one for little information. Single cells around one empty cell took a bit each, and an axis-locked piece was
+ranked among the anchors of all lanes. These figures are CPU time of variants that shared one CPU, with AVX2:
+
+| design | change | ns per position: generator + depth step | stored bytes per key |
+| --- | --- | --- | --- |
+| `untuned-sliding-one-empty` | list the empty cells (636b4aa) | 35 + 79 to 30 + 29 | 6.0 to 1.6 |
+| `untuned-sliding-locked` | one class per region (de8edd1) | 30 + 69 to 34 + 40 | 3.0 to 2.8 |
+| `untuned-sliding-wide-key` | the same | 33 + 47 to 32 + 27 | 3.0 to 2.5 |
+
+Both apply only if the key then has fewer words, because a class costs the bitboard generator a set of passes, and a bitmap
+has denser low bits. Boards of large pieces keep two words: the 10×10 design takes 122 bits, although it has only 2^25 positions.
+By my estimate, mixed radix would save 6% of the bits, and Elias-Fano lists 10%. Neither was built.
+
 ## Order
 
 Classes are ordered by a shape heuristic. It leaves 3 to 5% of the successors outside their block on the
@@ -59,6 +73,25 @@ almost every key its own random prefix.
 On `untuned-sliding-14x14` at 3c2f84c, a search takes ×0.84 without the hash, ×0.86 if its two freely sliding
 4×5 pieces follow the next three classes, and ×0.77 with both. Three other wide designs gain nothing
 without the hash. Neither is kept: the order needs hindsight, and the hash protects the load balance.
+
+## Rotated fields
+
+The hash scatters every move of a piece between the top word's low 16 bits and the last 24 bits. In plain order, those are the
+pieces that move most often after the last three. So a bit-sliced layout gives the top word to those pieces, and puts the
+least mobile ones under the hash. Of the rotations, it takes one with the fewest words.
+
+I expected to need a sample for the order: a deterministic random walk of 32,768 attempted steps.
+
+| ns per position / successors that leave the block | 14×14 | 20×20 | 12×12 | 10×10 |
+| --- | --- | --- | --- | --- |
+| classes by shape, plain | 632 / 1.25 (4 words) | 360 / 0.28 | 262 / 0.07 | 164 / 0.00 |
+| fields by sampled steps per bit, plain | 241 / 0.22 | 471 / 0.85 | 274 / 0.07 | 169 / 0.00 |
+| the same, rotated | 263 / 0.39 | 342 / 0.32 | 276 / 0.08 | 172 / 0.01 |
+| classes by shape, rotated (kept) | 209 / 0.07 | 304 / 0.06 | 275 / 0.10 | 165 / 0.00 |
+
+In a later comparison, classes ordered by the sample and then rotated (42694c2, removed in 00bc31c) took ×1.07 on the 14×14
+design and ×0.98 to ×1.03 on five others. The guess was wrong because of omitted successors: the pieces that the generator
+handles last emit few successors, however mobile they are. It matters that they are also the most significant, not which they are.
 
 Not tried: a Lehmer code for tiles. It would make their low bits dense, but a move would change every
 later field.

@@ -9,7 +9,8 @@ and approximates an idle core. "Median" was taken beside other heavy work and is
 A ratio is the median of 14 alternating pairs of runs; under 5% is noise. The machine exposes no
 performance counters.
 
-The sections up to "Targets" describe the first version (af1c36a). [The second](#second-version) follows.
+The sections up to "Targets" describe the first version (af1c36a). [The second](#second-version) follows, and
+then the [bit-sliced generator](#bit-sliced-generator) that replaced every path for over 64 cells.
 
 ## Roofline
 
@@ -174,7 +175,7 @@ other stores and 32 `pext` or `pdep`: 18 cycles per position, or 6 ns. The first
 idle core, divided by 1.67, is 12 ns. So the bound fell as well, and the generator is again at half of it.
 Compaction and expansion are half of the time.
 
-## Untuned designs
+## Untuned designs, second version
 
 Five more random tilings were accepted by position count only: 6×7, 7×6, 9×9, 12×12 and 20×20. The
 20×20 one was the worst, at 9 times the usual cost, and led to aa576fb, so it is no longer untuned.
@@ -203,6 +204,100 @@ solver's. The last column is the median time per legal move over that of `slidin
 | `untuned-sliding-14x14` | slide | 10.4 | 1.1 to 1.3 | 1.3 to 1.6 | **5.6** |
 | `untuned-sliding-32x32` | step | 8.0 | 3.4 to 4.9 | 9.4 to 11.0 | 1.0 |
 
-**Boards of 65 to 256 cells with two-word keys miss the limit of 3.** They became faster, but the design
+Boards of 65 to 256 cells with two-word keys missed the limit of 3. They became faster, but the design
 that they are compared with gained more. Each vector pass costs in proportion to the board's words, and so
-does the depth step with the key's. [Key layout](key-layout.md) has what another order would gain.
+does the depth step with the key's.
+
+## Bit-sliced generator
+
+**Problem.** On the 10×10, 12×12, 14×14 and 20×20 designs, the generator took 98 to 397 ns per position with AVX2,
+against 25 ns on `sliding-step-100m`. The profile was flat: every pass paid for 2 or 4 board words, although a move
+touches a few cells. These boards also omitted successors only under `step`.
+
+**Idea.** Sorted keys share most placements: 500 keys of the 20×20 design have 7,500 pieces, but only about 70
+distinct pairs of a piece and an anchor. With one mask bit per key, such a pair is tested once for the whole batch, on any
+board and for any shape. The cells of a back move are masks too, so omission works in all three metrics.
+
+**Method.** Whole searches with `search_benchmark --avx2` on the busy Zen 5 machine. The variants ran at the same time on one
+CPU, and are compared by CPU time. Separate rows are not comparable: the machine's speed varied twofold.
+
+| change | its own effect on the whole search | verdict |
+| --- | --- | --- |
+| Masks of 512 keys, scalar edits of the successors | generator 397 to 142 ns on 20×20 and 324 to 198 on 12×12, but 98 to 120 on 10×10 (separate runs) | replaced |
+| Edit the keys in vector passes; sort a rank list by compare-exchange passes that stop when nothing changes | with the row above, against d1fbc6a: ×0.99 on 10×10, ×0.62 on 12×12, ×0.55 on 20×20, ×0.84 on 32×32 | kept |
+| Masks of 1,024 keys | ×0.91 to ×0.95 on five designs, ×1.09 on 32×32 | kept |
+| Masks of 2,048 keys | ×0.96 to ×1.21 | no gain |
+| [Rotated fields](key-layout.md#rotated-fields) | ×0.33 on 14×14, whose key then fits two words instead of four, ×0.84 on 20×20, ×1.01 to ×1.05 on three others | kept |
+| Drop the other moves of a piece that has a back move (14f63a5) | 4 to 22% fewer successors, but ×1.04 to ×1.08 | removed in 4518256 |
+| A table of edges, fixed loops for up to four entered cells, no move without a required key | ×0.97 to ×1.03 | kept: it has no special case for a missing edge |
+| Split placements and record back moves without a branch (19149ed) | ×0.95 on 10×10, ×0.97 to ×1.03 on eight others | kept |
+| One mask per class, instead of one per row, for identical pieces that may pass each other | ×0.97 to ×1.09, and ×1.68 on a board of 39 identical single cells | no gain |
+| The same generator for boards of up to 64 cells | generator 59 against 28 ns on `sliding-step-100m` (512 keys), and 73 against 30 on `untuned-sliding-one-empty` | bitboards stay there |
+
+It replaced the bitboards of 2 and 4 words and the scalar generator. The cost of that is the 10×10 design with AVX-512, which
+is only as fast as before, and the stored bytes of boards whose last class was a bitmap over free cells: 2.6 to 5.1 per key
+on the 9×9 design and 6.7 to 9.2 on the 10×10. On the 14×14 and 20×20 designs they fell by 15%.
+
+With one board word left, `board_generator.cc` takes 39 s of CPU time to compile instead of 90 s, and 143 s instead of 366 s with the
+sanitizers. `sliced_generator.cc` compiles beside it in 20 s and 59 s. I did not split the first further, which saves no CPU time.
+
+Wrong guesses:
+
+- I estimated 10 ns per position for the masks and 5 ns per successor for the keys. It is about 15 ns per tested step and 10 ns
+  per successor. The 10×10 design has only 5,300 positions per depth, so its batches are incoherent: 512 keys have 300
+  placements, against 70 to 150 on other crowded boards.
+- The table of edges first made the search 7% slower. g++ copied the four-vector mask through the stack in 16-byte parts, and each
+  following vector load stalled. A copy constructor that copies vectors fixed that.
+
+Considered and not built: byte coordinates with pairwise rectangle tests. I estimated 100 vector operations per position for 18
+pieces, but it needs a decomposition for walls and other shapes, and has no cheap flood fill.
+
+**Roofline.** These counts are estimates from the code. A batch of 1,024 keys of the 12×12 design has about 160 placements and 6,000 successors before the filter. With
+AVX2, the transposition takes 9 vector operations per key. A placement takes about 250, which is 40 per key, and a successor
+about 25 instructions and a filter probe, which is 200 per key. At three instructions per cycle that is 85 cycles, or 30 ns. It
+takes 101 to 137 ns on an idle Zen 3 core, with a flat profile: no function has over 14% of the search.
+
+## Untuned designs
+
+Seven more random tilings were accepted by position count only, after the generator above was in use. Six were within the
+limit at their first timing. The 9×11 one, with one empty cell, was made to look for the worst case, and took 140 ns per position,
+about five times the usual cost per move. It then got one pass for all its single cells, which gave 83 ns. The designs of the
+two earlier tables with over 64 cells or two-word keys guided this work, so they are no longer untuned.
+
+These are whole searches on an idle Zen 3 machine (AVX2), eight at a time, three alternating runs, with the depth step's changes
+of the same period. Every histogram equals the reference solver's. A ratio is the median time per legal move over that of
+`sliding-step-100m` at the same commit: 10.8 ns at d1fbc6a, and 9.9 ns at 44aa375.
+
+```sh
+build/search_benchmark workloads/sliding-step-100m.toml workloads/untuned-sliding-*.toml
+build/search_benchmark --all-moves workloads/untuned-sliding-*.toml  # "successors" are the legal moves
+```
+
+| workload | metric | positions | legal moves | key words | d1fbc6a, M/s | 44aa375, M/s | ratio at d1fbc6a | ratio at 44aa375 |
+| --- | --- | ---: | ---: | --- | --- | --- | ---: | ---: |
+| `sliding-step-100m` | step | 105 M | 5.0 | 1 | 16.5 to 20.0 | 18.1 to 21.5 | 1.0 | 1.0 |
+| `untuned-sliding-4x8` | slide | 199 M | 6.2 | 1 | 11.2 to 11.4 | 14.3 to 15.0 | 1.3 | 1.1 |
+| `untuned-sliding-6x7` | piece | 90 M | 5.5 | 1 | 10.3 to 13.8 | 14.0 to 14.8 | 1.4 | 1.3 |
+| `untuned-sliding-7x6` | slide | 76 M | 6.0 | 1 | 12.7 to 12.9 | 14.2 to 15.4 | 1.2 | 1.1 |
+| `untuned-sliding-many-classes` | piece | 84 M | 5.2 | 1 | 14.3 to 14.9 | 15.0 to 16.7 | 1.2 | 1.2 |
+| `untuned-sliding-ten-empty` | piece | 6 M | 20.7 | 1 | 5.2 to 5.6 | 5.0 to 5.8 | 0.9 | 0.9 |
+| `untuned-sliding-one-empty` | step | 9 M | 2.9 | 2 to 1 | 9.7 to 11.4 | 18.4 to 24.9 | 3.0 | 1.6 |
+| `untuned-sliding-locked` | slide | 41 M | 3.8 | 2 to 1 | 8.4 to 9.6 | 11.7 to 14.5 | 2.6 | 1.9 |
+| `untuned-sliding-wide-key` | step | 200 M | 3.8 | 2 to 1 | 10.8 to 12.3 | 18.1 to 18.7 | 2.0 | 1.4 |
+| `untuned-sliding-9x9` | step | 17 M | 7.5 | 2 | 7.1 to 7.5 | 10.2 to 10.5 | 1.7 | 1.3 |
+| `untuned-sliding-10x10` | step | 28 M | 4.5 | 2 | 6.0 to 7.2 | 7.1 to 8.7 | 2.9 | 3.0 |
+| `untuned-sliding-12x12` | piece | 29 M | 8.7 | 2 | 2.7 to 3.1 | 4.6 to 5.7 | 3.9 | 2.1 |
+| `untuned-sliding-14x14` | slide | 7 M | 10.4 | 2 | 1.2 to 1.7 | 7.2 to 8.1 | 5.6 | 1.3 |
+| `untuned-sliding-20x20` | step | 4 M | 15.1 | 4 | 2.1 to 2.6 | 5.3 to 6.2 | 2.3 | 1.1 |
+| `untuned-sliding-32x32` | step | 15 M | 8.0 | 1 | 10.2 to 11.5 | 9.7 to 11.4 | 1.0 | 1.3 |
+| `untuned-sliding-8x11` (new) | step | 189 M | 6.9 | 2 | 6.9 to 7.5 | 10.3 to 10.8 | 1.9 | 1.4 |
+| `untuned-sliding-10x9` (new) | step | 159 M | 5.8 | 2 | 7.1 to 7.4 | 8.9 to 9.9 | 2.2 | 1.9 |
+| `untuned-sliding-12x9` (new) | piece | 24 M | 6.7 | 2 to 1 | 5.1 to 5.3 | 8.0 to 8.8 | 2.6 | 1.8 |
+| `untuned-sliding-11x13` (new) | slide | 21 M | 9.6 | 2 | 1.9 to 2.0 | 6.2 to 7.5 | 4.9 | 1.4 |
+| `untuned-sliding-18x18` (new) | piece | 6 M | 16.4 | 2 | 1.0 to 1.1 | 4.1 to 4.4 | 5.6 | 1.5 |
+| `untuned-sliding-24x26` (new) | step | 21 M | 16.9 | 2 | 4.0 to 4.1 | 8.7 to 10.7 | 1.3 | 0.6 |
+| `untuned-sliding-9x11` (new) | slide | 11 M | 3.0 | 4 to 1 | 3.8 to 4.0 | 17.7 to 19.4 | 7.9 | 1.8 |
+
+**The 10×10 design is at the limit of 3, and its slowest run is above it.** The same comparison at 19149ed gave 2.8. Half of its
+time is the depth step on two-word keys, and half is the generator on incoherent batches. A design with both of those and fewer
+legal moves would probably miss the limit. The sparse 32×32 design gained nothing.
