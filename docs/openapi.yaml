@@ -212,7 +212,7 @@ paths:
         - $ref: "#/components/parameters/cursor"
       responses:
         "200":
-          description: One page of up to 500 records.
+          description: One page of up to 500 records, or fewer if they are large.
           content:
             application/json:
               schema:
@@ -338,7 +338,9 @@ components:
     limit:
       name: limit
       in: query
-      description: The page size. Values over 500 count as 500.
+      description: >-
+        The most jobs of a page. Values over 500 count as 500. A page of large jobs has fewer, so
+        only a null `next_cursor` marks the last page.
       schema: {type: integer, minimum: 1, default: 100}
     cursor:
       name: cursor

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +21,9 @@ struct HttpRequest {
   std::string body;
 };
 
+struct HttpResponse;
+using Responder = std::function<void(HttpResponse)>;
+
 struct HttpResponse {
   unsigned status = 200;
   std::string_view content_type{};  // Has static storage duration.
@@ -27,9 +31,11 @@ struct HttpResponse {
   std::variant<std::string, std::string_view> body{};
   std::map<std::string, std::string> headers{};
   bool is_public = false;  // The request needed no token.
+  // If set, `body` is a nonempty part of the body, and this is called once that part is sent. The
+  // status and headers of a further part are ignored.
+  std::function<void(Responder)> produce_next_part{};
+  std::shared_ptr<const void> reservation{};  // Held until `body` is sent or discarded.
 };
-
-using Responder = std::function<void(HttpResponse)>;
 
 // Its methods are called on the event thread.
 class HttpHandler {

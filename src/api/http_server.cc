@@ -191,29 +191,59 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void send_response(HttpResponse response) {
     if (!stream_.get_socket().is_open()) return;
-    set_reserved_body_size(0);
     // Anyone can request an error or a public response, and then not read it.
     set_evictable(response.status >= 400 || response.is_public);
     ++server_.counters.response_counts[response.status];
-    response_ = std::move(response);
-    const auto body = std::visit([](std::string_view text) { return text; }, response_.body);
 
+    serializer_.reset();
     message_ = {};
-    message_.result(response_.status);
-    message_.set(http::field::content_type, response_.content_type);
+    message_.result(response.status);
+    message_.set(http::field::content_type, response.content_type);
     message_.set(http::field::cache_control, "no-store");
     message_.set("X-Content-Type-Options", "nosniff");
-    for (const auto& [name, value] : response_.headers) message_.set(name, value);
-    message_.content_length(body.size());
-    if (parser_->get().method() != http::verb::head) message_.body() = {body.data(), body.size()};
-    message_.keep_alive(parser_->is_done() && parser_->keep_alive() &&
-                        parser_->get().version() == message_.version());
+    for (const auto& [name, value] : response.headers) message_.set(name, value);
+    const bool has_same_version = parser_->get().version() == message_.version();
+    if (response.produce_next_part) {
+      message_.chunked(has_same_version);  // In HTTP/1.0, the body ends with the connection.
+    } else {
+      message_.content_length(get_body(response).size());
+    }
+    message_.keep_alive(parser_->is_done() && parser_->keep_alive() && has_same_version);
+    serializer_.emplace(message_);
+    send_part(std::move(response));
+  }
+
+  static std::string_view get_body(const HttpResponse& response) {
+    return std::visit([](std::string_view text) { return text; }, response.body);
+  }
+
+  void send_part(HttpResponse part) {
+    if (!stream_.get_socket().is_open()) return;
+    response_ = std::move(part);
+    const bool is_last = !response_.produce_next_part;
+    if (is_last) set_reserved_body_size(0);
+    const std::string_view body =
+        parser_->get().method() == http::verb::head ? std::string_view() : get_body(response_);
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the serializer only reads the buffer.
+    message_.body() = {const_cast<char*>(body.data()), body.size(), !is_last};
     set_timeout(server_.options.transfer_timeout);
-    http::async_write(stream_, message_, bind_step(&Session::finish_response));
+    http::async_write(stream_, *serializer_,
+                      [step = bind_step(&Session::finish_part)](error_code error, std::size_t) {
+                        step(error == http::error::need_buffer ? error_code() : error);
+                      });
+  }
+
+  void finish_part() {
+    const auto produce_next_part = std::exchange(response_, {}).produce_next_part;
+    if (!produce_next_part) {
+      finish_response();
+      return;
+    }
+    timer_.expires_at(std::chrono::steady_clock::time_point::max());
+    produce_next_part(std::bind_front(&Session::send_part, shared_from_this()));
   }
 
   void finish_response() {
-    std::exchange(response_, {});
     if (message_.keep_alive()) {
       read_header();
       return;
@@ -248,7 +278,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t max_body_size_ = 0;
   std::size_t reserved_body_size_ = 0;
   HttpResponse response_;
-  http::response<http::span_body<const char>> message_;  // Views the body of response_.
+  http::response<http::buffer_body> message_;  // Views the body of response_.
+  std::optional<http::response_serializer<http::buffer_body>> serializer_;
 };
 
 ssl::context load_tls_context(const HttpServerOptions& options) {

@@ -26,7 +26,8 @@ struct HttpServerOptions {
   std::size_t max_connection_count = 1024;
   // Over all requests in progress; beyond it, a request gets 503.
   std::size_t max_total_body_size = std::size_t{16} << 20;
-  // Limits the time for a whole header, with the idle time before it; for a body; for a response.
+  // Limits the time for a whole header, with the idle time before it; for a body; for a response,
+  // or for each of its parts.
   std::chrono::milliseconds transfer_timeout = std::chrono::seconds(30);
 };
 

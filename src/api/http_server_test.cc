@@ -25,7 +25,8 @@ using ::testing::StartsWith;
 constexpr std::size_t kBodyLimit = 1000;
 constexpr std::string_view kLastRequest = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
-// Echoes each request, except that it refuses /refused and keeps /delayed waiting.
+// Echoes each request, except that it refuses /refused, keeps /delayed waiting and answers /parts
+// in two parts.
 class HttpServerTest : public ::testing::Test, public HttpHandler {
  protected:
   HttpServerTest() {
@@ -42,6 +43,14 @@ class HttpServerTest : public ::testing::Test, public HttpHandler {
   void handle_request(HttpRequest request, Responder respond) override {
     if (request.path == "/delayed") {
       delayed_responders_.push_back(std::move(respond));
+      return;
+    }
+    if (request.path == "/parts") {
+      respond({.content_type = "text/plain",
+               .body = std::string("first"),
+               .produce_next_part = [](const Responder& send_part) {
+                 send_part({.body = std::string("second")});
+               }});
       return;
     }
     respond({.content_type = "text/plain",
@@ -82,6 +91,13 @@ TEST_F(HttpServerTest, ServesPipelinedRequestsWithDecodedTargets) {
                              "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n\r\n" +
                              std::string(kLastRequest)),
               AllOf(HasSubstr("</a b|1&2 3|text/plain|abc>"), EndsWith("</last|||>")));
+}
+
+TEST_F(HttpServerTest, SendsPartsAsChunksExceptInHttp10) {
+  start_server();
+  EXPECT_THAT(exchange_bytes("GET /parts HTTP/1.1\r\n\r\n" + std::string(kLastRequest)),
+              AllOf(HasSubstr("5\r\nfirst\r\n6\r\nsecond\r\n0\r\n\r\n"), EndsWith("</last|||>")));
+  EXPECT_THAT(exchange_bytes("GET /parts HTTP/1.0\r\n\r\n"), EndsWith("\r\n\r\nfirstsecond"));
 }
 
 TEST_F(HttpServerTest, AnswersHeadWithoutABody) {

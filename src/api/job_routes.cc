@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/batch_reply.h"
+#include "api/batch_submission.h"
 #include "api/job_json.h"
 #include "api/request_parser.h"
 #include "render/svg.h"
@@ -12,14 +14,6 @@ namespace neroli {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using JobOutcome = std::variant<Job, ApiError>;
-
-ApiError convert_service_error(const ServiceError& error) {
-  // Indexed by ServiceErrorCode.
-  constexpr std::array kCodes{ErrorCode::kInvalidRequest, ErrorCode::kNotFound,
-                              ErrorCode::kQueueFull, ErrorCode::kUnavailable};
-  return {kCodes.at(static_cast<std::size_t>(error.code)), error.message};
-}
 
 // Runs `work` on the executor, and passes its value to `on_value` on the event thread. An exception
 // of `work` becomes the response.
@@ -81,88 +75,39 @@ HttpResponse create_list_response(const std::string& key, const auto& items, con
   return {.content_type = kJsonContentType, .body = std::move(body)};
 }
 
-// Submits the jobs and waits for them to end. Once they are accepted, a failed read returns them as
-// they were at acceptance, because an error would mean "not known to be accepted".
-void submit_and_wait(JobService& service, std::vector<JobSubmission> submissions, Duration timeout,
-                     const ServiceCallback<std::vector<Job>>& callback) {
-  service.submit_jobs(std::move(submissions), [&service, timeout, callback](auto result) {
-    auto* const jobs = std::get_if<std::vector<Job>>(&result);
-    if (!jobs || timeout == Duration::zero() || std::ranges::all_of(*jobs, &Job::has_ended)) {
-      callback(std::move(result));
-      return;
-    }
-    std::vector<std::string> job_ids;
-    std::ranges::transform(*jobs, std::back_inserter(job_ids), &Job::id);
-    service.get_jobs(std::move(job_ids), timeout,
-                     [callback, latest = std::move(*jobs)](auto read) mutable {
-                       if (auto* read_jobs = std::get_if<std::vector<std::optional<Job>>>(&read)) {
-                         for (std::size_t index = 0; index < latest.size(); ++index) {
-                           if (auto& job = read_jobs->at(index)) latest[index] = std::move(*job);
-                         }
-                       }
-                       callback(std::move(latest));
-                     });
-  });
+// Calls `serve` with a copy of `call` for the bulk executor, once the reply budget admits a page.
+void reserve_page(const ApiCallPointer& call, std::function<void(const ApiCallPointer&)> serve) {
+  ReplyBudget& budget = call->reply_budget;
+  budget.reserve_bytes(budget.get_max_part_bytes(), call->respond,
+                       [call, serve = std::move(serve)](Responder respond) {
+                         serve(std::make_shared<const ApiCall>(
+                             ApiCall{call->service, call->bulk_executor, call->bulk_executor,
+                                     call->reply_budget, call->request, "", std::move(respond)}));
+                       });
 }
 
-void send_batch_response(const ApiCallPointer& call, unsigned job_status,
-                         std::vector<JobOutcome> outcomes) {
-  const auto encode_outcome = [job_status](const JobOutcome& outcome) -> Json {
-    if (const auto* error = std::get_if<ApiError>(&outcome)) {
-      return {{"status", error->get_status()}, {"error", error->encode_json()}};
-    }
-    return {{"status", job_status}, {"job", encode_job(std::get<Job>(outcome))}};
-  };
+void check_puzzles(const ApiCallPointer& call) {
   run_in_background(
       call,
-      [encode_outcome, outcomes = std::move(outcomes)] {
-        return create_list_response("entries", outcomes, encode_outcome);
+      [call] {
+        return create_list_response("entries", parse_puzzle_request(call->request),
+                                    encode_puzzle_entry);
       },
       call->respond);
 }
 
-void submit_batch(const ApiCallPointer& call, std::vector<BatchEntry> entries, Duration timeout) {
-  std::vector<JobSubmission> submissions;
-  for (BatchEntry& entry : entries) {
-    if (auto* submission = std::get_if<JobSubmission>(&entry)) {
-      submissions.push_back(std::move(*submission));
-    }
-  }
-  const bool has_submissions = !submissions.empty();
-  auto respond = [call, entries = std::move(entries)](ServiceResult<std::vector<Job>> result) {
-    std::vector<JobOutcome> outcomes;
-    std::size_t job_index = 0;
-    for (const BatchEntry& entry : entries) {
-      if (const auto* entry_error = std::get_if<ApiError>(&entry)) {
-        outcomes.emplace_back(*entry_error);
-      } else if (const auto* service_error = std::get_if<ServiceError>(&result)) {
-        outcomes.emplace_back(convert_service_error(*service_error));
-      } else {
-        outcomes.emplace_back(std::move(std::get<std::vector<Job>>(result).at(job_index++)));
-      }
-    }
-    send_batch_response(call, 202, std::move(outcomes));
-  };
-  if (has_submissions) {
-    submit_and_wait(call->service, std::move(submissions), timeout, std::move(respond));
-  } else {
-    respond(std::vector<Job>());
-  }
-}
-
-void read_batch(const ApiCallPointer& call, std::vector<std::string> job_ids, Duration timeout) {
-  const std::size_t job_count = job_ids.size();
-  call->service.get_jobs(std::move(job_ids), timeout, [call, job_count](auto result) {
-    std::vector<JobOutcome> outcomes;
-    if (const auto* error = std::get_if<ServiceError>(&result)) {
-      outcomes.assign(job_count, convert_service_error(*error));
-    } else {
-      for (std::optional<Job>& job : std::get<std::vector<std::optional<Job>>>(result)) {
-        outcomes.push_back(job ? JobOutcome(std::move(*job))
-                               : ApiError(ErrorCode::kNotFound, "no job has this ID"));
-      }
-    }
-    send_batch_response(call, 200, std::move(outcomes));
+// Submits the job and waits for it to end. Once it is accepted, a failed read returns it as it was
+// at acceptance, because an error would mean "not known to be accepted".
+void submit_and_wait(JobService& service, JobSubmission submission, Duration timeout,
+                     const ServiceCallback<Job>& callback) {
+  service.submit_jobs({std::move(submission)}, [&service, timeout, callback](auto result) {
+    if (const auto* error = std::get_if<ServiceError>(&result)) return callback(*error);
+    Job& job = std::get<std::vector<Job>>(result).at(0);
+    if (timeout == Duration::zero() || job.has_ended()) return callback(std::move(job));
+    service.get_job(job.id, timeout, [callback, job](ServiceResult<Job> latest) {
+      if (std::holds_alternative<ServiceError>(latest)) latest = job;
+      callback(std::move(latest));
+    });
   });
 }
 
@@ -179,28 +124,38 @@ const PuzzleResult& get_result(const Job& job) {
 
 }  // namespace
 
+ApiError convert_service_error(const ServiceError& error) {
+  // Indexed by ServiceErrorCode.
+  constexpr std::array kCodes{ErrorCode::kInvalidRequest, ErrorCode::kNotFound,
+                              ErrorCode::kQueueFull, ErrorCode::kUnavailable};
+  return {kCodes.at(static_cast<std::size_t>(error.code)), error.message};
+}
+
 void serve_job_submission(const ApiCallPointer& call) {
   run_in_background(
       call, [call] { return parse_submission(call->request); },
       [call, timeout = parse_wait_timeout(call->request)](JobSubmission submission) {
-        submit_and_wait(call->service, {std::move(submission)}, timeout,
-                        bind_response<std::vector<Job>>(call, [](const std::vector<Job>& jobs) {
-                          HttpResponse response = create_json_response(202, encode_job(jobs.at(0)));
-                          response.headers["Location"] = "/v1/jobs/" + jobs.at(0).id;
+        submit_and_wait(call->service, std::move(submission), timeout,
+                        bind_response<Job>(call, [](const Job& job) {
+                          HttpResponse response = create_json_response(202, encode_job(job));
+                          response.headers["Location"] = "/v1/jobs/" + job.id;
                           return response;
                         }));
       });
 }
 
 void serve_job_list(const ApiCallPointer& call) {
-  call->service.list_jobs(
-      get_query_value(call->request, "cursor"), parse_page_size(call->request),
-      bind_response<JobPage>(call, [](const JobPage& page) {
-        return create_list_response(
-            "jobs", page.jobs,
-            [](const Job& job) { return encode_job(job, JobDetail::kWithoutTimeline); },
-            page.next_cursor);
-      }));
+  reserve_page(call, [page_size = parse_page_size(call->request)](const ApiCallPointer& admitted) {
+    admitted->service.list_jobs(
+        get_query_value(admitted->request, "cursor"), page_size,
+        admitted->reply_budget.get_max_part_bytes(),
+        bind_response<JobPage>(admitted, [](const JobPage& page) {
+          return create_list_response(
+              "jobs", page.jobs,
+              [](const Job& job) { return encode_job(job, JobDetail::kWithoutTimeline); },
+              page.next_cursor);
+        }));
+  });
 }
 
 void serve_job(const ApiCallPointer& call) {
@@ -248,26 +203,26 @@ void serve_batch_read(const ApiCallPointer& call) {
   run_in_background(
       call, [call] { return parse_string_list(call->request, "ids"); },
       [call, timeout = parse_wait_timeout(call->request)](std::vector<std::string> job_ids) {
-        read_batch(call, std::move(job_ids), timeout);
+        std::vector<BatchReplyEntry> entries;
+        entries.reserve(job_ids.size());
+        for (std::string& job_id : job_ids) entries.push_back({.job_id = std::move(job_id)});
+        read_batch(call, std::move(entries), timeout);
       });
 }
 
 void serve_puzzle_check(const ApiCallPointer& call) {
-  run_in_background(
-      call,
-      [call] {
-        return create_list_response("entries", parse_puzzle_request(call->request),
-                                    encode_puzzle_entry);
-      },
-      call->respond);
+  call->request.body.size() > kMaxSmallBodySize ? reserve_page(call, check_puzzles)
+                                                : check_puzzles(call);
 }
 
 void serve_record_export(const ApiCallPointer& call) {
-  call->service.export_records(get_query_value(call->request, "cursor"),
-                               bind_response<RecordPage>(call, [](const RecordPage& page) {
-                                 return create_list_response("records", page.records,
-                                                             std::identity(), page.next_cursor);
-                               }));
+  reserve_page(call, [](const ApiCallPointer& admitted) {
+    admitted->service.export_records(
+        get_query_value(admitted->request, "cursor"), admitted->reply_budget.get_max_part_bytes(),
+        bind_response<RecordPage>(admitted, [](const RecordPage& page) {
+          return create_list_response("records", page.records, std::identity(), page.next_cursor);
+        }));
+  });
 }
 
 void serve_record_import(const ApiCallPointer& call) {

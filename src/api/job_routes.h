@@ -3,20 +3,29 @@
 #include <memory>
 #include <string>
 
+#include "api/api_error.h"
 #include "api/http_message.h"
+#include "api/reply_budget.h"
 #include "cluster/job_service.h"
 
 namespace neroli {
+
+// A request with a larger body counts as work on many jobs, if its route allows several.
+inline constexpr std::size_t kMaxSmallBodySize = 4096;
 
 // One request in progress.
 struct ApiCall {
   JobService& service;
   Executor& executor;  // Parses and encodes, so that large bodies do not stall the event thread.
+  Executor& bulk_executor;  // Replaces `executor` in work on many jobs.
+  ReplyBudget& reply_budget;
   HttpRequest request;
   std::string job_id;  // From the path.
   Responder respond;
 };
 using ApiCallPointer = std::shared_ptr<const ApiCall>;
+
+ApiError convert_service_error(const ServiceError& error);
 
 // Each serves one operation of docs/openapi.yaml. It either responds once or throws ApiError.
 void serve_job_submission(const ApiCallPointer& call);

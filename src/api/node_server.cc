@@ -39,13 +39,15 @@ struct NodeServer::Parts {
       : node(io_context, std::move(options)),
         http_server(create_http_server(io_context, create_http_options(node.get_options()))),
         api_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-api"),
-        router(create_router(node, api_executor, http_server->get_counters(),
+        bulk_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-bulk"),
+        router(create_router(node, api_executor, bulk_executor, http_server->get_counters(),
                              read_api_token(node.get_options().config))) {}
 
   boost::asio::io_context io_context{1};
   Node node;
   std::unique_ptr<HttpServer> http_server;
   ThreadPool api_executor;
+  ThreadPool bulk_executor;  // Separate, so that requests for one job do not wait for batches.
   std::unique_ptr<HttpHandler> router;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
+#include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/job_routes.h"
@@ -68,9 +69,13 @@ std::vector<Route> list_job_routes() {
 
 class Router final : public HttpHandler {
  public:
-  Router(Node& node, Executor& executor, const HttpCounters& http_counters, std::string token)
+  Router(Node& node, Executor& executor, Executor& bulk_executor, const HttpCounters& http_counters,
+         std::string token)
       : node_(node),
         executor_(executor),
+        bulk_executor_(bulk_executor),
+        reply_budget_(std::clamp<std::uint64_t>(node.get_options().memory_limit_bytes / 16, 4 << 20,
+                                                256 << 20)),
         token_(std::move(token)),
         routes_(list_job_routes()),
         startup_deadline_(node.get_clock().get_time() + kStartupPeriod) {
@@ -107,9 +112,12 @@ class Router final : public HttpHandler {
       return;
     }
     std::string job_id = extract_job_id(request.path).second;
-    const auto call = std::make_shared<const ApiCall>(ApiCall{node_.get_job_service(), executor_,
-                                                              std::move(request), std::move(job_id),
-                                                              std::move(respond)});
+    const bool is_large_batch =
+        route->max_body_size == kMaxBatchBodySize && request.body.size() > kMaxSmallBodySize;
+    Executor& executor = is_large_batch ? bulk_executor_ : executor_;
+    const auto call = std::make_shared<const ApiCall>(
+        ApiCall{node_.get_job_service(), executor, bulk_executor_, reply_budget_,
+                std::move(request), std::move(job_id), std::move(respond)});
     if (route->needs_majority && is_starting()) {
       delayed_calls_.emplace_back(route, call);
       if (delayed_calls_.size() == 1) poll_startup();
@@ -201,6 +209,8 @@ class Router final : public HttpHandler {
 
   Node& node_;
   Executor& executor_;
+  Executor& bulk_executor_;
+  ReplyBudget reply_budget_;
   std::string token_;
   std::vector<Route> routes_;
   TimePoint startup_deadline_;
@@ -210,10 +220,10 @@ class Router final : public HttpHandler {
 
 }  // namespace
 
-std::unique_ptr<HttpHandler> create_router(Node& node, Executor& executor,
+std::unique_ptr<HttpHandler> create_router(Node& node, Executor& executor, Executor& bulk_executor,
                                            const HttpCounters& http_counters,
                                            const std::string& token) {
-  return std::make_unique<Router>(node, executor, http_counters, token);
+  return std::make_unique<Router>(node, executor, bulk_executor, http_counters, token);
 }
 
 }  // namespace neroli

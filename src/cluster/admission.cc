@@ -37,7 +37,7 @@ ServiceError create_unavailable_error(const RecordContext& context) {
                       context.environment.get_node_count())};
 }
 
-void Admission::admit_jobs(std::vector<JobSubmission> submissions,
+void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                            ServiceCallback<std::vector<Record>> callback) {
   if (!context_.replica.is_caught_up()) {
     context_.timers.run_after({}, [error = create_unavailable_error(context_),
@@ -67,7 +67,9 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions,
                                                    {},
                                                    {}});
   context_.replica.find_complete_records(
-      std::move(puzzle_hashes), [this, batch](std::vector<Record> stored_results) {
+      std::move(puzzle_hashes), max_result_bytes,
+      [this, batch](std::vector<Record> stored_results) {
+        batch->submissions.resize(stored_results.size());
         batch->stored_results = std::move(stored_results);
         assignments_.choose_drivers(batch->submissions.size(),
                                     [this, batch](const std::vector<ProcessId>& drivers) {

@@ -22,7 +22,8 @@ class Admission {
         claims_(context, membership, replicator, assignments) {}
 
   // Passes one record per submission. The callback never runs inside the call.
-  void admit_jobs(std::vector<JobSubmission> submissions,
+  // Admits only a prefix of `submissions` if their stored results exceed `max_result_bytes`.
+  void admit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                   ServiceCallback<std::vector<Record>> callback);
 
  private:

@@ -28,6 +28,14 @@ std::optional<ListKey> parse_cursor(std::string_view cursor) {
   return format_cursor(key) == cursor ? std::optional(key) : std::nullopt;
 }
 
+// No job has the ID of zeros, which replaces a malformed one.
+std::vector<JobId> parse_job_ids(const std::vector<std::string>& job_ids) {
+  std::vector<JobId> ids;
+  ids.reserve(job_ids.size());
+  for (const std::string& job_id : job_ids) ids.push_back(parse_job_id(job_id).value_or(JobId{}));
+  return ids;
+}
+
 // Skips null records.
 std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
   std::vector<Job> jobs;
@@ -73,7 +81,7 @@ class ReplicatedJobService final : public JobService {
 
   void submit_jobs(std::vector<JobSubmission> submissions,
                    ServiceCallback<std::vector<Job>> callback) override {
-    admission_.admit_jobs(std::move(submissions),
+    admission_.admit_jobs(std::move(submissions), /*max_result_bytes=*/SIZE_MAX,
                           forward_errors<std::vector<Record>>(
                               callback, [this, callback](const std::vector<Record>& records) {
                                 std::vector<Job> jobs = convert_to_jobs(records);
@@ -82,16 +90,29 @@ class ReplicatedJobService final : public JobService {
                               }));
   }
 
+  void submit_job_prefix(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
+                         ServiceCallback<std::vector<Record>> callback) override {
+    admission_.admit_jobs(std::move(submissions), max_result_bytes, std::move(callback));
+  }
+
+  [[nodiscard]] std::size_t estimate_reply_bytes(const std::string& job_id) const override {
+    return estimate_job_bytes(parse_job_id(job_id).value_or(JobId{}));
+  }
+
   void get_jobs(std::vector<std::string> job_ids, Duration wait_timeout,
                 ServiceCallback<std::vector<std::optional<Job>>> callback) override {
-    // No job has the ID of zeros, which replaces a malformed one.
-    std::vector<JobId> ids;
-    ids.reserve(job_ids.size());
-    for (const std::string& job_id : job_ids) ids.push_back(parse_job_id(job_id).value_or(JobId{}));
-    auto read = [this, ids, callback] { read_jobs(ids, callback); };
-    if (wait_timeout <= Duration::zero()) return read();
+    wait_for_jobs(job_ids, wait_timeout,
+                  forward_errors<std::monostate>(
+                      callback, [this, ids = parse_job_ids(job_ids), callback](std::monostate) {
+                        read_jobs(ids, callback);
+                      }));
+  }
 
-    auto wait = [this, ids, wait_timeout, read = std::move(read)] {
+  void wait_for_jobs(const std::vector<std::string>& job_ids, Duration wait_timeout,
+                     ServiceCallback<std::monostate> callback) override {
+    if (wait_timeout <= Duration::zero()) return callback(std::monostate());
+    const std::vector<JobId> ids = parse_job_ids(job_ids);
+    auto wait = [this, ids, wait_timeout, callback] {
       std::set<JobId> unfinished_ids;
       for (const JobId& id : ids) {
         if (assignments_.find_assignment(id) != nullptr ||
@@ -99,14 +120,19 @@ class ReplicatedJobService final : public JobService {
           unfinished_ids.insert(id);
         }
       }
-      waiters_.wait_for_jobs(std::move(unfinished_ids), wait_timeout, read);
+      waiters_.wait_for_jobs(std::move(unfinished_ids), wait_timeout,
+                             [callback] { callback(std::monostate()); });
     };
-    const bool knows_all_jobs = std::ranges::all_of(ids, [this](const JobId& id) {
-      return replica_.get_stored_version(id).state != RecordState::kAbsent;
-    });
-    if (knows_all_jobs && is_healthy()) return wait();
     // The read brings unknown jobs to this replica, and reports a lost majority without the wait.
-    replicator_.read_records(ids, require_majority(callback, [wait](const auto&) { wait(); }));
+    std::vector<JobId> ids_to_read;
+    const bool was_healthy = is_healthy();
+    std::ranges::copy_if(ids, std::back_inserter(ids_to_read), [&](const JobId& id) {
+      const RecordState state = replica_.get_stored_version(id).state;
+      return state == RecordState::kAbsent || (!was_healthy && state < RecordState::kComplete);
+    });
+    if (ids_to_read.empty()) return wait();
+    replicator_.read_records(ids_to_read,
+                             require_majority(callback, [wait](const auto&) { wait(); }));
   }
 
   void get_job(std::string job_id, Duration wait_timeout, ServiceCallback<Job> callback) override {
@@ -118,10 +144,10 @@ class ReplicatedJobService final : public JobService {
              }));
   }
 
-  void list_jobs(std::string cursor, std::size_t page_size,
+  void list_jobs(std::string cursor, std::size_t page_size, std::size_t max_bytes,
                  ServiceCallback<JobPage> callback) override {
     read_page(KeyOrder::kByTime, cursor, std::clamp<std::size_t>(page_size, 1, kMaxPageSize),
-              forward_errors<Page>(callback, [this, callback](const Page& page) {
+              max_bytes, forward_errors<Page>(callback, [this, callback](const Page& page) {
                 scheduler_.add_progress(
                     convert_to_jobs(page.list_records_in_range()),
                     [callback, cursor = page.next_cursor](std::vector<Job> jobs) {
@@ -146,8 +172,9 @@ class ReplicatedJobService final : public JobService {
         }));
   }
 
-  void export_records(std::string cursor, ServiceCallback<RecordPage> callback) override {
-    read_page(KeyOrder::kById, cursor, kMaxPageSize,
+  void export_records(std::string cursor, std::size_t max_bytes,
+                      ServiceCallback<RecordPage> callback) override {
+    read_page(KeyOrder::kById, cursor, kMaxPageSize, max_bytes,
               forward_errors<Page>(callback, [callback](const Page& page) {
                 RecordPage exported{{}, page.next_cursor};
                 for (const Record& record : page.records) {
@@ -252,18 +279,39 @@ class ReplicatedJobService final : public JobService {
         }));
   }
 
+  // A long solution takes about 6 times its stored size in a Job, and 3.5 times as JSON, and both
+  // have spare capacity.
+  [[nodiscard]] std::size_t estimate_job_bytes(const JobId& id) const {
+    constexpr std::size_t kFixedBytes = 2048;
+    const bool has_result = replica_.get_stored_version(id).state == RecordState::kComplete;
+    return kFixedBytes + replica_.get_stored_size(id) * (has_result ? 16 : 8);
+  }
+
+  // Returns how many of the first `max_count` keys fit into `max_bytes`; one key always fits.
+  [[nodiscard]] std::size_t count_page_keys(const std::vector<ListKey>& keys, std::size_t max_count,
+                                            std::size_t max_bytes) const {
+    std::size_t key_count = 0;
+    for (std::size_t byte_count = 0; key_count < std::min(keys.size(), max_count); ++key_count) {
+      byte_count += estimate_job_bytes(keys[key_count].id);
+      if (key_count > 0 && byte_count > max_bytes) break;
+    }
+    return key_count;
+  }
+
   void read_page(KeyOrder order, const std::string& cursor, std::size_t page_size,
-                 const ServiceCallback<Page>& callback) {
+                 std::size_t max_bytes, const ServiceCallback<Page>& callback) {
     const std::optional<ListKey> bound = parse_cursor(cursor);
     if (!bound) return reject_argument(callback, "cursor is not the next_cursor of a page");
     replicator_.list_keys_before(
         order, *bound, page_size + 1,
-        [this, page_size, callback, bound = *bound](std::optional<std::vector<ListKey>> keys) {
+        [this, page_size, max_bytes, callback,
+         bound = *bound](std::optional<std::vector<ListKey>> keys) {
           if (!keys) return callback(create_unavailable_error(context_));
           Page page;
           page.bound = bound;
-          if (keys->size() > page_size) {
-            keys->pop_back();
+          const std::size_t key_count = count_page_keys(*keys, page_size, max_bytes);
+          if (keys->size() > key_count) {
+            keys->resize(key_count);
             page.last_key = keys->back();
             page.next_cursor = format_cursor(keys->back());
           }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/job.h"
+#include "cluster/job_record.h"
 #include "cluster/record_store.h"
 #include "engine/search_service.h"
 #include "runtime/environment.h"
@@ -90,6 +91,20 @@ class JobService {
   // exceed a queue limit is refused as a whole.
   virtual void submit_jobs(std::vector<JobSubmission> submissions,
                            ServiceCallback<std::vector<Job>> callback) = 0;
+  // Like submit_jobs, but stops after the submission at which the stored results of the puzzles
+  // exceed `max_result_bytes`, and returns the records of that prefix.
+  virtual void submit_job_prefix(std::vector<JobSubmission> submissions,
+                                 std::size_t max_result_bytes,
+                                 ServiceCallback<std::vector<Record>> callback) = 0;
+
+  // Succeeds as soon as all the known jobs have ended or `wait_timeout` has passed. Unlike the
+  // other methods, it can run `callback` inside the call.
+  virtual void wait_for_jobs(const std::vector<std::string>& job_ids, Duration wait_timeout,
+                             ServiceCallback<std::monostate> callback) = 0;
+
+  // Returns the memory to read the job and to encode it as JSON, estimated from this node's
+  // replica.
+  [[nodiscard]] virtual std::size_t estimate_reply_bytes(const std::string& job_id) const = 0;
 
   // Returns the jobs in input order, with std::nullopt for an unknown or malformed ID, as soon as
   // all of them have ended or `wait_timeout` has passed.
@@ -99,14 +114,16 @@ class JobService {
                        ServiceCallback<Job> callback) = 0;
 
   // `cursor` is empty or a previous next_cursor. `page_size` is clamped to 1..kMaxPageSize.
-  virtual void list_jobs(std::string cursor, std::size_t page_size,
+  // A page of several jobs ends before their estimate_reply_bytes exceed `max_bytes` in total.
+  virtual void list_jobs(std::string cursor, std::size_t page_size, std::size_t max_bytes,
                          ServiceCallback<JobPage> callback) = 0;
 
   // Returns the job after the cancellation. A job that has ended is returned unchanged.
   virtual void cancel_job(std::string job_id, ServiceCallback<Job> callback) = 0;
 
   // The pages together hold every job that was accepted before the first call.
-  virtual void export_records(std::string cursor, ServiceCallback<RecordPage> callback) = 0;
+  virtual void export_records(std::string cursor, std::size_t max_bytes,
+                              ServiceCallback<RecordPage> callback) = 0;
   // Merges exported records of any cluster and returns their count. Idempotent. Unfinished jobs
   // are searched again.
   virtual void import_records(std::vector<std::string> records,

@@ -76,14 +76,16 @@ void Replica::access_store(Work work, Completion completion) {
 void Replica::load_index() {
   struct Contents {
     std::vector<std::pair<JobId, RecordVersion>> versions;
+    std::vector<std::size_t> record_sizes;  // Parallel to `versions`.
     std::vector<Record> unfinished_records;
   };
   const auto read_contents = [](RecordStore& store) {
-    Contents contents{store.list_versions(), {}};
+    Contents contents{store.list_versions(), {}, {}};
     std::ranges::sort(contents.versions);
     for (auto& [id, version] : contents.versions) {
       // The index must not vouch for a record that the store cannot supply.
       Record record = verify_row(store.read_record(id));
+      contents.record_sizes.push_back(record ? record->bytes.size() : 0);
       if (get_version(record) != version) {
         record_probe("records_corrupt_row");
         spdlog::error("the stored record of job {} is corrupt and is ignored", format_job_id(id));
@@ -101,7 +103,10 @@ void Replica::load_index() {
       retry_timer_ = environment_.clock->start_timer(kStoreRetryDelay, [this] { load_index(); });
       return;
     }
-    for (const auto& [id, version] : contents->versions) set_stored_version(id, version);
+    for (std::size_t index = 0; index < contents->versions.size(); ++index) {
+      const auto& [id, version] = contents->versions[index];
+      set_stored_version(id, version, contents->record_sizes[index]);
+    }
     is_loaded_ = true;
     for (const Record& record : contents->unfinished_records) listener_.on_record_received(record);
     for (const auto& action : actions) action();
@@ -125,6 +130,11 @@ void Replica::mark_caught_up() {
 RecordVersion Replica::get_stored_version(const JobId& id) const {
   const auto found = index_.find(id);
   return found == index_.end() ? RecordVersion{} : found->second.version;
+}
+
+std::size_t Replica::get_stored_size(const JobId& id) const {
+  const auto found = index_.find(id);
+  return found == index_.end() ? 0 : found->second.record_size;
 }
 
 bool Replica::is_job_ended(const JobId& id) const {
@@ -160,13 +170,15 @@ std::vector<ListKey> Replica::list_ids_before(const ListKey& bound, std::size_t 
   return keys;
 }
 
-void Replica::set_stored_version(const JobId& id, const RecordVersion& version) {
+void Replica::set_stored_version(const JobId& id, const RecordVersion& version,
+                                 std::size_t record_size) {
   RecordVersion previous;
   if (version.state == RecordState::kAbsent) {
     previous = get_stored_version(id);
     index_.erase(id);
   } else {
-    previous = std::exchange(index_[id], {version}).version;
+    previous =
+        std::exchange(index_[id], {version, static_cast<std::uint32_t>(record_size)}).version;
   }
   bucket_digests_[get_bucket(id)] ^= previous.digest ^ version.digest;
   root_digest_ ^= previous.digest ^ version.digest;
@@ -222,7 +234,7 @@ void Replica::finish_write(const std::vector<Record>& received,
   const bool was_faulty = is_faulty_;
   if (written) {
     for (const StoredRecord& row : *written) {
-      set_stored_version(row.id, row.version);
+      set_stored_version(row.id, row.version, row.bytes.size());
       if (row.version.state > RecordState::kSubmitted) unsynced_ended_ids_.erase(row.id);
     }
     if (!received.empty()) is_faulty_ = false;
@@ -278,20 +290,23 @@ void Replica::forget_corrupt_record(const JobId& id) {
   record_probe("records_corrupt_row");
   spdlog::error("the stored record of job {} is corrupt; catching up again", format_job_id(id));
   ++metrics_.store_errors;
-  set_stored_version(id, {});
+  set_stored_version(id, {}, 0);
   is_caught_up_ = false;
   listener_.on_readiness_changed();
 }
 
-void Replica::find_complete_records(std::vector<std::uint64_t> puzzle_hashes,
+void Replica::find_complete_records(std::vector<std::uint64_t> puzzle_hashes, std::size_t max_bytes,
                                     std::function<void(std::vector<Record>)> callback) {
   const std::size_t count = puzzle_hashes.size();
   access_store(
-      [hashes = std::move(puzzle_hashes)](RecordStore& store) {
+      [hashes = std::move(puzzle_hashes), max_bytes](RecordStore& store) {
         std::vector<Record> records;
         records.reserve(hashes.size());
+        std::size_t byte_count = 0;
         for (const auto hash : hashes) {
           records.push_back(verify_row(store.find_complete_record(hash)));
+          if (records.back()) byte_count += records.back()->bytes.size();
+          if (byte_count > max_bytes) break;
         }
         return records;
       },

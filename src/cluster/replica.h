@@ -49,6 +49,8 @@ class Replica {
   [[nodiscard]] bool is_ready() const { return is_caught_up_ && !is_faulty_; }
 
   [[nodiscard]] RecordVersion get_stored_version(const JobId& id) const;
+  // Returns the size of the stored record in bytes, or 0.
+  [[nodiscard]] std::size_t get_stored_size(const JobId& id) const;
   // Also true for a record that has arrived but is not synced, because the disk may be full of
   // that job's files.
   [[nodiscard]] bool is_job_ended(const JobId& id) const;
@@ -68,8 +70,9 @@ class Replica {
   // Passes true once every record, or a higher one, is synced. Precondition: is_loaded().
   void merge_records(std::vector<Record> records, std::function<void(bool)> callback);
   void read_records(const std::vector<JobId>& ids, RecordsCallback callback);
-  // Passes one complete record, or null, per hash.
-  void find_complete_records(std::vector<std::uint64_t> puzzle_hashes,
+  // Passes one complete record, or null, per hash. Stops after the hash at which the records
+  // exceed `max_bytes` in total.
+  void find_complete_records(std::vector<std::uint64_t> puzzle_hashes, std::size_t max_bytes,
                              std::function<void(std::vector<Record>)> callback);
   void list_keys_before(const ListKey& bound, std::size_t max_count,
                         std::function<void(std::optional<std::vector<ListKey>>)> callback);
@@ -77,6 +80,7 @@ class Replica {
  private:
   struct IndexEntry {
     RecordVersion version;
+    std::uint32_t record_size = 0;
     bool is_committed = false;
   };
 
@@ -88,7 +92,7 @@ class Replica {
   void finish_write(const std::vector<Record>& received,
                     const std::optional<std::vector<StoredRecord>>& written);
   void retry_failed_writes();
-  void set_stored_version(const JobId& id, const RecordVersion& version);
+  void set_stored_version(const JobId& id, const RecordVersion& version, std::size_t record_size);
   void forget_corrupt_record(const JobId& id);
 
   Environment& environment_;

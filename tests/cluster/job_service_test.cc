@@ -225,15 +225,33 @@ TEST(JobServiceTest, ListsEveryAcceptedJobNewestFirstOnANodeThatMissedThem) {
   std::string cursor;
   for (std::size_t end = jobs.size(); end > 0; end -= 2) {
     const JobPage page =
-        get_value(cluster.call_service<JobPage>(2, &JobService::list_jobs, cursor, 2));
+        get_value(cluster.call_service<JobPage>(2, &JobService::list_jobs, cursor, 2, SIZE_MAX));
     ASSERT_EQ(page.jobs.size(), 2);
     EXPECT_EQ(page.jobs[0].id, jobs[end - 1].id);
     EXPECT_EQ(page.jobs[1].id, jobs[end - 2].id);
     cursor = page.next_cursor;
   }
   EXPECT_EQ(cursor, "");
-  EXPECT_EQ(get_error(cluster.call_service<JobPage>(2, &JobService::list_jobs, "1.zz", 2)),
-            ServiceErrorCode::kInvalidArgument);
+  EXPECT_EQ(
+      get_error(cluster.call_service<JobPage>(2, &JobService::list_jobs, "1.zz", 2, SIZE_MAX)),
+      ServiceErrorCode::kInvalidArgument);
+}
+
+TEST(JobServiceTest, EndsAPageAtItsByteLimitButNotBeforeOneJob) {
+  TestCluster cluster(3);
+  const std::vector<Job> jobs = get_value(cluster.submit_jobs(0, create_pack("held", 5)));
+  std::size_t two_job_bytes = 0;
+  for (const Job& job : {jobs[4], jobs[3]}) {
+    two_job_bytes += cluster.get_service(0).estimate_reply_bytes(job.id);
+  }
+  const JobPage first_page =
+      get_value(cluster.call_service<JobPage>(0, &JobService::list_jobs, "", 5, two_job_bytes));
+  ASSERT_EQ(first_page.jobs.size(), 2);
+  const JobPage second_page = get_value(
+      cluster.call_service<JobPage>(0, &JobService::list_jobs, first_page.next_cursor, 5, 0));
+  ASSERT_EQ(second_page.jobs.size(), 1);
+  EXPECT_EQ(second_page.jobs[0].id, jobs[2].id);
+  EXPECT_NE(second_page.next_cursor, "");
 }
 
 TEST(JobServiceTest, ListsAJobOnceWhileANodeHoldsAnotherSubmissionTime) {
@@ -250,8 +268,8 @@ TEST(JobServiceTest, ListsAJobOnceWhileANodeHoldsAnotherSubmissionTime) {
     std::vector<std::string> listed_ids;
     JobPage page;
     do {
-      page =
-          get_value(cluster.call_service<JobPage>(0, &JobService::list_jobs, page.next_cursor, 1));
+      page = get_value(
+          cluster.call_service<JobPage>(0, &JobService::list_jobs, page.next_cursor, 1, SIZE_MAX));
       for (const Job& job : page.jobs) listed_ids.push_back(job.id);
     } while (!page.next_cursor.empty());
     EXPECT_THAT(listed_ids, testing::ElementsAre(newer.id, older.id)) << "offset_us=" << offset_us;
@@ -263,7 +281,8 @@ TEST(JobServiceTest, ExportsEachJobOnceAlthoughSubmissionTimesChangeBetweenPages
   const std::vector<Job> jobs =
       get_value(cluster.submit_jobs(0, create_pack("held", kMaxPageSize + 9)));
   const auto export_page = [&](const std::string& cursor) {
-    return get_value(cluster.call_service<RecordPage>(1, &JobService::export_records, cursor));
+    return get_value(
+        cluster.call_service<RecordPage>(1, &JobService::export_records, cursor, SIZE_MAX));
   };
   const RecordPage first_page = export_page("");
 
@@ -292,7 +311,8 @@ TEST(JobServiceTest, ImportsAnExportIntoASmallerCluster) {
   const Job complete = source.solve_job(4, "small");
   const Job unfinished = source.submit_job(4, "held");
   const std::vector<std::string> records =
-      get_value(source.call_service<RecordPage>(0, &JobService::export_records, "")).records;
+      get_value(source.call_service<RecordPage>(0, &JobService::export_records, "", SIZE_MAX))
+          .records;
 
   TestCluster target(2, 2);
   EXPECT_EQ(get_value(target.call_service<std::size_t>(1, &JobService::import_records, records)),

@@ -11,6 +11,7 @@ import tempfile
 import time
 import unittest
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -48,7 +49,7 @@ OPERATIONS = [(method.upper(), path) for path, methods in PATHS.items() for meth
 
 
 class ClusterTestCase(unittest.TestCase):
-    def start_cluster(self, node_count):
+    def start_cluster(self, node_count, *node_options):
         """Starts one process per node and waits for their health. Later requests go to them."""
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         ports = [self.reserve_port() for _ in range(2 * node_count)]
@@ -68,7 +69,9 @@ class ClusterTestCase(unittest.TestCase):
         self.processes = []
         for node in range(node_count):
             options = ["--id", str(node), "--data-dir", directory / str(node), "--threads", "1"]
-            process = subprocess.Popen([BINARY, "node", "--config", config, *options])
+            process = subprocess.Popen(
+                [BINARY, "node", "--config", config, *options, *node_options]
+            )
             self.addCleanup(self.stop_node, process)
             self.processes.append(process)
         for node in range(node_count):
@@ -278,6 +281,52 @@ class OpenApiTest(ClusterTestCase):
         self.call_api("GET", JOB_PATH, 503, id=UNKNOWN_ID)
         self.assertFalse(self.call_api("GET", "/v1/cluster", 200)["is_healthy"])
         self.assertIn("\nneroli_healthy 0\n", self.call_api("GET", "/metrics", 200))
+
+
+class BulkReplyTest(ClusterTestCase):
+    """Each job has a long solution, and so 60 KB of JSON."""
+
+    MEMORY_MEBIBYTES = 64
+
+    def setUp(self):
+        self.start_cluster(1, f"--memory={self.MEMORY_MEBIBYTES}MiB")
+        self.puzzle = (ROOT / "workloads/parking-deep.toml").read_text()
+        self.result = self.submit_job(self.puzzle, wait=60)["result"]
+        body = {"entries": [{"text": self.puzzle}] * 999}
+        entries = self.read_json("POST", "/v1/batch/submit", body)["entries"]
+        self.assertEqual({entry["status"] for entry in entries}, {202})
+        self.job_ids = [entry["job"]["id"] for entry in entries]
+
+    def read_json(self, method, target, body=None):
+        response, content = self.send_request(method, target, body and json.dumps(body))
+        self.assertEqual(response.status, 200, content)
+        return json.loads(content)
+
+    def count_items(self, resource):
+        item_count, cursor = 0, ""
+        while cursor is not None:
+            page = self.read_json("GET", f"/v1/{resource}?cursor={cursor}")
+            item_count += len(page[resource])
+            cursor = page["next_cursor"]
+        return item_count
+
+    def check_batch_read(self):
+        body = {"ids": [*self.job_ids[:200], UNKNOWN_ID]}
+        *found, unknown = self.read_json("POST", "/v1/batch/get?wait=60", body)["entries"]
+        self.assertEqual([entry["job"]["id"] for entry in found], self.job_ids[:200])
+        self.assertEqual(found[-1]["job"]["result"], self.result)
+        self.assertEqual(unknown["status"], 404)
+
+    def test_concurrent_reads_are_complete_and_stay_within_the_memory_limit(self):
+        with ThreadPoolExecutor(8) as pool:
+            batch_reads = [pool.submit(self.check_batch_read) for _ in range(4)]
+            item_counts = list(pool.map(self.count_items, ["jobs", "records"] * 2))
+            for batch_read in batch_reads:
+                batch_read.result()
+        self.assertEqual(item_counts, [1000] * 4)
+        status = Path(f"/proc/{self.processes[0].pid}/status").read_text()
+        peak_kibibytes = int(status.split("VmHWM:")[1].split()[0])
+        self.assertLess(peak_kibibytes, self.MEMORY_MEBIBYTES << 10)
 
 
 class MetricsFormatTest(ClusterTestCase):

@@ -154,7 +154,7 @@ void Clients::read_jobs(NodeId node_id, const JobIndices& indices, Duration wait
 
 void Clients::list_jobs(NodeId node_id) {
   cluster_.get_service(node_id).list_jobs(
-      "", kMaxPageSize,
+      "", kMaxPageSize, /*max_bytes=*/SIZE_MAX,
       start_request<JobPage>(
           node_id, list_job_indices(), [this](const JobPage& page, std::size_t index) {
             const auto job = std::ranges::find(page.jobs, jobs_[index].id, &Job::id);
