@@ -30,19 +30,28 @@ void StallDetector::schedule_check() {
       node_.get_resources().tuning.stall_timeout, [this] {
         if (is_search_ended(state_)) return;
         node_.is_member_active(call_.query_activity().attempt_id()) ? schedule_check()
-                                                                    : query_members();
+                                                                    : query_members(false);
       });
 }
 
-void StallDetector::query_members() {
+void StallDetector::query_members(bool is_confirmation) {
   std::vector<NodeId> member_ids;
   for (const wire::MemberId& member : state_.members()) member_ids.push_back(member.node_id());
-  const auto handle_replies = [this, weak_self = weak_from_this()](const GatherReplies& replies) {
+  const auto handle_replies = [this, is_confirmation,
+                               weak_self = weak_from_this()](const GatherReplies& replies) {
     const std::shared_ptr<StallDetector> self = weak_self.lock();
     if (!self) return;
     // Without its own reply, this node was too slow to receive the others.
     if (has_active_member(replies) || !replies.contains(node_.get_environment().node_id)) {
       schedule_check();
+      return;
+    }
+    // A jump of the clock makes a member that is between two tasks look idle, until its next one.
+    if (!is_confirmation) {
+      timer_ = node_.get_environment().clock->start_timer(
+          node_.get_resources().tuning.stall_timeout / 10, [this] {
+            if (!is_search_ended(state_)) query_members(true);
+          });
       return;
     }
     record_probe("engine.stalled_attempt");

@@ -22,7 +22,7 @@ class StallDetector : public std::enable_shared_from_this<StallDetector> {
   void schedule_check();
 
  private:
-  void query_members();
+  void query_members(bool is_confirmation);
 
   SearchNode& node_;
   wire::SearchCall call_;
