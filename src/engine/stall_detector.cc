@@ -29,8 +29,9 @@ void StallDetector::schedule_check() {
   timer_ = node_.get_environment().clock->start_timer(
       node_.get_resources().tuning.stall_timeout, [this] {
         if (is_search_ended(state_)) return;
-        node_.is_member_active(call_.query_activity().attempt_id()) ? schedule_check()
-                                                                    : query_members(false);
+        node_.is_member_active(call_.query_activity().attempt_id())
+            ? schedule_check()
+            : query_members(/*is_confirmation=*/false);
       });
 }
 
@@ -50,7 +51,7 @@ void StallDetector::query_members(bool is_confirmation) {
     if (!is_confirmation) {
       timer_ = node_.get_environment().clock->start_timer(
           node_.get_resources().tuning.stall_timeout / 10, [this] {
-            if (!is_search_ended(state_)) query_members(true);
+            if (!is_search_ended(state_)) query_members(/*is_confirmation=*/true);
           });
       return;
     }
