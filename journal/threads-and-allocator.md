@@ -44,3 +44,17 @@ a risk, and both peaks are under the limit, so the arenas stay per thread.
 
 After `parking-slide-70m`, an idle node kept its peak of 49 MiB. Calling `malloc_trim` once the compute
 threads have been idle for 2 s brings a peak of 54 MiB down to 31 MiB; a new node has 15 MiB.
+
+## Memory of concurrent jobs
+
+The promise check found up to 81 MiB on nodes with `--memory 64MiB` that ran many small jobs beside a spilling one.
+
+| change | that scenario, MiB | 12 concurrent jobs with many moves: 1 thread, 8 threads |
+| --- | --- | --- |
+| before | 81 | 169, 154 |
+| `malloc_trim` every 50 ms above 75% of the limit | 65 | |
+| and one bound on the steppers and compute threads of all jobs | 56 | 49, 59 |
+
+One run each. Wrong guess: I took it for fragmentation alone. Most of it was that every job kept its own scratch memory,
+about 13 MiB, while its next task waited in the queue. Destroying a stepper after each step was not built, because a
+thin search takes thousands of steps in a row; evicting the least recently used one costs nothing with ample memory.

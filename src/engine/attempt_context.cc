@@ -14,19 +14,6 @@ AttemptContext::AttemptContext(NodeResources node, std::string job_id, const wir
       puzzle(deserialize_puzzle(invite.canonical_puzzle())),
       space(create_position_space(puzzle)) {}
 
-StepOutput StepperPool::run_step(const AttemptContext& context, const StepInput& input) {
-  std::unique_ptr<DepthStepper> stepper;
-  if (const std::scoped_lock lock(mutex_); !idle_steppers_.empty()) {
-    stepper = std::move(idle_steppers_.back());
-    idle_steppers_.pop_back();
-  }
-  if (!stepper) stepper = create_depth_stepper(context.space, context.node.memory.scratch_bytes);
-  StepOutput output = stepper->run_step(input);
-  const std::scoped_lock lock(mutex_);
-  idle_steppers_.push_back(std::move(stepper));
-  return output;
-}
-
 wire::Failure create_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id,
                              const std::string& detail) {
   wire::Failure failure;

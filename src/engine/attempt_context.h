@@ -3,16 +3,14 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "engine/engine.pb.h"
 #include "engine/memory_plan.h"
 #include "engine/run_store.h"
+#include "engine/stepper_pool.h"
 #include "puzzle/puzzle.h"
-#include "search/depth_step.h"
 #include "search/position_space.h"
 
 namespace neroli {
@@ -24,6 +22,7 @@ struct NodeResources {
   NodeId node_id = 0;
   std::size_t node_count = 1;
   std::shared_ptr<RunStore> run_store;
+  std::shared_ptr<StepperInventory> steppers = std::make_shared<StepperInventory>();
 };
 
 // The constants of one attempt on one node. Background work keeps it alive.
@@ -36,16 +35,6 @@ struct AttemptContext {
   wire::Invite invite;
   Puzzle puzzle;
   std::shared_ptr<const PositionSpace> space;
-};
-
-// Keeps steppers, and their scratch memory, between tasks. Thread-safe.
-class StepperPool {
- public:
-  StepOutput run_step(const AttemptContext& context, const StepInput& input);
-
- private:
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<DepthStepper>> idle_steppers_;
 };
 
 wire::Failure create_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id,

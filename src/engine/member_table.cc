@@ -37,7 +37,14 @@ MemberTable::MemberTable(std::shared_ptr<const AttemptContext> context, Slot slo
     : context_(std::move(context)),
       slot_(slot),
       state_(std::move(state)),
-      layout_(std::move(layout)) {}
+      layout_(std::move(layout)) {
+  release_steppers();
+}
+
+void MemberTable::release_steppers() {
+  const NodeResources& node = context_->node;
+  steppers_ = std::make_shared<StepperPool>(node.steppers, context_->space, node.memory);
+}
 
 std::uint64_t MemberTable::get_task_key_count() const {
   const NodeResources& node = context_->node;

@@ -55,7 +55,7 @@ class MemberTable {
   void end_round(const wire::RoundSummary& summary);
 
   // Frees the scratch memory of the workers.
-  void release_steppers() { steppers_ = std::make_shared<StepperPool>(); }
+  void release_steppers();
 
  private:
   [[nodiscard]] std::uint64_t get_task_key_count() const;
@@ -71,7 +71,7 @@ class MemberTable {
   void add_offers();
 
   std::shared_ptr<const AttemptContext> context_;
-  std::shared_ptr<StepperPool> steppers_ = std::make_shared<StepperPool>();
+  std::shared_ptr<StepperPool> steppers_;
   Slot slot_;
   wire::SearchState state_;
   Layout layout_;

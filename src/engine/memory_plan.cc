@@ -12,6 +12,8 @@ constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
 constexpr std::uint64_t kProcessBytes = 40 * kMebibyte;
 // The part of that which a node can do without, to avoid failing a job.
 constexpr std::uint64_t kProcessSlackBytes = 8 * kMebibyte;
+// What a stepper takes for a position with hundreds of moves.
+constexpr std::uint64_t kStepperBytes = 16 * kMebibyte;
 constexpr std::uint64_t kMaxTaskBytes = 32 * kMebibyte;
 
 }  // namespace
@@ -26,6 +28,7 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   MemoryPlan plan;
   plan.worker_count = std::clamp<std::size_t>(available / (12 * kMebibyte), 1, thread_count);
   plan.scratch_bytes = std::clamp(available / 4 / plan.worker_count, 2 * kMebibyte, 64 * kMebibyte);
+  plan.max_stepper_count = std::max<std::size_t>(available / 4 / kStepperBytes, plan.worker_count);
   plan.task_bytes = std::min(available / 6 / plan.worker_count, kMaxTaskBytes);
   plan.trace_bytes = tuning.trace_memory_bytes.value_or(std::min(available / 16, 64 * kMebibyte));
   plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);

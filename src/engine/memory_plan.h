@@ -12,6 +12,7 @@ inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
 // How a node divides its memory limit. The sum leaves slack for the allocator.
 struct MemoryPlan {
   std::size_t worker_count = 1;         // Tasks of one search that run at once.
+  std::size_t max_stepper_count = 1;    // Of all searches, running or idle.
   std::size_t scratch_bytes = 0;        // Per worker.
   std::uint64_t task_bytes = 0;         // The input and the output of one task.
   std::uint64_t task_buffer_bytes = 0;  // Either of the two.

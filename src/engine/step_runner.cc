@@ -103,7 +103,7 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
     merge_dense_successors(input, output);
     drain_successors(output);
   };
-  StepOutput output = input.steppers->run_step(*input.context, step);
+  StepOutput output = input.steppers->run_step(step);
   output.candidate_digest += loader.get_duplicate_digest();
   merge_dense_successors(input, output);
   return output;

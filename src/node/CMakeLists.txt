@@ -1,2 +1,2 @@
-neroli_add_module(node DEPENDS neroli_cluster neroli_net neroli_puzzle neroli_storage
-                               tomlplusplus::tomlplusplus)
+neroli_add_module(node DEPENDS neroli_cluster neroli_engine neroli_net neroli_puzzle
+                               neroli_storage tomlplusplus::tomlplusplus)

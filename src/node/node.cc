@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "engine/memory_plan.h"
 #include "net/openssl_support.h"
 #include "node/asio_clock.h"
 #include "node/process.h"
@@ -12,11 +15,20 @@ namespace neroli {
 namespace {
 
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(2);
+constexpr Duration kLowUsageCheckInterval = std::chrono::milliseconds(500);
+constexpr Duration kHighUsageCheckInterval = std::chrono::milliseconds(50);
 
 std::mt19937_64 create_random_generator() {
   const std::string entropy = generate_random_hex(32);
   std::seed_seq seed(entropy.begin(), entropy.end());
   return std::mt19937_64(seed);
+}
+
+// Each running task has a stepper, whichever job it belongs to.
+std::size_t count_compute_threads(const NodeOptions& options) {
+  const MemoryPlan plan = plan_memory(options.memory_limit_bytes, options.thread_count,
+                                      options.config.nodes.size(), {});
+  return std::min<std::size_t>(options.thread_count, plan.max_stepper_count);
 }
 
 TcpNetworkOptions create_network_options(const NodeOptions& node_options, BootId boot_id) {
@@ -40,7 +52,8 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
       data_directory_(options_.data_directory, options_.config.cluster_id, options_.node_id),
       random_generator_(create_random_generator()),
       clock_(create_asio_clock(io_context)),
-      compute_executor_(io_context, options_.thread_count, ThreadPriority::kLow, "neroli-compute"),
+      compute_executor_(io_context, count_compute_threads(options_), ThreadPriority::kLow,
+                        "neroli-compute"),
       file_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-file"),
       record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {
   configure_process();
@@ -86,6 +99,22 @@ void Node::start_protocols() {
                options_.memory_limit_bytes >> 20);
   job_service_ = create_job_service(environment_, *record_store_);
   release_memory_when_idle(0, /*was_busy=*/false);
+  release_memory_under_pressure();
+}
+
+// Each thread's arena keeps the pages that it has freed, which no memory budget counts.
+void Node::release_memory_under_pressure() {
+  const std::uint64_t percent =
+      100 * get_process_usage().resident_bytes / options_.memory_limit_bytes;
+  const auto schedule_check = [this, interval = percent < 50 ? kLowUsageCheckInterval
+                                                             : kHighUsageCheckInterval] {
+    pressure_timer_ = clock_->start_timer(interval, [this] { release_memory_under_pressure(); });
+  };
+  if (percent < 75) {
+    schedule_check();
+  } else {
+    file_executor_.submit_work(release_free_memory, schedule_check);
+  }
 }
 
 void Node::release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy) {

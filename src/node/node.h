@@ -36,6 +36,7 @@ class Node {
   // Releases free memory once after each period of searching, and schedules its next call.
   // `previous_task_count` is the compute executor's submitted count at the previous call.
   void release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy);
+  void release_memory_under_pressure();
 
   NodeOptions options_;
   DataDirectory data_directory_;
@@ -50,6 +51,7 @@ class Node {
   ThreadPool record_executor_;
   std::unique_ptr<JobService> job_service_;
   std::unique_ptr<Timer> idle_timer_;
+  std::unique_ptr<Timer> pressure_timer_;
 };
 
 }  // namespace neroli

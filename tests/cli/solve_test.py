@@ -50,6 +50,15 @@ class MemoryTest(CommandTest):
     def test_many_moves_stay_within_the_memory_limit(self):
         self.assert_stops_within_memory(self.write_board(3, "piece"), 100_000, 64)
 
+    def test_concurrent_jobs_share_the_memory_limit(self):
+        paths = [self.write_board(2, "piece")] * 12
+        for thread_count in (1, 8):
+            jobs = self.run_json(
+                "solve", *paths, "--force", "--threads", thread_count, "--memory", "64MiB"
+            )
+            peaks = [job["statistics"]["peak_node_memory_bytes"] for job in jobs]
+            self.assertLess(max(peaks), 64 << 20, f"thread_count={thread_count}")
+
     def test_many_moves_give_the_exact_histogram(self):
         path = self.write_board(2, "piece")
         [job] = self.run_json("solve", path, "--threads", 2, "--memory", "64MiB")
