@@ -30,3 +30,8 @@ left the depth step on AVX2.
 
 Not built: a position without a parent in its block, and with only one neighbor outside, need not send that one. It would save at most
 a quarter of the candidates, and needs exact lookups, whereas the filter may forget a key.
+
+## On separate machines
+
+`tiles-2x7-44g` on 64 one-core machines took 103 and 108 s at cf4ca5c, with 1.5 and 1.7 bytes per position. Release 0.2.0,
+in between, took 176 s with 4.7 bytes. That gain includes the checkpoint schedule, which was not measured apart here.
