@@ -38,8 +38,9 @@ must use real processes and know only the documents. `tests/faults/` was written
 
 - A kill keeps the page cache, so no run here tests fsync.
 - The expected files of the large workloads have no solution. Those solutions are replayed, have the
-  expected length, and are identical in every run. Only `--workload generated` compares with the reference's.
-- The load has no `hardest_start` job, batch, export or import, and its new puzzles are all sliding ones.
+  expected length, and are identical in every run. Only generated workloads compare with the reference's.
+- The load has no import. The reference has no command for `hardest_start`, so the check compares the totals of its
+  histogram and, for small puzzles, solves the puzzle from that start.
 - A fault "during" the commit, the trace or a layout change is triggered from outside, and can be some
   milliseconds late. The simulator covers exact interleavings.
 - The cost of checkpoints cannot be isolated from outside.
@@ -381,3 +382,110 @@ failures above.
 | 79614ac | `coordinator-before-commit` | 1525 | 37 | 90.4 s | 3 | 7.5% | 91 MiB | 3,410 | 0 |
 | 79614ac | `driver-during-commit` | 1526 | 37 | 89.7 s | 0 | 0.0% | 104 MiB | 1,884 | 0 |
 | 79614ac | `no-fault --workload parking-slide-2g --memory 64 --nodes 4` | 1528 | 36 | 97.3 s | 0 | 0.0% | 52 MiB | 5,498 | 0 |
+
+## The check of release 0.3.0
+
+### Gaps that were closed
+
+The promises are those of release 0.2.0, plus the resumption from checkpoints. 63dc117 added these checks.
+
+| Promise without a check | New check |
+| --- | --- |
+| A batch entry behaves like a single request, and an export misses no job. | Both are in the load, under all existing checks. |
+| An unfinished histogram is no wrong partial answer. | It must be a prefix of the reference's. |
+| `hardest_start` is exact and never changes; `force` always searches. | `EXACT_RESULT`, `FINAL_RESULT`, `DOCUMENTED_REPLY`. The documented bound on `positions_expanded` had omitted the second search. |
+| The new key encodings and kernels are exact under faults. | Generated tiles, parking lots and large boards, small and large |
+| Failures of one node after another do not restart a search. | `RESUMPTION`, from the logs of `kill-periodically` and `rolling-restart` |
+| A loss is counted. | `lose-*` and `kill-all*` require their recoveries. |
+| Partly cut links and damaged compressed shards are survived. | `cut-many-links`, `damage-shards`, `kill-all-damaged` |
+| `submitted_at` is stable. | With up to 32 nodes, only submissions that race before the first reply are exempt, and only in a run with faults. |
+
+### Findings
+
+No run gave a wrong result, lost a job or timed out.
+
+| Finding | Seeds | Outcome |
+| --- | --- | --- |
+| Pages and batch replies were bounded by count only. With 500 long results and `--memory 64MiB`, one list took 125 MiB, and 8 concurrent batch reads 1,375 MiB. | scripted, after 2101 and 2102 | Fixed in 5293c01. |
+| Every concurrent job kept its own scratch memory: 30, 72 and 170 MiB for 1, 4 and 12 jobs with many moves. The load had never had such puzzles. | 2302, 2403, 2501 | Fixed in 95fa6c0: 49 MiB for 12 jobs. |
+| Each started job still takes about 0.6 MiB: 59, 78 and 85 MiB for 30, 60 and 150 jobs. One member of a fault run reached 68 MiB of 64; whether that has the same cause is not known. | scripted; 2603 | **Open**, and in `guarantees.md`. |
+| A forward clock jump on the driver looked like a stall, and cost a recovery. | simulator on 1e987d4: 2201389 and 2214103, of about 160,000 | Fixed in 1de84e4. |
+| Without a fault, a driver measured slow links for 4 s and handed its job over, which is a recovery. All simulated links were equal, and frames had 60 bytes. It also fails on 1e987d4; the cause of the late acknowledgements is not known. No real run without faults had a recovery. | simulator, 2608039 | **Open**, and in `guarantees.md`. |
+| One lost node of 9 repeats 7.6 to 13.3% of `sliding-step-2g`; the target is 10%. The final code gave 7.6, 9.9 and 10.0% on a loaded machine, in 14 to 17 s. The same checkpoint schedule gave 9.9 to 13.3% in six runs of 7 to 9 s. `parking-slide-2g`: 19.0 to 20.4%. | 2351 to 2354, 2451 to 2454, 2651 to 2654 | **Missed.** |
+| A kill every 5 s no longer starves a spilling job: 33 to 218 s, depending on the machine's load, and never a restart at depth 0. | 2006, 2301, 2401, 2602 | The fault of 0.2.0 is gone. |
+| Partly cut links stalled a job for at most 25 s, on 3 to 23 nodes. | 13 runs; the longest is 2324 | As documented. |
+| Widening lagged three depths behind a fast-growing frontier. | rehearsal of the separate machines | cf4ca5c widens earlier. |
+| A member that ran 1.4% of the time was retired only after 34 s, on a puzzle with few, wide depths. | 2430 | It costs only time. |
+
+The lines removed from tests between d1fbc6a and 57d5a92 were read. They follow renamed constants, new interfaces and the new
+exclusion rules; none loosens a bound.
+
+### Mistakes of the check
+
+- The first memory excess (seed 2101) was reported as a fault of the many-move search. Alone, that search takes 58 MiB.
+- Most of seed 2101's excess was then attributed to list replies. Those were a fault, but the excess outlived their fix.
+  Running the load's small puzzles without any fault or large job found the second cause in a minute.
+- `kill-trace` on `untuned-sliding-11x13` (seeds 2336 and 2436) caused no recovery, so the final check uses `parking-slide-2g`.
+
+### Runs on the final code
+
+43 runs and 81,880 requests on 95fa6c0, three at a time on 20 shared cores; the `lose-worker` runs went one at a time. The defaults
+are 9 nodes, 1 thread and `sliding-step-2g`; the options of the load are omitted. The simulator ran seeds 2,600,001 to 2,620,000, with the
+one failure above. Nearly the same list had run on 5293c01 (seeds 23xx) and 57d5a92 (24xx), with one `MEMORY_LIMIT` run each and no failure
+in 20,000 seeds each.
+
+`generate_workload.py` made the new puzzles:
+
+| Puzzle | Family | `--seed` | `--max-positions` | Positions |
+| --- | --- | --- | --- | --- |
+| `tiles-a`, `tiles-b` | `tiles` | 3101, 3106 | 150 and 300 million | 80 and 240 million |
+| `parking-a` | `parking` | 3102 | 100 million | 30 million |
+| `board-a`, `board-b`, `board-c` | `large-board` | 3103, 3107, 3109 | 100 million | 28, 30 and 47 million |
+| `open-a`, `open-b` | `open-board` | 3104, 3108 | 1.1 and 12 million | 0.5 and 8.6 million |
+| `sliding-a` | `sliding` | 3105 | 150 million | 71 million |
+
+| Scenario and workload | Seed | Time | Recoveries | Expanded again | Peak RSS | Requests | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `no-fault board-b --memory 64` | 2601 | 84.5 s | 0 | 0.0% | 58 MiB | 15,962 | 0 |
+| `kill-periodically parking-slide-2g --memory 64` | 2602 | 66.3 s | 13 | 200.3% | 49 MiB | 4,171 | 0 |
+| `random board-b --memory 64` | 2603 |  | 14 jobs |  | 67 MiB | 3,780 | `MEMORY_LIMIT` |
+| `random tiles-a --memory 64` | 2604 |  | 19 jobs |  | 44 MiB | 6,388 | 0 |
+| `random --nodes 3 parking-a --memory 64` | 2605 |  | 30 jobs |  | 48 MiB | 6,789 | 0 |
+| `random open-a --memory 64` | 2606 |  | 3 jobs |  | 45 MiB | 1,246 | 0 |
+| `damage-spill --memory 64 sliding-piece-2g` | 2607 | 53.5 s | 3 | 25.0% | 46 MiB | 3,564 | 0 |
+| `damage-trace parking-slide-2g --memory 128` | 2608 | 43.0 s | 3 | 2.4% | 70 MiB | 2,602 | 0 |
+| `no-fault parking-slide-2g --memory 64` | 2609 | 49.4 s | 0 | 0.0% | 46 MiB | 7,168 | 0 |
+| `fail-writes --memory 64` | 2610 | 60.2 s | 3 | 8.2% | 42 MiB | 3,724 | 0 |
+| `driver-before-commit` | 2611 | 43.7 s | 1 | 6.0% | 91 MiB | 2,868 | 0 |
+| `coordinator-before-commit` | 2612 | 35.5 s | 1 | 6.0% | 96 MiB | 2,586 | 0 |
+| `driver-during-commit` | 2613 | 37.4 s | 0 | 0.0% | 87 MiB | 1,683 | 0 |
+| `coordinator-during-commit` | 2614 | 30.8 s | 0 | 0.0% | 85 MiB | 1,537 | 0 |
+| `minority-after-commit sliding-a` | 2615 | 4.8 s | 0 | 0.0% | 67 MiB | 356 | 0 |
+| `lose-driver untuned-sliding-8x11` | 2616 | 10.2 s | 1 | 9.6% | 40 MiB | 794 | 0 |
+| `lose-minority untuned-sliding-10x9` | 2617 | 14.3 s | 1 | 52.4% | 58 MiB | 1,144 | 0 |
+| `damage-shards untuned-parking-9x9 --memory 64` | 2618 | 12.4 s | 16 | 139.4% | 40 MiB | 914 | 0 |
+| `kill-all tiles-b` | 2619 | 8.4 s | 1 | 15.6% | 91 MiB | 669 | 0 |
+| `kill-all-damaged sliding-piece-150m` | 2620 | 4.9 s | 2 | 81.7% | 38 MiB | 432 | 0 |
+| `partition tiles-a` | 2621 | 7.0 s | 1 | 26.7% | 53 MiB | 164 | 0 |
+| `cut-link untuned-sliding-8x11` | 2622 | 4.1 s | 0 | 0.0% | 52 MiB | 470 | 0 |
+| `cut-one-way untuned-parking-9x9` | 2623 | 6.5 s | 1 | 22.7% | 39 MiB | 221 | 0 |
+| `cut-many-links tiles-b` | 2624 | 20.5 s | 2 | 32.2% | 182 MiB | 422 | 0 |
+| `cut-many-links untuned-sliding-8x11 --nodes 15` | 2625 | 15.0 s | 1 | 21.2% | 37 MiB | 514 | 0 |
+| `cut-briefly untuned-sliding-wide-key` | 2626 | 4.2 s | 0 | 0.0% | 44 MiB | 335 | 0 |
+| `pause-coordinator tiles-b --memory 64` | 2627 | 10.9 s | 1 | 65.3% | 34 MiB | 429 | 0 |
+| `pause-driver untuned-sliding-10x9` | 2628 | 10.6 s | 1 | 7.6% | 41 MiB | 434 | 0 |
+| `slow-worker tiles-a` | 2629 | 6.7 s | 0 | 0.0% | 50 MiB | 451 | 0 |
+| `slow-driver sliding-skewed` | 2630 | 4.7 s | 0 | 0.0% | 36 MiB | 285 | 0 |
+| `stall-worker sliding-a` | 2631 | 3.4 s | 1 | 55.6% | 66 MiB | 222 | 0 |
+| `stall-driver parking-slide-70m` | 2632 | 11.0 s | 1 | 20.2% | 44 MiB | 336 | 0 |
+| `slow-worker-link sliding-skewed` | 2633 | 3.9 s | 1 | 13.2% | 34 MiB | 266 | 0 |
+| `slow-driver-link sliding-a` | 2634 | 5.0 s | 1 | 34.0% | 59 MiB | 149 | 0 |
+| `kill-lookahead tiles-b` | 2635 | 10.5 s | 3 | 102.8% | 114 MiB | 706 | 0 |
+| `kill-recovery untuned-sliding-8x11 --memory 64` | 2636 | 17.1 s | 3 | 31.3% | 37 MiB | 1,239 | 0 |
+| `kill-trace parking-slide-2g` | 2637 | 22.1 s | 1 | 1.4% | 181 MiB | 1,442 | 0 |
+| `layout-change board-a --memory 64` | 2638 | 4.7 s | 1 | 8.3% | 37 MiB | 355 | 0 |
+| `rolling-restart untuned-sliding-wide-key` | 2639 | 4.3 s | 3 | 17.8% | 41 MiB | 423 | 0 |
+| `lose-worker --threads 2` | 2651 | 13.6 s | 1 | 7.6% | 124 MiB | 1,044 | 0 |
+| `lose-worker --threads 2` | 2652 | 16.0 s | 1 | 9.9% | 134 MiB | 1,121 | 0 |
+| `lose-worker --threads 2` | 2653 | 16.8 s | 1 | 10.0% | 114 MiB | 1,329 | 0 |
+| `lose-worker --threads 2 parking-slide-2g` | 2654 | 14.1 s | 1 | 19.0% | 205 MiB | 1,146 | 0 |
