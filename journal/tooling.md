@@ -85,8 +85,8 @@ The price is that file-local names must be distinct within a module, which took 
 `misc-unused-using-decls` and `misc-unused-alias-decls` no longer apply. The release build keeps one translation unit
 per file, so it still finds a missing include, and its inlining is unchanged.
 
-At 57d5a92 the whole CI took 4,540 s, or 38 minutes on two cores. The machine was less busy for part of that run, which
-accounts for some of the gain. No run was on a machine with two cores.
+The whole CI then took 4,540 s at 57d5a92, and 6,070 s at 2e2d457 on a busier machine: 38 and 51 minutes on two cores.
+No run was on a machine with two cores.
 
 Three options gained too little: `-fdelayed-template-parsing` for clang-tidy (from 21% less to 23% more on four
 files), and for `board_generator.cc` `-fsanitize-trap` (18%) and no use-after-scope checks (2%).
