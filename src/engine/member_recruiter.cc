@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/search_state.h"
 
 namespace neroli {
 namespace {
@@ -81,10 +82,8 @@ void MemberRecruiter::invite_missing_members(const std::vector<NodeId>& node_ids
     for (const auto& member : recruitment.members) enrolled_ids_.insert(member.node_id());
     completion(std::move(recruitment));
   }};
-  for (const wire::MemberId& member : state.members()) {
-    unchecked.member_ids.push_back(member.node_id());
-    enrolled_ids_.insert(member.node_id());
-  }
+  unchecked.member_ids = list_member_node_ids(state);
+  enrolled_ids_.insert(unchecked.member_ids.begin(), unchecked.member_ids.end());
   // The other nodes do not wait for the link check of the unverified ones.
   Invitation checked = unchecked;
   checked.checks_links = true;

@@ -14,8 +14,7 @@ namespace {
 // Returns the members of `state` by slot, then the other nodes that have replied.
 std::vector<NodeId> list_members_first(const wire::SearchState& state,
                                        const InviteReplies& replies) {
-  std::vector<NodeId> node_ids;
-  for (const wire::MemberId& member : state.members()) node_ids.push_back(member.node_id());
+  std::vector<NodeId> node_ids = list_member_node_ids(state);
   const std::set<NodeId> member_ids(node_ids.begin(), node_ids.end());
   for (const auto& [node_id, reply] : replies) {
     if (!member_ids.contains(node_id)) node_ids.push_back(node_id);

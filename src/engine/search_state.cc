@@ -186,6 +186,13 @@ bool is_search_ended(const wire::SearchState& state) {
          state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT;
 }
 
+std::vector<NodeId> list_member_node_ids(const wire::SearchState& state) {
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(state.members_size());
+  for (const wire::MemberId& member : state.members()) node_ids.push_back(member.node_id());
+  return node_ids;
+}
+
 std::uint64_t get_confirmed_progress(const wire::SearchState& state) {
   const auto& checkpoints = state.confirmed_checkpoints();
   return checkpoints.empty() ? 0 : checkpoints.rbegin()->progress();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "engine/attempt_context.h"
 #include "engine/engine.pb.h"
@@ -24,6 +25,9 @@ bool is_search_ended(const wire::SearchState& state);
 
 // Returns the number of positions in the last counted depth.
 std::uint64_t get_frontier_size(const wire::SearchState& state);
+
+// Returns the node IDs of the members, by slot.
+std::vector<NodeId> list_member_node_ids(const wire::SearchState& state);
 
 // Returns the progress of the newest confirmed checkpoint, or 0.
 std::uint64_t get_confirmed_progress(const wire::SearchState& state);

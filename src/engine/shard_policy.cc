@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/round_summary.h"
+#include "engine/search_state.h"
 #include "runtime/grid.h"
 
 namespace neroli {
@@ -31,7 +32,7 @@ bool is_shard_set_obsolete(const wire::ShardSet& set, const wire::SearchState& s
   if (!is_own_set && get_sum(state.counters(), kRecoveryCounter) == 0) return false;
   const auto& checkpoints = state.confirmed_checkpoints();
   const auto is_same_set = [&](const wire::ShardSet& other) { return other.id() == set.id(); };
-  return !checkpoints.empty() && set.progress() < checkpoints.rbegin()->progress() &&
+  return set.progress() < get_confirmed_progress(state) &&
          std::none_of(checkpoints.begin(), checkpoints.end(), is_same_set) &&
          std::none_of(state.trace_layers().begin(), state.trace_layers().end(), is_same_set);
 }

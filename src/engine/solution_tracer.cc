@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/search_state.h"
 
 namespace neroli {
 
@@ -73,11 +74,10 @@ SolutionTracer::SolutionTracer(SearchNode& node, std::shared_ptr<const AttemptCo
                                Completion completion)
     : node_(node),
       context_(std::move(context)),
+      members_(list_member_node_ids(state)),
       list_holders_(std::move(list_holders)),
       completion_(std::move(completion)),
-      work_(std::make_shared<Work>(*context_, state)) {
-  for (const wire::MemberId& member : state.members()) members_.push_back(member.node_id());
-}
+      work_(std::make_shared<Work>(*context_, state)) {}
 
 void SolutionTracer::start_trace() {
   for (auto& shard : node_.get_shard_store().list_shards(context_->job_id)) {

@@ -36,8 +36,6 @@ void StallDetector::schedule_check() {
 }
 
 void StallDetector::query_members(bool is_confirmation) {
-  std::vector<NodeId> member_ids;
-  for (const wire::MemberId& member : state_.members()) member_ids.push_back(member.node_id());
   const auto handle_replies = [this, is_confirmation,
                                weak_self = weak_from_this()](const GatherReplies& replies) {
     const std::shared_ptr<StallDetector> self = weak_self.lock();
@@ -58,7 +56,7 @@ void StallDetector::query_members(bool is_confirmation) {
     record_probe("engine.stalled_attempt");
     handle_stall_();
   };
-  node_.call_nodes(call_, std::move(member_ids), handle_replies, has_active_member);
+  node_.call_nodes(call_, list_member_node_ids(state_), handle_replies, has_active_member);
 }
 
 }  // namespace neroli
