@@ -24,7 +24,8 @@ include(cmake/Modules.cmake)
 
 file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt)
 if(NEROLI_BUILD_TESTS)
-  file(GLOB test_files CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+  file(GLOB test_files CONFIGURE_DEPENDS src/testing/*/CMakeLists.txt tests/*/CMakeLists.txt
+       bench/*/CMakeLists.txt)
 endif()
 foreach(module_file IN LISTS module_files test_files)
   cmake_path(GET module_file PARENT_PATH module_directory)

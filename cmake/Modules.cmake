@@ -21,15 +21,22 @@ endfunction()
 # neroli_add_module(NAME [DEPENDS targets...] [TEST_DEPENDS targets...]
 #                   [GENERATED_SOURCES files...])
 #
-# Builds the current directory, without its subdirectories, as the static library neroli_NAME:
+# Builds the current directory, with its subdirectories, as the static library neroli_NAME:
 # every *.cc and *.proto file except main.cc and *_test.cc. The *_test.cc files become the
 # executable NAME_test.
 function(neroli_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS;GENERATED_SOURCES")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE proto_files CONFIGURE_DEPENDS *.proto)
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+
+  # A unity build has one translation unit per directory.
+  foreach(source IN LISTS sources test_sources)
+    cmake_path(GET source PARENT_PATH directory)
+    cmake_path(GET directory FILENAME group)
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
+  endforeach()
 
   set(generated_directory ${CMAKE_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
@@ -55,6 +62,7 @@ function(neroli_add_module name)
     add_compile_options($<$<CONFIG:Sanitize>:-O0>)
   endif()
   add_library(neroli_${name} STATIC ${sources} ${module_GENERATED_SOURCES})
+  set_target_properties(neroli_${name} PROPERTIES UNITY_BUILD_MODE GROUP)
   if(module_GENERATED_SOURCES)
     add_custom_target(${name}_generated_sources DEPENDS ${module_GENERATED_SOURCES})
     add_dependencies(neroli_${name} ${name}_generated_sources)
@@ -66,6 +74,7 @@ function(neroli_add_module name)
 
   if(NEROLI_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
+    set_target_properties(${name}_test PROPERTIES UNITY_BUILD_MODE GROUP)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
     target_compile_definitions(${name}_test PRIVATE NEROLI_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
     target_link_libraries(${name}_test PRIVATE neroli_${name} ${module_TEST_DEPENDS}

@@ -1,5 +1,5 @@
 /*
- * The replicated record of one job (src/cluster/quorum_batch.cc, anti_entropy.cc).
+ * The replicated record of one job (src/cluster/replication/quorum_batch.cc, anti_entropy.cc).
  *
  * Property: an operation reports a version that is at least as high as every version that was
  * reported before it started. So an accepted job is never lost, and no read goes backward.

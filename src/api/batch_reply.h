@@ -7,7 +7,7 @@
 
 #include "api/api_error.h"
 #include "api/job_routes.h"
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 
 namespace neroli {
 

@@ -7,7 +7,7 @@
 
 #include "api/api_error.h"
 #include "puzzle/canonical_form.h"
-#include "puzzle/native_format.h"
+#include "puzzle/formats/native_format.h"
 #include "puzzle/position.h"
 #include "puzzle/result_json.h"
 #include "puzzle/solution.h"

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 
-#include "cluster/job.h"
-#include "puzzle/puzzle_file.h"
+#include "jobs/job.h"
+#include "puzzle/formats/puzzle_file.h"
 
 // The schemas of docs/openapi.yaml. These functions are pure.
 namespace neroli {

@@ -6,7 +6,7 @@
 #include "api/api_error.h"
 #include "api/http_message.h"
 #include "api/reply_budget.h"
-#include "cluster/job_service.h"
+#include "jobs/job_service.h"
 
 namespace neroli {
 

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "puzzle/canonical_form.h"
-#include "puzzle/native_format.h"
+#include "puzzle/formats/native_format.h"
 
 namespace neroli {
 namespace {

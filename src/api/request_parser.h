@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "api/api_error.h"
-#include "cluster/job.h"
-#include "puzzle/puzzle_file.h"
+#include "jobs/job.h"
+#include "puzzle/formats/puzzle_file.h"
 
 // These functions are pure and can be slow, so they run off the event thread. They throw ApiError
 // or InputError.

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/process.h"
+#include "cli/launch/process.h"
 #include "net/frame.h"
 
 namespace neroli::cli {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "cli/commands.h"
+#include "cli/commands/commands.h"
 #include "cli/options.h"
 
 namespace neroli::cli {

@@ -3,7 +3,7 @@
 
 #include "base/errors.h"
 #include "cli/command_line.h"
-#include "cli/process.h"
+#include "cli/launch/process.h"
 #include "cli/terminal.h"
 #include "node/process.h"
 

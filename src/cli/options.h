@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "cli/job_table.h"
-#include "cli/node_resources.h"
-#include "puzzle/puzzle_file.h"
+#include "cli/launch/node_resources.h"
+#include "puzzle/formats/puzzle_file.h"
 
 namespace neroli::cli {
 

@@ -1,2 +1,1 @@
-neroli_add_module(cluster DEPENDS neroli_engine neroli_puzzle neroli_runtime
-                                  Boost::headers OpenSSL::Crypto spdlog::spdlog)
+neroli_add_module(cluster DEPENDS neroli_jobs spdlog::spdlog)

@@ -8,10 +8,10 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "cluster/admission.h"
-#include "cluster/anti_entropy.h"
 #include "cluster/job_waiters.h"
-#include "cluster/record_exchange.h"
+#include "cluster/replication/anti_entropy.h"
+#include "cluster/replication/record_exchange.h"
+#include "cluster/scheduling/admission.h"
 
 namespace neroli {
 namespace {

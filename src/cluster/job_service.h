@@ -1,149 +1,15 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
-#include <string>
-#include <variant>
-#include <vector>
-
-#include "cluster/job.h"
-#include "cluster/job_record.h"
-#include "cluster/record_store.h"
-#include "engine/search_service.h"
-#include "runtime/environment.h"
-#include "runtime/gatherer.h"
+#include "jobs/job_service.h"
+#include "runtime/gather/gatherer.h"
 
 namespace neroli {
 
-// Limits on the jobs that are queued or running in the whole cluster.
-inline constexpr std::size_t kMaxQueuedJobCount = 50'000;
-inline constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
-inline constexpr std::size_t kMaxPageSize = 500;
-
-enum class ServiceErrorCode : std::uint8_t {
-  kInvalidArgument,  // HTTP 400.
-  kNotFound,         // HTTP 404: a majority has no record of the job.
-  kQueueFull,        // HTTP 429.
-  kUnavailable,      // HTTP 503: no majority answered. A write may still take effect.
-};
-
-struct ServiceError {
-  ServiceErrorCode code = ServiceErrorCode::kUnavailable;
-  std::string message;
-};
-
-template <typename Value>
-using ServiceResult = std::variant<Value, ServiceError>;
-template <typename Value>
-using ServiceCallback = std::function<void(ServiceResult<Value>)>;
-
-struct JobPage {
-  std::vector<Job> jobs;    // Newest first.
-  std::string next_cursor;  // Empty on the last page.
-};
-
-struct RecordPage {
-  std::vector<std::string> records;  // Each is one line of ASCII text with a checksum.
-  std::string next_cursor;           // Empty on the last page.
-};
-
-struct NodeStatus {
-  bool is_live = false;
-  bool is_ready = false;  // Live, caught up and able to store records.
-};
-
-// This node's view of the cluster.
-struct ClusterStatus {
-  std::optional<NodeId> coordinator_id;
-  std::uint64_t term = 0;
-  std::vector<NodeStatus> nodes;  // Indexed by NodeId.
-};
-
-struct JobMetrics {
-  // Gauges, from this node's replica.
-  std::uint64_t record_count = 0;
-  std::uint64_t unfinished_job_count = 0;  // Queued or running anywhere.
-  std::uint64_t quarantined_job_count = 0;
-  std::uint64_t running_search_count = 0;  // Driven by this node.
-  // Counters of this node since its start.
-  std::uint64_t jobs_submitted = 0;
-  std::uint64_t results_reused = 0;
-  std::uint64_t searches_started = 0;
-  std::uint64_t searches_completed = 0;
-  std::uint64_t searches_failed = 0;
-  std::uint64_t jobs_reassigned = 0;
-  std::uint64_t elections_won = 0;
-  std::uint64_t replication_rounds = 0;
-  std::uint64_t store_errors = 0;
-};
-
-// The job interface of one node. Every method is called on the event thread. Every callback runs
-// there exactly once, never inside the call, unless the node stops first. Destroy the service only
-// after the event loop and the executors have stopped.
-class JobService {
- public:
-  virtual ~JobService() = default;
-
-  // Returns the jobs in input order once a majority has synced all of them. A batch that would
-  // exceed a queue limit is refused as a whole.
-  virtual void submit_jobs(std::vector<JobSubmission> submissions,
-                           ServiceCallback<std::vector<Job>> callback) = 0;
-  // Like submit_jobs, but stops after the submission at which the stored results of the puzzles
-  // exceed `max_result_bytes`, and returns the records of that prefix.
-  virtual void submit_job_prefix(std::vector<JobSubmission> submissions,
-                                 std::size_t max_result_bytes,
-                                 ServiceCallback<std::vector<Record>> callback) = 0;
-
-  // Succeeds as soon as all the known jobs have ended or `wait_timeout` has passed. Unlike the
-  // other methods, it can run `callback` inside the call.
-  virtual void wait_for_jobs(const std::vector<std::string>& job_ids, Duration wait_timeout,
-                             ServiceCallback<std::monostate> callback) = 0;
-
-  // Returns the memory to read the job and to encode it as JSON, estimated from this node's
-  // replica.
-  [[nodiscard]] virtual std::size_t estimate_reply_bytes(const std::string& job_id) const = 0;
-
-  // Returns the jobs in input order, with std::nullopt for an unknown or malformed ID, as soon as
-  // all of them have ended or `wait_timeout` has passed.
-  virtual void get_jobs(std::vector<std::string> job_ids, Duration wait_timeout,
-                        ServiceCallback<std::vector<std::optional<Job>>> callback) = 0;
-  virtual void get_job(std::string job_id, Duration wait_timeout,
-                       ServiceCallback<Job> callback) = 0;
-
-  // `cursor` is empty or a previous next_cursor. `page_size` is clamped to 1..kMaxPageSize.
-  // A page of several jobs ends before their estimate_reply_bytes exceed `max_bytes` in total.
-  virtual void list_jobs(std::string cursor, std::size_t page_size, std::size_t max_bytes,
-                         ServiceCallback<JobPage> callback) = 0;
-
-  // Returns the job after the cancellation. A job that has ended is returned unchanged.
-  virtual void cancel_job(std::string job_id, ServiceCallback<Job> callback) = 0;
-
-  // The pages together hold every job that was accepted before the first call.
-  virtual void export_records(std::string cursor, std::size_t max_bytes,
-                              ServiceCallback<RecordPage> callback) = 0;
-  // Merges exported records of any cluster and returns their count. Idempotent. Unfinished jobs
-  // are searched again.
-  virtual void import_records(std::vector<std::string> records,
-                              ServiceCallback<std::size_t> callback) = 0;
-
-  // Returns true if this node has caught up and follows a coordinator that has a ready majority.
-  [[nodiscard]] virtual bool is_healthy() const = 0;
-  [[nodiscard]] virtual ClusterStatus get_cluster_status() const = 0;
-  [[nodiscard]] virtual JobMetrics get_metrics() const = 0;
-};
-
-using SearchServiceFactory =
-    std::function<std::unique_ptr<SearchService>(Environment&, Gatherer&, SearchHost&)>;
-
 // Starts the protocols of one node; call it on the event thread. `environment` and `store` must
-// outlive the service. Tests of the job protocols pass their own `create_search`.
-std::unique_ptr<JobService> create_job_service(
-    Environment& environment, RecordStore& store,
-    const SearchServiceFactory& create_search = [](auto&... arguments) {
-      return create_search_service(arguments...);
-    });
+// outlive the service.
+std::unique_ptr<JobService> create_job_service(Environment& environment, RecordStore& store,
+                                               const SearchServiceFactory& create_search);
 
 }  // namespace neroli

@@ -7,7 +7,7 @@
 #include <set>
 #include <utility>
 
-#include "cluster/record_store.h"
+#include "jobs/record_store.h"
 #include "runtime/environment.h"
 
 namespace neroli {

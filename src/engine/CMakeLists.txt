@@ -1,2 +1,2 @@
-neroli_add_module(engine DEPENDS neroli_search neroli_runtime neroli_puzzle
+neroli_add_module(engine DEPENDS neroli_search neroli_jobs
                   TEST_DEPENDS neroli_simulation neroli_puzzle_generator)

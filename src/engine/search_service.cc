@@ -3,7 +3,7 @@
 #include <map>
 #include <utility>
 
-#include "engine/job_driver.h"
+#include "engine/driver/job_driver.h"
 
 namespace neroli {
 namespace {

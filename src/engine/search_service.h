@@ -1,107 +1,11 @@
 #pragma once
 
-#include <cstdint>
-#include <functional>
 #include <memory>
-#include <optional>
-#include <string>
-#include <vector>
-
-#include "engine/search_tuning.h"
-#include "puzzle/result.h"
-#include "runtime/environment.h"
-#include "runtime/gatherer.h"
+#include "engine/protocol/search_tuning.h"
+#include "jobs/search_service.h"
+#include "runtime/gather/gatherer.h"
 
 namespace neroli {
-
-struct SearchRequest {
-  std::string job_id;               // Lowercase hexadecimal.
-  std::string canonical_puzzle;     // From serialize_puzzle (puzzle/canonical_form.h).
-  std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
-  bool find_hardest_start = false;
-  // If not 0, the search looks for checkpoints, and reports at least this many recoveries.
-  std::uint32_t earlier_driver_count = 0;
-  // The previous driver, if it may still be listed as live. The search does not wait for it.
-  std::optional<NodeId> lost_driver_id = std::nullopt;
-};
-
-// How one depth spent its time. Durations are means over the nodes that took part.
-struct DepthTiming {
-  std::uint64_t depth = 0;
-  std::uint32_t node_count = 0;
-  double elapsed_seconds = 0;
-  double search_seconds = 0;
-  double checkpoint_seconds = 0;
-  double exchange_seconds = 0;  // From the slowest node's last expansion to the end of the depth.
-  double waiting_seconds = 0;   // For the slowest node.
-  NodeId slowest_node_id = 0;
-  std::uint64_t bytes_sent = 0;
-  double lookahead_seconds = 0;  // Search for this depth that overlapped the previous one.
-};
-
-struct SearchStatistics {
-  std::uint64_t positions_expanded = 0;
-  std::uint64_t successors_generated = 0;
-  std::uint64_t successors_sent = 0;
-  std::uint64_t messages_sent = 0;
-  std::uint64_t bytes_sent = 0;
-  std::uint64_t checkpoint_bytes_sent = 0;  // Part of bytes_sent.
-  std::uint64_t spilled_bytes = 0;
-  std::uint64_t recoveries = 0;
-  std::uint64_t peak_node_memory_bytes = 0;
-  double load_imbalance = 1;          // Busiest node's positions over the mean, weighted by work.
-  std::vector<DepthTiming> timeline;  // Only depths that ran on several nodes; at most 1,000.
-};
-
-struct SearchOutcome {
-  PuzzleResult result;
-  std::optional<HardestStart> hardest_start;  // If requested and the puzzle is solvable.
-  SearchStatistics statistics;
-};
-
-struct SearchProgress {
-  std::vector<std::uint64_t> depth_histogram;  // Unfinished.
-  std::uint64_t positions_so_far = 0;
-  std::uint32_t node_count = 0;
-  std::string waiting_reason;  // Not empty while the search cannot proceed: the job is `queued`.
-};
-
-// What the search needs from the node's scheduler. No method may call back into the SearchService
-// before it returns.
-class SearchHost {
- public:
-  virtual ~SearchHost() = default;
-  // Returns the nodes that are believed to be up. Only speed depends on its accuracy.
-  virtual std::vector<NodeId> list_live_nodes() = 0;
-  // Asks for the turn of a job that has outgrown one core. Large jobs run one at a time, and only
-  // speed depends on that. The turn ends with release_cluster, or with the search.
-  virtual void request_cluster(const std::string& job_id, std::function<void()> on_granted) = 0;
-  virtual void release_cluster(const std::string& job_id) = 0;
-  // Asks for another driver than `driver_id`: it is silent toward a member of `attempt_id` on this
-  // node, or it is this node and keeps losing its members. The request may have no effect.
-  virtual void replace_driver(const std::string& job_id, NodeId driver_id,
-                              std::uint64_t attempt_id) = 0;
-  // Returns true if this node has a complete, cancelled or failed record of the job.
-  virtual bool is_job_ended(const std::string& job_id) = 0;
-  // Exactly one of these two ends each search that is not stopped.
-  virtual void complete_search(const std::string& job_id, SearchOutcome outcome) = 0;
-  virtual void fail_search(const std::string& job_id, std::string error) = 0;
-};
-
-// Runs searches on one node: as the driver of the jobs that the scheduler starts here, and as a
-// member of other drivers' attempts. A driver recovers by itself from the loss of any other node.
-// Two drivers of one job waste work and still agree.
-class SearchService {
- public:
-  virtual ~SearchService() = default;
-  // Does nothing if this node already drives the job.
-  virtual void start_search(SearchRequest request) = 0;
-  // Stops driving the job. Its checkpoints stay until is_job_ended holds.
-  virtual void stop_search(const std::string& job_id) = 0;
-  // Returns std::nullopt unless this node drives the job.
-  [[nodiscard]] virtual std::optional<SearchProgress> get_progress(
-      const std::string& job_id) const = 0;
-};
 
 std::unique_ptr<SearchService> create_search_service(Environment& environment, Gatherer& gatherer,
                                                      SearchHost& host,

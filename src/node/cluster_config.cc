@@ -11,7 +11,7 @@
 #include <set>
 
 #include "base/errors.h"
-#include "puzzle/toml_library.h"
+#include "puzzle/formats/toml_library.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli {

@@ -10,7 +10,7 @@
 #include "base/errors.h"
 #include "net/certificate.h"
 #include "net/openssl_support.h"
-#include "puzzle/toml_library.h"
+#include "puzzle/formats/toml_library.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli {

@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "engine/memory_plan.h"
+#include "engine/resources/memory_plan.h"
+#include "engine/search_service.h"
 #include "net/openssl_support.h"
 #include "node/asio_clock.h"
 #include "node/process.h"
@@ -97,7 +98,9 @@ void Node::start_protocols() {
                format_network_address(config.peer_address),
                format_network_address(config.http_address), options_.thread_count,
                options_.memory_limit_bytes >> 20);
-  job_service_ = create_job_service(environment_, *record_store_);
+  job_service_ = create_job_service(environment_, *record_store_, [](auto&... arguments) {
+    return create_search_service(arguments...);
+  });
   release_memory_when_idle(0, /*was_busy=*/false);
   release_memory_under_pressure();
 }

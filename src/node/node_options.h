@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "engine/memory_plan.h"
+#include "engine/resources/memory_plan.h"
 #include "node/cluster_config.h"
 
 namespace neroli {

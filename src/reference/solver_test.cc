@@ -8,8 +8,8 @@
 
 #include "puzzle/position.h"
 #include "puzzle/resolver.h"
-#include "puzzle_generator/random_puzzle.h"
 #include "reference/verifier.h"
+#include "testing/puzzle_generator/random_puzzle.h"
 
 namespace neroli {
 namespace {

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "puzzle/canonical_form.h"
-#include "puzzle/puzzle_file.h"
+#include "puzzle/formats/puzzle_file.h"
 #include "puzzle/result_json.h"
 #include "reference/solver.h"
 #include "reference/verifier.h"

@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "base/errors.h"
-#include "puzzle/native_format.h"
+#include "puzzle/formats/native_format.h"
 
 namespace neroli {
 namespace {

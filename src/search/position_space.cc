@@ -1,12 +1,12 @@
-#include "search/position_space.h"
+#include "search/moves/position_space.h"
 
 #include <algorithm>
 #include <optional>
 #include <utility>
 
-#include "search/board_layout.h"
-#include "search/key_packing.h"
-#include "search/lane_layout.h"
+#include "search/moves/board/board_layout.h"
+#include "search/moves/key_packing.h"
+#include "search/moves/lane/lane_layout.h"
 
 namespace neroli {
 namespace {

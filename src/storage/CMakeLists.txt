@@ -1,1 +1,1 @@
-neroli_add_module(storage DEPENDS neroli_cluster neroli_runtime SQLite::SQLite3 spdlog::spdlog)
+neroli_add_module(storage DEPENDS neroli_jobs SQLite::SQLite3 spdlog::spdlog)

@@ -9,7 +9,7 @@
 #include <system_error>
 
 #include "base/errors.h"
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 
 namespace neroli {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "cluster/record_store.h"
+#include "jobs/record_store.h"
 
 namespace neroli {
 

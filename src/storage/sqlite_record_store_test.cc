@@ -9,7 +9,7 @@
 #include <limits>
 
 #include "base/errors.h"
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"
 
 namespace neroli {

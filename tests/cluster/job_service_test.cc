@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace neroli {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/errors.h"
-#include "cluster/record_store.h"
+#include "jobs/record_store.h"
 
 namespace neroli {
 

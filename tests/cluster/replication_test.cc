@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/probe.h"
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace neroli {

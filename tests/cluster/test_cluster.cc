@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 
 namespace neroli {
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "cluster/job_service.h"
-#include "simulation/simulator.h"
+#include "testing/simulation/simulator.h"
 #include "tests/cluster/memory_record_store.h"
 
 namespace neroli {

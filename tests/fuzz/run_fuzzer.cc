@@ -7,8 +7,8 @@
 
 #include "base/check.h"
 #include "base/errors.h"
-#include "search/key_sorter.h"
-#include "search/run.h"
+#include "search/keys/key_sorter.h"
+#include "search/runs/run.h"
 
 namespace neroli {
 namespace {

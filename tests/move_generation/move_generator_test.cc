@@ -11,9 +11,9 @@
 #include <random>
 #include <set>
 
-#include "puzzle/puzzle_file.h"
-#include "puzzle_generator/random_puzzle.h"
-#include "search/position_space.h"
+#include "puzzle/formats/puzzle_file.h"
+#include "search/moves/position_space.h"
+#include "testing/puzzle_generator/random_puzzle.h"
 #include "tile_puzzle.h"
 #include "unbounded_puzzle.h"
 

@@ -1,4 +1,4 @@
-#include "search/position_space.h"
+#include "search/moves/position_space.h"
 
 #include <gtest/gtest.h>
 
@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "puzzle/native_format.h"
+#include "puzzle/formats/native_format.h"
+#include "puzzle/formats/puzzle_file.h"
 #include "puzzle/position.h"
-#include "puzzle/puzzle_file.h"
 
 namespace neroli {
 namespace {

@@ -12,12 +12,12 @@
 #include <set>
 #include <string>
 
-#include "puzzle/native_format.h"
+#include "puzzle/formats/native_format.h"
+#include "puzzle/formats/puzzle_file.h"
 #include "puzzle/position.h"
-#include "puzzle/puzzle_file.h"
 #include "reference/move_generator.h"
-#include "search/duplicate_filter.h"
-#include "search/position_space.h"
+#include "search/keys/duplicate_filter.h"
+#include "search/moves/position_space.h"
 #include "unbounded_puzzle.h"
 
 namespace neroli {

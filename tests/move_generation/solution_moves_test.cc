@@ -1,13 +1,13 @@
-#include "search/solution_moves.h"
+#include "search/moves/solution_moves.h"
 
 #include <gmock/gmock.h>
 
 #include <algorithm>
 
-#include "puzzle/native_format.h"
+#include "puzzle/formats/native_format.h"
 #include "puzzle/position.h"
-#include "puzzle_generator/random_puzzle.h"
 #include "reference/solver.h"
+#include "testing/puzzle_generator/random_puzzle.h"
 
 namespace neroli {
 namespace {

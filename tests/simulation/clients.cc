@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 
 namespace neroli::simulation {
 

@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "cluster/job_service.h"
-#include "simulation/simulator.h"
+#include "engine/search_service.h"
+#include "testing/simulation/simulator.h"
 #include "tests/cluster/memory_record_store.h"
 #include "tests/simulation/scenario.h"
 

@@ -1,6 +1,6 @@
 #include "tests/simulation/conflicting_results.h"
 
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 
 namespace neroli::simulation {
 

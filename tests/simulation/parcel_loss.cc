@@ -2,9 +2,9 @@
 
 #include <string_view>
 
-#include "engine/attempt_frame.h"
-#include "engine/message_codec.h"
-#include "engine/round_task.h"
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/message_codec.h"
+#include "engine/round/round_task.h"
 
 namespace neroli::simulation {
 

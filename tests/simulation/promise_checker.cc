@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/job_record.h"
+#include "jobs/job_record.h"
 #include "runtime/grid.h"
 
 namespace neroli::simulation {

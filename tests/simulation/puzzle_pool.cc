@@ -8,10 +8,10 @@
 
 #include "base/check.h"
 #include "puzzle/canonical_form.h"
-#include "puzzle/puzzle_file.h"
-#include "puzzle_generator/random_puzzle.h"
+#include "puzzle/formats/puzzle_file.h"
 #include "reference/solver.h"
 #include "reference/verifier.h"
+#include "testing/puzzle_generator/random_puzzle.h"
 
 namespace neroli::simulation {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "puzzle/result.h"
-#include "simulation/random.h"
+#include "testing/simulation/random.h"
 
 namespace neroli::simulation {
 

@@ -8,8 +8,8 @@
 #include <span>
 
 #include "base/probe.h"
-#include "engine/attempt_frame.h"
-#include "engine/message_codec.h"
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/message_codec.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "engine/search_tuning.h"
-#include "simulation/options.h"
+#include "engine/protocol/search_tuning.h"
+#include "testing/simulation/options.h"
 
 namespace neroli::simulation {
 

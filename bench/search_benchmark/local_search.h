@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "search/positions/depth_step.h"
+
+namespace neroli {
+
+// The prefix intervals of each run_step call, and the owners of the output, at one depth.
+struct DepthPlan {
+  std::vector<std::vector<PrefixInterval>> tasks{{PrefixInterval{}}};
+  PartitionMap partition_map;
+};
+
+struct LocalSearchOptions {
+  // Receives the runs that the depth reads. The tasks must cover every prefix once.
+  std::function<DepthPlan(const std::vector<const Run*>&)> plan_depth;
+  std::function<void(std::size_t depth, const DepthPlan&, const StepOutput&)> observe_step;
+  bool collect_goals = false;
+};
+
+// Runs a whole search on the calling thread and returns the depth histogram. Aborts if the digests
+// that a depth reads differ from those that were written.
+std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthStepper& stepper,
+                                            const LocalSearchOptions& options);
+
+}  // namespace neroli

@@ -1,0 +1,248 @@
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "api/node_server.h"
+#include "base/errors.h"
+#include "cli/cluster_access.h"
+#include "cli/commands/commands.h"
+#include "cli/launch/cluster_setup.h"
+#include "cli/terminal.h"
+
+namespace neroli::cli {
+namespace {
+
+using client::Json;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kHealthTimeout{120};
+
+std::unique_ptr<NodeLauncher> create_launcher(const ManagedCluster& cluster) {
+  return cluster.settings.uses_ssh ? create_ssh_launcher(cluster) : create_local_launcher(cluster);
+}
+
+// Returns true if there is no failure.
+bool report_failures(const std::vector<LaunchFailure>& failures) {
+  for (const LaunchFailure& failure : failures) print_error(failure);
+  return failures.empty();
+}
+
+// Throws UnavailableError after kHealthTimeout.
+void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids) {
+  const Clock::time_point deadline = Clock::now() + kHealthTimeout;
+  for (std::chrono::milliseconds delay{5};; delay = std::min(2 * delay, decltype(delay){100})) {
+    const std::vector<NodeStatus> statuses = probe_nodes(config, node_ids);
+    std::vector<NodeId> pending_ids;
+    std::string detail;
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      if (statuses[index].state == NodeState::kHealthy) continue;
+      pending_ids.push_back(node_ids[index]);
+      detail = fmt::format("node {}: {}", node_ids[index], statuses[index].detail);
+    }
+    if (pending_ids.empty()) break;
+    if (Clock::now() > deadline) {
+      throw client::UnavailableError(fmt::format("nodes {} are not healthy after {} s ({})",
+                                                 fmt::join(pending_ids, ", "),
+                                                 kHealthTimeout.count(), detail));
+    }
+    show_progress(fmt::format("waiting for {} nodes", pending_ids.size()));
+    node_ids = std::move(pending_ids);
+    std::this_thread::sleep_for(delay);
+  }
+  clear_progress();
+}
+
+// Returns how many nodes outside `excluded_ids` are in `state` or a better one.
+std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeId> excluded_ids,
+                              NodeState state) {
+  std::vector<NodeId> node_ids = select_nodes(config, {});
+  std::erase_if(node_ids, [&](NodeId id) { return std::ranges::count(excluded_ids, id) > 0; });
+  return std::ranges::count_if(probe_nodes(config, node_ids),
+                               [&](const NodeStatus& status) { return status.state >= state; });
+}
+
+// Returns true if a running node cannot connect to the nodes that this program would start.
+bool has_incompatible_node(const ClusterConfig& config) {
+  return std::ranges::any_of(probe_nodes(config, select_nodes(config, {})),
+                             &NodeStatus::has_other_wire_protocol);
+}
+
+void require_compatible_nodes(const ClusterConfig& config) {
+  if (!has_incompatible_node(config)) return;
+  throw InputError(
+      "running nodes use another wire protocol version than this program: upgrade them all with "
+      "`cluster restart`, without --id");
+}
+
+// Returns false, and prints the causes, if a node does not stop or start.
+bool restart_nodes(NodeLauncher& launcher, const ClusterConfig& config,
+                   std::span<const NodeId> node_ids) {
+  // One unreachable host must not leave the nodes of the others stopped.
+  const bool has_stopped = report_failures(launcher.stop_nodes(node_ids));
+  const bool has_started = report_failures(launcher.start_nodes(node_ids));
+  if (!has_stopped || !has_started) return false;
+  wait_until_healthy(config, {node_ids.begin(), node_ids.end()});
+  fmt::print("Restarted node {}.\n", fmt::join(node_ids, ", "));
+  std::fflush(stdout);
+  return true;
+}
+
+std::string format_config_path(const Options& options) {
+  return escape_for_terminal(
+      (std::filesystem::path(options.cluster.directory) / kClusterConfigFileName).string());
+}
+
+Json describe_node(const NodeConfig& node, const NodeStatus& status) {
+  constexpr std::array<const char*, 3> kStateNames = {"unreachable", "unhealthy", "healthy"};
+  return {{"id", node.id},
+          {"peer_address", format_network_address(node.peer_address)},
+          {"http_address", format_network_address(node.http_address)},
+          {"machine", node.machine},
+          {"state", kStateNames.at(static_cast<std::size_t>(status.state))},
+          {"version", status.version},
+          {"detail", status.detail}};
+}
+
+void print_cluster_status(const Json& cluster) {
+  const auto print_row = [](const auto&... cells) {
+    const std::string row = fmt::format("{:>4}  {:<21}  {:<16}  {:<11}  {:<8}  {}", cells...);
+    fmt::print("{}\n", escape_for_terminal(boost::trim_right_copy(row)));
+  };
+  print_row("id", "http_address", "machine", "state", "version", "notes");
+  for (const Json& node : cluster.at("nodes")) {
+    const bool is_coordinator = node.at("id") == cluster.at("coordinator_id");
+    print_row(
+        node.at("id").dump(), node.value("http_address", ""), node.value("machine", ""),
+        node.value("state", ""), node.value("version", ""),
+        is_coordinator && node.at("state") == "healthy" ? "coordinator" : node.value("detail", ""));
+  }
+  fmt::print("{} of {} nodes are healthy.\n", cluster.at("healthy_count").dump(),
+             cluster.at("nodes").size());
+}
+
+}  // namespace
+
+ExitStatus run_node(const Options& options) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(fmt::format("node-{}", options.node_id)));
+  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  NodeServer(create_node_options(load_cluster_config(options.config_file), options.node_id,
+                                 options.data_directory, options.resources))
+      .run_in_foreground();
+  return ExitStatus::kSuccess;
+}
+
+ExitStatus run_cluster_init(const Options& options) {
+  fmt::print("Wrote {1} with {0} nodes.\n", create_managed_cluster(options).config.nodes.size(),
+             format_config_path(options));
+  return ExitStatus::kSuccess;
+}
+
+ExitStatus run_cluster_up(const Options& options) {
+  const bool exists = std::filesystem::exists(std::filesystem::path(options.cluster.directory) /
+                                              kClusterConfigFileName);
+  const ManagedCluster cluster =
+      exists ? open_managed_cluster(options) : create_managed_cluster(options);
+  const ClusterConfig& config = cluster.config;
+  const std::vector<NodeId> node_ids = select_nodes(config, options.cluster);
+  if (exists && !options.cluster.is_this_host) require_compatible_nodes(config);
+  if (!report_failures(create_launcher(cluster)->start_nodes(node_ids))) {
+    return ExitStatus::kUnavailable;
+  }
+  if (options.cluster.is_this_host) return ExitStatus::kSuccess;
+
+  const std::size_t running_count =
+      node_ids.size() + count_other_nodes(config, node_ids, NodeState::kUnhealthy);
+  if (2 * running_count > config.nodes.size()) {
+    wait_until_healthy(config, node_ids);
+  } else {
+    print_warning("the running nodes are not a majority, so the cluster accepts no job yet");
+  }
+  const NodeConfig& first_node = config.nodes[node_ids.front()];
+  fmt::print("{} of {} nodes are running.\n", running_count, config.nodes.size());
+  fmt::print("Clients: --config {}\n", format_config_path(options));
+  fmt::print("Page:    {}://{}/ (token in {})\n", uses_https(first_node) ? "https" : "http",
+             format_network_address(first_node.http_address),
+             escape_for_terminal(config.token_file.string()));
+  return ExitStatus::kSuccess;
+}
+
+ExitStatus run_cluster_down(const Options& options) {
+  const ManagedCluster cluster = open_managed_cluster(options);
+  const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
+  if (!report_failures(create_launcher(cluster)->stop_nodes(node_ids))) {
+    return ExitStatus::kUnavailable;
+  }
+  const std::vector<NodeStatus> statuses = probe_nodes(cluster.config, node_ids);
+  ExitStatus exit_status = ExitStatus::kSuccess;
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index].state == NodeState::kUnreachable) continue;
+    print_error(fmt::format("node {} is still running: `cluster up` did not start its process",
+                            node_ids[index]));
+    exit_status = ExitStatus::kFailure;
+  }
+  return exit_status;
+}
+
+ExitStatus run_cluster_restart(const Options& options) {
+  const ManagedCluster cluster = open_managed_cluster(options);
+  const std::size_t node_count = cluster.config.nodes.size();
+  const std::size_t batch_size = options.cluster.restart_batch_size;
+  if (batch_size > 1 && 2 * batch_size >= node_count) {
+    throw InputError(
+        fmt::format("--batch {} is not a minority of the {} nodes", batch_size, node_count));
+  }
+  const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
+  const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
+  if (node_ids.size() < node_count) {
+    require_compatible_nodes(cluster.config);
+  } else if (has_incompatible_node(cluster.config)) {
+    print_warning("the wire protocol version changes, so all nodes restart at once");
+    return restart_nodes(*launcher, cluster.config, node_ids) ? ExitStatus::kSuccess
+                                                              : ExitStatus::kUnavailable;
+  }
+  for (std::size_t first = 0; first < node_ids.size(); first += batch_size) {
+    const auto batch =
+        std::span(node_ids).subspan(first, std::min(batch_size, node_ids.size() - first));
+    // One or two nodes cannot keep a majority through any restart.
+    if (node_count > 2 &&
+        2 * count_other_nodes(cluster.config, batch, NodeState::kHealthy) <= node_count) {
+      throw client::UnavailableError(
+          fmt::format("the healthy nodes other than {} are not a majority: run `cluster up` first",
+                      fmt::join(batch, ", ")));
+    }
+    if (!restart_nodes(*launcher, cluster.config, batch)) return ExitStatus::kUnavailable;
+  }
+  return ExitStatus::kSuccess;
+}
+
+ExitStatus run_cluster_status(const Options& options) {
+  const ClusterConfig config = open_managed_cluster(options).config;
+  const std::vector<NodeStatus> statuses = probe_nodes(config, select_nodes(config, {}));
+  Json cluster = {{"coordinator_id", nullptr}, {"healthy_count", 0}, {"nodes", Json::array()}};
+  std::size_t healthy_count = 0;
+  for (const NodeConfig& node : config.nodes) {
+    const NodeStatus& status = statuses[node.id];
+    cluster["nodes"].push_back(describe_node(node, status));
+    if (status.state != NodeState::kHealthy) continue;
+    cluster["healthy_count"] = ++healthy_count;
+    if (status.coordinator_id) cluster["coordinator_id"] = *status.coordinator_id;
+  }
+  if (options.output_format == OutputFormat::kJson) {
+    fmt::print("{}", format_json_line(cluster));
+  } else {
+    print_cluster_status(cluster);
+  }
+  // A node reports itself healthy until its failure detector notices a lost majority.
+  const std::size_t unreachable_count =
+      std::ranges::count(statuses, NodeState::kUnreachable, &NodeStatus::state);
+  const bool is_available = healthy_count > 0 && 2 * unreachable_count < statuses.size();
+  return is_available ? ExitStatus::kSuccess : ExitStatus::kUnavailable;
+}
+
+}  // namespace neroli::cli

@@ -1,0 +1,127 @@
+#include "cli/commands/job_support.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
+#include <chrono>
+#include <iterator>
+
+#include "base/errors.h"
+#include "cli/cluster_access.h"
+#include "cli/puzzle_report.h"
+#include "cli/terminal.h"
+#include "puzzle/formats/native_format.h"
+
+namespace neroli::cli {
+
+using client::JobReply;
+using client::Json;
+using std::chrono::milliseconds;
+
+client::JobClient connect_to_cluster(const Options& options) {
+  if (options.config_file.empty()) {
+    throw InputError("no cluster is given: pass --config DIR/cluster.toml or set NEROLI_CONFIG");
+  }
+  client::ClusterAccess access = create_cluster_access(load_cluster_config(options.config_file));
+  access.retry_timeout = std::chrono::duration_cast<milliseconds>(
+      std::chrono::duration<double>(options.retry_timeout_seconds));
+  return client::JobClient(std::move(access));
+}
+
+SolverSession::SolverSession(const Options& options) {
+  if (!options.config_file.empty()) {
+    client_.emplace(connect_to_cluster(options));
+    return;
+  }
+  cluster_.emplace(options.node_count, options.resources);
+  client::ClusterAccess access = create_cluster_access(cluster_->get_config());
+  // The supervisor reports a cluster that has stopped, so one that does not answer is only busy.
+  access.retry_timeout = std::chrono::hours(24);
+  client_.emplace(std::move(access));
+}
+
+std::vector<PuzzleEntry> read_inputs(const Options& options) {
+  std::vector<PuzzleEntry> entries;
+  for (const std::string& path : options.paths) {
+    std::ranges::move(read_puzzle_entries(path, options.read_options), std::back_inserter(entries));
+  }
+  for (const PuzzleEntry& entry : entries) {
+    if (entry.error) {
+      print_error(format_entry_diagnostic(entry, *entry.error));
+      continue;
+    }
+    for (const Diagnostic& warning : entry.parsed->warnings) {
+      print_warning(format_entry_diagnostic(entry, warning));
+    }
+  }
+  return entries;
+}
+
+std::string format_entry_source(const PuzzleEntry& entry) {
+  return entry.line_number ? fmt::format("{}:{}", entry.path, *entry.line_number) : entry.path;
+}
+
+client::Json create_error_row(const PuzzleEntry& entry, const char* state,
+                              const std::string& error) {
+  return {{"name", entry.name},
+          {"source", format_entry_source(entry)},
+          {"state", state},
+          {"error", error}};
+}
+
+std::vector<JobReply> submit_entries(client::JobClient& client,
+                                     const std::vector<PuzzleEntry>& entries,
+                                     const Options& options) {
+  const std::string key = options.idempotency_key.empty()
+                              ? to_string(boost::uuids::random_generator()())
+                              : options.idempotency_key;
+  std::vector<Json> submissions;
+  std::vector<std::size_t> entry_indices;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index].error) continue;
+    Json puzzle = encode_definition(entries[index].parsed->definition);
+    puzzle["name"] = entries[index].name;
+    // The index keeps equal puzzles with different names apart.
+    submissions.push_back(
+        {{"puzzle", std::move(puzzle)},
+         {"idempotency_key", entries.size() == 1 ? key : fmt::format("{}:{}", key, index)},
+         {"max_positions", options.max_positions},
+         {"hardest_start", options.finds_hardest_start},
+         {"force", options.forces_search}});
+    entry_indices.push_back(index);
+  }
+  std::vector<JobReply> submitted = client.submit_jobs(submissions, [&](std::size_t count) {
+    show_progress(fmt::format("submitted {}/{}", count, submissions.size()));
+  });
+  clear_progress();
+  std::vector<JobReply> replies(entries.size());
+  for (std::size_t index = 0; index < submitted.size(); ++index) {
+    replies[entry_indices[index]] = std::move(submitted[index]);
+  }
+  return replies;
+}
+
+void wait_with_progress(client::JobClient& client, std::span<client::JobReply> replies,
+                        const std::function<void(std::size_t)>& on_ended) {
+  const auto start_time = std::chrono::steady_clock::now();
+  std::size_t ended_count = 0;
+  const auto on_update = [&] {
+    for (; ended_count < replies.size() && !replies[ended_count].is_pending(); ++ended_count) {
+      clear_progress();
+      on_ended(ended_count);
+    }
+    std::fflush(stdout);
+    if (ended_count == replies.size()) return;
+    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+    const client::Json& job = replies[ended_count].job;
+    show_progress(fmt::format(
+        "{:.1f} s  {}{}  {}", elapsed.count(),
+        replies.size() > 1 ? fmt::format("{}/{}  ", ended_count + 1, replies.size()) : "",
+        describe_job_state(job), job.at("name").get<std::string>()));
+  };
+  client.wait_for_jobs(replies, milliseconds(is_progress_visible() ? 250 : 2000), on_update);
+}
+
+}  // namespace neroli::cli

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/launch/temporary_cluster.h"
+#include "cli/options.h"
+#include "client/job_client.h"
+
+// What several commands share.
+namespace neroli::cli {
+
+// Returns a client of the cluster that --config or NEROLI_CONFIG names. Throws InputError.
+client::JobClient connect_to_cluster(const Options& options);
+
+// A client of the cluster that --config names or, without that option, of a temporary cluster.
+class SolverSession {
+ public:
+  explicit SolverSession(const Options& options);
+  client::JobClient& get_client() { return *client_; }
+
+ private:
+  std::optional<TemporaryCluster> cluster_;
+  std::optional<client::JobClient> client_;
+};
+
+// Reads options.paths in order, and prints each error and warning to standard error.
+std::vector<PuzzleEntry> read_inputs(const Options& options);
+
+// Returns "PATH" or "PATH:LINE".
+std::string format_entry_source(const PuzzleEntry& entry);
+
+// Returns the table row of an entry that did not become a job.
+client::Json create_error_row(const PuzzleEntry& entry, const char* state,
+                              const std::string& error);
+
+// Returns one reply per entry. That of an entry with an error has neither a status nor a job.
+std::vector<client::JobReply> submit_entries(client::JobClient& client,
+                                             const std::vector<PuzzleEntry>& entries,
+                                             const Options& options);
+
+// Waits until no reply is pending, with a progress line on a terminal. Calls `on_ended` with each
+// index in ascending order, as soon as that reply and all before it have ended.
+void wait_with_progress(client::JobClient& client, std::span<client::JobReply> replies,
+                        const std::function<void(std::size_t)>& on_ended);
+
+}  // namespace neroli::cli

@@ -1,0 +1,132 @@
+#include "cli/launch/cluster_setup.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/errors.h"
+#include "cli/files.h"
+#include "cli/launch/loopback_ports.h"
+#include "node/cluster_directory.h"
+#include "puzzle/text.h"
+
+namespace neroli::cli {
+namespace {
+
+// Reads lines of the form [USER@]HOST, and adds the users to `settings`.
+std::vector<std::string> read_hosts_file(const std::string& path, LaunchSettings& settings) {
+  const std::string text = read_file(path);
+  std::vector<std::string> hosts;
+  for (const TextLine& line : split_lines(remove_byte_order_mark(text))) {
+    const std::string entry(trim_whitespace(line.text.substr(0, line.text.find('#'))));
+    if (entry.empty()) continue;
+    const std::size_t separator_index = entry.rfind('@');
+    const std::string host = entry.substr(separator_index + 1);
+    const std::string user = entry.substr(0, entry.size() - host.size());
+    constexpr std::string_view kUserCharacters =
+        "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-@";
+    if (!is_valid_host(host) || user == "@" || user.starts_with('-') ||
+        user.find_first_not_of(kUserCharacters) != std::string::npos) {
+      throw InputError(
+          fmt::format("{}:{}: {} is not [USER@]HOST", path, line.number, quote_text(entry)));
+    }
+    if (!user.empty()) settings.ssh_users[host] = user.substr(0, separator_index);
+    hosts.push_back(host);
+  }
+  if (hosts.empty()) throw InputError(fmt::format("{} names no host", path));
+  return hosts;
+}
+
+// Returns true if an option was given.
+bool apply_launch_options(const Options& options, LaunchSettings& settings) {
+  bool has_option = false;
+  const auto apply_option = [&]<typename Value>(const Value& option, Value& setting) {
+    if (option == Value{}) return;
+    setting = option;
+    has_option = true;
+  };
+  const ClusterOptions& cluster = options.cluster;
+  apply_option(options.resources.thread_count, settings.resources.thread_count);
+  apply_option(options.resources.memory_limit_bytes, settings.resources.memory_limit_bytes);
+  apply_option(!cluster.hosts_file.empty(), settings.uses_ssh);
+  apply_option(cluster.remote_directory, settings.remote_directory);
+  if (!cluster.ssh_config_file.empty()) {
+    apply_option(std::filesystem::absolute(cluster.ssh_config_file).string(),
+                 settings.ssh_config_file);
+  }
+  return has_option;
+}
+
+void check_stored_nodes(const ClusterOptions& options, ManagedCluster& cluster) {
+  const std::vector<NodeConfig>& nodes = cluster.config.nodes;
+  bool is_equal = options.base_port == 0 || options.base_port == nodes.front().peer_address.port;
+  if (options.local_node_count != 0) {
+    is_equal &= options.local_node_count == nodes.size() && !cluster.settings.uses_ssh;
+  }
+  if (!options.hosts_file.empty()) {
+    is_equal &=
+        std::ranges::equal(read_hosts_file(options.hosts_file, cluster.settings), nodes, {}, {},
+                           [](const NodeConfig& node) { return node.peer_address.host; });
+  }
+  if (!is_equal) {
+    throw InputError(fmt::format(
+        "{} has a cluster of {} nodes that differs from the given --local, --hosts or --base-port: "
+        "omit those options, or use a new --dir",
+        options.directory, nodes.size()));
+  }
+}
+
+}  // namespace
+
+ManagedCluster create_managed_cluster(const Options& options) {
+  ManagedCluster cluster;
+  const ClusterOptions& cluster_options = options.cluster;
+  std::uint16_t base_port = cluster_options.base_port;
+  std::vector<NodeConfig> nodes;
+  if (!cluster_options.hosts_file.empty()) {
+    nodes = create_host_node_configs(read_hosts_file(cluster_options.hosts_file, cluster.settings),
+                                     base_port != 0 ? base_port : kDefaultBasePort);
+  } else if (const std::size_t node_count = cluster_options.local_node_count; node_count != 0) {
+    if (base_port == 0) base_port = find_free_port_range(2 * node_count);
+    nodes = create_local_node_configs(node_count, base_port);
+  } else {
+    throw InputError(fmt::format("pass --local N or --hosts FILE to create a cluster in {}",
+                                 cluster_options.directory));
+  }
+  cluster.config = initialize_cluster_directory(cluster_options.directory, nodes);
+  apply_launch_options(options, cluster.settings);
+  save_launch_settings(cluster_options.directory, cluster.settings);
+  return open_managed_cluster(options);
+}
+
+ManagedCluster open_managed_cluster(const Options& options) {
+  ManagedCluster cluster;
+  cluster.directory =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(options.cluster.directory));
+  cluster.config = load_cluster_config(cluster.directory / kClusterConfigFileName);
+  cluster.settings = load_launch_settings(cluster.directory);
+  check_stored_nodes(options.cluster, cluster);
+  if (apply_launch_options(options, cluster.settings)) {
+    save_launch_settings(cluster.directory, cluster.settings);
+  }
+  cluster.settings.uses_ssh |= std::ranges::any_of(cluster.config.nodes, [](const auto& node) {
+    return !is_loopback_host(node.peer_address.host);
+  });
+  cluster.settings.uses_ssh &= !options.cluster.is_this_host;
+  return cluster;
+}
+
+std::vector<NodeId> select_nodes(const ClusterConfig& config, const ClusterOptions& options) {
+  std::set<NodeId> node_ids(options.node_ids.begin(), options.node_ids.end());
+  if (node_ids.empty()) {
+    for (const NodeConfig& node : config.nodes) node_ids.insert(node.id);
+  }
+  if (*node_ids.rbegin() >= config.nodes.size()) {
+    throw InputError(fmt::format("--id {} is out of range: the IDs are 0 to {}", *node_ids.rbegin(),
+                                 config.nodes.size() - 1));
+  }
+  return {node_ids.begin(), node_ids.end()};
+}
+
+}  // namespace neroli::cli

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "cli/launch/node_resources.h"
+
+namespace neroli::cli {
+
+// How `neroli cluster` starts the nodes of a directory. Stored there as launch.json, so that later
+// commands need only --dir.
+struct LaunchSettings {
+  NodeResources resources;
+  bool uses_ssh = false;
+  std::string ssh_config_file;                   // Absolute, or empty for ssh's default.
+  std::string remote_directory;                  // Empty: neroli-CLUSTER_ID in the home directory.
+  std::map<std::string, std::string> ssh_users;  // By host.
+};
+
+// Returns the defaults if the directory has no such file. Throws InputError.
+LaunchSettings load_launch_settings(const std::filesystem::path& directory);
+
+void save_launch_settings(const std::filesystem::path& directory, const LaunchSettings& settings);
+
+}  // namespace neroli::cli

@@ -1,0 +1,143 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <optional>
+#include <thread>
+
+#include "cli/cluster_access.h"
+#include "cli/launch/node_launcher.h"
+#include "cli/launch/process.h"
+
+namespace neroli::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kStartTimeout{120};
+constexpr std::chrono::seconds kStopTimeout{15};
+constexpr std::chrono::milliseconds kPollInterval{10};
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) last_line = line;
+  return last_line;
+}
+
+// A node process inherits an exclusive lock on its pid file. The file is stale exactly when it is
+// unlocked, so a process ID that was reused after a crash or a reboot is never signalled.
+class LocalLauncher final : public NodeLauncher {
+ public:
+  explicit LocalLauncher(ManagedCluster cluster) : cluster_(std::move(cluster)) {}
+
+  std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
+    std::vector<NodeId> started_ids;
+    for (const NodeId node_id : node_ids) {
+      if (spawn_node(node_id)) started_ids.push_back(node_id);
+    }
+    std::vector<LaunchFailure> failures = wait_until_reachable(started_ids);
+    if (!failures.empty()) stop_nodes(started_ids);
+    return failures;
+  }
+
+  std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) override {
+    std::vector<NodeId> running_ids(node_ids.begin(), node_ids.end());
+    for (const int signal_number : {SIGTERM, SIGKILL}) {
+      for (const NodeId node_id : running_ids) {
+        const std::optional<pid_t> process_id = find_process(node_id);
+        if (!process_id) continue;
+        kill(*process_id, signal_number);
+        kill(*process_id, SIGCONT);
+      }
+      const Clock::time_point deadline = Clock::now() + kStopTimeout;
+      while (!running_ids.empty() && Clock::now() < deadline) {
+        std::this_thread::sleep_for(kPollInterval);
+        std::erase_if(running_ids, [&](NodeId node_id) { return !find_process(node_id); });
+      }
+    }
+    std::vector<LaunchFailure> failures;
+    for (const NodeId node_id : node_ids) {
+      if (find_process(node_id)) {
+        failures.push_back(fmt::format("node {} did not stop", node_id));
+      } else {
+        std::filesystem::remove(get_path(node_id, ".pid"));
+      }
+    }
+    return failures;
+  }
+
+ private:
+  [[nodiscard]] std::filesystem::path get_path(NodeId node_id, std::string_view suffix) const {
+    return cluster_.directory / fmt::format("node-{}{}", node_id, suffix);
+  }
+
+  [[nodiscard]] std::optional<pid_t> find_process(NodeId node_id) const {
+    const std::filesystem::path path = get_path(node_id, ".pid");
+    pid_t process_id = 0;
+    if (!(std::ifstream(path) >> process_id) || process_id <= 0) return std::nullopt;
+    if (flock(open_descriptor(path, O_RDONLY).get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
+    return process_id;
+  }
+
+  // Returns false if the node is running already.
+  bool spawn_node(NodeId node_id) {
+    const UniqueDescriptor pid_file = open_descriptor(get_path(node_id, ".pid"), O_RDWR | O_CREAT);
+    if (flock(pid_file.get(), LOCK_EX | LOCK_NB) != 0) return false;
+    check_system_call(ftruncate(pid_file.get(), 0), "ftruncate");
+
+    std::vector<std::string> arguments = {get_executable_path(),
+                                          "node",
+                                          "--config",
+                                          cluster_.directory / kClusterConfigFileName,
+                                          "--id",
+                                          std::to_string(node_id),
+                                          "--data-dir",
+                                          get_path(node_id, "")};
+    append_resource_arguments(cluster_.settings.resources, arguments);
+    const UniqueDescriptor input = open_descriptor("/dev/null", O_RDONLY);
+    const UniqueDescriptor log_file =
+        open_descriptor(get_path(node_id, ".log"), O_WRONLY | O_CREAT | O_APPEND);
+    const pid_t process_id = spawn_process({.arguments = std::move(arguments),
+                                            .input_descriptor = input.get(),
+                                            .output_descriptor = log_file.get(),
+                                            .daemon_descriptor = pid_file.get()});
+    check_system_call(dprintf(pid_file.get(), "%d\n", process_id), "cannot write the pid file");
+    return true;
+  }
+
+  // Returns at the first round of probes that finds a failure.
+  std::vector<LaunchFailure> wait_until_reachable(std::vector<NodeId> pending_ids) {
+    const Clock::time_point deadline = Clock::now() + kStartTimeout;
+    std::vector<LaunchFailure> failures;
+    while (!pending_ids.empty() && failures.empty()) {
+      std::this_thread::sleep_for(kPollInterval);
+      const std::vector<NodeStatus> statuses = probe_nodes(cluster_.config, pending_ids);
+      std::vector<NodeId> unreachable_ids;
+      for (std::size_t index = 0; index < statuses.size(); ++index) {
+        if (statuses[index].state != NodeState::kUnreachable) continue;
+        const NodeId node_id = pending_ids[index];
+        unreachable_ids.push_back(node_id);
+        if (find_process(node_id) && Clock::now() < deadline) continue;
+        const std::filesystem::path log_path = get_path(node_id, ".log");
+        failures.push_back(fmt::format("node {} did not start; {} ends with: {}", node_id,
+                                       log_path.string(), read_last_line(log_path)));
+      }
+      pending_ids = std::move(unreachable_ids);
+    }
+    return failures;
+  }
+
+  ManagedCluster cluster_;
+};
+
+}  // namespace
+
+std::unique_ptr<NodeLauncher> create_local_launcher(ManagedCluster cluster) {
+  return std::make_unique<LocalLauncher>(std::move(cluster));
+}
+
+}  // namespace neroli::cli

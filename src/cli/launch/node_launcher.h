@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/launch/launch_settings.h"
+#include "node/cluster_config.h"
+
+namespace neroli::cli {
+
+// An error message that names a node or a host.
+using LaunchFailure = std::string;
+
+// Starts and stops the node processes of a cluster directory. Both operations are idempotent.
+class NodeLauncher {
+ public:
+  virtual ~NodeLauncher() = default;
+  // Returns when each node answers HTTP requests or has failed. It need not be healthy yet.
+  virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;
+  // Returns when each process has ended or could not be reached. The data directories stay.
+  virtual std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) = 0;
+};
+
+struct ManagedCluster {
+  std::filesystem::path directory;  // Absolute.
+  ClusterConfig config;
+  LaunchSettings settings;
+};
+
+// Runs node I on this machine with node-I/, node-I.log and node-I.pid in the cluster directory.
+// If one node fails to start, start_nodes stops the others that it started.
+std::unique_ptr<NodeLauncher> create_local_launcher(ManagedCluster cluster);
+
+// Copies this program and the configuration to each node's host with ssh, and runs the local
+// launcher there. A host that fails does not affect the others.
+std::unique_ptr<NodeLauncher> create_ssh_launcher(ManagedCluster cluster);
+
+}  // namespace neroli::cli

@@ -1,0 +1,115 @@
+#include "cli/launch/process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <boost/algorithm/string/replace.hpp>
+#include <cerrno>
+#include <cstdlib>
+#include <future>
+#include <system_error>
+
+#include "base/errors.h"
+
+namespace neroli::cli {
+
+int check_system_call(int result, std::string_view operation) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), std::string(operation));
+  return result;
+}
+
+UniqueDescriptor open_descriptor(const std::filesystem::path& path, int flags) {
+  return UniqueDescriptor(
+      check_system_call(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR), path.native()));
+}
+
+pid_t spawn_process(const ProcessOptions& options) {
+  std::vector<char*> argument_pointers;
+  argument_pointers.reserve(options.arguments.size() + 1);
+  for (const std::string& argument : options.arguments) {
+    argument_pointers.push_back(const_cast<char*>(argument.c_str()));
+  }
+  argument_pointers.push_back(nullptr);
+
+  posix_spawn_file_actions_t actions;
+  posix_spawnattr_t attributes;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawnattr_init(&attributes);
+  posix_spawn_file_actions_adddup2(&actions, options.input_descriptor, STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, options.output_descriptor, STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, options.output_descriptor, STDERR_FILENO);
+  int next_descriptor = STDERR_FILENO + 1;
+  if (options.daemon_descriptor >= 0) {
+    posix_spawn_file_actions_adddup2(&actions, options.daemon_descriptor, next_descriptor++);
+    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, next_descriptor);
+
+  pid_t process_id = 0;
+  const int error = posix_spawnp(&process_id, argument_pointers.front(), &actions, &attributes,
+                                 argument_pointers.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  posix_spawnattr_destroy(&attributes);
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(),
+                            "cannot start " + options.arguments.front());
+  }
+  return process_id;
+}
+
+ProcessResult run_process(std::vector<std::string> arguments,
+                          const std::filesystem::path& input_file) {
+  const UniqueDescriptor input = open_descriptor(input_file, O_RDONLY);
+  // A file, unlike a pipe, does not wait for descendants such as ssh's connection multiplexer.
+  const UniqueDescriptor output(
+      check_system_call(memfd_create("output", MFD_CLOEXEC), "memfd_create"));
+  const pid_t process_id = spawn_process({.arguments = std::move(arguments),
+                                          .input_descriptor = input.get(),
+                                          .output_descriptor = output.get()});
+  int wait_status = 0;
+  check_system_call(waitpid(process_id, &wait_status, 0), "waitpid");
+  std::string text(lseek(output.get(), 0, SEEK_END), '\0');
+  check_system_call(static_cast<int>(pread(output.get(), text.data(), text.size(), 0)), "pread");
+  return {.has_succeeded = wait_status == 0, .output = std::move(text)};
+}
+
+std::string describe_wait_status(int wait_status) {
+  return WIFSIGNALED(wait_status) ? fmt::format("signal {}", WTERMSIG(wait_status))
+                                  : fmt::format("exit status {}", WEXITSTATUS(wait_status));
+}
+
+std::filesystem::path get_executable_path() {
+  return std::filesystem::read_symlink("/proc/self/exe");
+}
+
+std::string quote_for_shell(std::string_view text) {
+  return fmt::format("'{}'", boost::replace_all_copy(std::string(text), "'", R"('\'')"));
+}
+
+void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task) {
+  constexpr std::size_t kMaxWorkerCount = 64;
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::future<void>> workers;
+  while (workers.size() < std::min(task_count, kMaxWorkerCount)) {
+    workers.push_back(std::async(std::launch::async, [&] {
+      for (std::size_t index = next_index++; index < task_count; index = next_index++) task(index);
+    }));
+  }
+  for (std::future<void>& worker : workers) worker.get();
+}
+
+std::filesystem::path create_temporary_directory() {
+  std::error_code error;
+  std::string path = std::filesystem::temp_directory_path(error) / "neroli-XXXXXX";
+  if (!error && mkdtemp(path.data()) == nullptr) error.assign(errno, std::generic_category());
+  if (error) throw InputError("cannot create a directory in TMPDIR: " + error.message());
+  return path;
+}
+
+}  // namespace neroli::cli

@@ -1,0 +1,295 @@
+#include "cluster/membership/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace neroli {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kElectionTimeout = milliseconds(2000);
+// Shorter than kElectionTimeout, because the last heartbeat reaches the nodes at different times.
+constexpr Duration kVoteRefusalPeriod = milliseconds(1500);
+constexpr Duration kVoteTimeout = milliseconds(1500);
+// Candidates wait this long per rank, so that few of them campaign at once.
+constexpr Duration kRankDelay = milliseconds(100);
+constexpr Duration kHintInterval = milliseconds(2000);
+constexpr Duration kMinCampaignInterval = milliseconds(10);
+constexpr Duration kMaxCampaignInterval = milliseconds(400);
+
+wire::MembershipReply parse_reply(const GatherReply& reply) {
+  return parse_message<wire::MembershipReply>(reply.payload);
+}
+
+std::string encode_ping() {
+  wire::MembershipRequest request;
+  request.mutable_ping();
+  return request.SerializeAsString();
+}
+
+}  // namespace
+
+Membership::Membership(Environment& environment, Gatherer& gatherer, JobMetrics& metrics,
+                       Listener listener)
+    : environment_(environment),
+      gatherer_(gatherer),
+      metrics_(metrics),
+      listener_(std::move(listener)),
+      view_(environment.get_node_count(), NodeState::kDead),
+      next_hint_times_(environment.get_node_count(), TimePoint::min()),
+      campaign_interval_(is_full_mesh(environment) ? kMinCampaignInterval : kMaxCampaignInterval) {
+  view_[environment.node_id] = NodeState::kLive;
+  gatherer.set_handler(GatherService::kMembership,
+                       [this](NodeId origin, const std::string& payload, const auto& reply) {
+                         const auto request = parse_message<wire::MembershipRequest>(payload);
+                         reply(handle_request(origin, request).SerializeAsString());
+                       });
+  environment.network->add_disconnect_handler([this](NodeId peer) { handle_disconnect(peer); });
+  // In a small cluster every node campaigns at once: it either completes the majority, or makes the
+  // coordinator send a heartbeat.
+  if (is_full_mesh(environment)) {
+    election_timer_ = environment.clock->start_timer({}, [this] { start_campaign(std::nullopt); });
+  } else {
+    schedule_campaign(kHeartbeatInterval);
+  }
+}
+
+void Membership::announce_readiness() {
+  if (is_full_mesh(environment_)) request_heartbeat();
+}
+
+bool Membership::has_heard_coordinator(Duration period) const {
+  return heartbeat_time_ && environment_.clock->get_time() - *heartbeat_time_ < period;
+}
+
+std::optional<NodeId> Membership::get_coordinator_id() const {
+  return has_heard_coordinator(kElectionTimeout) ? coordinator_id_ : std::nullopt;
+}
+
+std::vector<NodeId> Membership::list_nodes(NodeState min_state) const {
+  std::vector<NodeId> nodes = list_all_nodes(environment_);
+  std::erase_if(nodes, [&](NodeId node) { return view_[node] < min_state; });
+  return nodes;
+}
+
+bool Membership::is_process_ready(NodeId node, BootId boot_id) const {
+  return coordinator_ && coordinator_->is_process_ready(node, boot_id);
+}
+
+void Membership::ping_nodes(std::vector<NodeId> nodes, Duration timeout,
+                            std::function<void(std::map<NodeId, BootId>)> callback) {
+  gatherer_.gather_replies({GatherService::kMembership, std::move(nodes), encode_ping(), timeout},
+                           [callback = std::move(callback)](const GatherReplies& replies) {
+                             std::map<NodeId, BootId> boot_ids;
+                             for (const auto& [node, reply] : replies) {
+                               if (parse_reply(reply).is_ready()) boot_ids[node] = reply.boot_id;
+                             }
+                             callback(std::move(boot_ids));
+                           });
+}
+
+wire::MembershipReply Membership::handle_request(NodeId origin,
+                                                 const wire::MembershipRequest& request) {
+  wire::MembershipReply reply;
+  if (request.has_heartbeat()) reply.set_is_accepted(accept_heartbeat(origin, request.heartbeat()));
+  if (request.has_vote()) reply.set_is_accepted(grant_vote(request.vote()));
+  if (coordinator_ && (request.has_vote() || request.has_send_heartbeat())) {
+    coordinator_->request_heartbeat();
+  }
+  reply.set_is_ready(listener_.is_ready());
+  reply.set_is_coordinator(coordinator_ != nullptr);
+  reply.set_term(max_term_);
+  return reply;
+}
+
+bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbeat) {
+  const Ballot ballot = decode_ballot(heartbeat.ballot());
+  max_term_ = std::max(max_term_, ballot.term);
+  if (origin == environment_.node_id && !coordinator_) return false;
+  if (coordinator_ && ballot < coordinator_->get_ballot()) return false;
+  if (ballot < ballot_ && has_heard_coordinator(kVoteRefusalPeriod)) return false;
+  if (ballot == ballot_ && heartbeat.sequence() <= heartbeat_sequence_) return true;
+  if (coordinator_ && ballot > coordinator_->get_ballot()) {
+    record_probe("membership_coordinator_superseded");
+    coordinator_.reset();
+  }
+  if (coordinator_id_ != origin) spdlog::info("node {} coordinates term {}", origin, ballot.term);
+  ballot_ = ballot;
+  coordinator_id_ = origin;
+  heartbeat_sequence_ = heartbeat.sequence();
+  heartbeat_time_ = environment_.clock->get_time();
+  ++heartbeat_count_;
+  schedule_campaign(kElectionTimeout);
+
+  std::vector<NodeState> view = view_;
+  if (heartbeat.node_states().size() == view.size()) {
+    std::ranges::transform(heartbeat.node_states(), view.begin(),
+                           [](char state) { return static_cast<NodeState>(state); });
+  }
+  set_view(std::move(view));
+  return true;
+}
+
+bool Membership::grant_vote(const wire::VoteRequest& request) {
+  if (coordinator_) return false;
+  return !has_heard_coordinator(kVoteRefusalPeriod) ||
+         (request.has_failed_ballot() && decode_ballot(request.failed_ballot()) == ballot_);
+}
+
+void Membership::set_view(std::vector<NodeState> view) {
+  if (view != view_) {
+    view_ = std::move(view);
+    std::vector<bool> is_live;
+    for (const NodeState state : view_) is_live.push_back(state != NodeState::kDead);
+    gatherer_.set_live_nodes(std::move(is_live));
+  }
+  listener_.on_view_updated();
+}
+
+// A reset connection is only a hint: a heartbeat or a ping, which both bypass a broken link, tells
+// whether the peer is gone.
+void Membership::handle_disconnect(NodeId peer) {
+  if (view_[peer] == NodeState::kDead || !get_coordinator_id()) return;
+  // A link that refuses every connection would otherwise turn each check into the next hint.
+  const TimePoint now = environment_.clock->get_time();
+  if (now < next_hint_times_[peer]) return;
+  next_hint_times_[peer] = now + kHintInterval;
+  if (coordinator_) return coordinator_->request_heartbeat();
+  const std::size_t node_count = view_.size();
+  if (peer == coordinator_id_) {
+    if (check_timer_) return;
+    const auto rank = static_cast<int>(get_rank(list_grid_neighbors(peer, node_count)));
+    check_timer_ = environment_.clock->start_timer(rank * kRankDelay, [this, ballot = ballot_] {
+      if (ballot == ballot_) return check_coordinator();
+      check_timer_.reset();
+    });
+    return;
+  }
+  // Of the peer's neighbors, only the next live node of its column tells the coordinator.
+  const std::size_t column_count = get_grid_column_count(node_count);
+  std::size_t reporter = peer;
+  do {
+    reporter = reporter + column_count < node_count ? reporter + column_count : peer % column_count;
+  } while (view_[reporter] == NodeState::kDead);
+  if (reporter == environment_.node_id) request_heartbeat();
+}
+
+void Membership::check_coordinator() {
+  const auto handle_failure = [this, ballot = ballot_] {
+    if (ballot != ballot_ || coordinator_) return;
+    record_probe("membership_coordinator_refused");
+    heartbeat_time_.reset();
+    start_campaign(ballot);
+  };
+  gatherer_.gather_replies(
+      {.service = GatherService::kMembership,
+       .targets = {*coordinator_id_},
+       .payload = encode_ping(),
+       .timeout = kVoteTimeout,
+       .on_refusal = [handle_failure](NodeId /*node*/) { handle_failure(); }},
+      [this, handle_failure](const GatherReplies& replies) {
+        check_timer_.reset();
+        if (!replies.empty() && !parse_reply(replies.begin()->second).is_coordinator()) {
+          handle_failure();
+        }
+      });
+}
+
+void Membership::request_heartbeat() {
+  if (coordinator_) return coordinator_->request_heartbeat();
+  if (!get_coordinator_id()) return;
+  wire::MembershipRequest request;
+  request.mutable_send_heartbeat();
+  gatherer_.gather_replies(
+      {GatherService::kMembership, {*coordinator_id_}, request.SerializeAsString(), kVoteTimeout},
+      [](const GatherReplies&) {});
+}
+
+// The order is pseudorandom, so that a live node is near its front whichever nodes are down.
+std::size_t Membership::get_rank(const std::vector<NodeId>& candidates) const {
+  const auto get_priority = [this](NodeId node) {
+    std::size_t hash = ballot_.random_id;
+    boost::hash_combine(hash, node);
+    return hash;
+  };
+  return std::ranges::count_if(candidates, [&](NodeId node) {
+    return node != coordinator_id_ && get_priority(node) < get_priority(environment_.node_id);
+  });
+}
+
+void Membership::schedule_campaign(Duration delay) {
+  election_timer_ = environment_.clock->start_timer(delay, [this] {
+    const auto rank = static_cast<int>(get_rank(list_all_nodes(environment_)));
+    election_timer_ = environment_.clock->start_timer(rank * kRankDelay,
+                                                      [this] { start_campaign(std::nullopt); });
+  });
+}
+
+void Membership::start_campaign(std::optional<Ballot> failed_ballot) {
+  if (coordinator_) return;
+  election_timer_.reset();
+  wire::MembershipRequest request;
+  wire::VoteRequest& vote = *request.mutable_vote();
+  if (failed_ballot) encode_ballot(*failed_ballot, *vote.mutable_failed_ballot());
+  const auto vote_count = std::make_shared<std::size_t>(0);
+  gatherer_.gather_replies(
+      {.service = GatherService::kMembership,
+       .targets = list_all_nodes(environment_),
+       .payload = request.SerializeAsString(),
+       .timeout = kVoteTimeout,
+       .is_sufficient =
+           [this, vote_count](const GatherReplies&) {
+             return *vote_count >= get_majority_size(environment_);
+           },
+       .on_reply =
+           [vote_count](NodeId /*node*/, const GatherReply& reply) {
+             if (parse_reply(reply).is_accepted()) ++*vote_count;
+           }},
+      [this, vote_count, heartbeat_count = heartbeat_count_](const GatherReplies& replies) {
+        // A heartbeat that was accepted meanwhile has restarted the election timer.
+        if (coordinator_ || heartbeat_count != heartbeat_count_) return;
+        finish_campaign(replies, *vote_count >= get_majority_size(environment_));
+      });
+}
+
+void Membership::finish_campaign(const GatherReplies& replies, bool is_won) {
+  std::vector<NodeState> states = view_;
+  if (!is_won) std::ranges::fill(states, NodeState::kDead);
+  if (coordinator_id_) states[*coordinator_id_] = NodeState::kDead;
+  for (const auto& [node, reply] : replies) {
+    const wire::MembershipReply message = parse_reply(reply);
+    states[node] = message.is_ready() ? NodeState::kReady : NodeState::kLive;
+    max_term_ = std::max(max_term_, message.term());
+  }
+  if (!is_won) {
+    // With a majority in reach, a coordinator's view follows soon and is more reliable.
+    if (replies.size() < get_majority_size(environment_)) set_view(std::move(states));
+    campaign_interval_ = std::min(2 * campaign_interval_, kMaxCampaignInterval);
+    return schedule_campaign(campaign_interval_);
+  }
+  ++metrics_.elections_won;
+  const Ballot ballot{++max_term_, environment_.generate_random()};
+  coordinator_ = std::make_shared<Coordinator>(environment_, gatherer_, ballot, states,
+                                               [this] { step_down(); });
+  coordinator_->request_heartbeat();
+  // The first heartbeat carries no states, and a job that resumes here must not wait for the lost
+  // coordinator.
+  set_view(std::move(states));
+}
+
+void Membership::step_down() {
+  record_probe("membership_majority_lost");
+  spdlog::warn("no majority follows this node; it no longer coordinates");
+  coordinator_.reset();
+  heartbeat_time_.reset();
+  start_campaign(ballot_);
+  listener_.on_view_updated();
+}
+
+}  // namespace neroli

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/coordinator.h"
+#include "cluster/protocol/messaging.h"
+#include "jobs/job_service.h"
+#include "runtime/environment.h"
+#include "runtime/gather/gatherer.h"
+
+namespace neroli {
+
+// Elects a coordinator and follows the view of the nodes that its heartbeats carry. Only speed
+// depends on either, so votes are not binding and nothing is stored.
+class Membership {
+ public:
+  struct Listener {
+    std::function<bool()> is_ready;
+    // Runs after a change of the view or the coordinator, and at every heartbeat.
+    std::function<void()> on_view_updated;
+  };
+
+  Membership(Environment& environment, Gatherer& gatherer, JobMetrics& metrics, Listener listener);
+
+  // Call it when Listener::is_ready has changed.
+  void announce_readiness();
+
+  // Returns std::nullopt unless a coordinator was heard recently.
+  [[nodiscard]] std::optional<NodeId> get_coordinator_id() const;
+  [[nodiscard]] bool is_coordinator() const { return get_coordinator_id() == environment_.node_id; }
+  [[nodiscard]] const Ballot& get_ballot() const { return ballot_; }
+
+  [[nodiscard]] NodeState get_state(NodeId node) const { return view_[node]; }
+  // Returns the nodes whose state is at least `min_state`.
+  [[nodiscard]] std::vector<NodeId> list_nodes(NodeState min_state) const;
+  // Returns true if this node coordinates and `node` last replied as ready under `boot_id`.
+  [[nodiscard]] bool is_process_ready(NodeId node, BootId boot_id) const;
+
+  // Passes those of `nodes` that reply in time and are ready.
+  void ping_nodes(std::vector<NodeId> nodes, Duration timeout,
+                  std::function<void(std::map<NodeId, BootId>)> callback);
+
+ private:
+  wire::MembershipReply handle_request(NodeId origin, const wire::MembershipRequest& request);
+  bool accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbeat);
+  bool grant_vote(const wire::VoteRequest& request);
+  void handle_disconnect(NodeId peer);
+  void check_coordinator();
+  void request_heartbeat();
+
+  [[nodiscard]] bool has_heard_coordinator(Duration period) const;
+  [[nodiscard]] std::size_t get_rank(const std::vector<NodeId>& candidates) const;
+  void schedule_campaign(Duration delay);
+  void start_campaign(std::optional<Ballot> failed_ballot);
+  void finish_campaign(const GatherReplies& replies, bool is_won);
+  void step_down();
+  void set_view(std::vector<NodeState> view);
+
+  Environment& environment_;
+  Gatherer& gatherer_;
+  JobMetrics& metrics_;
+  Listener listener_;
+
+  std::vector<NodeState> view_;
+  std::vector<TimePoint> next_hint_times_;  // Until then, a peer's disconnects are ignored.
+  Ballot ballot_;                           // Of the last accepted heartbeat.
+  std::optional<NodeId> coordinator_id_;
+  std::uint64_t heartbeat_sequence_ = 0;
+  std::uint64_t heartbeat_count_ = 0;
+  std::optional<TimePoint> heartbeat_time_;  // Absent once the coordinator is known to be gone.
+  std::uint64_t max_term_ = 0;
+
+  std::shared_ptr<Coordinator> coordinator_;  // While this node sends the heartbeats.
+  Duration campaign_interval_;
+  std::unique_ptr<Timer> election_timer_;
+  std::unique_ptr<Timer> check_timer_;
+};
+
+}  // namespace neroli

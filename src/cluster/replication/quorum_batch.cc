@@ -1,0 +1,205 @@
+#include "cluster/replication/quorum_batch.h"
+
+#include <algorithm>
+#include <memory>
+#include <set>
+#include <utility>
+
+#include "base/probe.h"
+#include "cluster/replication/record_exchange.h"
+
+namespace neroli {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kOfferTimeout = milliseconds(3000);
+constexpr Duration kConfirmationTimeout = milliseconds(1500);
+constexpr Duration kOfferRetryDelay = milliseconds(25);
+constexpr std::size_t kMinRetryCount = 2;
+// No failed round is repeated after this time.
+constexpr Duration kRetryPeriod = milliseconds(3000);
+
+// What the ready nodes have answered to one offer.
+struct OfferTally {
+  std::size_t ready_count = 0;
+  std::map<NodeId, BootId> acknowledgements;  // The nodes that have synced the whole batch.
+  std::set<JobId> lacking_ids;
+  std::map<JobId, std::pair<RecordVersion, NodeId>> higher_versions;
+};
+
+// Pending callbacks keep the object alive.
+class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
+ public:
+  using Callback = std::function<void(std::optional<std::map<JobId, Record>>)>;
+
+  BatchCommit(RecordContext context, QuorumBatch batch, Callback callback)
+      : context_(context),
+        batch_(std::move(batch)),
+        callback_(std::move(callback)),
+        majority_size_(get_majority_size(context.environment)),
+        retry_deadline_(context.environment.clock->get_time() + kRetryPeriod) {}
+
+  void send_offer() {
+    wire::RecordRequest request;
+    wire::Offer& offer = *request.mutable_offer();
+    uncommitted_ids_.clear();
+    for (const auto& [id, record] : batch_.records) {
+      encode_versioned_id({id, get_version(record)}, *offer.add_versions());
+      if (record && !context_.replica.is_committed(id, record->version)) {
+        uncommitted_ids_.insert(id);
+      }
+    }
+    // Records beyond the limit are reported as lacking, and go into the next offer.
+    std::size_t byte_count = 0;
+    for (const Record& record : std::exchange(batch_.new_records, {})) {
+      if (byte_count > kMaxRecordBytesPerMessage) break;
+      byte_count += record->bytes.size();
+      offer.add_records(record->bytes);
+    }
+
+    tally_ = {};
+    ++context_.metrics.replication_rounds;
+    context_.gatherer.gather_replies(
+        {.service = GatherService::kRecords,
+         .targets = list_all_nodes(context_.environment),
+         .payload = request.SerializeAsString(),
+         .timeout = kOfferTimeout,
+         // With this node among them, later reads find the records in the local replica.
+         .is_sufficient =
+             [this](const GatherReplies& replies) {
+               return tally_.ready_count >= majority_size_ &&
+                      replies.contains(context_.environment.node_id);
+             },
+         .on_reply = [this](NodeId node, const GatherReply& reply) { count_reply(node, reply); }},
+        [self = shared_from_this()](const GatherReplies& replies) {
+          self->finish_offer(replies.size());
+        });
+  }
+
+ private:
+  void count_reply(NodeId node, const GatherReply& reply) {
+    const auto message = parse_message<wire::RecordReply>(reply.payload);
+    if (!message.is_ready()) return;
+    ++tally_.ready_count;
+    bool holds_batch = true;
+    for (const auto& [id, version] : decode_versioned_ids(message.versions())) {
+      const auto found = batch_.records.find(id);
+      if (found == batch_.records.end()) continue;
+      if (version > get_version(found->second)) {
+        auto& highest = tally_.higher_versions[id];
+        if (version > highest.first) highest = {version, node};
+      } else if (uncommitted_ids_.contains(id)) {
+        tally_.lacking_ids.insert(id);
+        holds_batch = false;
+      }
+    }
+    if (holds_batch) tally_.acknowledgements.emplace(node, reply.boot_id);
+  }
+
+  void finish_offer(std::size_t reply_count) {
+    if (tally_.ready_count < majority_size_) {
+      // Nodes that reply without being ready are catching up, which is usually quick, and a reset
+      // connection can succeed at the next attempt.
+      const bool may_succeed = reply_count >= majority_size_ || retry_count_ < kMinRetryCount;
+      return may_succeed ? retry_offer() : callback_(std::nullopt);
+    }
+    for (const JobId& id : tally_.lacking_ids) batch_.new_records.push_back(batch_.records[id]);
+    // One read suffices: a record that appears later is concurrent with this batch.
+    if (!has_read_ && !tally_.higher_versions.empty()) return fetch_higher_records();
+    has_read_ = true;
+    if (uncommitted_ids_.empty()) return succeed();
+    if (tally_.acknowledgements.size() >= majority_size_) return send_confirmation();
+    record_probe("records_written_back");
+    send_offer();
+  }
+
+  // Takes one holder's records at a time, and then writes them all back.
+  void fetch_higher_records() {
+    if (tally_.higher_versions.empty()) {
+      has_read_ = true;
+      return send_offer();
+    }
+    record_probe("records_higher_version_fetched");
+    const NodeId holder = tally_.higher_versions.begin()->second.second;
+    std::vector<VersionedId> entries;
+    for (const auto& [id, highest] : tally_.higher_versions) {
+      if (highest.second == holder) entries.push_back({id, highest.first});
+    }
+    fetch_records(context_.gatherer, holder, std::move(entries),
+                  [self = shared_from_this()](const std::optional<std::vector<Record>>& records) {
+                    if (!records) return self->retry_offer();
+                    for (const Record& record : *records) {
+                      self->tally_.higher_versions.erase(record->id);
+                      Record& known = self->batch_.records[record->id];
+                      known = merge_record_pair(known, record);
+                      self->batch_.new_records.push_back(known);
+                    }
+                    self->fetch_higher_records();
+                  });
+  }
+
+  // A node that has acknowledged, lost its disk and caught up from nodes that the offer had not
+  // reached yet holds nothing. It has a new boot ID by now, and does not count.
+  void send_confirmation() {
+    wire::RecordRequest request;
+    request.mutable_offer();
+    std::vector<NodeId> targets;
+    for (const auto& [node, boot_id] : tally_.acknowledgements) targets.push_back(node);
+    confirmation_count_ = 0;
+    ++context_.metrics.replication_rounds;
+    context_.gatherer.gather_replies(
+        {.service = GatherService::kRecords,
+         .targets = std::move(targets),
+         .payload = request.SerializeAsString(),
+         .timeout = kConfirmationTimeout,
+         .is_sufficient =
+             [this](const GatherReplies&) { return confirmation_count_ >= majority_size_; },
+         .on_reply =
+             [this](NodeId node, const GatherReply& reply) {
+               if (reply.boot_id != tally_.acknowledgements.at(node)) {
+                 record_probe("records_confirmation_boot_changed");
+               } else if (parse_message<wire::RecordReply>(reply.payload).is_ready()) {
+                 ++confirmation_count_;
+               }
+             }},
+        [self = shared_from_this()](const GatherReplies&) {
+          self->confirmation_count_ >= self->majority_size_ ? self->succeed() : self->retry_offer();
+        });
+  }
+
+  void retry_offer() {
+    record_probe("records_round_retried");
+    ++retry_count_;
+    if (context_.environment.clock->get_time() >= retry_deadline_) return callback_(std::nullopt);
+    context_.timers.run_after(kOfferRetryDelay,
+                              [self = shared_from_this()] { self->send_offer(); });
+  }
+
+  void succeed() {
+    for (const auto& [id, record] : batch_.records) {
+      if (record) context_.replica.mark_committed(id, record->version);
+    }
+    callback_(std::move(batch_.records));
+  }
+
+  RecordContext context_;
+  QuorumBatch batch_;
+  Callback callback_;
+  std::size_t majority_size_;
+  TimePoint retry_deadline_;
+  std::size_t retry_count_ = 0;
+  bool has_read_ = false;
+  std::set<JobId> uncommitted_ids_;
+  OfferTally tally_;
+  std::size_t confirmation_count_ = 0;
+};
+
+}  // namespace
+
+void commit_batch(RecordContext context, QuorumBatch batch,
+                  std::function<void(std::optional<std::map<JobId, Record>>)> callback) {
+  std::make_shared<BatchCommit>(context, std::move(batch), std::move(callback))->send_offer();
+}
+
+}  // namespace neroli

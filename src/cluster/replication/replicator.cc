@@ -1,0 +1,217 @@
+#include "cluster/replication/replicator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/replication/record_exchange.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kMaxBatchesInFlight = 2;
+constexpr std::size_t kMaxBatchSize = 2048;
+constexpr Duration kListTimeout = std::chrono::seconds(3);
+
+}  // namespace
+
+void Replicator::commit_proposals(std::vector<Proposal> proposals, Duration max_delay,
+                                  RecordsCallback callback) {
+  if (proposals.empty()) {
+    context_.timers.run_after(
+        {}, [callback = std::move(callback)] { callback(std::vector<Record>{}); });
+    return;
+  }
+  const auto operation = std::make_shared<Operation>(
+      Operation{std::vector<Record>(proposals.size()), proposals.size(), std::move(callback)});
+  const TimePoint due_time = context_.environment.clock->get_time() + max_delay;
+  std::vector<Item> final_items;
+  for (std::size_t index = 0; index < proposals.size(); ++index) {
+    Item item{std::move(proposals[index]), operation, index, due_time};
+    if (is_final(item.proposal)) {
+      final_items.push_back(std::move(item));
+    } else {
+      queue_.push_back(std::move(item));
+    }
+  }
+  if (final_items.size() < proposals.size()) schedule_batch(due_time);
+  answer_locally(std::move(final_items));
+}
+
+void Replicator::read_records(const std::vector<JobId>& ids, RecordsCallback callback) {
+  std::vector<Proposal> proposals;
+  proposals.reserve(ids.size());
+  for (const JobId& id : ids) proposals.push_back({id, nullptr});
+  commit_proposals(std::move(proposals), {}, std::move(callback));
+}
+
+void Replicator::write_records(const std::vector<Record>& records, Duration max_delay,
+                               RecordsCallback callback) {
+  std::vector<Proposal> proposals;
+  proposals.reserve(records.size());
+  for (const Record& record : records) proposals.push_back({record->id, record});
+  commit_proposals(std::move(proposals), max_delay, std::move(callback));
+}
+
+// A committed result needs no round, unless the proposal is another result to compare it with.
+bool Replicator::is_final(const Proposal& proposal) const {
+  const RecordVersion stored = context_.replica.get_stored_version(proposal.id);
+  return stored.state >= RecordState::kComplete &&
+         context_.replica.is_committed(proposal.id, stored) &&
+         get_version(proposal.record).state < RecordState::kComplete;
+}
+
+void Replicator::answer_locally(std::vector<Item> items) {
+  if (items.empty()) return;
+  std::vector<JobId> ids;
+  ids.reserve(items.size());
+  for (const Item& item : items) ids.push_back(item.proposal.id);
+  context_.replica.read_records(
+      ids, [items = std::move(items)](const std::optional<std::vector<Record>>& records) {
+        for (std::size_t index = 0; index < items.size(); ++index) {
+          records ? finish_item(items[index], (*records)[index]) : fail_item(items[index]);
+        }
+      });
+}
+
+void Replicator::schedule_batch(TimePoint due_time) {
+  if (due_time >= next_batch_time_) return;
+  next_batch_time_ = due_time;
+  Clock& clock = *context_.environment.clock;
+  batch_timer_ = clock.start_timer(std::max(due_time - clock.get_time(), Duration::zero()), [this] {
+    next_batch_time_ = TimePoint::max();
+    start_batches();
+  });
+}
+
+// A job is in one batch at a time, so a read that follows a result's write needs no round.
+void Replicator::start_batches() {
+  while (batch_count_ < kMaxBatchesInFlight) {
+    TimePoint due_time = TimePoint::max();
+    for (const Item& item : queue_) {
+      if (item.due_time < due_time && !ids_in_flight_.contains(item.proposal.id)) {
+        due_time = item.due_time;
+      }
+    }
+    if (due_time > context_.environment.clock->get_time()) return schedule_batch(due_time);
+
+    std::vector<Item> items;
+    std::vector<Item> final_items;
+    std::size_t byte_count = 0;
+    for (auto item = queue_.begin(); item != queue_.end() && items.size() < kMaxBatchSize &&
+                                     byte_count <= kMaxRecordBytesPerMessage;) {
+      if (ids_in_flight_.contains(item->proposal.id)) {
+        ++item;
+        continue;
+      }
+      if (item->proposal.record) byte_count += item->proposal.record->bytes.size();
+      (is_final(item->proposal) ? final_items : items).push_back(std::move(*item));
+      item = queue_.erase(item);
+    }
+    answer_locally(std::move(final_items));
+    if (!items.empty()) run_batch(std::move(items));
+  }
+}
+
+void Replicator::run_batch(std::vector<Item> items) {
+  ++batch_count_;
+  QuorumBatch batch;
+  for (const Item& item : items) {
+    ids_in_flight_.insert(item.proposal.id);
+    Record& record = batch.records[item.proposal.id];
+    record = merge_record_pair(record, item.proposal.record);
+  }
+  std::vector<JobId> stored_ids;
+  for (const auto& [id, record] : batch.records) {
+    if (record) batch.new_records.push_back(record);
+    if (context_.replica.get_stored_version(id) > get_version(record)) stored_ids.push_back(id);
+  }
+  const bool needs_store = !stored_ids.empty() || !context_.replica.is_caught_up();
+  auto commit = [this, batch = std::move(batch), items = std::move(items)](
+                    const std::optional<std::vector<Record>>& stored_records) mutable {
+    if (!stored_records || !context_.replica.is_caught_up()) {
+      return finish_batch(items, std::nullopt);
+    }
+    for (const Record& stored : *stored_records) {
+      batch.records[stored->id] = merge_record_pair(batch.records[stored->id], stored);
+    }
+    commit_batch(context_, std::move(batch), [this, items = std::move(items)](const auto& records) {
+      finish_batch(items, records);
+    });
+  };
+  if (needs_store) {
+    context_.replica.read_records(stored_ids, std::move(commit));
+  } else {
+    commit(std::vector<Record>{});
+  }
+}
+
+void Replicator::finish_batch(const std::vector<Item>& items,
+                              const std::optional<std::map<JobId, Record>>& records) {
+  --batch_count_;
+  for (const Item& item : items) ids_in_flight_.erase(item.proposal.id);
+  if (records) {
+    start_batches();
+    for (const Item& item : items) finish_item(item, records->at(item.proposal.id));
+    return;
+  }
+  // The queued items would each wait for a timeout of their own.
+  const std::list<Item> queued_items = std::exchange(queue_, {});
+  for (const Item& item : items) fail_item(item);
+  for (const Item& item : queued_items) fail_item(item);
+}
+
+void Replicator::finish_item(const Item& item, Record record) {
+  Operation& operation = *item.operation;
+  operation.records[item.index] = std::move(record);
+  if (--operation.remaining_count > 0 || !operation.callback) return;
+  std::exchange(operation.callback, nullptr)(std::move(operation.records));
+}
+
+void Replicator::fail_item(const Item& item) {
+  if (item.operation->callback) std::exchange(item.operation->callback, nullptr)(std::nullopt);
+}
+
+void Replicator::list_keys_before(
+    KeyOrder order, const ListKey& bound, std::size_t max_count,
+    std::function<void(std::optional<std::vector<ListKey>>)> callback) {
+  struct Listing {
+    std::map<std::string, bool> readiness_by_payload;  // Most nodes send the same bytes.
+    std::set<ListKey> keys;
+    std::size_t ready_count = 0;
+  };
+  const auto listing = std::make_shared<Listing>();
+  const auto add_reply = [listing](NodeId /*node*/, const GatherReply& reply) {
+    const auto [entry, is_new] = listing->readiness_by_payload.try_emplace(reply.payload);
+    if (is_new) {
+      const auto message = parse_message<wire::RecordReply>(reply.payload);
+      entry->second = message.is_ready();
+      for (const wire::ListKey& key : message.keys()) {
+        if (key.id().size() != sizeof(JobId)) continue;
+        listing->keys.insert({key.submitted_at_us(), decode_job_id(key.id())});
+      }
+    }
+    if (entry->second) ++listing->ready_count;
+  };
+  const auto has_majority = [this, listing](const GatherReplies&) {
+    return listing->ready_count >= get_majority_size(context_.environment);
+  };
+
+  wire::RecordRequest request;
+  wire::ListKeys& body =
+      order == KeyOrder::kById ? *request.mutable_list_ids() : *request.mutable_list_keys();
+  encode_list_key(bound, *body.mutable_bound());
+  body.set_max_count(max_count);
+  ++context_.metrics.replication_rounds;
+  context_.gatherer.gather_replies(
+      {GatherService::kRecords, list_all_nodes(context_.environment), request.SerializeAsString(),
+       kListTimeout, has_majority, add_reply},
+      [listing, has_majority, max_count,
+       callback = std::move(callback)](const GatherReplies& replies) {
+        if (!has_majority(replies)) return callback(std::nullopt);
+        std::vector<ListKey> keys(listing->keys.rbegin(), listing->keys.rend());
+        keys.resize(std::min(keys.size(), max_count));
+        callback(std::move(keys));
+      });
+}
+
+}  // namespace neroli

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/replication/quorum_batch.h"
+
+namespace neroli {
+
+// A read of job `id`, and also a write if `record` is not null.
+struct Proposal {
+  JobId id{};
+  Record record;
+};
+
+// With kById, every key has the time 0, so no change of a record can move its job to another page.
+enum class KeyOrder : std::uint8_t { kByTime, kById };
+
+// Reads and writes job records on a majority, in batches that concurrent callers share.
+class Replicator {
+ public:
+  explicit Replicator(RecordContext context) : context_(context) {}
+
+  // Passes the committed record of each proposal, or null if a majority has none. The proposals
+  // wait up to `max_delay` for a batch that starts anyway. The callback never runs inside the call.
+  void commit_proposals(std::vector<Proposal> proposals, Duration max_delay,
+                        RecordsCallback callback);
+  void read_records(const std::vector<JobId>& ids, RecordsCallback callback);
+  void write_records(const std::vector<Record>& records, Duration max_delay,
+                     RecordsCallback callback);
+
+  // Passes the `max_count` greatest keys below `bound` that any node of a majority stores.
+  void list_keys_before(KeyOrder order, const ListKey& bound, std::size_t max_count,
+                        std::function<void(std::optional<std::vector<ListKey>>)> callback);
+
+ private:
+  struct Operation {
+    std::vector<Record> records;
+    std::size_t remaining_count = 0;
+    RecordsCallback callback;  // Empty once it has run.
+  };
+  struct Item {
+    Proposal proposal;
+    std::shared_ptr<Operation> operation;
+    std::size_t index = 0;
+    TimePoint due_time;
+  };
+
+  [[nodiscard]] bool is_final(const Proposal& proposal) const;
+  void answer_locally(std::vector<Item> items);
+  void schedule_batch(TimePoint due_time);
+  void start_batches();
+  void run_batch(std::vector<Item> items);
+  void finish_batch(const std::vector<Item>& items,
+                    const std::optional<std::map<JobId, Record>>& records);
+  static void finish_item(const Item& item, Record record);
+  static void fail_item(const Item& item);
+
+  RecordContext context_;
+  std::list<Item> queue_;
+  std::set<JobId> ids_in_flight_;
+  std::size_t batch_count_ = 0;
+  TimePoint next_batch_time_ = TimePoint::max();
+  std::unique_ptr<Timer> batch_timer_;
+};
+
+}  // namespace neroli

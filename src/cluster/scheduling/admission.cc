@@ -1,0 +1,184 @@
+#include "cluster/scheduling/admission.h"
+
+#include <fmt/core.h>
+
+#include <map>
+#include <set>
+#include <utility>
+
+namespace neroli {
+namespace {
+
+// On a grid, where a round involves hundreds of nodes, a new job's record waits this long for the
+// result of its search: a small job then needs one write instead of two.
+constexpr Duration kGridSubmissionDelay = std::chrono::milliseconds(25);
+// A driver gets blocks of consecutive jobs, so that a batch of its results rewrites few pages of
+// each job store.
+constexpr std::size_t kJobsPerBlock = 16;
+
+bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& submission) {
+  const JobOptions& options = submission.options;
+  return !options.force && source.canonical_puzzle() == submission.canonical_puzzle &&
+         source.find_hardest_start() == options.find_hardest_start &&
+         (options.max_positions == 0 ||
+          source.outcome().result().reachable_positions() <= options.max_positions);
+}
+
+}  // namespace
+
+ServiceError create_unavailable_error(const RecordContext& context) {
+  if (!context.replica.is_caught_up()) {
+    return {ServiceErrorCode::kUnavailable,
+            fmt::format("node {} has not caught up with the cluster", context.environment.node_id)};
+  }
+  return {ServiceErrorCode::kUnavailable,
+          fmt::format("node {} cannot reach {} of the {} nodes with a working job store",
+                      context.environment.node_id, get_majority_size(context.environment),
+                      context.environment.get_node_count())};
+}
+
+void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
+                           ServiceCallback<std::vector<Record>> callback) {
+  if (!context_.replica.is_caught_up()) {
+    context_.timers.run_after({}, [error = create_unavailable_error(context_),
+                                   callback = std::move(callback)] { callback(error); });
+    return;
+  }
+  const Environment& environment = context_.environment;
+  std::vector<std::uint64_t> puzzle_hashes;
+  bool has_client_key = false;
+  for (JobSubmission& submission : submissions) {
+    has_client_key |= !submission.idempotency_key.empty();
+    if (submission.idempotency_key.empty()) {
+      const std::uint64_t first_half = environment.generate_random();
+      submission.idempotency_key = fmt::format("{:x}-{:x}-{:x}", environment.boot_id, first_half,
+                                               environment.generate_random());
+    }
+    puzzle_hashes.push_back(
+        compute_puzzle_hash(submission.canonical_puzzle, submission.options.find_hardest_start));
+  }
+  const auto wall_time = std::chrono::floor<std::chrono::microseconds>(
+      environment.clock->get_wall_time().time_since_epoch());
+  const auto batch = std::make_shared<Batch>(Batch{std::move(submissions),
+                                                   std::move(callback),
+                                                   environment.clock->get_time(),
+                                                   wall_time.count(),
+                                                   has_client_key,
+                                                   {},
+                                                   {}});
+  context_.replica.find_complete_records(
+      std::move(puzzle_hashes), max_result_bytes,
+      [this, batch](std::vector<Record> stored_results) {
+        batch->submissions.resize(stored_results.size());
+        batch->stored_results = std::move(stored_results);
+        assignments_.choose_drivers(batch->submissions.size(),
+                                    [this, batch](const std::vector<ProcessId>& drivers) {
+                                      propose_batch(batch, drivers);
+                                    });
+      });
+}
+
+Record Admission::create_record(const Batch& batch, std::size_t index, const JobId& id,
+                                const ProcessId& driver) const {
+  const JobSubmission& submission = batch.submissions[index];
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(id));
+  fields.set_name(submission.name);
+  fields.set_canonical_puzzle(submission.canonical_puzzle);
+  fields.set_max_positions(submission.options.max_positions);
+  fields.set_find_hardest_start(submission.options.find_hardest_start);
+  fields.set_force(submission.options.force);
+  // The offset keeps a batch in its input order, in the queue and in the list.
+  fields.set_submitted_at_us(batch.submitted_at_us + static_cast<std::int64_t>(index));
+  fields.set_driver_id(driver.node_id);
+  fields.set_driver_boot_id(driver.boot_id);
+  if (!batch.stored_results[index])
+    return encode_record(std::move(fields), RecordState::kSubmitted);
+  const stored::JobRecord source = parse_fields(*batch.stored_results[index]);
+  if (!can_reuse_result(source, submission)) {
+    return encode_record(std::move(fields), RecordState::kSubmitted);
+  }
+  *fields.mutable_outcome() = source.outcome();
+  fields.mutable_outcome()->mutable_statistics()->clear_timeline();
+  fields.set_reused_job_id(source.reused_job_id().empty() ? source.id() : source.reused_job_id());
+  const Duration elapsed = context_.environment.clock->get_time() - batch.submission_time;
+  fields.set_elapsed_seconds(std::chrono::duration<double>(elapsed).count());
+  return encode_record(std::move(fields), RecordState::kComplete);
+}
+
+void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
+                              const std::vector<ProcessId>& drivers) {
+  std::vector<Record> new_records;
+  std::set<JobId> new_ids;
+  std::size_t job_count = 0;
+  std::size_t byte_count = 0;
+  for (std::size_t index = 0; index < batch->submissions.size(); ++index) {
+    const JobId id = compute_job_id(batch->submissions[index]);
+    const auto* assignment = assignments_.find_assignment(id);
+    batch->proposals.push_back({id, assignment != nullptr ? assignment->record : nullptr});
+    // An ended record that has arrived here but is synced nowhere yet would read as absent.
+    if (assignment != nullptr ||
+        context_.replica.get_stored_version(id).state > RecordState::kSubmitted ||
+        !new_ids.insert(id).second) {
+      continue;
+    }
+    new_records.push_back(
+        create_record(*batch, index, id, drivers[job_count / kJobsPerBlock % drivers.size()]));
+    if (new_records.back()->version.state == RecordState::kSubmitted) {
+      ++job_count;
+      byte_count += new_records.back()->bytes.size();
+    }
+  }
+  const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
+  if (job_count > 0 &&
+      (queued_count + job_count > kMaxQueuedJobCount ||
+       assignments_.get_byte_count() + claiming_byte_count_ + byte_count > kMaxQueuedBytes)) {
+    return batch->callback(ServiceError{
+        ServiceErrorCode::kQueueFull,
+        fmt::format("{} unfinished jobs and {} new ones exceed the limit of {} jobs or {} MiB",
+                    queued_count, job_count, kMaxQueuedJobCount, kMaxQueuedBytes >> 20)});
+  }
+  if (!batch->has_client_key) return commit_batch(*batch, new_records, new_records);
+  claiming_job_count_ += job_count;
+  claiming_byte_count_ += byte_count;
+  claims_.claim_records(new_records, [=, this](const std::optional<std::vector<Record>>& selected) {
+    claiming_job_count_ -= job_count;
+    claiming_byte_count_ -= byte_count;
+    if (!selected) return batch->callback(create_unavailable_error(context_));
+    commit_batch(*batch, new_records, *selected);
+  });
+}
+
+void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_records,
+                             const std::vector<Record>& selected_records) {
+  std::map<JobId, Record> records_by_id;
+  std::size_t job_count = 0;
+  for (std::size_t index = 0; index < new_records.size(); ++index) {
+    // Another record of the job can have arrived during the claim.
+    const auto* assignment = assignments_.find_assignment(new_records[index]->id);
+    const Record record = assignment != nullptr ? assignment->record : selected_records[index];
+    records_by_id[record->id] = record;
+    if (record->version != new_records[index]->version) continue;
+    ++context_.metrics.jobs_submitted;
+    ++(record->version.state == RecordState::kSubmitted ? job_count
+                                                        : context_.metrics.results_reused);
+    // The searches of this node start now, concurrently with the replication.
+    scheduler_.observe_record(record, batch.submission_time);
+  }
+  for (Proposal& proposal : batch.proposals) {
+    if (!proposal.record) proposal.record = records_by_id[proposal.id];
+  }
+
+  const bool awaits_result = job_count == 1 && !is_full_mesh(context_.environment);
+  replicator_.commit_proposals(
+      std::move(batch.proposals), awaits_result ? kGridSubmissionDelay : Duration::zero(),
+      [this, callback = batch.callback](std::optional<std::vector<Record>> records) {
+        // A stored record reads as absent if its row is corrupt and no majority holds it.
+        if (!records || std::ranges::find(*records, Record{}) != records->end()) {
+          return callback(create_unavailable_error(context_));
+        }
+        callback(std::move(*records));
+      });
+}
+
+}  // namespace neroli

@@ -1,0 +1,147 @@
+#include "cluster/scheduling/assignments.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace neroli {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Each further driver writes its own batches of results to every node, so its share of the jobs
+// must grow with the cluster.
+constexpr std::size_t kMinJobsPerDriver = 16;
+constexpr std::size_t kNodesPerJobOfDriver = 2;
+constexpr Duration kDriverChoiceTimeout = milliseconds(200);
+constexpr Duration kOrphanCheckTimeout = milliseconds(500);
+
+}  // namespace
+
+Record change_driver(const StoredRecord& record, const ProcessId& driver) {
+  stored::JobRecord fields = parse_fields(record);
+  fields.set_generation(fields.generation() + 1);
+  fields.set_driver_id(driver.node_id);
+  fields.set_driver_boot_id(driver.boot_id);
+  return encode_record(std::move(fields), RecordState::kSubmitted);
+}
+
+void Assignments::observe_record(const Record& record) {
+  if (const auto found = assignments_.find(record->id); found != assignments_.end()) {
+    const Assignment& previous = found->second;
+    if (record->version <= previous.record->version) return;
+    const auto jobs = jobs_by_driver_.find(previous.driver);
+    jobs->second.erase(record->id);
+    if (jobs->second.empty()) jobs_by_driver_.erase(jobs);
+    byte_count_ -= previous.record->bytes.size();
+    assignments_.erase(found);
+  }
+  if (record->version.state == RecordState::kSubmitted &&
+      !context_.replica.is_job_ended(record->id)) {
+    const stored::JobRecord fields = parse_fields(*record);
+    const ProcessId driver{fields.driver_id(), fields.driver_boot_id()};
+    assignments_.emplace(record->id, Assignment{record, driver});
+    jobs_by_driver_[driver].insert(record->id);
+    byte_count_ += record->bytes.size();
+  }
+  context_.metrics.unfinished_job_count = assignments_.size();
+}
+
+const Assignments::Assignment* Assignments::find_assignment(const JobId& id) const {
+  const auto found = assignments_.find(id);
+  return found == assignments_.end() ? nullptr : &found->second;
+}
+
+void Assignments::choose_drivers(std::size_t job_count,
+                                 std::function<void(std::vector<ProcessId>)> callback) {
+  const Environment& environment = context_.environment;
+  const ProcessId self{environment.node_id, environment.boot_id};
+  std::vector<ProcessId> drivers;
+  if (context_.replica.is_ready()) drivers.push_back(self);
+  const std::size_t jobs_per_driver =
+      std::max(kMinJobsPerDriver, environment.get_node_count() / kNodesPerJobOfDriver);
+  const std::size_t driver_count = std::max<std::size_t>(job_count / jobs_per_driver, 1);
+  const std::vector<NodeId> neighbors =
+      list_grid_neighbors(self.node_id, environment.get_node_count());
+  std::vector<NodeId> candidates;
+  for (std::size_t count = 0; count < neighbors.size(); ++count) {
+    if (drivers.size() + candidates.size() == driver_count) break;
+    const NodeId node = neighbors[next_neighbor_index_++ % neighbors.size()];
+    if (membership_.get_state(node) == NodeState::kReady) candidates.push_back(node);
+  }
+  if (candidates.empty()) return callback({self});
+  membership_.ping_nodes(std::move(candidates), kDriverChoiceTimeout,
+                         [self, drivers, callback = std::move(callback)](
+                             const std::map<NodeId, BootId>& boot_ids) mutable {
+                           for (const auto& [node, boot_id] : boot_ids)
+                             drivers.push_back({node, boot_id});
+                           if (drivers.empty()) drivers.push_back(self);
+                           callback(std::move(drivers));
+                         });
+}
+
+// A coordinator that cannot store records can hold the only copy of a job's result, and would take
+// that job for ended.
+bool Assignments::is_responsible_for_orphans() const {
+  const std::optional<NodeId> coordinator_id = membership_.get_coordinator_id();
+  if (!coordinator_id || !context_.replica.is_ready()) return false;
+  if (membership_.is_coordinator()) return true;
+  if (membership_.get_state(*coordinator_id) != NodeState::kLive) return false;
+  const std::vector<NodeId> ready_nodes = membership_.list_nodes(NodeState::kReady);
+  return !ready_nodes.empty() && ready_nodes.front() == context_.environment.node_id;
+}
+
+// The view can lag behind a node that has just started, so each suspect gets a ping of its own.
+void Assignments::reassign_orphaned_jobs() {
+  if (is_reassigning_ || !is_responsible_for_orphans()) return;
+  std::vector<ProcessId> suspects;
+  std::vector<NodeId> suspect_nodes;
+  for (const auto& [driver, ids] : jobs_by_driver_) {
+    if (membership_.is_process_ready(driver.node_id, driver.boot_id)) continue;
+    suspects.push_back(driver);
+    // An imported record can name a node of a larger cluster.
+    if (driver.node_id < context_.environment.get_node_count()) {
+      suspect_nodes.push_back(driver.node_id);
+    }
+  }
+  if (suspects.empty()) return;
+  is_reassigning_ = true;
+  membership_.ping_nodes(std::move(suspect_nodes), kOrphanCheckTimeout,
+                         [this, suspects](std::map<NodeId, BootId> boot_ids) {
+                           std::vector<JobId> ids;
+                           for (const ProcessId& suspect : suspects) {
+                             const auto jobs = jobs_by_driver_.find(suspect);
+                             if (jobs == jobs_by_driver_.end()) continue;
+                             if (boot_ids[suspect.node_id] == suspect.boot_id ||
+                                 membership_.is_process_ready(suspect.node_id, suspect.boot_id)) {
+                               continue;
+                             }
+                             ids.insert(ids.end(), jobs->second.begin(), jobs->second.end());
+                           }
+                           reassign_jobs(std::move(ids));
+                         });
+}
+
+void Assignments::reassign_jobs(std::vector<JobId> ids) {
+  const std::size_t job_count = ids.size();
+  choose_drivers(job_count, [this, ids = std::move(ids)](const std::vector<ProcessId>& drivers) {
+    std::vector<Record> records;
+    for (const JobId& id : ids) {
+      const Assignment* assignment = find_assignment(id);
+      if (assignment == nullptr || !is_responsible_for_orphans()) continue;
+      const ProcessId& driver = drivers[records.size() % drivers.size()];
+      records.push_back(change_driver(*assignment->record, driver));
+    }
+    if (!records.empty()) {
+      record_probe("scheduler_jobs_reassigned");
+      spdlog::warn("reassigning {} jobs whose driver is gone", records.size());
+      context_.metrics.jobs_reassigned += records.size();
+    }
+    replicator_.write_records(records, {}, [this](const auto&) { is_reassigning_ = false; });
+  });
+}
+
+}  // namespace neroli

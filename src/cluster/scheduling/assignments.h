@@ -1,0 +1,66 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/membership/membership.h"
+#include "cluster/replication/replicator.h"
+
+namespace neroli {
+
+// One run of a node's process.
+struct ProcessId {
+  NodeId node_id = 0;
+  BootId boot_id = 0;
+  auto operator<=>(const ProcessId&) const = default;
+};
+
+// Returns the next generation of a submitted `record`, which names `driver`.
+Record change_driver(const StoredRecord& record, const ProcessId& driver);
+
+// The unfinished jobs of the whole cluster, each with the driver that its record names. On the
+// coordinator, it gives the jobs of a driver that is gone to other nodes.
+class Assignments {
+ public:
+  struct Assignment {
+    Record record;
+    ProcessId driver;
+  };
+
+  Assignments(RecordContext context, Membership& membership, Replicator& replicator)
+      : context_(context), membership_(membership), replicator_(replicator) {}
+
+  // Applies a record, synced or not, unless a higher one is known.
+  void observe_record(const Record& record);
+  // Returns nullptr unless the job is unfinished.
+  [[nodiscard]] const Assignment* find_assignment(const JobId& id) const;
+  [[nodiscard]] std::size_t get_job_count() const { return assignments_.size(); }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+
+  // Passes the drivers for `job_count` new jobs: this node, and some of its grid neighbors if the
+  // jobs are many or this node cannot store records. The callback may run inside the call.
+  void choose_drivers(std::size_t job_count, std::function<void(std::vector<ProcessId>)> callback);
+
+  // Does nothing unless this node is the coordinator or, while that is not ready, the first ready
+  // node.
+  void reassign_orphaned_jobs();
+
+ private:
+  [[nodiscard]] bool is_responsible_for_orphans() const;
+  void reassign_jobs(std::vector<JobId> ids);
+
+  RecordContext context_;
+  Membership& membership_;
+  Replicator& replicator_;
+  std::map<JobId, Assignment> assignments_;
+  std::map<ProcessId, std::set<JobId>> jobs_by_driver_;
+  std::size_t byte_count_ = 0;
+  std::size_t next_neighbor_index_ = 0;  // Successive batches go to different neighbors.
+  bool is_reassigning_ = false;
+};
+
+}  // namespace neroli

@@ -1,0 +1,76 @@
+#include "cluster/scheduling/driver_handover.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <memory>
+
+#include "base/probe.h"
+
+namespace neroli {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+// Short, because the driver has already missed a member's timeout and its attempt has ended.
+constexpr Duration kDriverPingTimeout = std::chrono::milliseconds(150);
+
+}  // namespace
+
+void DriverHandover::request_handover(const JobId& job_id, NodeId driver_id,
+                                      std::uint64_t attempt_id) {
+  std::vector<NodeId> candidates = membership_.list_nodes(NodeState::kReady);
+  std::erase(candidates, driver_id);
+  if (candidates.empty()) return;
+  // The silent driver would relay the gathers of a successor in its own row.
+  const std::size_t column_count = get_grid_column_count(context_.environment.get_node_count());
+  const NodeId successor_id = std::ranges::min(candidates, {}, [&](NodeId node) {
+    std::size_t hash = attempt_id;
+    boost::hash_combine(hash, node);
+    return std::pair(node / column_count == driver_id / column_count, hash);
+  });
+  wire::SchedulerRequest request;
+  request.mutable_handover()->set_job_id(encode_job_id(job_id));
+  request.mutable_handover()->set_driver_id(driver_id);
+  context_.gatherer.gather_replies(
+      {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
+      [](const GatherReplies&) {});
+}
+
+// The read runs beside the ping. It keeps a cut-off node from writing a record that would later
+// displace a working driver.
+void DriverHandover::handle_request(NodeId origin, const wire::Handover& request) {
+  if (request.job_id().size() != sizeof(JobId)) return;
+  const JobId id = decode_job_id(request.job_id());
+  const Assignments::Assignment* assignment = assignments_.find_assignment(id);
+  if (assignment == nullptr || assignment->driver.node_id != request.driver_id() ||
+      request.driver_id() >= context_.environment.get_node_count()) {
+    return;
+  }
+  const bool is_resignation = origin == request.driver_id();
+  const auto pass_check = [this, id, suspect = *assignment, is_resignation,
+                           remaining_count = std::make_shared<int>(is_resignation ? 1 : 2)] {
+    const Assignments::Assignment* current = assignments_.find_assignment(id);
+    if (--*remaining_count > 0 || current == nullptr || current->record != suspect.record ||
+        !context_.replica.is_ready()) {
+      return;
+    }
+    record_probe(is_resignation ? "handover_after_resignation" : "handover_of_silent_driver");
+    spdlog::warn("job {}: taking over from node {}, which {}", format_job_id(id),
+                 suspect.driver.node_id, is_resignation ? "has resigned" : "does not answer");
+    ++context_.metrics.jobs_reassigned;
+    const Environment& environment = context_.environment;
+    take_over_job_(change_driver(*suspect.record, {environment.node_id, environment.boot_id}),
+                   suspect.driver.node_id);
+  };
+  replicator_.read_records({id}, [pass_check](const auto& records) {
+    if (records) pass_check();
+  });
+  if (is_resignation) return;
+  membership_.ping_nodes({request.driver_id()}, kDriverPingTimeout,
+                         [pass_check](const std::map<NodeId, BootId>& boot_ids) {
+                           if (boot_ids.empty()) pass_check();
+                         });
+}
+
+}  // namespace neroli

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <utility>
+
+#include "cluster/scheduling/assignments.h"
+
+namespace neroli {
+
+// Gives a large job to another driver as soon as its members find the driver silent, or the driver
+// resigns. It needs no coordinator, which may be the same node. A lost request costs only time: the
+// coordinator replaces a dead driver, and a live one repeats the failure.
+class DriverHandover {
+ public:
+  // Receives the uncommitted record that names this node, and the driver that it replaces.
+  using TakeoverHandler = std::function<void(const Record&, NodeId lost_driver_id)>;
+
+  DriverHandover(RecordContext context, Membership& membership, Replicator& replicator,
+                 const Assignments& assignments, TakeoverHandler take_over_job)
+      : context_(context),
+        membership_(membership),
+        replicator_(replicator),
+        assignments_(assignments),
+        take_over_job_(std::move(take_over_job)) {}
+
+  // Asks one node to replace `driver_id`. All members of one attempt ask the same node.
+  void request_handover(const JobId& job_id, NodeId driver_id, std::uint64_t attempt_id);
+  void handle_request(NodeId origin, const wire::Handover& request);
+
+ private:
+  RecordContext context_;
+  Membership& membership_;
+  Replicator& replicator_;
+  const Assignments& assignments_;
+  TakeoverHandler take_over_job_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,310 @@
+#include "cluster/scheduling/scheduler.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace neroli {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Searches beyond one per thread keep the threads busy between two depths.
+constexpr std::size_t kSearchesPerThread = 2;
+constexpr std::size_t kMinSearchCount = 4;
+// This many large jobs, which hold a frontier in memory while they wait, leave their slots to
+// others.
+constexpr std::size_t kMaxExemptSearchCount = 64;
+constexpr Duration kCommitRetryDelay = milliseconds(250);
+// While this node works through a backlog, an outcome waits this long for the others.
+constexpr Duration kOutcomeBatchDelay = milliseconds(500);
+constexpr std::size_t kMinBacklogSize = 8;
+constexpr Duration kProgressTimeout = milliseconds(500);
+
+void apply_progress(Job& job, SearchProgress progress) {
+  job.waiting_reason = progress.waiting_reason;
+  if (!job.waiting_reason.empty()) return;
+  job.state = JobState::kRunning;
+  job.progress = std::move(progress);
+}
+
+void apply_progress_replies(std::vector<Job>& jobs, NodeId node_id, const GatherReplies& replies) {
+  std::map<std::pair<NodeId, std::string>, SearchProgress> searches;
+  for (const auto& [node, reply] : replies) {
+    const auto message = parse_message<wire::ProgressReply>(reply.payload);
+    for (const wire::SearchProgress& search : message.searches()) {
+      searches[{node, search.job_id()}] = {
+          {search.depth_histogram().begin(), search.depth_histogram().end()},
+          search.positions_so_far(),
+          search.node_count(),
+          search.waiting_reason()};
+    }
+  }
+  for (Job& job : jobs) {
+    if (!job.driver_id || job.driver_id == node_id) continue;
+    if (const auto found = searches.find({*job.driver_id, job.id}); found != searches.end()) {
+      apply_progress(job, found->second);
+    } else if (!replies.contains(*job.driver_id)) {
+      job.waiting_reason = fmt::format("its driver, node {}, does not answer", *job.driver_id);
+    }
+  }
+}
+
+}  // namespace
+
+Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& replicator,
+                     Assignments& assignments, const SearchServiceFactory& create_search)
+    : context_(context),
+      membership_(membership),
+      replicator_(replicator),
+      assignments_(assignments),
+      cluster_lock_(context.environment, context.gatherer, membership),
+      handover_(context, membership, replicator, assignments,
+                std::bind_front(&Scheduler::take_over_job, this)),
+      search_(create_search(context.environment, context.gatherer, *this)) {
+  context.gatherer.set_handler(
+      GatherService::kScheduler,
+      [this](NodeId origin, const std::string& payload, const auto& reply) {
+        handle_request(origin, payload, reply);
+      });
+}
+
+void Scheduler::observe_record(const Record& record, std::optional<TimePoint> submission_time) {
+  assignments_.observe_record(record);
+  const JobId& id = record->id;
+  const Assignments::Assignment* assignment = assignments_.find_assignment(id);
+  const ProcessId self{context_.environment.node_id, context_.environment.boot_id};
+  const auto found = jobs_.find(id);
+  if (assignment != nullptr && assignment->driver == self) {
+    if (found != jobs_.end()) {
+      if (submission_time) found->second.submission_time = submission_time;
+      return;
+    }
+    jobs_.emplace(id, DrivenJob{assignment->record, submission_time, std::nullopt, {}, {}});
+    if (is_full_mesh(context_.environment)) commit_submission(assignment->record);
+    queue_.insert({assignment->record->submitted_at_us, id});
+    return schedule_starts();
+  }
+  if (found == jobs_.end()) return;
+  queue_.erase({found->second.record->submitted_at_us, id});
+  jobs_.erase(found);
+  cluster_lock_.release_lock(id);
+  if (running_ids_.erase(id) == 0) return;
+  record_probe("scheduler_search_stopped");
+  search_->stop_search(format_job_id(id));
+  schedule_starts();
+}
+
+void Scheduler::take_over_job(const Record& record, NodeId lost_driver_id) {
+  observe_record(record, std::nullopt);
+  const auto found = jobs_.find(record->id);
+  if (found == jobs_.end()) return;
+  found->second.lost_driver_id = lost_driver_id;
+  cluster_lock_.inherit_lock(record->id);
+  commit_record(record, {});
+}
+
+void Scheduler::handle_view_update() {
+  cluster_lock_.handle_view_update();
+  assignments_.reassign_orphaned_jobs();
+}
+
+// The SearchService must not be called from inside a SearchHost method.
+void Scheduler::schedule_starts() {
+  context_.metrics.running_search_count = running_ids_.size();
+  if (start_timer_ || queue_.empty()) return;
+  start_timer_ = context_.environment.clock->start_timer({}, [this] { start_searches(); });
+}
+
+void Scheduler::start_searches() {
+  start_timer_.reset();
+  const std::size_t slot_count =
+      std::max(kMinSearchCount,
+               kSearchesPerThread * context_.environment.compute_executor->get_thread_count());
+  while (!queue_.empty() &&
+         running_ids_.size() <
+             slot_count + std::min(cluster_lock_.get_request_count(), kMaxExemptSearchCount)) {
+    const JobId id = queue_.extract(queue_.begin()).value().id;
+    const DrivenJob& job = jobs_.at(id);
+    const stored::JobRecord fields = parse_fields(*job.record);
+    running_ids_.insert(id);
+    ++context_.metrics.searches_started;
+    search_->start_search({.job_id = format_job_id(id),
+                           .canonical_puzzle = fields.canonical_puzzle(),
+                           .max_positions = fields.max_positions(),
+                           .find_hardest_start = fields.find_hardest_start(),
+                           .earlier_driver_count = fields.generation(),
+                           .lost_driver_id = job.lost_driver_id});
+  }
+  has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;
+  context_.metrics.running_search_count = running_ids_.size();
+}
+
+std::vector<NodeId> Scheduler::list_live_nodes() {
+  std::vector<NodeId> nodes = membership_.list_nodes(NodeState::kLive);
+  const NodeId self = context_.environment.node_id;
+  if (membership_.get_state(self) == NodeState::kDead) {
+    nodes.insert(std::ranges::lower_bound(nodes, self), self);
+  }
+  return nodes;
+}
+
+void Scheduler::request_cluster(const std::string& job_id, std::function<void()> on_granted) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  if (!id || !running_ids_.contains(*id)) return;
+  cluster_lock_.request_lock(*id, std::move(on_granted));
+  schedule_starts();
+}
+
+void Scheduler::release_cluster(const std::string& job_id) {
+  if (const std::optional<JobId> id = parse_job_id(job_id)) cluster_lock_.release_lock(*id);
+}
+
+void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,
+                               std::uint64_t attempt_id) {
+  if (const std::optional<JobId> id = parse_job_id(job_id)) {
+    handover_.request_handover(*id, driver_id, attempt_id);
+  }
+}
+
+bool Scheduler::is_job_ended(const std::string& job_id) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  return id && context_.replica.is_job_ended(*id);
+}
+
+void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome) {
+  ++context_.metrics.searches_completed;
+  finish_search(job_id, RecordState::kComplete, [&](stored::JobRecord& fields) {
+    *fields.mutable_outcome() = encode_outcome(outcome);
+  });
+}
+
+void Scheduler::fail_search(const std::string& job_id, std::string error) {
+  ++context_.metrics.searches_failed;
+  finish_search(job_id, RecordState::kFailed,
+                [&](stored::JobRecord& fields) { fields.set_error(error); });
+}
+
+void Scheduler::finish_search(const std::string& job_id, RecordState state,
+                              const std::function<void(stored::JobRecord&)>& set_outcome) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  if (!id || running_ids_.erase(*id) == 0) return;
+  cluster_lock_.release_lock(*id);
+  DrivenJob& job = jobs_.at(*id);
+  stored::JobRecord fields = parse_fields(*job.record);
+  set_outcome(fields);
+  const Clock& clock = *context_.environment.clock;
+  const std::chrono::duration<double> elapsed =
+      job.submission_time ? clock.get_time() - *job.submission_time
+                          : clock.get_wall_time().time_since_epoch() -
+                                std::chrono::microseconds(fields.submitted_at_us());
+  fields.set_elapsed_seconds(std::max(elapsed.count(), 0.0));
+  if (queue_.empty() && running_ids_.size() <= cluster_lock_.get_request_count()) {
+    has_backlog_ = false;
+  }
+  const Record outcome = encode_record(std::move(fields), state);
+  if (!is_full_mesh(context_.environment)) {
+    // On a grid, the outcome of a small job shares one write with its submission.
+    commit_outcome(outcome, job.record);
+  } else if (job.committed_record) {
+    commit_outcome(outcome, job.committed_record);
+  } else {
+    job.pending_outcome = outcome;
+  }
+  schedule_starts();
+}
+
+// The outcome of a submission that only a minority holds could replace the complete record of
+// another submission of the job, so it is not stored before this commit.
+void Scheduler::commit_submission(const Record& record) {
+  replicator_.write_records({record}, {}, [this, record](const auto& committed) {
+    const auto found = jobs_.find(record->id);
+    if (found == jobs_.end() || found->second.record != record) return;
+    if (!committed) {
+      context_.timers.run_after(kCommitRetryDelay, [this, record] { commit_submission(record); });
+      return;
+    }
+    DrivenJob& job = found->second;
+    job.committed_record = committed->front();
+    if (job.pending_outcome) commit_outcome(job.pending_outcome, job.committed_record);
+  });
+}
+
+void Scheduler::commit_outcome(const Record& outcome, const Record& committed_record) {
+  const Duration max_delay = has_backlog_ ? kOutcomeBatchDelay : Duration::zero();
+  if (outcome->submitted_at_us == committed_record->submitted_at_us) {
+    return commit_record(outcome, max_delay);
+  }
+  // Another submission of the job was committed: keep its result, or else its submission time.
+  if (committed_record->version.state >= RecordState::kComplete) return;
+  stored::JobRecord fields = parse_fields(*outcome);
+  fields.set_submitted_at_us(committed_record->submitted_at_us);
+  commit_record(encode_record(std::move(fields), outcome->version.state), max_delay);
+}
+
+void Scheduler::commit_record(const Record& record, Duration max_delay) {
+  replicator_.write_records({record}, max_delay, [this, record](const auto& committed) {
+    if (committed) return;
+    record_probe("scheduler_outcome_commit_retried");
+    context_.timers.run_after(kCommitRetryDelay, [this, record] { commit_record(record, {}); });
+  });
+}
+
+void Scheduler::handle_request(NodeId origin, const std::string& payload,
+                               const std::function<void(std::string)>& reply) {
+  const auto request = parse_message<wire::SchedulerRequest>(payload);
+  if (request.has_lock_tickets()) cluster_lock_.handle_tickets(origin, request.lock_tickets());
+  if (request.has_lock_grant()) cluster_lock_.handle_grant(request.lock_grant());
+  if (request.has_handover()) handover_.handle_request(origin, request.handover());
+  if (!request.has_progress()) return reply({});
+  wire::ProgressReply message;
+  for (const JobId& id : running_ids_) {
+    const std::string job_id = format_job_id(id);
+    const SearchProgress progress = search_->get_progress(job_id).value_or(SearchProgress{});
+    wire::SearchProgress& search = *message.add_searches();
+    search.set_job_id(job_id);
+    search.mutable_depth_histogram()->Add(progress.depth_histogram.begin(),
+                                          progress.depth_histogram.end());
+    search.set_positions_so_far(progress.positions_so_far);
+    search.set_node_count(progress.node_count);
+    search.set_waiting_reason(progress.waiting_reason);
+  }
+  reply(message.SerializeAsString());
+}
+
+void Scheduler::add_local_progress(std::vector<Job>& jobs) const {
+  for (Job& job : jobs) {
+    if (job.driver_id != context_.environment.node_id) continue;
+    if (auto progress = search_->get_progress(job.id)) apply_progress(job, std::move(*progress));
+  }
+}
+
+void Scheduler::add_progress(std::vector<Job> jobs,
+                             std::function<void(std::vector<Job>)> callback) {
+  const NodeId self = context_.environment.node_id;
+  add_local_progress(jobs);
+  std::set<NodeId> drivers;
+  for (const Job& job : jobs) {
+    if (job.driver_id && job.driver_id != self &&
+        job.driver_id < context_.environment.get_node_count()) {
+      drivers.insert(*job.driver_id);
+    }
+  }
+  if (drivers.empty()) return callback(std::move(jobs));
+  wire::SchedulerRequest request;
+  request.mutable_progress();
+  context_.gatherer.gather_replies({GatherService::kScheduler,
+                                    {drivers.begin(), drivers.end()},
+                                    request.SerializeAsString(),
+                                    kProgressTimeout},
+                                   [self, jobs = std::move(jobs), callback = std::move(callback)](
+                                       const GatherReplies& replies) mutable {
+                                     apply_progress_replies(jobs, self, replies);
+                                     callback(std::move(jobs));
+                                   });
+}
+
+}  // namespace neroli

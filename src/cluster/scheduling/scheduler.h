@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/scheduling/assignments.h"
+#include "cluster/scheduling/cluster_lock.h"
+#include "cluster/scheduling/driver_handover.h"
+#include "jobs/job_service.h"
+#include "jobs/search_service.h"
+
+namespace neroli {
+
+// Runs the searches of the jobs whose records name this process as their driver, oldest first and
+// a bounded number at a time, and commits their outcomes.
+class Scheduler final : public SearchHost {
+ public:
+  Scheduler(RecordContext context, Membership& membership, Replicator& replicator,
+            Assignments& assignments, const SearchServiceFactory& create_search);
+
+  // Starts or stops the job's search as its highest known record demands. `submission_time` is set
+  // on the node that accepts the job.
+  void observe_record(const Record& record, std::optional<TimePoint> submission_time);
+  void handle_view_update();
+
+  // Turns the queued ones of `jobs` into running ones, as far as this node drives them.
+  void add_local_progress(std::vector<Job>& jobs) const;
+  // Does the same for all drivers. The callback may run inside the call.
+  void add_progress(std::vector<Job> jobs, std::function<void(std::vector<Job>)> callback);
+
+  std::vector<NodeId> list_live_nodes() override;
+  void request_cluster(const std::string& job_id, std::function<void()> on_granted) override;
+  void release_cluster(const std::string& job_id) override;
+  void replace_driver(const std::string& job_id, NodeId driver_id,
+                      std::uint64_t attempt_id) override;
+  bool is_job_ended(const std::string& job_id) override;
+  void complete_search(const std::string& job_id, SearchOutcome outcome) override;
+  void fail_search(const std::string& job_id, std::string error) override;
+
+ private:
+  struct DrivenJob {
+    Record record;
+    std::optional<TimePoint> submission_time;
+    std::optional<NodeId> lost_driver_id;
+    Record committed_record;  // What the commit of `record` has returned; null until then.
+    Record pending_outcome;   // Waits for `committed_record`.
+  };
+
+  void handle_request(NodeId origin, const std::string& payload,
+                      const std::function<void(std::string)>& reply);
+  void take_over_job(const Record& record, NodeId lost_driver_id);
+  void schedule_starts();
+  void start_searches();
+  void finish_search(const std::string& job_id, RecordState state,
+                     const std::function<void(stored::JobRecord&)>& set_outcome);
+  void commit_submission(const Record& record);
+  void commit_outcome(const Record& outcome, const Record& committed_record);
+  void commit_record(const Record& record, Duration max_delay);
+
+  RecordContext context_;
+  Membership& membership_;
+  Replicator& replicator_;
+  Assignments& assignments_;
+  ClusterLock cluster_lock_;
+  DriverHandover handover_;
+  std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
+  std::set<ListKey> queue_;
+  std::set<JobId> running_ids_;
+  bool has_backlog_ = false;  // From a long queue until only large jobs remain.
+  std::unique_ptr<Timer> start_timer_;
+  std::unique_ptr<SearchService> search_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,156 @@
+#include "engine/algorithm/path_reconstruction.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/probe.h"
+#include "search/keys/key_set.h"
+
+namespace neroli {
+namespace {
+
+// The memory for unsorted neighbors, for sorting them and for the query, counted in distance
+// layers.
+constexpr std::uint64_t kScratchDistanceLayerCount = 6;
+// A batch of keys is small enough that its neighbors overfill a distance layer only a little.
+constexpr std::size_t kDistanceLayerWordsPerBatchWord = 256;
+
+void append_keys(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys) {
+  keys.insert(keys.end(), added_keys.begin(), added_keys.end());
+}
+
+}  // namespace
+
+PathReconstruction::PathReconstruction(std::shared_ptr<const PositionSpace> space,
+                                       const wire::SearchState& state, std::uint64_t max_bytes)
+    : space_(std::move(space)),
+      generator_(space_->create_move_generator()),
+      key_word_count_(space_->get_key_word_count()),
+      sorter_(key_word_count_),
+      max_bytes_(max_bytes),
+      layers_(state.trace_layers().begin(), state.trace_layers().end()),
+      path_{Key(state.goal_key().begin(), state.goal_key().end())},
+      depth_(state.goal_depth()) {}
+
+void PathReconstruction::remove_duplicates(std::vector<KeyWord>& keys) {
+  keys.resize(sorter_.sort_unique_keys(keys).size());
+}
+
+std::uint64_t PathReconstruction::get_radius() const {
+  return depth_ - (layers_.empty() ? 0 : layers_.back().depth());
+}
+
+// Each distance has its keys and their marks.
+std::size_t PathReconstruction::get_max_distance_layer_word_count() const {
+  return max_bytes_ / sizeof(KeyWord) / (2 * get_radius() + kScratchDistanceLayerCount);
+}
+
+std::vector<KeyWord> PathReconstruction::take_neighbors(std::span<const KeyWord>& keys) {
+  constexpr std::size_t kMinUnsortedWordCount = 32 << 10;
+  const std::size_t max_word_count = get_max_distance_layer_word_count();
+  const std::size_t batch_size =
+      std::clamp<std::size_t>(max_word_count / kDistanceLayerWordsPerBatchWord / key_word_count_, 1,
+                              generator_->get_max_batch_size());
+  std::vector<KeyWord> neighbors;
+  // Most neighbors are duplicates, so they are removed whenever the array has doubled.
+  do {
+    const std::size_t sort_size =
+        std::min(max_word_count, 2 * neighbors.size() + kMinUnsortedWordCount);
+    do {
+      const std::size_t size = std::min(keys.size(), batch_size * key_word_count_);
+      append_keys(neighbors, generator_->expand_keys(keys.first(size)).successors);
+      keys = keys.subspan(size);
+    } while (!keys.empty() && neighbors.size() < sort_size);
+    remove_duplicates(neighbors);
+  } while (!keys.empty() && 4 * neighbors.size() < 3 * max_word_count);
+  return neighbors;
+}
+
+// Returns the `candidates` that are one move from any of `keys`.
+std::vector<KeyWord> PathReconstruction::select_neighbors(std::span<const KeyWord> keys,
+                                                          std::span<const KeyWord> candidates) {
+  std::vector<KeyWord> selected;
+  while (!keys.empty()) {
+    append_keys(selected, intersect_keys(take_neighbors(keys), candidates, key_word_count_));
+    remove_duplicates(selected);
+  }
+  return selected;
+}
+
+// A part can hold positions that are nearer than its distance. Their depth is then too great for a
+// path to the retained depth, so they cost time but get no mark.
+void PathReconstruction::push_distance_layer() {
+  DistanceLayer& inner = distance_layers_.back();
+  std::span<const KeyWord> unexpanded_keys =
+      std::span(inner.keys).subspan(inner.expanded_word_count);
+  DistanceLayer outer{subtract_keys(take_neighbors(unexpanded_keys), inner.keys, key_word_count_)};
+  if (distance_layers_.size() >= 2) {
+    outer.keys = subtract_keys(outer.keys, distance_layers_[distance_layers_.size() - 2].keys,
+                               key_word_count_);
+  }
+  outer.keys.shrink_to_fit();
+  outer.is_whole = inner.is_whole && inner.expanded_word_count == 0 && unexpanded_keys.empty();
+  if (!outer.is_whole) record_probe("engine.trace_in_parts");
+  inner.expanded_word_count = inner.keys.size() - unexpanded_keys.size();
+  distance_layers_.push_back(std::move(outer));
+}
+
+void PathReconstruction::pop_distance_layer() {
+  DistanceLayer outer = std::move(distance_layers_.back());
+  distance_layers_.pop_back();
+  DistanceLayer& inner = distance_layers_.back();
+  append_keys(inner.marked_keys, select_neighbors(outer.marked_keys, inner.keys));
+  remove_duplicates(inner.marked_keys);
+  inner.marked_keys.shrink_to_fit();
+  if (outer.is_whole) whole_marks_.push_back(std::move(outer.marked_keys));
+}
+
+// The neighbors of one position are always a whole distance layer, so the path grows by at least
+// one move.
+void PathReconstruction::extend_path() {
+  if (distance_layers_.front().marked_keys.empty()) {
+    throw CorruptDataError(
+        fmt::format("no path from depth={} to depth={}", depth_, depth_ - get_radius()));
+  }
+  distance_layers_.clear();
+  for (; !whole_marks_.empty(); whole_marks_.pop_back(), --depth_) {
+    path_.push_back(
+        space_->find_smallest_position(select_neighbors(path_.back(), whole_marks_.back())));
+  }
+  if (!layers_.empty() && get_radius() == 0) layers_.pop_back();
+}
+
+std::span<const KeyWord> PathReconstruction::prepare_query() {
+  while (depth_ > 0) {
+    if (distance_layers_.empty()) distance_layers_.push_back({path_.back()});
+    const DistanceLayer& distance_layer = distance_layers_.back();
+    if (distance_layer.expanded_word_count == distance_layer.keys.size()) {
+      distance_layers_.size() > 1 ? pop_distance_layer() : extend_path();
+    } else if (distance_layers_.size() <= get_radius()) {
+      push_distance_layer();
+    } else if (layers_.empty()) {
+      apply_query_result(space_->get_start_key());
+    } else {
+      return distance_layer.keys;
+    }
+  }
+  return {};
+}
+
+void PathReconstruction::apply_query_result(std::vector<KeyWord> found_keys) {
+  DistanceLayer& distance_layer = distance_layers_.back();
+  remove_duplicates(found_keys);
+  distance_layer.marked_keys = intersect_keys(found_keys, distance_layer.keys, key_word_count_);
+  distance_layer.expanded_word_count = distance_layer.keys.size();
+}
+
+std::vector<KeyWord> PathReconstruction::list_solution_keys() const {
+  std::vector<KeyWord> keys;
+  std::for_each(path_.rbegin(), path_.rend(), [&](const Key& key) { append_keys(keys, key); });
+  return keys;
+}
+
+}  // namespace neroli

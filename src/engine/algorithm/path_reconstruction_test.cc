@@ -1,0 +1,124 @@
+#include "engine/algorithm/path_reconstruction.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "puzzle/formats/puzzle_file.h"
+#include "reference/solver.h"
+#include "search/keys/key_set.h"
+#include "search/keys/key_sorter.h"
+#include "search/moves/solution_moves.h"
+#include "search/runs/run.h"
+#include "testing/puzzle_generator/random_puzzle.h"
+
+namespace neroli {
+namespace {
+
+// A puzzle's depths up to its first goal position, and the state that the search has then.
+struct SearchedPuzzle {
+  SearchedPuzzle(std::uint64_t seed, std::uint64_t retention_interval)
+      : SearchedPuzzle(generate_random_puzzle(seed), retention_interval) {}
+  SearchedPuzzle(Puzzle searched_puzzle, std::uint64_t retention_interval)
+      : puzzle(std::move(searched_puzzle)), space(create_position_space(puzzle)) {
+    const std::unique_ptr<MoveGenerator> generator = space->create_move_generator();
+    const std::size_t word_count = space->get_key_word_count();
+    depths = {space->get_start_key()};
+    for (std::size_t depth = 0; !depths[depth].empty(); ++depth) {
+      std::vector<KeyWord> successors;
+      std::vector<KeyWord> goals;
+      for (std::size_t index = 0; index < depths[depth].size(); index += word_count) {
+        const auto expansion =
+            generator->expand_keys(std::span(depths[depth]).subspan(index, word_count));
+        std::ranges::copy(expansion.successors, std::back_inserter(successors));
+        std::ranges::copy(expansion.goal_keys, std::back_inserter(goals));
+      }
+      if (!goals.empty()) {
+        const Key goal_key = space->find_smallest_position(goals);
+        state.mutable_goal_key()->Assign(goal_key.begin(), goal_key.end());
+        state.set_goal_depth(depth);
+        return;
+      }
+      if (depth > 0 && depth % retention_interval == 0) state.add_trace_layers()->set_depth(depth);
+      successors.resize(sort_unique_keys(successors, word_count).size());
+      for (const auto& known : depths) successors = subtract_keys(successors, known, word_count);
+      depths.push_back(std::move(successors));
+    }
+  }
+
+  [[nodiscard]] bool is_solvable() const { return !state.goal_key().empty(); }
+
+  Puzzle puzzle;
+  std::shared_ptr<const PositionSpace> space;
+  std::vector<std::vector<KeyWord>> depths;
+  wire::SearchState state;
+};
+
+constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 30;
+
+// Returns the solution's positions, and raises `max_query_bytes` to the size of each query.
+std::vector<Position> trace_positions(const SearchedPuzzle& searched, std::uint64_t max_bytes,
+                                      std::size_t& max_query_bytes) {
+  const std::size_t word_count = searched.space->get_key_word_count();
+  PathReconstruction trace(searched.space, searched.state, max_bytes);
+  for (auto query = trace.prepare_query(); !query.empty(); query = trace.prepare_query()) {
+    max_query_bytes = std::max(max_query_bytes, query.size_bytes());
+    trace.apply_query_result(
+        intersect_keys(query, searched.depths[trace.get_query_layer().depth()], word_count));
+  }
+  const std::vector<KeyWord> keys = trace.list_solution_keys();
+  std::vector<Position> positions;
+  for (std::size_t index = 0; index < keys.size(); index += word_count) {
+    positions.push_back(searched.space->decode_key(std::span(keys).subspan(index, word_count)));
+  }
+  return positions;
+}
+
+TEST(PathReconstructionTest, FindsReferenceSolutionForAnyRetentionInterval) {
+  int traced_layer_count = 0;
+  std::size_t max_query_bytes = 0;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    for (const std::uint64_t interval : {1, 3, 1000}) {
+      const SearchedPuzzle searched(seed, interval);
+      if (!searched.is_solvable()) break;
+      traced_layer_count += searched.state.trace_layers_size();
+      EXPECT_EQ(derive_solution_moves(searched.puzzle,
+                                      trace_positions(searched, kAmpleBytes, max_query_bytes)),
+                solve_reference(searched.puzzle).solution)
+          << "seed=" << seed << " interval=" << interval;
+    }
+  }
+  EXPECT_GT(traced_layer_count, 50);
+}
+
+TEST(PathReconstructionTest, FindsTheSameSolutionInPartsThatFitItsMemory) {
+  constexpr std::uint64_t kMaxBytes = 4096;
+  std::size_t max_whole_bytes = 0;
+  std::size_t max_part_bytes = 0;
+  for (const std::string name : {"small-parking", "small-shapes", "small-gates"}) {
+    const Puzzle puzzle =
+        read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+    for (const std::uint64_t interval : {2, 5, 7}) {
+      const SearchedPuzzle searched(puzzle, interval);
+      EXPECT_EQ(trace_positions(searched, kMaxBytes, max_part_bytes),
+                trace_positions(searched, kAmpleBytes, max_whole_bytes))
+          << name << " interval=" << interval;
+    }
+  }
+  EXPECT_GT(max_whole_bytes, kMaxBytes);
+  EXPECT_LT(max_part_bytes, kMaxBytes / 8);
+}
+
+TEST(PathReconstructionTest, ThrowsIfTheRetainedDepthHasNoneOfTheQueriedKeys) {
+  std::uint64_t seed = 0;
+  while (SearchedPuzzle(seed, 1).state.goal_depth() < 2) ++seed;
+  const SearchedPuzzle searched(seed, 1);
+  PathReconstruction trace(searched.space, searched.state, kAmpleBytes);
+  ASSERT_FALSE(trace.prepare_query().empty());
+  trace.apply_query_result({});
+  EXPECT_THROW(trace.prepare_query(), CorruptDataError);
+}
+
+}  // namespace
+}  // namespace neroli

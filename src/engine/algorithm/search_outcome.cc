@@ -1,0 +1,91 @@
+#include "engine/algorithm/search_outcome.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "engine/protocol/round_summary.h"
+#include "search/moves/solution_moves.h"
+
+namespace neroli {
+namespace {
+
+double convert_to_seconds(std::uint64_t microseconds) {
+  return static_cast<double>(microseconds) / 1e6;
+}
+
+SearchStatistics build_statistics(const wire::SearchState& state) {
+  const auto get_counter = [&](Counter counter) { return get_sum(state.counters(), counter); };
+  SearchStatistics statistics;
+  statistics.positions_expanded =
+      get_counter(kExpandedCounter) + get_counter(kLateExpansionCounter);
+  statistics.successors_generated = get_counter(kSuccessorCounter);
+  statistics.successors_sent = get_counter(kSentSuccessorCounter);
+  statistics.messages_sent = get_counter(kMessageCounter);
+  statistics.bytes_sent = get_counter(kByteCounter);
+  statistics.checkpoint_bytes_sent = get_counter(kShardByteCounter);
+  statistics.spilled_bytes = get_counter(kSpilledByteCounter);
+  statistics.recoveries = get_counter(kRecoveryCounter);
+  statistics.peak_node_memory_bytes = state.peak_memory_bytes();
+  if (get_counter(kSharedExpansionCounter) > 0) {
+    statistics.load_imbalance = static_cast<double>(get_counter(kPaddedExpansionCounter)) /
+                                static_cast<double>(get_counter(kSharedExpansionCounter));
+  }
+  return statistics;
+}
+
+}  // namespace
+
+DepthTiming describe_depth(const wire::SearchState& state, const wire::RoundSummary& summary,
+                           Duration elapsed) {
+  const auto& busy_times = summary.busy_microseconds();
+  const auto slowest = std::max_element(busy_times.begin(), busy_times.end());
+  DepthTiming timing;
+  timing.depth = state.depth();
+  timing.node_count = busy_times.size();
+  timing.elapsed_seconds = std::chrono::duration<double>(elapsed).count();
+  timing.search_seconds = convert_to_seconds(
+      std::accumulate(busy_times.begin(), busy_times.end(), std::uint64_t{0}) / timing.node_count);
+  timing.checkpoint_seconds =
+      convert_to_seconds(get_sum(summary.counters(), kSaveMicrosecondCounter) / timing.node_count);
+  timing.lookahead_seconds = convert_to_seconds(
+      get_sum(summary.counters(), kLookaheadMicrosecondCounter) / timing.node_count);
+  timing.waiting_seconds = convert_to_seconds(*slowest) - timing.search_seconds;
+  timing.exchange_seconds = std::max(0.0, timing.elapsed_seconds - convert_to_seconds(*slowest));
+  timing.slowest_node_id = state.members(static_cast<int>(slowest - busy_times.begin())).node_id();
+  timing.bytes_sent = get_sum(summary.counters(), kByteCounter);
+  return timing;
+}
+
+SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchState& state,
+                            std::span<const KeyWord> solution_keys,
+                            std::vector<DepthTiming> timeline) {
+  SearchOutcome outcome;
+  outcome.statistics = build_statistics(state);
+  outcome.statistics.timeline = std::move(timeline);
+
+  PuzzleResult& result = outcome.result;
+  result.depth_histogram.assign(state.depth_histogram().begin(), state.depth_histogram().end());
+  result.reachable_positions =
+      std::reduce(result.depth_histogram.begin(), result.depth_histogram.end());
+  result.goal_positions = state.goal_count();
+  if (!context.puzzle.goals.empty()) result.solvable = state.goal_count() > 0;
+  if (state.goal_count() == 0) return outcome;
+
+  const PositionSpace& space = *context.space;
+  std::vector<Position> positions;
+  for (; !solution_keys.empty();
+       solution_keys = solution_keys.subspan(space.get_key_word_count())) {
+    positions.push_back(space.decode_key(solution_keys.first(space.get_key_word_count())));
+  }
+  result.optimal_moves = state.goal_depth();
+  result.solution = derive_solution_moves(context.puzzle, positions);
+  if (!state.hardest_key().empty()) {
+    outcome.hardest_start =
+        HardestStart{{state.distance_histogram().begin(), state.distance_histogram().end()},
+                     space.decode_key(Key(state.hardest_key().begin(), state.hardest_key().end()))};
+  }
+  return outcome;
+}
+
+}  // namespace neroli

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "engine/resources/attempt_context.h"
+#include "jobs/search_service.h"
+
+namespace neroli {
+
+// `state` is the one with which the round began.
+// Precondition: `summary` has a busy time for at least one member.
+DepthTiming describe_depth(const wire::SearchState& state, const wire::RoundSummary& summary,
+                           Duration elapsed);
+
+// Precondition: the search is complete, and `solution_keys` is empty only if no goal was reached.
+SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchState& state,
+                            std::span<const KeyWord> solution_keys,
+                            std::vector<DepthTiming> timeline);
+
+}  // namespace neroli

@@ -1,0 +1,47 @@
+#include "engine/algorithm/search_state.h"
+
+#include <gtest/gtest.h>
+
+#include "base/errors.h"
+#include "engine/protocol/round_summary.h"
+#include "puzzle/canonical_form.h"
+#include "testing/puzzle_generator/random_puzzle.h"
+
+namespace neroli {
+namespace {
+
+TEST(SearchStateTest, RoundMustReadTheExpectedKeysOfEveryRole) {
+  wire::Invite invite;
+  invite.set_canonical_puzzle(serialize_puzzle(generate_random_puzzle(1)));
+  const AttemptContext context({}, "job", invite);
+  for (const RunRole role : kRunRoles) {
+    SCOPED_TRACE(testing::Message() << "role=" << static_cast<int>(role));
+    const KeyDigest digest{.count = 2, .checksum = 7};
+    wire::SearchState state;
+    add_digest(*state.mutable_expected_digests(), role, digest);
+    wire::RoundSummary summary;
+    add_sum(*summary.mutable_counters(), kExpandedCounter, role == kAcceptedRole ? 2 : 0);
+
+    wire::SearchState failed_state = state;
+    EXPECT_THROW(advance_state(failed_state, summary, 1, context), CorruptDataError);
+    add_digest(*summary.mutable_read_digests(), role, digest);
+    EXPECT_NO_THROW(advance_state(state, summary, 1, context));
+  }
+}
+
+TEST(SearchStateTest, ForecastExtrapolatesOnlyAFrontierThatHasDoubled) {
+  const auto forecast_size = [](std::uint64_t older_count, std::uint64_t accepted_count) {
+    wire::SearchState state;
+    add_digest(*state.mutable_expected_digests(), kOlderRole, {older_count, 0});
+    add_digest(*state.mutable_expected_digests(), kPreviousRole, {1000, 0});
+    add_digest(*state.mutable_expected_digests(), kAcceptedRole, {accepted_count, 0});
+    return forecast_frontier_size(state);
+  };
+  EXPECT_EQ(forecast_size(3000, 300), 1000);
+  EXPECT_EQ(forecast_size(600, 1500), 1500);
+  EXPECT_EQ(forecast_size(300, 1500), 9000);
+  EXPECT_EQ(forecast_size(1, 0), 64'000);
+}
+
+}  // namespace
+}  // namespace neroli

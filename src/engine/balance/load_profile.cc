@@ -1,0 +1,135 @@
+#include "engine/balance/load_profile.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace neroli {
+
+std::uint64_t compute_total_load(const SumList& digests) {
+  std::uint64_t load = 0;
+  for (const RunRole role : kRunRoles) load += kRoleLoads[role] * get_digest(digests, role).count;
+  return load;
+}
+
+std::vector<WeightedRuns> weight_runs(const RunTable& runs) {
+  std::vector<WeightedRuns> lists;
+  lists.reserve(kRunRoles.size());
+  for (const RunRole role : kRunRoles) lists.push_back({runs[role], kRoleLoads[role]});
+  return lists;
+}
+
+std::uint64_t compute_load(const std::vector<WeightedRuns>& lists) {
+  std::uint64_t load = 0;
+  for (const auto& [runs, key_load] : lists) {
+    for (const auto& run : runs) load += key_load * run->get_digest().count;
+  }
+  return load;
+}
+
+LoadProfile::LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max_sample_count) {
+  // Systematic sampling: each sample stands for `step` of load, and takes the prefix of the chunk
+  // end that is nearest to it.
+  const std::uint64_t step = compute_load(lists) / max_sample_count + 1;
+  std::uint64_t offset = step / 2;
+  // Other cores wrote the indices. Reading the samples in a loop of their own overlaps the misses.
+  std::vector<std::shared_ptr<const Run>> indices;
+  std::vector<const KeyWord*> samples;
+  samples.reserve(max_sample_count);
+  for (const auto& [runs, key_load] : lists) {
+    for (const auto& run : runs) {
+      const std::uint64_t run_load = key_load * run->get_digest().count;
+      if (offset < run_load) {
+        const Run* index = indices.emplace_back(run->get_index()).get();
+        for (; offset < run_load; offset += step) {
+          const std::uint64_t half = offset * 2 * index->chunks.size() / run_load;
+          const Chunk& chunk = index->chunks[half / 2];
+          samples.push_back(half % 2 == 0 ? &chunk.first_prefix : &chunk.last_prefix);
+        }
+      }
+      offset -= run_load;
+    }
+  }
+  prefixes_.resize(samples.size());
+  std::ranges::transform(samples, prefixes_.begin(), [](const KeyWord* prefix) { return *prefix; });
+  std::ranges::sort(prefixes_);
+  sample_load_ = step;
+}
+
+std::span<const KeyWord> LoadProfile::list_samples(const PrefixInterval& interval) const {
+  return {std::ranges::lower_bound(prefixes_, interval.first),
+          std::ranges::upper_bound(prefixes_, interval.last)};
+}
+
+std::uint64_t LoadProfile::get_load(const PrefixInterval& interval) const {
+  return list_samples(interval).size() * sample_load_;
+}
+
+PrefixInterval LoadProfile::cut_interval(const PrefixInterval& interval, std::uint64_t load) const {
+  const std::span<const KeyWord> samples = list_samples(interval);
+  const std::size_t count = load / sample_load_;
+  const std::size_t slack = count / 4;
+  if (count + slack >= samples.size()) return interval;
+  const KeyWord low = samples[std::max<std::size_t>(count - slack, 1) - 1];
+  const auto high = std::ranges::upper_bound(samples.subspan(count + slack), low);
+  if (high == samples.end()) return interval;
+  return {interval.first, find_aligned_prefix(low, *high) - 1};
+}
+
+std::vector<std::vector<PrefixInterval>> divide_intervals(const LoadProfile& profile,
+                                                          std::span<const PrefixInterval> intervals,
+                                                          std::size_t worker_count,
+                                                          std::uint64_t min_load,
+                                                          std::uint64_t max_load) {
+  std::vector<std::vector<PrefixInterval>> tasks;
+  std::uint64_t remaining_load = profile.get_load({});
+  // Workers wait for half of the last task on average, about 1% of the round.
+  min_load = std::max(min_load, remaining_load / worker_count / 40);
+  std::uint64_t task_load = 0;
+  std::uint64_t free_load = 0;
+  for (PrefixInterval rest : intervals) {
+    while (true) {
+      if (free_load <= task_load / 4) {
+        const std::uint64_t share =
+            worker_count == 1 ? max_load : remaining_load / worker_count * 3 / 4;
+        task_load = std::min(std::max(share, min_load), max_load);
+        free_load = task_load;
+        tasks.emplace_back();
+      }
+      const PrefixInterval part = profile.cut_interval(rest, free_load);
+      const std::uint64_t load = profile.get_load(part);
+      tasks.back().push_back(part);
+      remaining_load -= load;
+      free_load -= std::min(load, free_load);
+      if (part == rest) break;
+      rest.first = part.last + 1;
+    }
+  }
+  return tasks;
+}
+
+std::vector<PrefixInterval> intersect_intervals(std::span<const PrefixInterval> left,
+                                                std::span<const PrefixInterval> right) {
+  std::vector<PrefixInterval> result;
+  while (!left.empty() && !right.empty()) {
+    const PrefixInterval overlap{std::max(left[0].first, right[0].first),
+                                 std::min(left[0].last, right[0].last)};
+    if (overlap.first <= overlap.last) result.push_back(overlap);
+    auto& earlier = left[0].last < right[0].last ? left : right;
+    earlier = earlier.subspan(1);
+  }
+  return result;
+}
+
+std::vector<PrefixInterval> subtract_intervals(std::span<const PrefixInterval> left,
+                                               std::span<const PrefixInterval> right) {
+  std::vector<PrefixInterval> gaps(1);
+  for (const PrefixInterval& interval : right) {
+    const PrefixInterval rest = gaps.back();
+    gaps.pop_back();
+    if (interval.first > rest.first) gaps.push_back({rest.first, interval.first - 1});
+    if (interval.last < rest.last) gaps.push_back({interval.last + 1, rest.last});
+  }
+  return intersect_intervals(left, gaps);
+}
+
+}  // namespace neroli

@@ -1,0 +1,46 @@
+#include "engine/balance/round_width.h"
+
+#include <algorithm>
+
+#include "runtime/grid.h"
+
+namespace neroli {
+namespace {
+
+// A round's search time falls with 1 / width, and its exchange time grows with sqrt(width). Their
+// sum is least where the positions per thread are proportional to sqrt(width).
+std::uint64_t find_fastest_width(const PartitionPlanInput& input, const SearchTuning& tuning) {
+  constexpr std::uint64_t kReferenceWidthRoot = 16;
+  const std::uint64_t limit =
+      std::min<std::uint64_t>(kReferenceWidthRoot * input.frontier_size /
+                                  (tuning.positions_per_thread * input.thread_count),
+                              std::uint64_t{1} << 31);
+  std::uint64_t width = 1;
+  const auto is_useful = [&](std::uint64_t next) { return next * next * next <= limit * limit; };
+  while (width < input.member_count && is_useful(width + 1)) ++width;
+  return width;
+}
+
+}  // namespace
+
+std::uint32_t choose_width(std::uint32_t width, const PartitionPlanInput& input,
+                           const SearchTuning& tuning) {
+  const std::uint64_t single_node_size = tuning.positions_per_thread * input.thread_count;
+  const std::uint64_t fastest_width = find_fastest_width(input, tuning);
+  // A change moves most of the frontier and takes two depths, so it must be a large one.
+  std::uint64_t new_width = width;
+  if (input.frontier_size < (width == 1 ? 2 * single_node_size : single_node_size / 2)) {
+    new_width = 1;
+  } else if (3 * fastest_width < width) {
+    new_width = fastest_width;
+  } else if (2 * fastest_width >= std::min<std::uint64_t>(3 * width, 2 * input.member_count)) {
+    // The first row fills before the others, whose members then join along their columns.
+    const std::size_t column_count = get_grid_column_count(input.node_count);
+    new_width =
+        width < column_count ? std::min(2 * fastest_width, column_count) : 2 * fastest_width;
+  }
+  new_width = std::max<std::uint64_t>(new_width, input.is_driver_diskless ? 2 : 1);
+  return round_down_width(std::min(new_width, input.member_count), input.node_count, tuning);
+}
+
+}  // namespace neroli

@@ -1,0 +1,73 @@
+#include "engine/balance/straggler_detector.h"
+
+#include <gmock/gmock.h>
+
+#include "engine/protocol/round_summary.h"
+
+namespace neroli {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Pair;
+
+// Eight members with equal speeds and link delays of 10 ms. Slot i has node ID 100 + i.
+class StragglerDetectorTest : public ::testing::Test {
+ protected:
+  StragglerDetectorTest() {
+    for (NodeId slot = 0; slot < 8; ++slot) {
+      state.add_members()->set_node_id(100 + slot);
+      summary.add_worker_speeds(1000);
+      summary.add_link_milliseconds(10);
+    }
+  }
+
+  // Returns the stragglers after the last round.
+  std::map<NodeId, Duration> add_rounds(int round_count, Duration elapsed = 200ms) {
+    std::map<NodeId, Duration> stragglers;
+    while (round_count-- > 0) stragglers = detector.add_round(state, summary, elapsed);
+    return stragglers;
+  }
+
+  wire::SearchState state;
+  wire::RoundSummary summary;
+  StragglerDetector detector;
+};
+
+TEST_F(StragglerDetectorTest, ModerateDifferencesAreTolerated) {
+  summary.set_worker_speeds(2, 400);
+  summary.set_worker_speeds(3, 0);
+  summary.set_link_milliseconds(5, 35);
+  add_sum(*summary.mutable_counters(), kExpandedCounter, 8'000'000);
+  EXPECT_THAT(add_rounds(100, 50ms), IsEmpty());
+}
+
+TEST_F(StragglerDetectorTest, FindsEachMemberWithSlowLinksAfterSeveralRounds) {
+  summary.set_link_milliseconds(1, 900);
+  summary.set_link_milliseconds(5, 100);
+  EXPECT_THAT(add_rounds(2), IsEmpty());
+  EXPECT_THAT(add_rounds(1), ElementsAre(Pair(101, 600ms), Pair(105, 600ms)));
+}
+
+TEST_F(StragglerDetectorTest, ShortDelayDoesNotMatterInLongRounds) {
+  summary.set_link_milliseconds(5, 100);
+  EXPECT_THAT(add_rounds(100, 5s), IsEmpty());
+}
+
+TEST_F(StragglerDetectorTest, FindsSlowProcessorOnlyInLargeRounds) {
+  summary.set_worker_speeds(2, 100);
+  EXPECT_THAT(add_rounds(3), IsEmpty());
+  add_sum(*summary.mutable_counters(), kExpandedCounter, 8'000'000);
+  EXPECT_THAT(add_rounds(3), ElementsAre(Pair(102, 600ms)));
+}
+
+TEST_F(StragglerDetectorTest, NormalRoundRestartsTheCount) {
+  for (const std::uint32_t delay : {100, 10, 100}) {
+    summary.set_link_milliseconds(5, delay);
+    EXPECT_THAT(add_rounds(2), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "engine/resources/attempt_context.h"
+
+namespace neroli {
+
+// How a job continues after a failed attempt.
+struct FailureResponse {
+  Duration retry_delay{};
+  bool resigns = false;  // The driver is likely to be the faulty node.
+  // If not empty, the job releases the cluster until the retry, and shows this reason.
+  std::string waiting_reason = {};
+  std::string error = {};  // If not empty, the job fails.
+};
+
+// Returns true if another driver is likely to get many more members than the `member_count` of this
+// one, whose link check has found `unreachable_count` failed links of its own.
+bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count);
+
+// Decides on the failures of one job, from those that have occurred since its search last advanced.
+// Performs no I/O and reads no clock.
+class FailurePolicy {
+ public:
+  explicit FailurePolicy(const NodeResources& node) : node_(node) {}
+
+  // `progress` is SearchState.progress after a round.
+  void record_progress(std::uint64_t progress);
+  // `checkpoint_id` is the checkpoint that the attempt resumed from. `usable_ids` are the nodes
+  // that a new attempt could invite, the driver among them.
+  FailureResponse handle_failure(const wire::Failure& failure, std::uint64_t checkpoint_id,
+                                 const std::vector<NodeId>& usable_ids);
+
+  [[nodiscard]] bool is_diskless(NodeId node_id) const { return diskless_ids_.contains(node_id); }
+  [[nodiscard]] const std::set<std::uint64_t>& get_rejected_checkpoint_ids() const {
+    return rejected_checkpoint_ids_;
+  }
+
+ private:
+  // The failures since the search last passed max_progress_.
+  struct RecentFailures {
+    std::uint32_t attempt_count = 0;
+    std::set<NodeId> lost_peer_ids;  // Links between these and the driver have failed.
+    std::map<std::uint64_t, std::uint32_t> corruption_counts;  // By checkpoint ID.
+    bool have_all_disks_failed = false;
+  };
+
+  FailureResponse handle_disk_failure(const wire::Failure& failure, std::vector<NodeId> usable_ids);
+
+  const NodeResources& node_;
+  std::uint64_t max_progress_ = 0;
+  RecentFailures recent_;
+  std::set<std::uint64_t> rejected_checkpoint_ids_;
+  std::set<NodeId> diskless_ids_;
+};
+
+}  // namespace neroli

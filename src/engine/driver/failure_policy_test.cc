@@ -1,0 +1,64 @@
+#include "engine/driver/failure_policy.h"
+
+#include <gmock/gmock.h>
+
+namespace neroli {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr std::uint64_t kCheckpointId = 77;
+
+class FailurePolicyTest : public ::testing::Test {
+ protected:
+  FailurePolicyTest() { node.node_count = 9; }
+
+  FailureResponse handle_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id) {
+    return policy.handle_failure(create_failure(cause, reporter_id, suspect_id, "detail"),
+                                 kCheckpointId, {0, 1});
+  }
+
+  NodeResources node;  // The driver is node 0.
+  FailurePolicy policy{node};
+};
+
+TEST_F(FailurePolicyTest, RetriesAtOnceAfterProgress) {
+  EXPECT_EQ(handle_failure(wire::FAILURE_CAUSE_LINK, 1, 2).retry_delay, Duration::zero());
+  EXPECT_GT(handle_failure(wire::FAILURE_CAUSE_LINK, 1, 3).retry_delay, Duration::zero());
+  policy.record_progress(1);
+  EXPECT_EQ(handle_failure(wire::FAILURE_CAUSE_LINK, 1, 4).retry_delay, Duration::zero());
+}
+
+TEST_F(FailurePolicyTest, RejectsCheckpointOnlyAfterThreeReportsOfCorruptData) {
+  for (const NodeId suspect_id : {2, 3, 4}) handle_failure(wire::FAILURE_CAUSE_LINK, 1, suspect_id);
+  for (const NodeId node_id : {2, 3}) handle_failure(wire::FAILURE_CAUSE_CORRUPT, node_id, node_id);
+  EXPECT_THAT(policy.get_rejected_checkpoint_ids(), ElementsAre());
+  handle_failure(wire::FAILURE_CAUSE_CORRUPT, 4, 4);
+  EXPECT_THAT(policy.get_rejected_checkpoint_ids(), ElementsAre(kCheckpointId));
+}
+
+TEST_F(FailurePolicyTest, ResignsWhenLinksToThreePeersFail) {
+  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 0, 1).resigns);
+  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 2, 0).resigns);
+  EXPECT_FALSE(handle_failure(wire::FAILURE_CAUSE_LINK, 3, 4).resigns);
+  EXPECT_TRUE(handle_failure(wire::FAILURE_CAUSE_LINK, 3, 0).resigns);
+}
+
+TEST_F(FailurePolicyTest, DriverIsCutOffIfItReachesFewerNodesThanItMisses) {
+  EXPECT_TRUE(is_driver_cut_off(/*member_count=*/4, /*unreachable_count=*/5));
+  EXPECT_FALSE(is_driver_cut_off(/*member_count=*/5, /*unreachable_count=*/4));
+  EXPECT_FALSE(is_driver_cut_off(/*member_count=*/1, /*unreachable_count=*/2));
+}
+
+TEST_F(FailurePolicyTest, FailsJobWhenAllDisksFailTwice) {
+  node.node_count = 2;
+  EXPECT_EQ(handle_failure(wire::FAILURE_CAUSE_DISK, 0, 0).waiting_reason, "");
+  EXPECT_THAT(handle_failure(wire::FAILURE_CAUSE_DISK, 1, 1).waiting_reason,
+              HasSubstr("2 of 2 nodes"));
+  EXPECT_EQ(handle_failure(wire::FAILURE_CAUSE_DISK, 0, 0).error, "");
+  EXPECT_THAT(handle_failure(wire::FAILURE_CAUSE_DISK, 1, 1).error, HasSubstr("2 of 2 nodes"));
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "engine/driver/exclusion_list.h"
+#include "engine/driver/recovery_plan.h"
+#include "engine/member/search_node.h"
+
+namespace neroli {
+
+// The outcome of an invitation.
+struct MemberSelection {
+  std::vector<wire::MemberId> members;  // The new ones, in slot order.
+  InviteReplies replies;                // Also those of nodes that are not members.
+  std::set<NodeId> unreachable_ids;     // The link check excluded these for a link to the driver.
+};
+
+// Invites the nodes of one attempt, on its driver. After link failures, it has the invited nodes
+// check their links, and selects members among which none fails. No completion runs after the
+// selector is destroyed.
+class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
+ public:
+  using Completion = std::function<void(MemberSelection)>;
+  // Returns the nodes that can hold shards which the replies lack.
+  using HolderFinder = std::function<std::vector<NodeId>(const InviteReplies&)>;
+
+  MemberSelector(SearchNode& node, ExclusionList& exclusions, const std::string& job_id,
+                 const wire::Invite& invite);
+
+  // Invites `node_ids` to resume the search, and lists their shards, then those of the other nodes
+  // from `find_holders`. There are no members if this node has not answered in time.
+  // Precondition: `node_ids` contains this node.
+  void invite_first_members(std::vector<NodeId> node_ids, HolderFinder find_holders,
+                            Completion completion);
+  // Invites those of `node_ids` that have never been in `state`. Runs `completion` up to twice.
+  // Does nothing if the last invitation is unfinished or has just ended.
+  void invite_missing_members(const std::vector<NodeId>& node_ids, const wire::SearchState& state,
+                              const Completion& completion);
+
+ private:
+  struct Invitation {
+    std::vector<NodeId> node_ids = {};
+    std::vector<NodeId> member_ids = {};  // Those that the attempt has already, by slot.
+    bool lists_shards = false;
+    bool checks_links = false;
+    Completion completion;
+    MemberSelection selection = {};
+  };
+
+  // Adds the replies of `node_ids`, which check their links to the members, to `selection`.
+  void list_shards(std::vector<NodeId> node_ids, MemberSelection selection, Completion completion);
+  void send_invitation(Invitation invitation);
+  void handle_replies(Invitation invitation, const GatherReplies& replies);
+  // Excludes an end of each failed link, and removes those nodes from the invitation.
+  void remove_unreachable_nodes(Invitation& invitation, const GatherReplies& replies);
+  // Returns the invited nodes in slot order. The driver is first, unless `invitation` has members.
+  [[nodiscard]] std::vector<NodeId> arrange_invited_nodes(const Invitation& invitation) const;
+
+  SearchNode& node_;
+  Environment& environment_;
+  ExclusionList& exclusions_;
+  wire::SearchCall invite_call_;
+  std::set<NodeId> added_node_ids_;  // Includes retired members.
+  int pending_invitation_count_ = 0;
+  TimePoint next_invite_time_ = TimePoint::min();
+};
+
+}  // namespace neroli

@@ -1,0 +1,211 @@
+#include "engine/exchange/attempt_links.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "runtime/gather/gather_routes.h"
+
+namespace neroli {
+namespace {
+
+// An overloaded peer is slow to acknowledge. It may be silent for this many mean delays longer.
+constexpr int kSilentDelayFactor = 20;
+constexpr Duration kMaxExtraSilence = std::chrono::seconds(2);
+
+bool needs_credit(FrameKind kind) {
+  return kind == FrameKind::kParcels || kind == FrameKind::kEndMarker;
+}
+
+Frame create_empty_frame(FrameKind kind) { return {{.kind = kind}, {}}; }
+
+}  // namespace
+
+AttemptLinks::AttemptLinks(Environment& environment, const NodeResources& node,
+                           std::uint64_t attempt_id, std::shared_ptr<JobCounters> counters)
+    : environment_(environment),
+      node_(node),
+      attempt_id_(attempt_id),
+      counters_(std::move(counters)) {}
+
+void AttemptLinks::add_peer(const wire::MemberId& peer) {
+  get_link(peer.node_id()).boot_id = peer.boot_id();
+}
+
+void AttemptLinks::send_frame(NodeId peer, Frame frame) {
+  Link& link = links_.at(peer);
+  if (!needs_credit(frame.trailer.kind)) {
+    transmit_frame(peer, link, std::move(frame));
+    return;
+  }
+  link.queued_bytes += frame.payload.size();
+  queued_bytes_ += frame.payload.size();
+  ++queued_frame_count_;
+  link.queue.push_back(std::move(frame));
+  transmit_queued_frames(peer, link);
+  if (!link.queue.empty()) record_probe("engine.wait_for_credit");
+}
+
+void AttemptLinks::transmit_queued_frames(NodeId peer, Link& link) {
+  for (; !link.queue.empty() && link.sent_bytes < link.send_limit; link.queue.pop_front()) {
+    const std::size_t size = link.queue.front().payload.size();
+    link.sent_bytes += size;
+    link.queued_bytes -= size;
+    queued_bytes_ -= size;
+    --queued_frame_count_;
+    transmit_frame(peer, link, std::move(link.queue.front()));
+  }
+}
+
+std::string AttemptLinks::encode_link_frame(Link& link, Frame frame) {
+  link.advertised_limit = link.processed_bytes + node_.memory.link_window_bytes;
+  link.acknowledged_count = link.direct_frame_count;
+  frame.trailer.attempt_id = attempt_id_;
+  frame.trailer.sender_boot_id = environment_.boot_id;
+  frame.trailer.receiver_boot_id = link.boot_id;
+  frame.trailer.acknowledged_count = link.acknowledged_count;
+  frame.trailer.credit_limit = link.advertised_limit;
+  return encode_frame(std::move(frame));
+}
+
+void AttemptLinks::send_message(NodeId receiver, Channel channel, std::string message) {
+  add_sum(counters_->pending, kByteCounter, message.size());
+  add_sum(counters_->pending, kMessageCounter, 1);
+  environment_.network->send_message(receiver, channel, std::move(message));
+}
+
+void AttemptLinks::transmit_frame(NodeId peer, Link& link, Frame frame) {
+  frame.trailer.sequence = link.sent_frame_count++;
+  std::string message = encode_link_frame(link, std::move(frame));
+  link.hedge_buffer.add_frame(message, tick_time_);
+  send_message(peer, Channel::kSearchData, std::move(message));
+  hedge_frames(peer, link);
+  schedule_acknowledgement_tick();
+}
+
+void AttemptLinks::hedge_frames(NodeId peer, Link& link) {
+  std::vector<std::string> messages = link.hedge_buffer.take_overdue_frames(tick_time_);
+  if (messages.empty()) return;
+  // One relay serves a whole stall, so that the copies stay in order.
+  const std::optional<NodeId> relay =
+      choose_detour({.node_id = node_.node_id,
+                     .node_count = node_.node_count,
+                     .can_relay = [](NodeId /*node_id*/) { return true; },
+                     .rotation = node_.node_id + link.hedge_buffer.get_stall_count()},
+                    peer);
+  if (!relay) return;
+  for (std::string& message : messages) {
+    add_sum(counters_->pending, kByteCounter, message.size());  // The relay sends it again.
+    send_message(*relay, Channel::kSearchData,
+                 encode_relayed_frame(std::move(message), {node_.node_id, peer}));
+  }
+}
+
+void AttemptLinks::schedule_acknowledgement_tick() {
+  if (acknowledgement_timer_) return;
+  const Duration interval = node_.tuning.acknowledgement_interval;
+  acknowledgement_timer_ = environment_.clock->start_timer(interval, [this, interval] {
+    acknowledgement_timer_ = nullptr;
+    tick_time_ += interval;
+    for (auto& [peer, link] : links_) {
+      if (link.acknowledged_count < link.direct_frame_count) {
+        send_message(peer, Channel::kSearchControl,
+                     encode_link_frame(link, create_empty_frame(FrameKind::kAcknowledgement)));
+      }
+      hedge_frames(peer, link);
+      if (link.hedge_buffer.is_waiting(tick_time_)) schedule_acknowledgement_tick();
+    }
+  });
+}
+
+AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& frame) {
+  const FrameTrailer& trailer = frame.trailer;
+  Link& link = get_link(peer);
+  if (link.boot_id == 0) link.boot_id = trailer.sender_boot_id;
+  const bool has_sequence = trailer.kind != FrameKind::kAcknowledgement;
+  const bool is_direct = has_sequence && !frame.is_relayed;
+  if ((is_direct && trailer.sequence != link.direct_frame_count) ||
+      trailer.sender_boot_id != link.boot_id) {
+    record_probe("engine.sequence_gap");
+    return {.failure = suspect_peer(peer, fmt::format("frame has sequence={}, expected {}",
+                                                      trailer.sequence, link.direct_frame_count))};
+  }
+  if (is_direct) {
+    ++link.direct_frame_count;
+    schedule_acknowledgement_tick();
+  }
+  const bool is_new = has_sequence && trailer.sequence == link.received_frame_count;
+  if (is_new) ++link.received_frame_count;
+  if (is_new && frame.is_relayed) record_probe("engine.hedged_frame_arrives_first");
+  link.hedge_buffer.acknowledge_frames(trailer.acknowledged_count, tick_time_);
+  link.send_limit = std::max(link.send_limit, trailer.credit_limit);
+  transmit_queued_frames(peer, link);
+  // Only a frame in sequence shows that the peer's earlier frames have all arrived.
+  if (!is_new) return {};
+  link.silent_tick_count = 0;
+  link.is_ping_unanswered = false;
+  if (trailer.kind == FrameKind::kPing) {
+    transmit_frame(peer, link, create_empty_frame(FrameKind::kCredit));
+  }
+  return {.is_new = true};
+}
+
+void AttemptLinks::grant_credit(NodeId peer, std::uint64_t byte_count) {
+  // Credit travels with other frames; it gets its own only when the peer has under half a window.
+  Link& link = links_.at(peer);
+  link.processed_bytes += byte_count;
+  if (link.processed_bytes + node_.memory.link_window_bytes / 2 >= link.advertised_limit) {
+    transmit_frame(peer, link, create_empty_frame(FrameKind::kCredit));
+  }
+}
+
+Duration AttemptLinks::get_mean_delay(NodeId peer) const {
+  return links_.at(peer).hedge_buffer.get_mean_delay();
+}
+
+std::uint64_t AttemptLinks::get_queued_bytes(NodeId peer) const {
+  return links_.at(peer).queued_bytes;
+}
+
+void AttemptLinks::send_ping(NodeId peer, Link& link) {
+  link.is_ping_unanswered = true;
+  transmit_frame(peer, link, create_empty_frame(FrameKind::kPing));
+}
+
+std::optional<wire::Failure> AttemptLinks::handle_tick() {
+  for (auto& [peer, link] : links_) {
+    link.silent_tick_count = link.is_awaited() ? link.silent_tick_count + 1 : 0;
+    const auto extra_tick_count =
+        std::min(kSilentDelayFactor * link.hedge_buffer.get_mean_delay(), kMaxExtraSilence) /
+        node_.tuning.tick_interval;
+    if (link.silent_tick_count > node_.tuning.max_silent_tick_count + extra_tick_count) {
+      record_probe("engine.silent_peer");
+      return suspect_peer(peer, "no answer to a ping");
+    }
+    if (link.silent_tick_count == 2) send_ping(peer, link);
+  }
+  return std::nullopt;
+}
+
+std::optional<wire::Failure> AttemptLinks::handle_disconnect(NodeId peer) {
+  const auto entry = links_.find(peer);
+  if (entry == links_.end() || !entry->second.is_awaited()) return std::nullopt;
+  if (entry->second.is_ping_unanswered) return suspect_peer(peer, "the connection failed");
+  send_ping(peer, entry->second);
+  return std::nullopt;
+}
+
+void AttemptLinks::close_links(const wire::Failure& failure) {
+  acknowledgement_timer_ = nullptr;
+  for (const auto& [peer, link] : std::exchange(links_, {})) {
+    send_failure_frame(*environment_.network, peer, attempt_id_, failure);
+  }
+}
+
+wire::Failure AttemptLinks::suspect_peer(NodeId peer, const std::string& detail) const {
+  return create_failure(wire::FAILURE_CAUSE_LINK, node_.node_id, peer, detail);
+}
+
+}  // namespace neroli

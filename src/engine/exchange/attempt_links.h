@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "engine/exchange/attempt_frame.h"
+#include "engine/exchange/hedge_buffer.h"
+#include "engine/resources/attempt_context.h"
+#include "engine/resources/job_counters.h"
+#include "runtime/environment.h"
+
+namespace neroli {
+
+// One member's links to the other members of an attempt: sequence numbers, credit flow control,
+// hedging of stalled links and failure detection. A frame that its link loses, duplicates or
+// reorders is a failure; a hedged copy only saves time.
+class AttemptLinks {
+ public:
+  AttemptLinks(Environment& environment, const NodeResources& node, std::uint64_t attempt_id,
+               std::shared_ptr<JobCounters> counters);
+
+  void add_peer(const wire::MemberId& peer);
+
+  // kParcels and kEndMarker frames wait, in order, for credit; the others leave at once.
+  void send_frame(NodeId peer, Frame frame);
+  struct Receipt {
+    bool is_new = false;  // The frame is the next one of its link, and has not arrived before.
+    std::optional<wire::Failure> failure = std::nullopt;
+  };
+  // Checks the sequence number, and takes the credit and the acknowledgement.
+  Receipt receive_frame(NodeId peer, const Frame& frame);
+  // Lets `peer` send `byte_count` more payload bytes.
+  void grant_credit(NodeId peer, std::uint64_t byte_count);
+
+  // Returns the mean time until `peer` acknowledges a frame.
+  [[nodiscard]] Duration get_mean_delay(NodeId peer) const;
+  [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const;
+  [[nodiscard]] std::uint64_t get_queued_bytes() const { return queued_bytes_; }
+  [[nodiscard]] bool has_queued_frames() const { return queued_frame_count_ > 0; }
+
+  // A peer is awaited while it owes a frame or credit. Each tick pings the silent awaited peers.
+  // Counting ticks instead of time keeps a pause of this node from looking like a peer's silence.
+  void set_awaited(NodeId peer, bool is_awaited) { get_link(peer).owes_frame = is_awaited; }
+  std::optional<wire::Failure> handle_tick();
+  std::optional<wire::Failure> handle_disconnect(NodeId peer);
+
+  // Sends `failure` to every peer, and drops all queued frames.
+  void close_links(const wire::Failure& failure);
+
+ private:
+  static constexpr std::uint64_t kInitialCredit = 1;
+
+  struct Link {
+    explicit Link(const NodeResources& node)
+        : hedge_buffer(node.memory.hedge_bytes, node.tuning.min_hedge_timeout) {}
+
+    BootId boot_id = 0;
+    std::uint64_t sent_frame_count = 0;
+    std::uint64_t received_frame_count = 0;
+    std::uint64_t direct_frame_count = 0;  // Those received without a relay, duplicates included.
+    std::uint64_t acknowledged_count = 0;  // The last direct_frame_count that was sent.
+    HedgeBuffer hedge_buffer;
+    std::uint64_t sent_bytes = 0;
+    std::uint64_t send_limit = kInitialCredit;  // A frame may start, not end, below it.
+    std::uint64_t processed_bytes = 0;
+    std::uint64_t advertised_limit = kInitialCredit;
+    std::deque<Frame> queue;
+    std::uint64_t queued_bytes = 0;
+    bool owes_frame = false;
+    bool is_ping_unanswered = false;
+    std::uint32_t silent_tick_count = 0;
+
+    [[nodiscard]] bool is_awaited() const { return owes_frame || !queue.empty(); }
+  };
+
+  Link& get_link(NodeId peer) { return links_.try_emplace(peer, node_).first->second; }
+  std::string encode_link_frame(Link& link, Frame frame);
+  void send_message(NodeId receiver, Channel channel, std::string message);
+  void hedge_frames(NodeId peer, Link& link);
+  void schedule_acknowledgement_tick();
+  void transmit_frame(NodeId peer, Link& link, Frame frame);
+  void transmit_queued_frames(NodeId peer, Link& link);
+  void send_ping(NodeId peer, Link& link);
+  [[nodiscard]] wire::Failure suspect_peer(NodeId peer, const std::string& detail) const;
+
+  Environment& environment_;
+  const NodeResources& node_;
+  std::uint64_t attempt_id_;
+  std::shared_ptr<JobCounters> counters_;
+  std::map<NodeId, Link> links_;
+  std::uint64_t queued_bytes_ = 0;
+  std::uint64_t queued_frame_count_ = 0;
+  std::unique_ptr<Timer> acknowledgement_timer_;
+  Duration tick_time_{};  // Advances only with that timer, so not while this node is paused.
+};
+
+}  // namespace neroli

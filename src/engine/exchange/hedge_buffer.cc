@@ -1,0 +1,71 @@
+#include "engine/exchange/hedge_buffer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace neroli {
+namespace {
+
+constexpr Duration kInitialDelay = std::chrono::milliseconds(80);
+constexpr int kDelayAverageLength = 4;
+// A stall counts as a delay of at most this many timeouts, so that a single one is soon forgotten.
+constexpr int kMaxStallTimeoutCount = 4;
+
+}  // namespace
+
+HedgeBuffer::HedgeBuffer(std::size_t max_byte_count, Duration min_timeout)
+    : max_byte_count_(max_byte_count), min_timeout_(min_timeout) {}
+
+void HedgeBuffer::add_frame(const std::string& message, Duration now) {
+  frames_.push_back({message, now});
+  byte_count_ += message.size();
+  ++frame_count_;
+  while (byte_count_ > max_byte_count_) {
+    remove_first_frame();
+    discarded_count_ = get_first_sequence();
+  }
+}
+
+void HedgeBuffer::acknowledge_frames(std::uint64_t frame_count, Duration now) {
+  if (is_stalled() && frame_count >= stalled_count_) {
+    add_delay_sample(std::min(now - stall_start_time_, kMaxStallTimeoutCount * get_timeout()));
+  }
+  acknowledged_count_ = std::max(acknowledged_count_, frame_count);
+  const auto is_first_acknowledged = [this] {
+    return has_frames() && get_first_sequence() < acknowledged_count_;
+  };
+  if (is_first_acknowledged()) add_delay_sample(now - frames_.front().send_time);
+  while (is_first_acknowledged()) remove_first_frame();
+}
+
+std::vector<std::string> HedgeBuffer::take_overdue_frames(Duration now) {
+  if (!has_frames() || acknowledged_count_ < discarded_count_) return {};
+  if (!is_stalled()) {
+    if (now - frames_.front().send_time < get_timeout()) return {};
+    stall_start_time_ = frames_.front().send_time;
+    stalled_count_ = get_first_sequence() + 1;
+    ++stall_count_;
+  }
+  std::vector<std::string> messages;
+  for (SentFrame& frame : std::exchange(frames_, {})) messages.push_back(std::move(frame.message));
+  byte_count_ = 0;
+  return messages;
+}
+
+bool HedgeBuffer::is_waiting(Duration now) const {
+  return has_frames() ||
+         (is_stalled() && now - stall_start_time_ < kMaxStallTimeoutCount * get_timeout());
+}
+
+Duration HedgeBuffer::get_mean_delay() const { return mean_delay_.value_or(kInitialDelay); }
+
+void HedgeBuffer::remove_first_frame() {
+  byte_count_ -= frames_.front().message.size();
+  frames_.pop_front();
+}
+
+void HedgeBuffer::add_delay_sample(Duration delay) {
+  mean_delay_ = mean_delay_ ? *mean_delay_ + (delay - *mean_delay_) / kDelayAverageLength : delay;
+}
+
+}  // namespace neroli

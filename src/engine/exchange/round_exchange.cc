@@ -1,0 +1,139 @@
+#include "engine/exchange/round_exchange.h"
+
+#include <utility>
+
+#include "base/probe.h"
+#include "engine/protocol/message_codec.h"
+#include "engine/protocol/routed_run.h"
+
+namespace neroli {
+
+RoundExchange::RoundExchange(AttemptLinks& links, const NodeResources& node,
+                             const wire::SearchState& state, ExchangeGrid grid, Slot slot,
+                             ParcelHandler handle_parcel)
+    : links_(links),
+      node_(node),
+      round_(state.round()),
+      grid_(std::move(grid)),
+      slot_(slot),
+      handle_parcel_(std::move(handle_parcel)) {
+  if (grid_.get_stage_count() > 1) record_probe("engine.multistage_round");
+  for (std::size_t stage = 0; stage < grid_.get_stage_count(); ++stage) {
+    missing_marker_counts_.push_back(grid_.get_radices()[stage] - 1);
+    for (const Slot peer_slot : grid_.list_group(slot_, stage)) {
+      if (peer_slot == slot_) continue;
+      const wire::MemberId& member = state.members(static_cast<int>(peer_slot));
+      peers_[peer_slot].node_id = member.node_id();
+      peers_[peer_slot].stage = stage;
+      slots_by_node_[member.node_id()] = peer_slot;
+      links_.add_peer(member);
+      links_.set_awaited(member.node_id(), true);
+    }
+  }
+}
+
+void RoundExchange::send_parcels(Slot destination, std::string_view parcels) {
+  Peer& peer = peers_.at(grid_.get_next_hop(slot_, destination));
+  peer.unsent_parcels += parcels;
+  if (peer.unsent_parcels.size() >= node_.memory.frame_size) {
+    send_frame(peer, FrameKind::kParcels, 0);
+  }
+}
+
+void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_size) {
+  const FrameTrailer trailer{
+      .round = round_, .kind = kind, .summary_size = static_cast<std::uint32_t>(summary_size)};
+  links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_parcels, {})});
+}
+
+void RoundExchange::send_report(wire::RoundSummary report) {
+  if (!peers_.empty()) {
+    std::vector<Duration> delays;
+    delays.reserve(peers_.size());
+    for (const auto& [slot, peer] : peers_) delays.push_back(links_.get_mean_delay(peer.node_id));
+    std::ranges::sort(delays);
+    // An acknowledgement can take one interval on any link, which the ticks do not resolve.
+    const Duration delay =
+        std::max(delays[(delays.size() - 1) / 2], node_.tuning.acknowledgement_interval);
+    report.add_link_milliseconds(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
+  }
+  summary_ = std::move(report);
+}
+
+void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
+  const auto sender_slot = slots_by_node_.find(sender);
+  if (frame.trailer.round != round_ || sender_slot == slots_by_node_.end() ||
+      peers_.at(sender_slot->second).summary) {
+    throw CorruptDataError(fmt::format("round={}: unexpected frame from node {}", round_, sender));
+  }
+  Peer& peer = peers_.at(sender_slot->second);
+  peer.uncredited_bytes += frame.payload.size();
+
+  std::string_view payload = frame.payload;
+  const std::string_view summary = take_suffix(payload, frame.trailer.summary_size);
+  while (!payload.empty()) {
+    const auto trailer = take_trailer<ParcelTrailer>(payload);
+    std::string_view run = take_suffix(payload, trailer.size);
+    const Slot destination = trailer.destination;
+    const bool is_routable = destination == slot_ ||
+                             (destination < grid_.get_width() &&
+                              peers_.at(grid_.get_next_hop(slot_, destination)).stage > peer.stage);
+    if (!is_routable || trailer.role >= kRunRoles.size()) {
+      throw CorruptDataError(fmt::format("round={}: node {} sent destination={}, role={}", round_,
+                                         sender, destination, trailer.role));
+    }
+    if (destination == slot_) {
+      handle_parcel_(kRunRoles[trailer.role], parse_run(run));
+    } else {
+      send_parcels(destination, {run.data(), run.size() + sizeof(trailer)});
+    }
+  }
+  if (frame.trailer.kind == FrameKind::kEndMarker) {
+    peer.summary = parse_engine_message<wire::RoundSummary>(summary);
+    --missing_marker_counts_[peer.stage];
+    links_.set_awaited(sender, false);
+  }
+}
+
+void RoundExchange::grant_credits() {
+  // A stage waits only for later stages, so the waits cannot form a cycle.
+  std::size_t first_open_stage = 0;
+  if (links_.get_queued_bytes() > node_.memory.queue_bytes) {
+    for (const auto& [slot, peer] : peers_) {
+      if (links_.get_queued_bytes(peer.node_id) == 0) continue;
+      first_open_stage = std::max(first_open_stage, peer.stage);
+    }
+  }
+  for (auto& [slot, peer] : peers_) {
+    if (peer.uncredited_bytes == 0 || peer.stage < first_open_stage) continue;
+    links_.grant_credit(peer.node_id, std::exchange(peer.uncredited_bytes, 0));
+  }
+}
+
+std::optional<wire::RoundSummary> RoundExchange::advance_stages() {
+  if (!summary_) return std::nullopt;
+  for (; stage_ < grid_.get_stage_count(); ++stage_) {
+    if (!std::exchange(has_sent_stage_markers_, true)) {
+      const std::string summary = summary_->SerializeAsString();
+      for (auto& [slot, peer] : peers_) {
+        if (peer.stage != stage_) continue;
+        peer.unsent_parcels += summary;
+        send_frame(peer, FrameKind::kEndMarker, summary.size());
+      }
+    }
+    if (missing_marker_counts_[stage_] > 0) return std::nullopt;
+    wire::RoundSummary merged;
+    for (const Slot slot : grid_.list_group(slot_, stage_)) {
+      if (const auto& summary = slot == slot_ ? summary_ : peers_.at(slot).summary) {
+        merge_summary(merged, *summary);
+      }
+    }
+    summary_ = std::move(merged);
+    has_sent_stage_markers_ = false;
+  }
+  // The next round numbers its stages anew, so no frame of this one may still wait for credit.
+  if (links_.has_queued_frames()) return std::nullopt;
+  return summary_;
+}
+
+}  // namespace neroli

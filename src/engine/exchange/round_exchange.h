@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/exchange/attempt_links.h"
+#include "engine/protocol/exchange_grid.h"
+
+namespace neroli {
+
+// One member's part in the exchange of one round. It routes parcels over the grid, detects the end
+// of the round, and merges all members' reports, with one end marker per link.
+//
+// The member sends its markers of stage s once its own work is done and it has every marker of the
+// earlier stages, because only those stages bring parcels that it must relay in stage s. With the
+// markers of the last stage, every parcel for it has arrived, and it has every member's report.
+class RoundExchange {
+ public:
+  using ParcelHandler = std::function<void(RunRole role, Run run)>;
+
+  RoundExchange(AttemptLinks& links, const NodeResources& node, const wire::SearchState& state,
+                ExchangeGrid grid, Slot slot, ParcelHandler handle_parcel);
+
+  // Precondition: send_report has not been called.
+  void send_parcels(Slot destination, std::string_view parcels);
+  // Adds the delay of this member's links to `report`.
+  void send_report(wire::RoundSummary report);
+
+  // Takes a kParcels or kEndMarker frame of this round. Throws CorruptDataError.
+  void receive_frame(NodeId sender, const Frame& frame);
+
+  // Returns credit for received frames, to the stages whose relayed parcels are leaving.
+  void grant_credits();
+
+  // Sends the markers that are due. Returns the merged reports, identical on all members, once the
+  // round has ended for this member.
+  std::optional<wire::RoundSummary> advance_stages();
+
+ private:
+  struct Peer {
+    NodeId node_id = 0;
+    std::size_t stage = 0;
+    std::string unsent_parcels;
+    std::uint64_t uncredited_bytes = 0;
+    std::optional<wire::RoundSummary> summary;
+  };
+
+  void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size);
+
+  AttemptLinks& links_;
+  const NodeResources& node_;
+  std::uint64_t round_;
+  ExchangeGrid grid_;
+  Slot slot_;
+  ParcelHandler handle_parcel_;
+  std::map<Slot, Peer> peers_;
+  std::map<NodeId, Slot> slots_by_node_;
+  std::vector<std::size_t> missing_marker_counts_;  // By stage.
+  std::optional<wire::RoundSummary> summary_;       // Merged over the stages before stage_.
+  std::size_t stage_ = 0;
+  bool has_sent_stage_markers_ = false;
+};
+
+}  // namespace neroli

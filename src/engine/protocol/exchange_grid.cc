@@ -1,0 +1,109 @@
+#include "engine/protocol/exchange_grid.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+#include <utility>
+
+#include "base/check.h"
+#include "runtime/grid.h"
+
+namespace neroli {
+namespace {
+
+using Radices = std::vector<std::uint32_t>;
+
+// Returns the ways to cover `size` slots: one stage, or two of nearly equal size.
+std::vector<Radices> list_factorizations(std::uint32_t size) {
+  if (size == 1) return {{}};
+  std::uint32_t factor = 1;
+  for (std::uint32_t candidate = 2; candidate * candidate <= size; ++candidate) {
+    if (size % candidate == 0) factor = candidate;
+  }
+  if (factor == 1) return {{size}};
+  return {{size}, {size / factor, factor}};
+}
+
+}  // namespace
+
+ExchangeGrid::ExchangeGrid(std::vector<std::uint32_t> radices) : radices_(std::move(radices)) {}
+
+std::uint32_t ExchangeGrid::get_width() const {
+  return std::accumulate(radices_.begin(), radices_.end(), 1U, std::multiplies<>());
+}
+
+std::vector<Slot> ExchangeGrid::list_group(Slot slot, std::size_t stage) const {
+  Slot stride = 1;
+  for (std::size_t earlier = 0; earlier < stage; ++earlier) stride *= radices_[earlier];
+  const Slot first = slot - slot / stride % radices_[stage] * stride;
+  std::vector<Slot> group(radices_[stage]);
+  for (Slot digit = 0; digit < group.size(); ++digit) group[digit] = first + digit * stride;
+  return group;
+}
+
+Slot ExchangeGrid::get_next_hop(Slot source, Slot destination) const {
+  Slot stride = 1;
+  Slot hop = source;
+  for (auto radix = radices_.begin(); radix != radices_.end() && hop == source; ++radix) {
+    hop = source - source / stride % *radix * stride + destination / stride % *radix * stride;
+    stride *= *radix;
+  }
+  CHECK(hop != source, "no route from source={} to destination={}", source, destination);
+  return hop;
+}
+
+std::uint32_t round_down_width(std::uint64_t limit, std::size_t node_count,
+                               const SearchTuning& tuning) {
+  const std::size_t column_count = get_grid_column_count(node_count);
+  const bool is_unconstrained = node_count <= tuning.max_mesh_size || limit <= column_count;
+  return static_cast<std::uint32_t>(is_unconstrained ? limit : limit - limit % column_count);
+}
+
+ExchangeGrid choose_exchange_grid(std::uint32_t width, std::uint64_t bytes_per_member,
+                                  std::size_t node_count, const SearchTuning& tuning) {
+  const auto column_count = static_cast<std::uint32_t>(get_grid_column_count(node_count));
+  const std::uint32_t row_size = width % column_count == 0 ? column_count : width;
+  std::vector<Radices> candidates;
+  if (width > 1 && node_count <= tuning.max_mesh_size) candidates.push_back({width});
+  for (const Radices& row_radices : list_factorizations(row_size)) {
+    for (const Radices& column_radices : list_factorizations(width / row_size)) {
+      Radices& radices = candidates.emplace_back(row_radices);
+      radices.insert(radices.end(), column_radices.begin(), column_radices.end());
+    }
+  }
+  const auto estimate_cost = [&](const Radices& radices) {
+    std::uint64_t cost = 0;
+    for (const std::uint64_t radix : radices) {
+      cost += tuning.stage_cost + (radix - 1) * tuning.message_cost +
+              bytes_per_member * tuning.byte_cost * (radix - 1) / radix;
+    }
+    return cost;
+  };
+  return ExchangeGrid(*std::ranges::min_element(candidates, {}, estimate_cost));
+}
+
+std::vector<NodeId> arrange_members(NodeId driver_id, const std::vector<NodeId>& available,
+                                    std::size_t node_count) {
+  // A cyclic shift of the full rows and of the columns keeps every grid neighbor a neighbor.
+  const std::size_t column_count = get_grid_column_count(node_count);
+  const std::size_t row_count = node_count / column_count;
+  std::vector<NodeId> members(node_count);
+  std::iota(members.begin(), members.end(), 0);
+  for (std::size_t slot = 0; slot < row_count * column_count; ++slot) {
+    const std::size_t row = (slot / column_count + driver_id / column_count) % row_count;
+    members[slot] = static_cast<NodeId>(row * column_count + (slot + driver_id) % column_count);
+  }
+  std::iter_swap(members.begin(), std::ranges::find(members, driver_id));
+
+  // The last nodes fill the holes, so that no other node changes its neighbors.
+  std::vector<bool> is_available(node_count);
+  for (const NodeId node_id : available) is_available[node_id] = true;
+  for (std::size_t slot = node_count - 1; slot > 0; --slot) {
+    if (is_available[members[slot]]) continue;
+    members[slot] = members.back();
+    members.pop_back();
+  }
+  return members;
+}
+
+}  // namespace neroli

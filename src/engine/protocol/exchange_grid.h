@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "engine/protocol/search_tuning.h"
+
+namespace neroli {
+
+// A member's index in its attempt. A round of width w involves the slots below w.
+using Slot = std::uint32_t;
+
+// Routes between the slots of one round. A slot is a number in mixed radix, and stage s exchanges
+// between slots that differ only in digit s. One radix is a full mesh; none is a single member.
+class ExchangeGrid {
+ public:
+  ExchangeGrid() = default;
+  explicit ExchangeGrid(std::vector<std::uint32_t> radices);
+
+  [[nodiscard]] const std::vector<std::uint32_t>& get_radices() const { return radices_; }
+  [[nodiscard]] std::size_t get_stage_count() const { return radices_.size(); }
+  [[nodiscard]] std::uint32_t get_width() const;
+
+  // Returns the slots that differ from `slot` at most in digit `stage`, ascending.
+  [[nodiscard]] std::vector<Slot> list_group(Slot slot, std::size_t stage) const;
+  // Corrects the first digit that differs. Precondition: source != destination.
+  [[nodiscard]] Slot get_next_hop(Slot source, Slot destination) const;
+
+ private:
+  std::vector<std::uint32_t> radices_;
+};
+
+// Returns the greatest width, at most `limit`, whose slots fill whole rows of the cluster's grid.
+std::uint32_t round_down_width(std::uint64_t limit, std::size_t node_count,
+                               const SearchTuning& tuning);
+
+// Returns the grid with the least estimated time: more stages need fewer messages, but send each
+// byte more often. Precondition: `width` came from round_down_width.
+ExchangeGrid choose_exchange_grid(std::uint32_t width, std::uint64_t bytes_per_member,
+                                  std::size_t node_count, const SearchTuning& tuning);
+
+// Orders `available` nodes by slot, `driver_id` first, so that the slots of a row or a column are
+// mostly neighbors in the cluster's grid.
+std::vector<NodeId> arrange_members(NodeId driver_id, const std::vector<NodeId>& available,
+                                    std::size_t node_count);
+
+}  // namespace neroli

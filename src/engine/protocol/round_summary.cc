@@ -1,0 +1,70 @@
+#include "engine/protocol/round_summary.h"
+
+#include <algorithm>
+
+namespace neroli {
+
+std::uint64_t get_sum(const SumList& sums, int index) {
+  return index < sums.size() ? sums[index] : 0;
+}
+
+void add_sum(SumList& sums, int index, std::uint64_t value) {
+  if (index >= sums.size()) sums.Resize(index + 1, 0);
+  sums[index] += value;
+}
+
+void add_sums(SumList& sums, const SumList& addends) {
+  for (int index = addends.size() - 1; index >= 0; --index) add_sum(sums, index, addends[index]);
+}
+
+KeyDigest get_digest(const SumList& digests, RunRole role) {
+  return {get_sum(digests, 2 * role), get_sum(digests, 2 * role + 1)};
+}
+
+void add_digest(SumList& digests, RunRole role, const KeyDigest& digest) {
+  add_sum(digests, 2 * role + 1, digest.checksum);
+  add_sum(digests, 2 * role, digest.count);
+}
+
+void clear_digest(SumList& digests, RunRole role) {
+  const KeyDigest digest = get_digest(digests, role);
+  add_digest(digests, role, {-digest.count, -digest.checksum});
+}
+
+void append_interval(wire::IntervalList& list, const PrefixInterval& interval,
+                     std::uint32_t value) {
+  list.add_firsts(interval.first);
+  list.add_lasts(interval.last);
+  list.add_values(value);
+}
+
+std::uint64_t find_median(const google::protobuf::RepeatedField<std::uint32_t>& values) {
+  std::vector<std::uint32_t> measured(values.begin(), values.end());
+  std::erase(measured, 0);
+  if (measured.empty()) return 1;
+  const auto median = measured.begin() + std::ssize(measured) / 2;
+  std::ranges::nth_element(measured, median);
+  return *median;
+}
+
+void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later) {
+  add_sums(*summary.mutable_counters(), later.counters());
+  add_sums(*summary.mutable_read_digests(), later.read_digests());
+  add_sums(*summary.mutable_written_digests(), later.written_digests());
+  summary.set_peak_memory_bytes(std::max(summary.peak_memory_bytes(), later.peak_memory_bytes()));
+  summary.mutable_link_milliseconds()->MergeFrom(later.link_milliseconds());
+  summary.mutable_retained_shares()->MergeFrom(later.retained_shares());
+  summary.mutable_worker_speeds()->MergeFrom(later.worker_speeds());
+  summary.mutable_worker_counts()->MergeFrom(later.worker_counts());
+  summary.mutable_busy_microseconds()->MergeFrom(later.busy_microseconds());
+  summary.mutable_expanded_counts()->MergeFrom(later.expanded_counts());
+  if (later.has_offers()) summary.mutable_offers()->MergeFrom(later.offers());
+  if (later.has_claims()) summary.mutable_claims()->MergeFrom(later.claims());
+  summary.mutable_selected_keys()->MergeFrom(later.selected_keys());
+  summary.mutable_added_members()->MergeFrom(later.added_members());
+  summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
+  summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
+  summary.set_requests_checkpoint(summary.requests_checkpoint() || later.requests_checkpoint());
+}
+
+}  // namespace neroli

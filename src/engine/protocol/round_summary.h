@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "engine/protocol/engine.pb.h"
+#include "engine/protocol/run_role.h"
+#include "search/keys/prefix_interval.h"
+
+namespace neroli {
+
+// Indices into the `counters` of a RoundSummary and a SearchState.
+enum Counter : std::uint8_t {
+  kExpandedCounter,
+  kSuccessorCounter,
+  kSentSuccessorCounter,
+  kMessageCounter,
+  kByteCounter,
+  kShardByteCounter,
+  kSpilledByteCounter,
+  kGoalCounter,
+  kPendingSaveCounter,
+  kSaveMicrosecondCounter,
+  kSharedExpansionCounter,  // In rounds of several members.
+  kPaddedExpansionCounter,  // The same, had every member expanded as much as the busiest.
+  kRecoveryCounter,
+  kLateExpansionCounter,  // By tasks that ended after their attempt.
+  kSampledPositionCounter,
+  kSampledNeighborCounter,
+  kOutputByteCounter,  // The runs that the depth steps wrote.
+  kLookaheadMicrosecondCounter,
+  kCheckpointCostCounter,  // Microseconds from a shard's start to its delivery, per worker.
+};
+
+// An absent element reads as zero.
+using SumList = google::protobuf::RepeatedField<std::uint64_t>;
+
+std::uint64_t get_sum(const SumList& sums, int index);
+void add_sum(SumList& sums, int index, std::uint64_t value);
+void add_sums(SumList& sums, const SumList& addends);
+
+KeyDigest get_digest(const SumList& digests, RunRole role);
+void add_digest(SumList& digests, RunRole role, const KeyDigest& digest);
+void clear_digest(SumList& digests, RunRole role);
+
+void append_interval(wire::IntervalList& list, const PrefixInterval& interval, std::uint32_t value);
+
+// Ignores zeros, which mean "not measured". Returns 1 if there is no other value.
+std::uint64_t find_median(const google::protobuf::RepeatedField<std::uint32_t>& values);
+
+// Merges the report of later slots into `summary`.
+void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later);
+
+}  // namespace neroli

@@ -1,0 +1,62 @@
+#include "engine/resources/memory_plan.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
+// Code, connections, the job store and the HTTP server.
+constexpr std::uint64_t kProcessBytes = 40 * kMebibyte;
+// The part of that which a node can do without, to avoid failing a job.
+constexpr std::uint64_t kProcessSlackBytes = 8 * kMebibyte;
+// What a stepper takes for a position with hundreds of moves.
+constexpr std::uint64_t kStepperBytes = 16 * kMebibyte;
+constexpr std::uint64_t kMaxTaskBytes = 32 * kMebibyte;
+
+}  // namespace
+
+MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_count,
+                       std::size_t node_count, const SearchTuning& tuning) {
+  CHECK(memory_limit_bytes >= kMinMemoryLimitBytes, "memory_limit_bytes={} is below {}",
+        memory_limit_bytes, kMinMemoryLimitBytes);
+  const std::uint64_t available = memory_limit_bytes - kProcessBytes;
+  const std::uint64_t peer_count = std::min<std::uint64_t>(node_count, 64);
+
+  MemoryPlan plan;
+  plan.worker_count = std::clamp<std::size_t>(available / (12 * kMebibyte), 1, thread_count);
+  plan.scratch_bytes = std::clamp(available / 4 / plan.worker_count, 2 * kMebibyte, 64 * kMebibyte);
+  plan.max_stepper_count = std::max<std::size_t>(available / 4 / kStepperBytes, plan.worker_count);
+  plan.task_bytes = std::min(available / 6 / plan.worker_count, kMaxTaskBytes);
+  plan.trace_bytes = tuning.trace_memory_bytes.value_or(std::min(available / 16, 64 * kMebibyte));
+  plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);
+  plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);
+  plan.hedge_bytes = 2 * plan.frame_size;
+  plan.queue_bytes = std::min(available / 32, 128 * tuning.max_frame_size);
+
+  const std::uint64_t buffer_bytes =
+      plan.trace_bytes + plan.worker_count * (plan.scratch_bytes + plan.task_bytes) +
+      peer_count * (plan.link_window_bytes + 2 * plan.frame_size + plan.hedge_bytes) +
+      2 * plan.queue_bytes;
+  plan.run_bytes = tuning.run_memory_bytes.value_or((available - buffer_bytes) * 2 / 3);
+  plan.task_buffer_bytes = std::min(plan.task_bytes / 2, plan.run_bytes);
+  plan.max_run_bytes = available - buffer_bytes + kProcessSlackBytes;
+  return plan;
+}
+
+std::uint64_t plan_task_key_count(const MemoryPlan& plan, std::uint64_t round_key_count,
+                                  std::uint64_t output_bytes_per_position,
+                                  const SearchTuning& tuning) {
+  // A task holds its output, and about as much again as loaded input and serialized copies.
+  constexpr std::uint64_t kMinBytesPerKey = 16;
+  // The planning's memory grows with the tasks. An input that large is mostly duplicates, which
+  // have no output.
+  constexpr std::uint64_t kMaxTaskCount = 2048;
+  const std::uint64_t key_count = std::max(plan.task_bytes / (2 * output_bytes_per_position + 1),
+                                           round_key_count / kMaxTaskCount + 2);
+  return std::min({key_count, plan.task_bytes / kMinBytesPerKey, tuning.max_task_key_count});
+}
+
+}  // namespace neroli

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "engine/protocol/search_tuning.h"
+
+namespace neroli {
+
+inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
+
+// How a node divides its memory limit. The sum leaves slack for the allocator.
+struct MemoryPlan {
+  std::size_t worker_count = 1;         // Tasks of one search that run at once.
+  std::size_t max_stepper_count = 1;    // Of all searches, running or idle.
+  std::size_t scratch_bytes = 0;        // Per worker.
+  std::uint64_t task_bytes = 0;         // The input and the output of one task.
+  std::uint64_t task_buffer_bytes = 0;  // Either of the two.
+  std::uint64_t run_bytes = 0;          // All jobs' runs; the excess spills to disk.
+  std::uint64_t max_run_bytes = 0;      // Including the sparse indices of spilled runs.
+  std::uint64_t trace_bytes = 0;        // The solution trace of one search.
+  std::size_t frame_size = 0;
+  std::size_t hedge_bytes = 0;          // Copies of the unacknowledged frames of one link.
+  std::uint64_t link_window_bytes = 0;  // Unprocessed bytes that one peer may have sent.
+  std::uint64_t queue_bytes = 0;        // Bytes that wait for credit, and bytes that wait to spill.
+};
+
+// Precondition: memory_limit_bytes >= kMinMemoryLimitBytes.
+MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_count,
+                       std::size_t node_count, const SearchTuning& tuning);
+
+// Returns the input keys of a task that fits plan.task_bytes, if expanding one position writes
+// `output_bytes_per_position` and the member reads `round_key_count` keys in the round.
+std::uint64_t plan_task_key_count(const MemoryPlan& plan, std::uint64_t round_key_count,
+                                  std::uint64_t output_bytes_per_position,
+                                  const SearchTuning& tuning);
+
+}  // namespace neroli

@@ -1,0 +1,103 @@
+#include "engine/resources/run_store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+#include "engine/resources/test_helpers.h"
+
+namespace neroli {
+namespace {
+
+using ::testing::IsSubsetOf;
+
+// The run's payload has about 40 KB, which is 10 spill pages and exceeds the store's limit.
+class RunStoreTest : public ::testing::Test {
+ protected:
+  TestRunStore test_store{10'000};
+  RunStore& store = test_store.store;
+  std::vector<KeyWord> keys = create_keys(5, 20'000, 1000);
+  std::shared_ptr<StoredRun> run = test_store.add_keys(keys);
+};
+
+TEST_F(RunStoreTest, ReleasedRunFreesItsMemory) {
+  EXPECT_TRUE(store.is_over_limit());
+  run = test_store.add_keys({1, 2, 3});
+  EXPECT_FALSE(store.is_over_limit());
+  EXPECT_EQ(store.spill_if_over_limit(*run), 0);
+}
+
+TEST_F(RunStoreTest, SpilledRunKeepsItsKeysAndFreesDiskWhenReleased) {
+  const std::string payload = run->load_run()->payload;
+  EXPECT_EQ(store.spill_if_over_limit(*run), payload.size());
+  EXPECT_FALSE(store.is_over_limit());
+  EXPECT_EQ(run->load_run()->payload, payload);
+  EXPECT_EQ(decode_keys(run->load_slice({}).slice), keys);
+  run = nullptr;
+  EXPECT_EQ(test_store.disk.get_used_bytes(), 0);
+}
+
+TEST_F(RunStoreTest, IsNotMostlyFreeWhileRunIsSpilled) {
+  EXPECT_FALSE(store.is_mostly_free());
+  store.spill_if_over_limit(*run);
+  EXPECT_FALSE(store.is_mostly_free());
+  run = nullptr;
+  EXPECT_TRUE(store.is_mostly_free());
+}
+
+TEST_F(RunStoreTest, RefusesToSpillPastHardLimit) {
+  RunStore strict_store(*test_store.file_system, 1000, 10'000);
+  const std::shared_ptr<StoredRun> large_run = strict_store.add_run(*run->load_run());
+  EXPECT_THROW(strict_store.spill_if_over_limit(*large_run), StorageError);
+}
+
+TEST_F(RunStoreTest, SpillsIndicesThatWouldExceedTheHardLimit) {
+  const auto source = encode_run(create_keys(5, 100'000, 1000), 1);
+  const std::uint64_t index_bytes = source.chunks.size() * sizeof(Chunk);
+  RunStore strict_store(*test_store.file_system, 1000, source.payload.size() + 20 * index_bytes);
+  const auto resident_run = store.add_run(source);
+  RunList runs;
+  while (runs.size() < 100) {
+    strict_store.spill_if_over_limit(*runs.emplace_back(strict_store.add_run(source)));
+  }
+  EXPECT_EQ(runs.back()->load_run()->payload, source.payload);
+  EXPECT_EQ(runs.back()->load_run()->chunks.size(), source.chunks.size());
+  for (KeyWord first = 0; first < 101'000'000; first += 999'983) {
+    for (const KeyWord span : {0, 700'000, 40'000'000}) {
+      const PrefixInterval interval{first, first + span};
+      EXPECT_EQ(decode_keys(runs.back()->load_slice(interval).slice),
+                decode_keys(resident_run->load_slice(interval).slice))
+          << "first=" << first << " span=" << span;
+    }
+  }
+}
+
+TEST_F(RunStoreTest, SliceIsEqualBeforeAndAfterSpill) {
+  const PrefixInterval interval{keys[7000], keys[7099]};
+  const StoredRun::LoadedSlice resident = run->load_slice(interval);
+  store.spill_if_over_limit(*run);
+  const std::vector<KeyWord> slice_keys = decode_keys(run->load_slice(interval).slice);
+  EXPECT_EQ(slice_keys, decode_keys(resident.slice));
+  EXPECT_THAT(create_keys(interval.first, 100, 1000), IsSubsetOf(slice_keys));
+  EXPECT_LT(slice_keys.size(), 1000);
+  EXPECT_TRUE(run->load_slice({0, 4}).slice.chunks.empty());
+}
+
+TEST_F(RunStoreTest, FailedSpillLeavesRunInMemory) {
+  test_store.disk.set_capacity(100);
+  EXPECT_THROW(store.spill_if_over_limit(*run), DiskFullError);
+  EXPECT_EQ(decode_keys(run->load_slice({}).slice), keys);
+}
+
+TEST_F(RunStoreTest, DetectsDamagedSpillFile) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    run = nullptr;
+    run = test_store.add_keys(keys);
+    store.spill_if_over_limit(*run);
+    simulation::Random random(seed);
+    test_store.disk.damage_random_file(random);
+    EXPECT_THROW(std::ignore = run->load_run(), CorruptDataError) << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+#include "engine/protocol/search_tuning.h"
+#include "runtime/environment.h"
+
+namespace neroli {
+
+// The speed that one of a member's workers can be relied on to reach, including the time that it
+// loses to other processes and to slow links.
+class SpeedEstimate {
+ public:
+  void add_round(std::uint64_t load, Duration busy_time, const SearchTuning& tuning);
+
+  // Returns the load per 10 microseconds, or 0 before the first measurement.
+  [[nodiscard]] std::uint32_t get_speed() const;
+
+ private:
+  double mean_cost_ = 0;     // Nanoseconds per unit of load.
+  double deviation_ = 0.1;   // The mean distance of a round's cost from mean_cost_, relative to it.
+  double outlier_cost_ = 0;  // The last round's cost if it exceeded the bound, or 0.
+};
+
+}  // namespace neroli

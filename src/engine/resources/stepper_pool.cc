@@ -1,0 +1,52 @@
+#include "engine/resources/stepper_pool.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace neroli {
+
+StepperPool::StepperPool(std::shared_ptr<StepperInventory> inventory,
+                         std::shared_ptr<const PositionSpace> space, const MemoryPlan& memory)
+    : inventory_(std::move(inventory)), space_(std::move(space)), memory_(memory) {}
+
+StepperPool::~StepperPool() {
+  const std::scoped_lock lock(inventory_->mutex);
+  std::erase_if(inventory_->idle_entries, [this](const auto& entry) { return entry.pool == this; });
+}
+
+std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
+  const std::scoped_lock lock(inventory_->mutex);
+  auto& entries = inventory_->idle_entries;
+  ++inventory_->running_count;
+  const auto entry =
+      std::ranges::find(entries.rbegin(), entries.rend(), this, &StepperInventory::Entry::pool);
+  if (entry != entries.rend()) {
+    std::unique_ptr<DepthStepper> stepper = std::move(entry->stepper);
+    entries.erase(std::next(entry).base());
+    return stepper;
+  }
+  while (!entries.empty() &&
+         entries.size() + inventory_->running_count > memory_.max_stepper_count) {
+    entries.erase(entries.begin());
+  }
+  return nullptr;
+}
+
+StepOutput StepperPool::run_step(const StepInput& input) {
+  std::unique_ptr<DepthStepper> stepper = acquire_stepper();
+  try {
+    if (!stepper) stepper = create_depth_stepper(space_, memory_.scratch_bytes);
+    StepOutput output = stepper->run_step(input);
+    const std::scoped_lock lock(inventory_->mutex);
+    inventory_->idle_entries.push_back({this, std::move(stepper)});
+    --inventory_->running_count;
+    return output;
+  } catch (...) {
+    const std::scoped_lock lock(inventory_->mutex);
+    --inventory_->running_count;
+    throw;
+  }
+}
+
+}  // namespace neroli

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "engine/resources/memory_plan.h"
+#include "search/positions/depth_step.h"
+
+namespace neroli {
+
+class StepperPool;
+
+// The steppers of all searches on a node. Only StepperPool accesses it.
+struct StepperInventory {
+  struct Entry {
+    const StepperPool* pool = nullptr;
+    std::unique_ptr<DepthStepper> stepper;
+  };
+  std::mutex mutex;
+  std::vector<Entry> idle_entries;  // The least recently used is first.
+  std::size_t running_count = 0;
+};
+
+// Keeps one search's steppers, and their scratch memory, between tasks. To stay within
+// MemoryPlan::max_stepper_count, a new stepper replaces idle ones of other searches. Thread-safe.
+class StepperPool {
+ public:
+  StepperPool(std::shared_ptr<StepperInventory> inventory,
+              std::shared_ptr<const PositionSpace> space, const MemoryPlan& memory);
+  StepperPool(const StepperPool&) = delete;
+  StepperPool& operator=(const StepperPool&) = delete;
+  ~StepperPool();
+
+  StepOutput run_step(const StepInput& input);
+
+ private:
+  // Counts a running stepper. Returns nullptr if the caller must create it.
+  std::unique_ptr<DepthStepper> acquire_stepper();
+
+  std::shared_ptr<StepperInventory> inventory_;
+  std::shared_ptr<const PositionSpace> space_;
+  MemoryPlan memory_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,292 @@
+#include "engine/round/member_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "engine/algorithm/search_state.h"
+#include "engine/algorithm/trace_interval.h"
+#include "engine/balance/load_profile.h"
+#include "engine/balance/member_retirement.h"
+#include "engine/balance/range_offers.h"
+#include "engine/protocol/round_summary.h"
+
+namespace neroli {
+namespace {
+
+// The mean of kRoleLoads over a typical round's input.
+constexpr std::uint64_t kLoadPerKey = 3;
+
+// Returns the size of a LoadProfile that is to be cut into `part_count` parts.
+std::size_t count_samples(std::size_t part_count) { return 1024 + 32 * part_count; }
+
+bool overlaps_any(const PrefixInterval& bounds, std::span<const PrefixInterval> intervals) {
+  const auto next = std::ranges::lower_bound(intervals, bounds.first, {}, &PrefixInterval::last);
+  return next != intervals.end() && next->first <= bounds.last;
+}
+
+// Returns the bytes that a member sent in the round, without relayed bytes and shards.
+std::uint64_t estimate_bytes_per_member(const wire::RoundSummary& summary, std::uint32_t width) {
+  constexpr std::uint64_t kBytesPerSuccessor = 3;
+  return get_sum(summary.counters(), kSentSuccessorCounter) * kBytesPerSuccessor / width;
+}
+
+}  // namespace
+
+MemberTable::MemberTable(std::shared_ptr<const AttemptContext> context, Slot slot,
+                         wire::SearchState state, PartitionPlan partition_plan)
+    : context_(std::move(context)),
+      slot_(slot),
+      state_(std::move(state)),
+      partition_plan_(std::move(partition_plan)) {
+  release_steppers();
+}
+
+void MemberTable::release_steppers() {
+  const NodeResources& node = context_->node;
+  steppers_ = std::make_shared<StepperPool>(node.steppers, context_->space, node.memory);
+}
+
+std::uint64_t MemberTable::get_task_key_count() const {
+  const NodeResources& node = context_->node;
+  const std::uint64_t key_count =
+      compute_total_load(state_.expected_digests()) / kLoadPerKey / partition_plan_.input_width;
+  return plan_task_key_count(node.memory, key_count, state_.output_bytes_per_position(),
+                             node.tuning);
+}
+
+bool MemberTable::is_single_task_round() const {
+  const NodeResources& node = context_->node;
+  const std::uint64_t max_key_count =
+      std::min(2 * node.tuning.min_task_key_count, get_task_key_count());
+  return state_.action() == wire::ROUND_ACTION_STEP && !state_.saves_checkpoint() &&
+         partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1 &&
+         compute_total_load(state_.expected_digests()) <= max_key_count * kLoadPerKey;
+}
+
+bool MemberTable::can_spill() const {
+  return slot_ != 0 || !state_.is_driver_diskless() || state_.members_size() == 1;
+}
+
+std::shared_ptr<RoundInput> MemberTable::create_round_input(bool is_recount) const {
+  auto input = std::make_shared<RoundInput>();
+  input->context = context_;
+  input->steppers = steppers_;
+  input->slot = slot_;
+  input->output_map = partition_plan_.output_map;
+  const bool counts_goals = !state_.is_measuring_distance() && !is_recount;
+  // Several positions at depth 0 can differ in parity, even in a bipartite space.
+  input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
+  input->finds_smallest_goal = counts_goals && state_.goal_count() == 0;
+  input->collects_goals = counts_goals && context_->invite.find_hardest_start();
+  input->samples_neighbors = !context_->puzzle.goals.empty() && is_sampling_round(state_);
+  input->can_spill = can_spill();
+  return input;
+}
+
+MemberTable::RoundPlan MemberTable::plan_round() {
+  RoundPlan plan;
+  plan.input = create_round_input(state_.is_recount());
+  report_.Clear();
+  load_ = 0;
+  const RunTable runs = std::exchange(runs_, {});
+  const std::vector<PrefixInterval> intervals =
+      list_owned_intervals(*partition_plan_.input_map, slot_);
+  kept_intervals_ =
+      intersect_intervals(intervals, list_owned_intervals(*partition_plan_.output_map, slot_));
+  if (state_.action() == wire::ROUND_ACTION_STEP) {
+    plan_step(plan, runs, intervals);
+  } else if (state_.action() == wire::ROUND_ACTION_SPREAD) {
+    for (const RunRole role : kRunRoles) {
+      plan_migration(plan, runs[role], role, subtract_intervals(intervals, kept_intervals_));
+    }
+  } else if (state_.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
+    for (const auto& run : runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
+  }
+  return plan;
+}
+
+void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
+                            const std::vector<PrefixInterval>& intervals) {
+  plan_shards(plan, runs, intervals);
+  // No step reads the goal runs, so a missing one would otherwise enter every later checkpoint.
+  for (const auto& run : runs[kGoalRole]) {
+    add_digest(*report_.mutable_read_digests(), kGoalRole, run->get_digest());
+  }
+
+  const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, kept_intervals_);
+  plan_migration(plan, runs[kPreviousRole], kOlderRole, lost_intervals);
+  plan_migration(plan, runs[kAcceptedRole], kPreviousRole, lost_intervals);
+  plan_migration(plan, runs[kGoalRole], kGoalRole, lost_intervals);
+  load_ = compute_load(weight_runs(runs));
+  Lookahead lookahead = std::exchange(lookahead_, Lookahead());
+  add_sums(*report_.mutable_counters(), lookahead.get_counters());
+  add_step_tasks(plan, runs, subtract_intervals(intervals, lookahead.list_intervals()),
+                 get_task_key_count() * kLoadPerKey);
+  for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
+    plan.tasks.emplace_back(std::move(task));
+  }
+}
+
+MemberTable::RoundPlan MemberTable::plan_lookahead() {
+  const NodeResources& node = context_->node;
+  // Accepted keys prove that a next round exists. A completion task reads all late candidates of
+  // its intervals, so they must fit in memory. They are about as large as this member's output.
+  const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
+  if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
+      state_.action() != wire::ROUND_ACTION_STEP || !node.run_store->is_mostly_free() ||
+      get_sum(report_.counters(), kOutputByteCounter) >
+          node.memory.task_bytes * node.memory.worker_count * node.tuning.lookahead_step_count) {
+    return {};
+  }
+  const std::shared_ptr<RoundInput> input = create_round_input(/*is_recount=*/false);
+  input->is_lookahead = true;
+  RoundPlan plan;
+  plan.input = input;
+  lookahead_ = Lookahead(runs_[kCandidateRole].size());
+  // The next round waits for the running steps, so they are small.
+  const std::uint64_t step_load = compute_load(weight_runs(runs_)) /
+                                  node.tuning.lookahead_step_count / node.memory.worker_count;
+  add_step_tasks(plan, runs_, kept_intervals_,
+                 std::clamp<std::uint64_t>(step_load, 1, get_task_key_count() * kLoadPerKey));
+  return plan;
+}
+
+void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
+                                 const std::vector<PrefixInterval>& intervals,
+                                 std::uint64_t max_load) const {
+  if (intervals.empty()) return;
+  const NodeResources& node = context_->node;
+  const std::vector<WeightedRuns> weighted_runs = weight_runs(runs);
+  const std::uint64_t load = compute_load(weighted_runs);
+  std::vector<std::vector<PrefixInterval>> interval_lists{intervals};
+  if (!is_single_task_round() && (node.memory.worker_count > 1 || load > max_load)) {
+    const std::uint64_t part_count = load / max_load + 6 * node.memory.worker_count;
+    interval_lists = divide_intervals(LoadProfile(weighted_runs, count_samples(part_count)),
+                                      intervals, node.memory.worker_count,
+                                      node.tuning.min_task_key_count * kLoadPerKey, max_load);
+  }
+  for (StepTask& task : create_step_tasks(runs, std::move(interval_lists))) {
+    plan.tasks.emplace_back(std::move(task));
+  }
+}
+
+void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
+                                 std::span<const PrefixInterval> lost_intervals) {
+  const std::uint64_t max_key_count = get_task_key_count() / 2;
+  std::uint64_t key_count = max_key_count;
+  for (const auto& run : runs) {
+    if (!overlaps_any(run->get_bounds(), lost_intervals)) {
+      add_run(next_role, run);
+      continue;
+    }
+    if (key_count >= max_key_count) {
+      plan.tasks.emplace_back(MigrationTask{next_role, {}});
+      key_count = 0;
+    }
+    std::get<MigrationTask>(plan.tasks.back()).runs.push_back(run);
+    key_count += run->get_digest().count;
+  }
+}
+
+void MemberTable::plan_shards(RoundPlan& plan, const RunTable& runs,
+                              std::span<const PrefixInterval> intervals) const {
+  if (slot_ >= partition_plan_.input_width) return;
+  const auto add_shard = [&](const wire::ShardSet& set) -> Shard& {
+    Shard& shard = plan.shards.emplace_back();
+    shard.footer.set_format_version(kShardFormatVersion);
+    shard.footer.set_key_encoding_version(kKeyEncodingVersion);
+    shard.footer.set_job_id(context_->job_id);
+    *shard.footer.mutable_description()->mutable_set() = set;
+    shard.footer.mutable_description()->set_index(slot_);
+    return shard;
+  };
+  if (state_.saves_trace_layer()) {
+    add_shard(*state_.trace_layers().rbegin()).runs[kPreviousRole] = runs[kPreviousRole];
+  }
+  if (state_.saves_checkpoint()) {
+    // The roles are those of the round that expands the last counted depth again.
+    Shard& shard = add_shard(state_.pending_checkpoint());
+    shard.is_checkpoint = true;
+    shard.runs[kPreviousRole] = runs[kOlderRole];
+    shard.runs[kAcceptedRole] = runs[kPreviousRole];
+    shard.runs[kGoalRole] = runs[kGoalRole];
+    for (const PrefixInterval& interval : intervals) {
+      append_interval(*shard.footer.mutable_intervals(), interval, 0);
+    }
+    if (slot_ == 0) *shard.footer.mutable_description()->mutable_manifest() = state_;
+  }
+}
+
+void MemberTable::add_run(RunRole role, std::shared_ptr<StoredRun> run) {
+  runs_[role].push_back(std::move(run));
+}
+
+void MemberTable::add_result(TaskResult& result) {
+  for (const RunRole role : kRunRoles) {
+    for (auto& run : result.local_runs[role]) add_run(role, std::move(run));
+  }
+  admitted_runs_.insert(admitted_runs_.end(), result.admitted_runs.begin(),
+                        result.admitted_runs.end());
+  merge_summary(report_, result.summary);
+}
+
+void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
+                                  SpeedEstimate& speed) {
+  const std::size_t worker_count = context_->node.memory.worker_count;
+  speed.add_round(load_, (busy_time + lookahead_time) * worker_count, context_->node.tuning);
+  add_sum(*report_.mutable_counters(), kLookaheadMicrosecondCounter,
+          lookahead_time / std::chrono::microseconds(1));
+  report_.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
+  report_.add_expanded_counts(get_sum(report_.counters(), kExpandedCounter));
+  report_.add_worker_speeds(speed.get_speed());
+  report_.add_worker_counts(worker_count);
+  const bool is_alone =
+      partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1;
+  if (state_.action() != wire::ROUND_ACTION_SELECT_HARDEST && !is_alone) add_offers();
+}
+
+void MemberTable::add_offers() {
+  if (state_.action() == wire::ROUND_ACTION_LOAD) {
+    const wire::IntervalList& claims = report_.claims();
+    kept_intervals_.clear();
+    for (int index = 0; index < claims.values_size(); ++index) {
+      kept_intervals_.push_back({claims.firsts(index), claims.lasts(index)});
+    }
+  }
+  const SearchTuning& tuning = context_->node.tuning;
+  const auto count_keys = [&](RunRole role) {
+    return std::max(static_cast<double>(get_digest(state_.expected_digests(), role).count), 1.0);
+  };
+  const double growth =
+      state_.is_recount()
+          ? 1
+          : std::clamp(count_keys(kPreviousRole) / count_keys(kOlderRole), 0.5, 2.0);
+  const std::size_t segment_count = partition_plan_.target_shares.size() *
+                                    tuning.segments_per_member / partition_plan_.input_width;
+  offer_ranges(partition_plan_, slot_, kept_intervals_,
+               LoadForecast(runs_, admitted_runs_, growth, count_samples(segment_count)),
+               (count_keys(kPreviousRole) + count_keys(kAcceptedRole)) / 2, tuning, report_);
+}
+
+void MemberTable::end_round(const wire::RoundSummary& summary) {
+  const bool was_measuring_distance = state_.is_measuring_distance();
+  advance_state(state_, summary, partition_plan_.output_width, *context_);
+  if (state_.is_measuring_distance() && !was_measuring_distance) {
+    RunList goals = std::move(runs_[kGoalRole]);
+    runs_ = {};
+    runs_[kAcceptedRole] = std::move(goals);
+  }
+  const PartitionPlanInput input{
+      .frontier_size = forecast_frontier_size(state_),
+      .bytes_per_member = estimate_bytes_per_member(summary, partition_plan_.input_width),
+      .member_count = count_usable_members(state_),
+      .node_count = context_->node.node_count,
+      .thread_count = state_.thread_count(),
+      .is_driver_diskless = state_.is_driver_diskless()};
+  partition_plan_ = advance_partition_plan(partition_plan_, summary, input, context_->node.tuning);
+  slot_ = advance_retirement(summary, state_, partition_plan_, slot_);
+  report_.Clear();
+  admitted_runs_.clear();
+}
+
+}  // namespace neroli

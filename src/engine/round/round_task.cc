@@ -1,0 +1,229 @@
+#include "engine/round/round_task.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "engine/algorithm/trace_interval.h"
+#include "engine/protocol/message_codec.h"
+#include "engine/protocol/round_summary.h"
+#include "engine/round/step_runner.h"
+#include "search/keys/key_sorter.h"
+
+namespace neroli {
+namespace {
+
+std::shared_ptr<StoredRun> store_run(Run run, const RoundInput& input, TaskResult& result) {
+  RunStore& run_store = *input.context->node.run_store;
+  std::shared_ptr<StoredRun> stored = run_store.add_run(std::move(run));
+  if (input.can_spill) {
+    add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
+            run_store.spill_if_over_limit(*stored));
+  }
+  return stored;
+}
+
+void store_local_run(Run run, RunRole role, const RoundInput& input, TaskResult& result) {
+  result.local_runs[role].push_back(store_run(std::move(run), input, result));
+}
+
+bool is_local(const OwnedRun& owned, const RoundInput& input) {
+  return owned.owner == input.slot || input.is_lookahead;
+}
+
+void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult& result) {
+  if (is_local(owned, input)) {
+    store_local_run(std::move(owned.run), role, input, result);
+    return;
+  }
+  std::string& parcels = result.parcels[owned.owner];
+  const std::size_t start = parcels.size();
+  serialize_run(owned.run, parcels);
+  append_trailer(parcels, ParcelTrailer{static_cast<std::uint32_t>(parcels.size() - start),
+                                        static_cast<std::uint16_t>(owned.owner), role});
+  if (role == kCandidateRole) {
+    add_sum(*result.summary.mutable_counters(), kSentSuccessorCounter, owned.run.digest.count);
+  }
+}
+
+void record_written_run(const Run& run, RunRole role, TaskResult& result) {
+  add_digest(*result.summary.mutable_written_digests(), role, run.digest);
+  add_sum(*result.summary.mutable_counters(), kOutputByteCounter, run.get_byte_count());
+}
+
+// Moves `runs` to the run store, which can spill them. A later task sends those of other owners.
+void drain_runs(std::vector<OwnedRun>& runs, RunRole role, const RoundInput& input,
+                TaskResult& result) {
+  MigrationTask deferred_task{role, {}};
+  for (OwnedRun& owned : std::exchange(runs, {})) {
+    record_written_run(owned.run, role, result);
+    RunList& list = is_local(owned, input) ? result.local_runs[role] : deferred_task.runs;
+    list.push_back(store_run(std::move(owned.run), input, result));
+  }
+  if (deferred_task.runs.empty()) return;
+  record_probe("engine.defer_output");
+  result.deferred_tasks.push_back(std::move(deferred_task));
+}
+
+// The step's accepted successors get `accepted_role`.
+StepOutput run_step(const RoundInput& input, const StepTask& task, RunRole accepted_role,
+                    TaskResult& result) {
+  return run_step_task(input, task, [&](StepOutput& output) {
+    drain_runs(output.next_candidates, kCandidateRole, input, result);
+    drain_runs(output.next_accepted, accepted_role, input, result);
+  });
+}
+
+void record_output(const RoundInput& input, StepOutput output, TaskResult& result) {
+  SumList& counters = *result.summary.mutable_counters();
+  add_sum(counters, kGoalCounter, output.goal_count);
+  add_sum(counters, kSuccessorCounter, output.successor_count);
+  add_sum(counters, kExpandedCounter, output.expanded_count);
+  if (input.samples_neighbors) sample_neighbors(*input.context->space, output, counters);
+  SumList& read_digests = *result.summary.mutable_read_digests();
+  add_digest(read_digests, kCandidateRole, output.candidate_digest);
+  add_digest(read_digests, kAcceptedRole, output.accepted_digest);
+  add_digest(read_digests, kPreviousRole, output.previous_digest);
+  add_digest(read_digests, kOlderRole, output.older_digest);
+  if (const std::optional<Key>& key = output.smallest_goal) {
+    result.summary.mutable_selected_keys()->Add(key->begin(), key->end());
+  }
+  const auto route_runs = [&](std::vector<OwnedRun>& runs, RunRole role) {
+    for (OwnedRun& owned : runs) {
+      record_written_run(owned.run, role, result);
+      route_run(std::move(owned), role, input, result);
+    }
+  };
+  route_runs(output.next_candidates, kCandidateRole);
+  route_runs(output.next_accepted, kAcceptedRole);
+  route_runs(output.admitted, kPreviousRole);
+  route_runs(output.goals, kGoalRole);
+}
+
+void route_to_owners(const RoundInput& input, const RunList& runs, RunRole role,
+                     TaskResult& result) {
+  const std::size_t key_word_count = input.context->space->get_key_word_count();
+  for (const auto& run : runs) {
+    for (OwnedRun& part : split_run(*run->load_run(), *input.output_map, key_word_count)) {
+      route_run(std::move(part), role, input, result);
+    }
+  }
+}
+
+// Removes `removed_runs` from the accepted runs of `lookahead`, and appends the rest to `output`.
+void subtract_from_accepted(const RoundInput& input, const std::vector<OwnedRun>& removed_runs,
+                            TaskResult& lookahead, std::vector<OwnedRun>& output) {
+  const std::size_t key_word_count = input.context->space->get_key_word_count();
+  std::vector<KeyWord> keys;
+  for (const auto& [owner, run] : removed_runs) {
+    decode_slice({run.chunks, run.payload}, key_word_count, keys);
+  }
+  const std::span<const KeyWord> removed_keys = sort_unique_keys(keys, key_word_count);
+  for (const auto& run : std::exchange(lookahead.local_runs[kAcceptedRole], {})) {
+    std::ranges::move(split_run(*run->load_run(), *input.output_map, key_word_count, removed_keys),
+                      std::back_inserter(output));
+  }
+}
+
+void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
+  StepOutput output = run_step(input, task, kAcceptedRole, result);
+  task.runs = {};
+  task.shared_candidates = nullptr;
+  record_output(input, std::move(output), result);
+  result.admitted_runs = result.local_runs[kPreviousRole];
+}
+
+void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) {
+  result.summary = std::move(task.lookahead.summary);
+  if (!task.step.runs[kCandidateRole].empty() || !task.step.shared_candidates->empty()) {
+    record_probe("engine.complete_lookahead");
+    // The lookahead can have found the same successors, so the next round must check them.
+    StepOutput output = run_step(input, task.step, kCandidateRole, result);
+    std::ranges::move(std::exchange(output.next_accepted, {}),
+                      std::back_inserter(output.next_candidates));
+    // The lookahead has reported these depths.
+    output.older_digest = {};
+    output.previous_digest = {};
+    // Without parity, a late position can be a neighbor of the same depth that the lookahead
+    // accepted.
+    if (!input.has_parity && !output.admitted.empty()) {
+      record_probe("engine.correct_lookahead");
+      clear_digest(*result.summary.mutable_written_digests(), kAcceptedRole);
+      subtract_from_accepted(input, output.admitted, task.lookahead, output.next_accepted);
+    }
+    record_output(input, std::move(output), result);
+  }
+  task.step = {};
+  for (const RunRole role : kRunRoles) {
+    route_to_owners(input, std::exchange(task.lookahead.local_runs[role], {}), role, result);
+  }
+  task.lookahead = {};
+  result.admitted_runs = result.local_runs[kPreviousRole];
+}
+
+void execute(const RoundInput& input, const MigrationTask& task, TaskResult& result) {
+  record_probe("engine.migrate_runs");
+  route_to_owners(input, task.runs, task.role, result);
+}
+
+void execute(const RoundInput& input, const SelectionTask& task, TaskResult& result) {
+  const PositionSpace& space = *input.context->space;
+  std::vector<KeyWord> keys;
+  decode_slice(task.run->load_slice({}).slice, space.get_key_word_count(), keys);
+  add_digest(*result.summary.mutable_read_digests(), kOlderRole, task.run->get_digest());
+  const Key smallest = space.find_smallest_position(keys);
+  result.summary.mutable_selected_keys()->Add(smallest.begin(), smallest.end());
+}
+
+void execute(const RoundInput& input, const LoadTask& task, TaskResult& result) {
+  visit_shard_runs(
+      *task.shard, [](const PrefixInterval& /*bounds*/) { return true; },
+      [&](RunRole role, const Run& run) { store_local_run(run, role, input, result); });
+  wire::IntervalList& claims = *result.summary.mutable_claims();
+  claims = task.shard->footer.intervals();
+  std::ranges::fill(*claims.mutable_values(), input.slot);
+}
+
+}  // namespace
+
+std::vector<StepTask> create_step_tasks(const RunTable& runs,
+                                        std::vector<std::vector<PrefixInterval>> interval_lists) {
+  std::vector<StepTask> tasks;
+  std::vector<KeyWord> last_prefixes;
+  const auto shared_candidates = std::make_shared<RunList>();
+  for (std::vector<PrefixInterval>& intervals : interval_lists) {
+    last_prefixes.push_back(intervals.back().last);
+    tasks.push_back({std::move(intervals), {}, shared_candidates});
+  }
+  // The bounds of a candidate run cover most tasks, but its chunks touch few of them.
+  for (const RunRole role : {kOlderRole, kPreviousRole, kAcceptedRole, kCandidateRole}) {
+    for (const auto& run : runs[role]) {
+      auto last_prefix = std::ranges::lower_bound(last_prefixes, run->get_bounds().first);
+      // Most other runs lie inside one task, and reading their indices would miss the cache.
+      if (last_prefix != last_prefixes.end() && run->get_bounds().last <= *last_prefix) {
+        tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run);
+        continue;
+      }
+      if (role == kCandidateRole && run->is_index_spilled()) {
+        shared_candidates->push_back(run);
+        continue;
+      }
+      const std::shared_ptr<const Run> index = run->get_index();
+      for (auto chunk = index->chunks.begin(); chunk != index->chunks.end(); ++last_prefix) {
+        last_prefix = std::lower_bound(last_prefix, last_prefixes.end(), chunk->first_prefix);
+        if (last_prefix == last_prefixes.end()) break;
+        tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run);
+        chunk = std::ranges::upper_bound(chunk, index->chunks.end(), *last_prefix, {},
+                                         &Chunk::last_prefix);
+      }
+    }
+  }
+  return tasks;
+}
+
+TaskResult execute_task(const RoundInput& input, RoundTask& task) {
+  TaskResult result;
+  std::visit([&](auto& alternative) { execute(input, alternative, result); }, task);
+  return result;
+}
+
+}  // namespace neroli

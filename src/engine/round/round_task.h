@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "engine/checkpoint/shard.h"
+#include "engine/protocol/exchange_grid.h"
+#include "engine/protocol/routed_run.h"
+#include "engine/resources/attempt_context.h"
+#include "engine/resources/run_store.h"
+
+namespace neroli {
+
+// What the tasks of one round share. Immutable, apart from the pool.
+struct RoundInput {
+  std::shared_ptr<const AttemptContext> context;
+  std::shared_ptr<StepperPool> steppers;
+  Slot slot = 0;
+  std::shared_ptr<const PartitionMap> output_map;
+  bool has_parity = false;  // See StepInput.
+  bool finds_smallest_goal = false;
+  bool collects_goals = false;
+  bool samples_neighbors = false;
+  bool can_spill = true;
+  bool is_lookahead = false;  // All output stays local, because its owners are not yet known.
+};
+
+// Sends the keys of `runs` to their owners, who read them in `role`.
+struct MigrationTask {
+  RunRole role = kOlderRole;
+  RunList runs;
+};
+
+struct TaskResult {
+  RunTable local_runs;                  // Input of the next round.
+  RunList admitted_runs;                // Those of local_runs that hold StepOutput::admitted.
+  std::map<Slot, std::string> parcels;  // By destination.
+  // The output that did not fit in `parcels`. The caller must run these tasks in the same round.
+  std::vector<MigrationTask> deferred_tasks;
+  wire::RoundSummary summary;
+};
+
+// Completes and expands the depth inside `intervals`.
+struct StepTask {
+  std::vector<PrefixInterval> intervals;
+  // The runs that have a chunk between the intervals' ends. The last task to read one frees it.
+  RunTable runs;
+  // The candidate runs whose index is spilled. A list per task would hold nearly all of them.
+  std::shared_ptr<const RunList> shared_candidates = nullptr;
+};
+// Adds the late candidates to a step that ran ahead of its round, and routes the output of both.
+struct CompletionTask {
+  StepTask step;
+  TaskResult lookahead;
+};
+// Reports the key with the smallest Position of a run in kOlderRole.
+struct SelectionTask {
+  std::shared_ptr<StoredRun> run;
+};
+// Reads one shard of a checkpoint, and claims its intervals.
+struct LoadTask {
+  std::shared_ptr<const Shard> shard;
+};
+using RoundTask = std::variant<StepTask, CompletionTask, MigrationTask, SelectionTask, LoadTask>;
+
+// Returns one task per list of intervals. Precondition: the lists are ascending and disjoint.
+std::vector<StepTask> create_step_tasks(const RunTable& runs,
+                                        std::vector<std::vector<PrefixInterval>> interval_lists);
+
+// Releases the runs of a StepTask. Thread-safe and blocking. Throws CorruptDataError or
+// StorageError.
+TaskResult execute_task(const RoundInput& input, RoundTask& task);
+
+}  // namespace neroli

@@ -1,0 +1,32 @@
+#include "engine/round/single_task_rounds.h"
+
+#include <utility>
+
+#include "engine/algorithm/search_state.h"
+#include "engine/protocol/round_summary.h"
+
+namespace neroli {
+
+void run_single_task_rounds(MemberTable& table, wire::RoundSummary additions,
+                            std::vector<Shard>& shards) {
+  constexpr std::uint64_t kRoundOverhead = 200;  // In positions.
+  const std::uint64_t pending_save_count = get_sum(additions.counters(), kPendingSaveCounter);
+  std::uint64_t position_count = 0;
+  std::uint64_t max_position_count = 0;
+  do {
+    MemberTable::RoundPlan plan = table.plan_round();
+    max_position_count = 8 * plan.input->context->node.tuning.min_task_key_count;
+    for (Shard& shard : plan.shards) shards.push_back(std::move(shard));
+    for (RoundTask& task : plan.tasks) {
+      TaskResult result = execute_task(*plan.input, task);
+      table.add_result(result);
+    }
+    merge_summary(table.get_report(), additions);
+    table.end_round(table.get_report());
+    additions.Clear();
+    add_sum(*additions.mutable_counters(), kPendingSaveCounter, pending_save_count);
+    position_count += get_frontier_size(table.get_state()) + kRoundOverhead;
+  } while (position_count < max_position_count && table.is_single_task_round());
+}
+
+}  // namespace neroli

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "engine/round/member_table.h"
+
+namespace neroli {
+
+// Runs consecutive single-task rounds on the calling thread, for a few milliseconds of work,
+// because a thread switch costs more than such a round. `additions` joins the first round's report.
+// Appends the retained depths to `shards`. Blocks, and throws CorruptDataError or StorageError.
+// Precondition: table.is_single_task_round().
+void run_single_task_rounds(MemberTable& table, wire::RoundSummary additions,
+                            std::vector<Shard>& shards);
+
+}  // namespace neroli

@@ -1,0 +1,1 @@
+neroli_add_module(jobs DEPENDS neroli_puzzle neroli_runtime Boost::headers OpenSSL::Crypto)

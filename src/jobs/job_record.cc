@@ -1,0 +1,288 @@
+#include "jobs/job_record.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/arena.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <boost/endian/conversion.hpp>
+#include <utility>
+
+#include "base/check.h"
+#include "base/errors.h"
+#include "base/probe.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::string_view kExportPrefix = "neroli-record-1:";
+
+JobId compute_sha256(std::string_view bytes) {
+  JobId hash;
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), hash.data());
+  return hash;
+}
+
+std::optional<std::string> decode_hexadecimal(std::string_view text) {
+  try {
+    return boost::algorithm::unhex(std::string(text));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return std::nullopt;
+  }
+}
+
+Record index_record(const stored::JobRecord& fields, std::string bytes) {
+  return std::make_shared<const StoredRecord>(StoredRecord{
+      .id = decode_job_id(fields.id()),
+      .version = {static_cast<RecordState>(fields.state()), fields.generation(),
+                  compute_record_digest(bytes)},
+      .submitted_at_us = fields.submitted_at_us(),
+      .puzzle_hash = compute_puzzle_hash(fields.canonical_puzzle(), fields.find_hardest_start()),
+      .bytes = std::move(bytes)});
+}
+
+// The scalar fields, listed once for both directions.
+#define NEROLI_STATISTICS_FIELDS(APPLY) \
+  APPLY(positions_expanded)             \
+  APPLY(successors_generated)           \
+  APPLY(successors_sent)                \
+  APPLY(messages_sent)                  \
+  APPLY(bytes_sent)                     \
+  APPLY(checkpoint_bytes_sent)          \
+  APPLY(spilled_bytes)                  \
+  APPLY(recoveries)                     \
+  APPLY(peak_node_memory_bytes)         \
+  APPLY(load_imbalance)
+#define NEROLI_TIMING_FIELDS(APPLY) \
+  APPLY(depth)                      \
+  APPLY(node_count)                 \
+  APPLY(elapsed_seconds)            \
+  APPLY(search_seconds)             \
+  APPLY(checkpoint_seconds)         \
+  APPLY(lookahead_seconds)          \
+  APPLY(exchange_seconds)           \
+  APPLY(waiting_seconds)            \
+  APPLY(slowest_node_id)            \
+  APPLY(bytes_sent)
+#define NEROLI_ENCODE_FIELD(field) encoded.set_##field(value.field);
+#define NEROLI_DECODE_FIELD(field) value.field = encoded.field();
+
+void encode_timing(const DepthTiming& value,
+                   stored::DepthTiming& encoded){NEROLI_TIMING_FIELDS(NEROLI_ENCODE_FIELD)}
+
+DepthTiming decode_timing(const stored::DepthTiming& encoded) {
+  DepthTiming value;
+  NEROLI_TIMING_FIELDS(NEROLI_DECODE_FIELD)
+  return value;
+}
+
+void encode_statistics(const SearchStatistics& value, stored::Statistics& encoded) {
+  NEROLI_STATISTICS_FIELDS(NEROLI_ENCODE_FIELD)
+  for (const DepthTiming& timing : value.timeline) encode_timing(timing, *encoded.add_timeline());
+}
+
+SearchStatistics decode_statistics(const stored::Statistics& encoded) {
+  SearchStatistics value;
+  NEROLI_STATISTICS_FIELDS(NEROLI_DECODE_FIELD)
+  for (const auto& timing : encoded.timeline()) value.timeline.push_back(decode_timing(timing));
+  return value;
+}
+
+void encode_result(const PuzzleResult& result, stored::Result& encoded) {
+  encoded.set_reachable_positions(result.reachable_positions);
+  encoded.set_goal_positions(result.goal_positions);
+  encoded.mutable_depth_histogram()->Add(result.depth_histogram.begin(),
+                                         result.depth_histogram.end());
+  if (result.solvable) encoded.set_solvable(*result.solvable);
+  if (result.optimal_moves) encoded.set_optimal_moves(*result.optimal_moves);
+  if (!result.solution) return;
+  stored::Solution& solution = *encoded.mutable_solution();
+  for (const Move& move : *result.solution) {
+    stored::Move& encoded_move = *solution.add_moves();
+    encoded_move.set_piece(move.piece);
+    encoded_move.set_path(move.path);
+  }
+}
+
+PuzzleResult decode_result(const stored::Result& encoded) {
+  PuzzleResult result;
+  result.reachable_positions = encoded.reachable_positions();
+  result.goal_positions = encoded.goal_positions();
+  result.depth_histogram.assign(encoded.depth_histogram().begin(), encoded.depth_histogram().end());
+  if (encoded.has_solvable()) result.solvable = encoded.solvable();
+  if (encoded.has_optimal_moves()) result.optimal_moves = encoded.optimal_moves();
+  if (encoded.has_solution()) result.solution.emplace();
+  for (const stored::Move& move : encoded.solution().moves()) {
+    result.solution->push_back({move.piece(), move.path()});
+  }
+  return result;
+}
+
+SearchOutcome decode_outcome(const stored::Outcome& encoded) {
+  SearchOutcome outcome{decode_result(encoded.result()), std::nullopt,
+                        decode_statistics(encoded.statistics())};
+  if (encoded.has_hardest_start()) {
+    const auto& histogram = encoded.hardest_start().distance_histogram();
+    const auto& position = encoded.hardest_start().position();
+    outcome.hardest_start = {{histogram.begin(), histogram.end()},
+                             {position.begin(), position.end()}};
+  }
+  return outcome;
+}
+
+}  // namespace
+
+JobId compute_job_id(const JobSubmission& submission) {
+  const JobOptions& options = submission.options;
+  return compute_sha256(fmt::format(
+      "{:d},{:d},{:d},{}:{}{}", options.max_positions, options.find_hardest_start, options.force,
+      submission.idempotency_key.size(), submission.idempotency_key, submission.canonical_puzzle));
+}
+
+std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, bool find_hardest_start) {
+  return compute_record_digest(canonical_puzzle) ^ static_cast<std::uint64_t>(find_hardest_start);
+}
+
+std::uint64_t compute_record_digest(std::string_view bytes) {
+  return boost::endian::load_big_u64(compute_sha256(bytes).data());
+}
+
+std::string format_job_id(const JobId& id) {
+  return boost::algorithm::hex_lower(encode_job_id(id));
+}
+
+std::optional<JobId> parse_job_id(std::string_view hexadecimal_id) {
+  if (hexadecimal_id.size() != 2 * sizeof(JobId)) return std::nullopt;
+  const std::optional<std::string> bytes = decode_hexadecimal(hexadecimal_id);
+  return bytes ? std::optional(decode_job_id(*bytes)) : std::nullopt;
+}
+
+std::string encode_job_id(const JobId& id) { return {id.begin(), id.end()}; }
+
+JobId decode_job_id(std::string_view bytes) {
+  JobId id;
+  if (bytes.size() != id.size()) {
+    throw CorruptDataError(fmt::format("job ID has {} bytes, not {}", bytes.size(), id.size()));
+  }
+  std::ranges::copy(bytes, id.begin());
+  return id;
+}
+
+Record encode_record(stored::JobRecord fields, RecordState state) {
+  fields.set_state(static_cast<std::uint32_t>(state));
+  return index_record(fields, fields.SerializeAsString());
+}
+
+Record decode_record(std::string bytes) {
+  // Every node decodes every record, and each move of a solution is several allocations.
+  google::protobuf::Arena arena;
+  auto& fields = *google::protobuf::Arena::CreateMessage<stored::JobRecord>(&arena);
+  if (!fields.ParseFromString(bytes)) throw CorruptDataError("job record is not valid protobuf");
+  if (fields.state() < static_cast<std::uint32_t>(RecordState::kSubmitted) ||
+      fields.state() > static_cast<std::uint32_t>(RecordState::kQuarantined)) {
+    throw CorruptDataError(fmt::format("job record has unknown state={}", fields.state()));
+  }
+  if (static_cast<RecordState>(fields.state()) == RecordState::kComplete && !fields.has_outcome()) {
+    throw CorruptDataError("complete job record has no outcome");
+  }
+  return index_record(fields, std::move(bytes));
+}
+
+stored::JobRecord parse_fields(const StoredRecord& record) {
+  stored::JobRecord fields;
+  const bool is_parsed = fields.ParseFromString(record.bytes);
+  CHECK(is_parsed, "validated record of job_id={} does not parse", format_job_id(record.id));
+  return fields;
+}
+
+Record merge_record_pair(const Record& first, const Record& second) {
+  const bool is_ascending = get_version(first) < get_version(second);
+  const Record& lower = is_ascending ? first : second;
+  const Record& higher = is_ascending ? second : first;
+  if (get_version(lower).state != RecordState::kComplete ||
+      higher->version.state != RecordState::kComplete || lower->version == higher->version) {
+    return higher;
+  }
+  stored::JobRecord fields = parse_fields(*higher);
+  const stored::Outcome other_outcome = parse_fields(*lower).outcome();
+  const SearchOutcome kept = decode_outcome(fields.outcome());
+  const SearchOutcome other = decode_outcome(other_outcome);
+  if (kept.result == other.result && kept.hardest_start == other.hardest_start) {
+    record_probe("records_equal_results_merged");
+    return higher;
+  }
+  record_probe("records_quarantined");
+  *fields.mutable_conflicting_outcome() = other_outcome;
+  fields.set_error(fmt::format(
+      "quarantined: two searches returned different results (node {}: {} positions, node {}: {} "
+      "positions); check those machines, then submit the puzzle with another key and force",
+      fields.driver_id(), kept.result.reachable_positions, parse_fields(*lower).driver_id(),
+      other.result.reachable_positions));
+  return encode_record(std::move(fields), RecordState::kQuarantined);
+}
+
+stored::Outcome encode_outcome(const SearchOutcome& outcome) {
+  stored::Outcome encoded;
+  encode_result(outcome.result, *encoded.mutable_result());
+  encode_statistics(outcome.statistics, *encoded.mutable_statistics());
+  if (const auto& start = outcome.hardest_start) {
+    stored::HardestStart& encoded_start = *encoded.mutable_hardest_start();
+    encoded_start.mutable_distance_histogram()->Add(start->distance_histogram.begin(),
+                                                    start->distance_histogram.end());
+    encoded_start.mutable_position()->Add(start->position.begin(), start->position.end());
+  }
+  return encoded;
+}
+
+Job convert_to_job(const StoredRecord& record) {
+  const stored::JobRecord fields = parse_fields(record);
+  Job job;
+  job.id = format_job_id(record.id);
+  job.name = fields.name();
+  job.canonical_puzzle = fields.canonical_puzzle();
+  job.options = {fields.max_positions(), fields.find_hardest_start(), fields.force()};
+  job.submitted_at += std::chrono::microseconds(fields.submitted_at_us());
+  switch (record.version.state) {
+    case RecordState::kAbsent:
+    case RecordState::kSubmitted:
+      job.driver_id = fields.driver_id();
+      break;
+    case RecordState::kFailed:
+    case RecordState::kQuarantined:
+      job.state = JobState::kFailed;
+      job.error = fields.error();
+      break;
+    case RecordState::kCancelled:
+      job.state = JobState::kCancelled;
+      break;
+    case RecordState::kComplete:
+      job.state = JobState::kComplete;
+      job.outcome = decode_outcome(fields.outcome());
+      job.elapsed_seconds = fields.elapsed_seconds();
+      job.reused_job_id = boost::algorithm::hex_lower(fields.reused_job_id());
+      break;
+  }
+  return job;
+}
+
+std::string format_exported_record(const StoredRecord& record) {
+  return fmt::format("{}{:016x}:{}", kExportPrefix, record.version.digest,
+                     boost::algorithm::hex_lower(record.bytes));
+}
+
+Record parse_exported_record(std::string_view line) {
+  if (!line.starts_with(kExportPrefix)) {
+    throw InputError(fmt::format("record does not start with \"{}\"", kExportPrefix));
+  }
+  try {
+    Record record =
+        decode_record(decode_hexadecimal(line.substr(line.rfind(':') + 1)).value_or(""));
+    if (format_exported_record(*record) == line) return record;
+  } catch (const CorruptDataError& error) {
+    throw InputError(fmt::format("record is corrupt: {}", error.what()));
+  }
+  throw InputError("record does not match its checksum");
+}
+
+}  // namespace neroli

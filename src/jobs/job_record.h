@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "jobs/job.h"
+#include "jobs/job_record.pb.h"
+#include "jobs/record_store.h"
+
+namespace neroli {
+
+// A null Record stands for a job of which there is no record.
+using Record = std::shared_ptr<const StoredRecord>;
+
+inline RecordVersion get_version(const Record& record) {
+  return record ? record->version : RecordVersion{};
+}
+
+// Returns the SHA-256 of the key, the puzzle and the options.
+JobId compute_job_id(const JobSubmission& submission);
+// Returns the hash under which the store finds a result that can answer such a submission.
+std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, bool find_hardest_start);
+std::uint64_t compute_record_digest(std::string_view bytes);
+
+std::string format_job_id(const JobId& id);
+std::optional<JobId> parse_job_id(std::string_view hexadecimal_id);
+std::string encode_job_id(const JobId& id);
+// Throws CorruptDataError unless `bytes` has the size of a JobId.
+JobId decode_job_id(std::string_view bytes);
+
+// Precondition: `fields` has an ID, and an outcome if `state` is kComplete.
+Record encode_record(stored::JobRecord fields, RecordState state);
+// Validates bytes from a peer or an export. Throws CorruptDataError.
+Record decode_record(std::string bytes);
+stored::JobRecord parse_fields(const StoredRecord& record);
+
+// Returns the higher of two records of one job, or a quarantined record if both are complete and
+// their results differ. Commutative; either record may be null.
+Record merge_record_pair(const Record& first, const Record& second);
+
+stored::Outcome encode_outcome(const SearchOutcome& outcome);
+// A submitted record becomes a queued job: only its driver knows whether it runs.
+Job convert_to_job(const StoredRecord& record);
+
+// The text form of a record in an export. parse_exported_record throws InputError.
+std::string format_exported_record(const StoredRecord& record);
+Record parse_exported_record(std::string_view line);
+
+}  // namespace neroli

@@ -1,0 +1,194 @@
+#include "puzzle/formats/entry_parser.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "puzzle/enum_names.h"
+#include "puzzle/formats/format_recognition.h"
+#include "puzzle/formats/importers.h"
+#include "puzzle/formats/native_format.h"
+#include "puzzle/formats/native_keys.h"
+
+namespace neroli {
+namespace {
+
+PuzzleEntry make_file_entry(const std::filesystem::path& path) {
+  return {.name = replace_invalid_utf8(path.stem().string()),
+          .path = replace_invalid_utf8(path.string())};
+}
+
+// Collects the entries of one file. An error in one puzzle becomes that puzzle's entry; an error
+// that concerns the whole file is thrown as a PuzzleError.
+class EntryParser {
+ public:
+  EntryParser(std::string_view text, const std::filesystem::path& path, const ReadOptions& options)
+      : text_(remove_byte_order_mark(text)), options_(options), file_entry_(make_file_entry(path)) {
+    if (!options.default_name.empty())
+      file_entry_.name = replace_invalid_utf8(options.default_name);
+    if (text_.find('\0') != std::string_view::npos) {
+      throw PuzzleError("", "the file is not UTF-8 text; save it as plain text in UTF-8");
+    }
+    lines_ = split_lines(text_);
+    if (lines_.empty()) throw PuzzleError("", "the file is empty");
+    file_entry_.format =
+        options.format == PuzzleFormat::kAuto ? recognize_format(lines_, path) : options.format;
+  }
+
+  std::vector<PuzzleEntry> parse_entries() && {
+    switch (file_entry_.format) {
+      case PuzzleFormat::kToml:
+        add_whole_file([&] { return parse_toml_definition(text_); });
+        break;
+      case PuzzleFormat::kCarCsv:
+        add_whole_file([&] { return import_car_list(lines_, file_entry_.name, options_); });
+        break;
+      case PuzzleFormat::kJimSlide:
+        add_whole_file([&] { return import_jimslide(lines_); });
+        break;
+      case PuzzleFormat::kJson:
+        add_json_objects();
+        break;
+      case PuzzleFormat::kGrid:
+        add_grids();
+        break;
+      default:
+        add_board_rows();
+    }
+    if (entries_.empty()) throw PuzzleError("", "the file has no puzzle");
+    return std::move(entries_);
+  }
+
+ private:
+  void add_entry(PuzzleEntry entry, const std::function<ImportedPuzzle()>& import_puzzle) {
+    try {
+      ImportedPuzzle imported = import_puzzle();
+      if (imported.format != PuzzleFormat::kAuto) entry.format = imported.format;
+      entry.stated_moves = imported.stated_moves;
+      entry.stated_positions = imported.stated_positions;
+      if (imported.definition.name.empty()) imported.definition.name = entry.name;
+      entry.name = imported.definition.name;
+      apply_read_options(options_, imported.definition);
+      entry.parsed = resolve_puzzle(std::move(imported.definition));
+      std::ranges::move(imported.warnings, std::back_inserter(entry.parsed->warnings));
+    } catch (const PuzzleError& error) {
+      entry.error = error.get_diagnostic();
+    }
+    entries_.push_back(std::move(entry));
+  }
+
+  void add_whole_file(const std::function<PuzzleDefinition()>& parse_definition) {
+    check_puzzle_size(text_);
+    add_entry(file_entry_, [&] { return ImportedPuzzle{.definition = parse_definition()}; });
+  }
+
+  // The only puzzle of a file is named like the file.
+  [[nodiscard]] PuzzleEntry make_pack_entry(int line_number, std::size_t puzzle_count) const {
+    check_puzzle_count(puzzle_count);
+    PuzzleEntry entry = file_entry_;
+    entry.line_number = line_number;
+    if (puzzle_count > 1) entry.name += fmt::format(":{}", line_number);
+    return entry;
+  }
+
+  void add_board_rows() {
+    const std::vector<TextLine> rows = select_board_rows(lines_);
+    for (const TextLine& row : rows) {
+      add_entry(make_pack_entry(row.number, rows.size()),
+                [&] { return import_board_row(row.text, file_entry_.format); });
+    }
+  }
+
+  void add_grids() {
+    const auto grids = split_grids(lines_, options_);
+    for (const std::span<const TextLine> grid : grids) {
+      add_entry(make_pack_entry(grid.front().number, grids.size()),
+                [&] { return import_grid(grid, options_); });
+    }
+  }
+
+  void add_json_objects() {
+    const auto is_object_line = [](const TextLine& line) {
+      return line.text.starts_with('{') && line.text.ends_with('}');
+    };
+    if (trim_whitespace(text_).starts_with('[')) {
+      add_json_array();
+    } else if (lines_.size() > 1 && std::ranges::any_of(lines_, is_object_line)) {
+      for (const TextLine& line : lines_) {
+        add_entry(make_pack_entry(line.number, lines_.size()),
+                  [&] { return ImportedPuzzle{.definition = parse_json_definition(line.text)}; });
+      }
+    } else {
+      add_whole_file([&] { return parse_json_definition(text_); });
+    }
+  }
+
+  void add_json_array() {
+    const nlohmann::json array = parse_json_text(text_);
+    check_puzzle_count(array.size());
+    for (const nlohmann::json& element : array) {
+      PuzzleEntry entry = file_entry_;
+      const std::string suffix = fmt::format("[{}]", entries_.size() + 1);
+      entry.name += suffix;
+      entry.path += suffix;
+      add_entry(std::move(entry),
+                [&] { return ImportedPuzzle{.definition = read_json_definition(element)}; });
+    }
+  }
+
+  static void check_puzzle_count(std::size_t puzzle_count) {
+    constexpr std::size_t kMaxPuzzleCount = 250'000;
+    if (puzzle_count <= kMaxPuzzleCount) return;
+    throw PuzzleError("", fmt::format("the file has {} puzzles, the limit is {}; split it",
+                                      puzzle_count, kMaxPuzzleCount));
+  }
+
+  std::string_view text_;
+  const ReadOptions& options_;
+  PuzzleEntry file_entry_;
+  std::vector<TextLine> lines_;
+  std::vector<PuzzleEntry> entries_;
+};
+
+}  // namespace
+
+std::string_view get_format_name(PuzzleFormat format) {
+  return kFormatNames.at(static_cast<std::size_t>(format));
+}
+
+PuzzleFormat parse_format(std::string_view name) {
+  return parse_enum_name<PuzzleFormat>("format", kFormatNames, name);
+}
+
+void apply_read_options(const ReadOptions& options, PuzzleDefinition& definition) {
+  if (options.kind && *options.kind != definition.kind) {
+    throw PuzzleError("kind", fmt::format("the puzzle is {}; --kind applies only to a bare grid",
+                                          get_kind_name(definition.kind)));
+  }
+  if (options.metric) definition.metric = options.metric;
+  if (options.target) definition.target = options.target;
+}
+
+std::string get_lowercase_extension(const std::filesystem::path& path) {
+  return boost::to_lower_copy(path.extension().string());
+}
+
+PuzzleEntry make_error_entry(const std::filesystem::path& path, const PuzzleError& error) {
+  PuzzleEntry entry = make_file_entry(path);
+  entry.error = error.get_diagnostic();
+  return entry;
+}
+
+std::vector<PuzzleEntry> parse_puzzle_entries(std::string_view text,
+                                              const std::filesystem::path& path,
+                                              const ReadOptions& options) {
+  try {
+    return EntryParser(text, path, options).parse_entries();
+  } catch (const PuzzleError& error) {
+    return {make_error_entry(path, error)};
+  }
+}
+
+}  // namespace neroli

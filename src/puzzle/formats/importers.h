@@ -1,0 +1,51 @@
+#pragma once
+
+// Converters from other programs' formats (docs/file-formats.md) to a PuzzleDefinition. They throw
+// PuzzleError, and leave to resolve_puzzle whatever it validates.
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "puzzle/formats/puzzle_file.h"
+#include "puzzle/text.h"
+
+namespace neroli {
+
+struct ImportedPuzzle {
+  PuzzleDefinition definition{};
+  PuzzleFormat format = PuzzleFormat::kAuto;
+  std::vector<Diagnostic> warnings{};
+  std::optional<std::uint64_t> stated_moves{};
+  std::optional<std::uint64_t> stated_positions{};
+};
+
+// Files with one board per line: board_row.cc.
+
+// True if `line` has a board and cannot be a row of a grid.
+bool is_board_row(std::string_view line);
+// Returns the lines that should have a board: no comments, column header or text around a section.
+std::vector<TextLine> select_board_rows(std::span<const TextLine> lines);
+// `format` is kFogleman, kThinkFun, kHuarongDao, or kAuto to recognize one of those three.
+ImportedPuzzle import_board_row(std::string_view line, PuzzleFormat format);
+
+// Bare grids: bare_grid.cc.
+
+// Returns the lines of each puzzle.
+std::vector<std::span<const TextLine>> split_grids(std::span<const TextLine> lines,
+                                                   const ReadOptions& options);
+ImportedPuzzle import_grid(std::span<const TextLine> lines, const ReadOptions& options);
+
+// CSV car lists: car_list.cc.
+
+bool is_car_list_header(std::string_view line);
+PuzzleDefinition import_car_list(std::span<const TextLine> lines, const std::string& file_stem,
+                                 const ReadOptions& options);
+
+// JimSlide configurations: jimslide.cc.
+
+bool is_jimslide_command(std::string_view line);
+PuzzleDefinition import_jimslide(std::span<const TextLine> lines);
+
+}  // namespace neroli

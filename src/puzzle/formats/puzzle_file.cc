@@ -1,0 +1,108 @@
+#include "puzzle/formats/puzzle_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <fstream>
+#include <system_error>
+
+#include "puzzle/formats/entry_parser.h"
+
+namespace neroli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxFileBytes = std::size_t{32} << 20U;
+
+std::string read_file(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text;
+  std::array<char, 1U << 16U> buffer{};
+  while (file && text.size() <= kMaxFileBytes) {
+    file.read(buffer.data(), buffer.size());
+    text.append(buffer.data(), file.gcount());
+  }
+  if (text.size() > kMaxFileBytes) {
+    throw PuzzleError("", "the file exceeds the limit of 32 MiB for a pack; split it");
+  }
+  if (!file.eof()) {
+    throw PuzzleError("", "cannot read the file: " + std::generic_category().message(errno));
+  }
+  return text;
+}
+
+// A directory of puzzles also holds documentation, images and results. Any other file is read,
+// so that no puzzle is skipped because of its extension.
+bool is_puzzle_file(const fs::path& path) {
+  constexpr std::array<std::string_view, 8> kSkippedExtensions{".md",  ".html", ".pdf",  ".svg",
+                                                               ".png", ".jpg",  ".jpeg", ".db"};
+  const std::string stem_extension = get_lowercase_extension(path.stem());
+  return std::ranges::find(kSkippedExtensions, get_lowercase_extension(path)) ==
+             kSkippedExtensions.end() &&
+         stem_extension != ".expected" && stem_extension != ".result" && path.stem() != "README" &&
+         path.stem() != "LICENSE";
+}
+
+std::vector<fs::path> list_puzzle_files(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  try {
+    for (fs::recursive_directory_iterator iterator(directory), end; iterator != end; ++iterator) {
+      if (iterator->path().filename().string().starts_with('.')) {
+        iterator.disable_recursion_pending();
+      } else if (iterator->is_regular_file() && is_puzzle_file(iterator->path())) {
+        paths.push_back(iterator->path());
+      }
+    }
+  } catch (const fs::filesystem_error& error) {
+    throw PuzzleError("", error.what());
+  }
+  if (paths.empty()) throw PuzzleError("", "the directory has no puzzle file");
+  std::ranges::sort(paths);
+  return paths;
+}
+
+std::vector<PuzzleEntry> read_file_entries(const fs::path& path, const ReadOptions& options) {
+  try {
+    return parse_puzzle_entries(read_file(path), path, options);
+  } catch (const PuzzleError& error) {
+    return {make_error_entry(path, error)};
+  }
+}
+
+}  // namespace
+
+std::vector<PuzzleEntry> read_puzzle_entries(const fs::path& path, const ReadOptions& options) {
+  std::error_code status_error;  // read_file reports the cause.
+  if (!fs::is_directory(path, status_error)) return read_file_entries(path, options);
+  std::vector<PuzzleEntry> entries;
+  try {
+    for (const fs::path& file_path : list_puzzle_files(path)) {
+      std::ranges::move(read_file_entries(file_path, options), std::back_inserter(entries));
+    }
+  } catch (const PuzzleError& error) {
+    entries.push_back(make_error_entry(path, error));
+  }
+  return entries;
+}
+
+std::string format_entry_diagnostic(const PuzzleEntry& entry, const Diagnostic& diagnostic) {
+  return fmt::format("{}{}: {}", entry.path,
+                     entry.line_number ? fmt::format(":{}", *entry.line_number) : "",
+                     format_diagnostic(diagnostic));
+}
+
+ParsedPuzzle read_single_puzzle(const fs::path& path, const ReadOptions& options) {
+  std::vector<PuzzleEntry> entries = read_puzzle_entries(path, options);
+  PuzzleEntry& entry = entries.front();
+  if (entries.size() > 1) {
+    throw InputError(fmt::format("{}: expected one puzzle, found {}",
+                                 replace_invalid_utf8(path.string()), entries.size()));
+  }
+  if (entry.parsed) return std::move(*entry.parsed);
+  throw InputError(format_entry_diagnostic(entry, entry.error.value_or(Diagnostic{})));
+}
+
+}  // namespace neroli

@@ -1,0 +1,266 @@
+// Each segment clears the bits of its keys in a bitmap, and one pass then compacts the array.
+
+#include "search/keys/key_difference.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "search/keys/key_array.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/keys/key_difference.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "search/keys/simd_bits-inl.h"
+#include "search/keys/simd_compress-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+
+constexpr std::size_t kGroupSize = KeySubtractor::kGroupSize;
+// Beyond this ratio of two arrays' sizes, searching the larger one is faster than merging.
+constexpr std::size_t kMinSkewedRatio = 5;
+
+// Returns one bit for each key of the group `keys` that is not in the group `known_keys`.
+template <std::size_t kWordCount>
+HWY_INLINE unsigned compare_groups(const KeyWord* keys, const KeyWord* known_keys) {
+  const WordTag tag;
+  unsigned known_bits = 0;
+#pragma GCC unroll 8
+  for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
+    hn::Vec<WordTag> columns[kWordCount];
+    const KeyWord* words = keys + (lane * kWordCount);
+    if constexpr (kWordCount == 1) {
+      columns[0] = hn::LoadU(tag, words);
+    } else if constexpr (kWordCount == 2) {
+      hn::LoadInterleaved2(tag, words, columns[0], columns[1]);
+    } else {
+      hn::LoadInterleaved4(tag, words, columns[0], columns[1], columns[2], columns[3]);
+    }
+    const auto compute_difference = [&](std::size_t index) HWY_ATTR {
+      const KeyWord* known_key = known_keys + (index * kWordCount);
+      // Unlike Highway's XOR, a subtraction can broadcast its operand from memory.
+      auto difference = hn::Sub(columns[0], hn::Set(tag, known_key[0]));
+      for (std::size_t word = 1; word < kWordCount; ++word) {
+        difference = hn::Or(difference, hn::Xor(columns[word], hn::Set(tag, known_key[word])));
+      }
+      return difference;
+    };
+#if HWY_TARGET <= HWY_AVX3
+    // Comparisons into mask registers have a long latency.
+    auto minimum = compute_difference(0);
+#pragma GCC unroll 8
+    for (std::size_t index = 1; index < kGroupSize; ++index) {
+      minimum = hn::Min(minimum, compute_difference(index));
+    }
+    const auto is_known = hn::Eq(minimum, hn::Zero(tag));
+#else
+    const auto compare_key = [&](std::size_t index) HWY_ATTR {
+      return kWordCount == 1 ? hn::Eq(columns[0], hn::Set(tag, known_keys[index]))
+                             : hn::Eq(compute_difference(index), hn::Zero(tag));
+    };
+    auto is_known = compare_key(0);
+#pragma GCC unroll 8
+    for (std::size_t index = 1; index < kGroupSize; ++index) {
+      is_known = hn::Or(is_known, compare_key(index));
+    }
+#endif
+    known_bits |= unsigned{get_mask_bits(is_known)} << lane;
+  }
+  return ~known_bits;
+}
+
+using KeyGroup = std::array<const KeyWord*, kGroupSize>;
+
+// Returns, for each of `keys`, the last key from `first` to `last` that is not greater, or `first`.
+// The binary searches have no branches, and hide each other's latency.
+HWY_INLINE KeyGroup search_group(const KeyGroup& keys, const KeyWord* first, const KeyWord* last,
+                                 auto word_count) {
+  KeyGroup results;
+  results.fill(first);
+  for (std::size_t count = ((last - first) / word_count) + 1; count > 1; count -= count / 2) {
+    const std::size_t stride = count / 2 * word_count;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kGroupSize; ++lane) {
+      const KeyWord* middle = results[lane] + stride;
+      results[lane] = is_key_less(keys[lane], middle, word_count) ? results[lane] : middle;
+    }
+  }
+  return results;
+}
+
+// Calls visit(short_key, long_key, is_equal) with the result of search_group for each short key,
+// and for the last one repeatedly. One search finds the ends of eight groups, which bound their
+// searches.
+HWY_INLINE void search_keys(std::span<const KeyWord> short_keys, std::span<const KeyWord> long_keys,
+                            auto word_count, const auto& visit) {
+  const std::size_t group_size = kGroupSize * word_count;
+  const auto list_keys = [&](std::size_t offset, std::size_t stride) HWY_ATTR {
+    KeyGroup keys;
+#pragma GCC unroll 8
+    for (std::size_t lane = 0; lane < kGroupSize; ++lane) {
+      keys[lane] = &short_keys[std::min(offset + (lane * stride), short_keys.size() - word_count)];
+    }
+    return keys;
+  };
+  const KeyWord* first = long_keys.data();
+  for (std::size_t offset = 0; offset < short_keys.size();) {
+    for (const KeyWord* last :
+         search_group(list_keys(offset + group_size - word_count, group_size), first,
+                      &long_keys[long_keys.size() - word_count], word_count)) {
+      if (offset >= short_keys.size()) return;
+      const KeyGroup keys = list_keys(offset, word_count);
+      const KeyGroup results = search_group(keys, first, last, word_count);
+#pragma GCC unroll 8
+      for (std::size_t lane = 0; lane < kGroupSize; ++lane) {
+        visit(keys[lane], results[lane], are_keys_equal(keys[lane], results[lane], word_count));
+      }
+      first = last;
+      offset += group_size;
+    }
+  }
+}
+
+// Clears the bit of each of `keys` that is in `known_keys`. Searches the longer array for each key
+// of the shorter one.
+HWY_INLINE void mark_by_search(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
+                               auto word_count, std::uint8_t* bitmap) {
+  const auto mark_key = [&](const KeyWord* key, bool is_known) HWY_ATTR {
+    const std::size_t index = static_cast<std::size_t>(key - keys.data()) / word_count;
+    bitmap[index / kGroupSize] &= ~(static_cast<unsigned>(is_known) << (index % kGroupSize));
+  };
+  if (keys.size() <= known_keys.size()) {
+    search_keys(keys, known_keys, word_count,
+                [&](const KeyWord* key, const KeyWord*, bool is_equal)
+                    HWY_ATTR { mark_key(key, is_equal); });
+  } else {
+    search_keys(known_keys, keys, word_count,
+                [&](const KeyWord*, const KeyWord* key, bool is_equal)
+                    HWY_ATTR { mark_key(key, is_equal); });
+  }
+}
+
+// Clears the bits of the keys from word `offset` to `size` that are in [known_keys, known_end).
+template <std::size_t kWordCount>
+struct Merge {
+  static constexpr std::integral_constant<std::size_t, kWordCount> kWords{};
+  static constexpr std::size_t kGroupWordCount = kGroupSize * kWordCount;
+
+  const KeyWord* keys;
+  std::uint8_t* bitmap;
+  const KeyWord* known_keys;
+  const KeyWord* known_end;
+  std::size_t offset;
+  std::size_t size;
+
+  [[nodiscard]] HWY_INLINE bool has_groups() const {
+    return offset + kGroupWordCount <= size &&
+           known_end - known_keys >= static_cast<std::ptrdiff_t>(kGroupWordCount);
+  }
+
+  // Compares a group of each array, and advances the lesser one.
+  HWY_INLINE void advance_group() {
+    constexpr std::size_t kLastKey = kGroupWordCount - kWordCount;
+    bitmap[offset / kGroupWordCount] &= compare_groups<kWordCount>(keys + offset, known_keys);
+    // A branch would be unpredictable.
+    const std::size_t advance =
+        kGroupWordCount & -static_cast<std::size_t>(
+                              is_key_less(keys + offset + kLastKey, known_keys + kLastKey, kWords));
+    offset += advance;
+    known_keys += advance ^ kGroupWordCount;
+  }
+
+  HWY_NOINLINE void finish_merge() {
+    while (has_groups()) advance_group();
+    mark_by_search({keys + offset, keys + size}, {known_keys, known_end}, kWords,
+                   bitmap + (offset / kGroupWordCount));
+  }
+};
+
+// Like mark_by_search, for arrays of similar sizes.
+template <std::size_t kWordCount>
+HWY_INLINE void mark_by_merge(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
+                              std::uint8_t* bitmap) {
+  using Part = Merge<kWordCount>;
+  Part high{keys.data(), bitmap,     known_keys.data(), known_keys.data() + known_keys.size(),
+            0,           keys.size()};
+  if (keys.size() >= 8 * Part::kGroupWordCount) {
+    // Each step waits for the loads of the one before, so two halves are merged side by side.
+    Part low = high;
+    low.size = high.offset = keys.size() / Part::kGroupWordCount / 2 * Part::kGroupWordCount;
+    low.known_end = high.known_keys += count_words_below(known_keys, kWordCount, &keys[low.size]);
+    while (low.has_groups() && high.has_groups()) {
+      low.advance_group();
+      high.advance_group();
+    }
+    Part(low).finish_merge();
+  }
+  Part(high).finish_merge();
+}
+
+void mark_known_keys(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
+                     std::size_t key_word_count, std::uint8_t* bitmap) {
+  const auto [min_size, max_size] = std::minmax({keys.size(), known_keys.size()});
+  specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+    if constexpr (!std::is_integral_v<decltype(word_count)>) {
+      if (max_size < kMinSkewedRatio * min_size)
+        return mark_by_merge<word_count>(keys, known_keys, bitmap);
+    }
+    mark_by_search(keys, known_keys, word_count, bitmap);
+  });
+}
+
+// Moves the keys whose bit is set to the front, and returns their word count.
+std::size_t compact_keys(std::span<KeyWord> keys, std::size_t key_word_count,
+                         const std::uint8_t* bitmap) {
+  return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
+    std::size_t size = 0;
+    std::size_t index = 0;
+    for (; word_count <= 2 && (index + kGroupSize) * word_count <= keys.size();
+         index += kGroupSize) {
+      unsigned bits = bitmap[index / kGroupSize];
+      if (word_count == 2) bits = 3 * deposit_bits(bits, 0x5555);
+      for (std::size_t lane = 0; lane < kGroupSize * word_count; lane += kWordLaneCount) {
+        size += store_selected(hn::LoadU(WordTag(), &keys[(index * word_count) + lane]),
+                               (bits >> lane) & kAllLaneBits, &keys[size]);
+      }
+    }
+    for (; index * word_count < keys.size(); ++index) {
+      copy_key(&keys[index * word_count], word_count, &keys[size]);
+      size += ((bitmap[index / kGroupSize] >> (index % kGroupSize)) & 1) * word_count;
+    }
+    return size;
+  });
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neroli {
+
+HWY_EXPORT(mark_known_keys);
+HWY_EXPORT(compact_keys);
+
+std::span<KeyWord> KeySubtractor::subtract_keys(std::span<KeyWord> keys,
+                                                const KeySegments& segments) {
+  if (keys.empty() || segments.empty()) return keys;
+  const std::size_t group_word_count = kGroupSize * key_word_count_;
+  survivor_bitmap_.assign((keys.size() / group_word_count) + 1, 0xFF);
+  for (const std::span<const KeyWord> segment : segments) {
+    const std::size_t group =
+        count_words_below(keys, key_word_count_, segment.data()) / group_word_count;
+    const auto rest = keys.subspan(group * group_word_count);
+    const auto overlap = rest.first(count_words_up_to(rest, key_word_count_, segment.back()));
+    if (overlap.empty()) continue;
+    HWY_DYNAMIC_DISPATCH(mark_known_keys)(overlap, segment, key_word_count_,
+                                          &survivor_bitmap_[group]);
+  }
+  return keys.first(
+      HWY_DYNAMIC_DISPATCH(compact_keys)(keys, key_word_count_, survivor_bitmap_.data()));
+}
+
+}  // namespace neroli
+#endif

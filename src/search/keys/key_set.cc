@@ -1,0 +1,35 @@
+#include "search/keys/key_set.h"
+
+#include "search/keys/key_array.h"
+
+namespace neroli {
+namespace {
+
+std::vector<KeyWord> filter_keys(std::span<const KeyWord> left, std::span<const KeyWord> right,
+                                 std::size_t key_word_count, bool keeps_common_keys) {
+  std::vector<KeyWord> result;
+  for (; !left.empty(); left = left.subspan(key_word_count)) {
+    const std::span<const KeyWord> key = left.first(key_word_count);
+    while (!right.empty() && is_key_less(right.data(), key.data(), key_word_count)) {
+      right = right.subspan(key_word_count);
+    }
+    const bool is_common =
+        !right.empty() && are_keys_equal(key.data(), right.data(), key_word_count);
+    if (is_common == keeps_common_keys) result.insert(result.end(), key.begin(), key.end());
+  }
+  return result;
+}
+
+}  // namespace
+
+std::vector<KeyWord> intersect_keys(std::span<const KeyWord> left, std::span<const KeyWord> right,
+                                    std::size_t key_word_count) {
+  return filter_keys(left, right, key_word_count, true);
+}
+
+std::vector<KeyWord> subtract_keys(std::span<const KeyWord> left, std::span<const KeyWord> right,
+                                   std::size_t key_word_count) {
+  return filter_keys(left, right, key_word_count, false);
+}
+
+}  // namespace neroli

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "search/keys/key_buffer.h"
+#include "search/keys/word_sort.h"
+
+namespace neroli {
+
+// Sorts arrays of keys, with scratch memory that is reused between calls.
+class KeySorter {
+ public:
+  explicit KeySorter(std::size_t key_word_count) : key_word_count_(key_word_count) {}
+
+  // Sorts `keys` in place and removes duplicates. Returns the shortened array.
+  std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys);
+
+ private:
+  std::size_t key_word_count_;
+  SortScratch scratch_;
+  KeyBuffer entries_;
+  KeyBuffer spare_keys_;
+};
+
+// The same with temporary scratch memory.
+std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys, std::size_t key_word_count);
+
+}  // namespace neroli

@@ -1,0 +1,149 @@
+// The move generator for a bit-sliced BoardLayout. Its unit is a mask with one bit per key of the
+// batch. It tests each step of each placement that occurs in the batch once, for all keys, so its
+// cost depends on how much the keys differ, and hardly on the size of the board.
+
+#include <array>
+#include <bit>
+#include <memory>
+#include <span>
+
+#include "search/keys/duplicate_filter.h"
+#include "search/moves/board/board_layout.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/moves/sliced/sliced_generator.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "search/moves/sliced/sliced_decoder-inl.h"
+#include "search/moves/sliced/sliced_encoder-inl.h"
+#include "search/moves/sliced/sliced_moves-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+namespace {
+
+class SlicedGenerator final : public MoveGenerator {
+ public:
+  explicit SlicedGenerator(const BoardLayout& layout)
+      : decoder_(layout),
+        move_finder_(layout, decoder_),
+        layout_(layout),
+        has_one_empty_cell_(layout.count_empty_cells() == 1),
+        batch_(layout.key_word_count, kMaskKeyCount),
+        encoder_(layout) {}
+
+  [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaskKeyCount; }
+
+  [[nodiscard]] bool can_omit_successors() const override { return true; }
+  void set_previous_depth(const DuplicateFilter* filter) override { previous_depth_ = filter; }
+
+  Expansion expand_keys(std::span<const KeyWord> keys) override {
+    batch_.load_keys(keys);
+    decoder_.decode_keys(batch_);
+    find_goals();
+    move_finder_.start_batch();
+    for (std::size_t index = layout_.classes.size(); index-- > 0;) move_class(index);
+    return batch_.get_expansion();
+  }
+
+ private:
+  [[nodiscard]] HWY_INLINE KeyMask test_goal(const BoardGoal& goal) const {
+    KeyMask keys = load_mask(decoder_.get_all_keys());
+    for (const BoardGoal::Placement& placement : goal.placements) {
+      KeyMask placed_keys = create_empty_mask();
+      for (const std::size_t class_index : placement.class_indices) {
+        for (const Placement& piece : decoder_.get_placements(class_index)) {
+          if (placement.anchors.has_bit(piece.anchor))
+            placed_keys = placed_keys | load_mask(piece.keys);
+        }
+      }
+      keys = keys & placed_keys;
+      if (keys.is_empty()) return keys;
+    }
+    for (std::size_t word = 0; word < Bitboard::kMaxWordCount; ++word) {
+      for (KeyWord cells = goal.empty_cells.words[word]; cells != 0; cells &= cells - 1) {
+        keys = keys & load_mask(decoder_.get_empty_cells()[(64 * word) + std::countr_zero(cells)]);
+      }
+    }
+    return keys;
+  }
+
+  void find_goals() {
+    StoredMask goal_keys{};
+    for (const BoardGoal& goal : layout_.goals) add_keys(test_goal(goal), goal_keys);
+    for (std::size_t word = 0; word < kMaskWordCount; ++word) {
+      for (KeyWord bits = goal_keys.words[word]; bits != 0; bits &= bits - 1) {
+        batch_.add_goal((std::countr_zero(bits) * kMaskWordCount) + word);
+      }
+    }
+  }
+
+  void move_class(std::size_t class_index) {
+    const BoardClass& board_class = layout_.classes[class_index];
+    move_finder_.start_class(class_index);
+    const auto move_each_source = [&](std::size_t field_index,
+                                      std::span<const Placement> sources) HWY_ATTR {
+      for (std::size_t index = sources.size(); index-- > 0;) {
+        move_piece({class_index, field_index, sources.subspan(index, 1)});
+      }
+    };
+    if (has_one_empty_cell_ && !board_class.empty_cell_fields.empty()) {
+      move_piece({class_index, 0, decoder_.get_placements(class_index)});
+    } else if (board_class.rank_fields.empty()) {
+      move_each_source(0, decoder_.get_placements(class_index));
+    }
+    for (std::size_t field_index = board_class.rank_fields.size(); field_index-- > 0;) {
+      const std::span<const Placement> sources = decoder_.get_placements(class_index, field_index);
+      if (layout_.metric != Metric::kPiece || layout_.get_empty_cell_fields().empty()) {
+        move_piece({class_index, field_index, sources});
+      } else {
+        move_each_source(field_index, sources);
+      }
+    }
+  }
+
+  void move_piece(const MovingPiece& piece) {
+    const std::span<SlicedMove> moves = move_finder_.find_moves(piece.sources);
+    if (moves.empty()) return;
+    const std::size_t row_count = encoder_.append_successors(piece, moves, batch_);
+    if (previous_depth_ == nullptr || row_count == 0) return;
+    const std::span<const KeyWord> back_rows =
+        batch_.remove_known_successors(row_count, *previous_depth_);
+    if (back_rows.empty() || has_one_empty_cell_) return;
+    std::array<StoredMask, kDirectionCount> back_keys{};
+    encoder_.collect_keys(back_rows, back_keys);
+    const bool is_last_of_class =
+        piece.field_index == 0 && !layout_.classes[piece.class_index].rank_fields.empty();
+    move_finder_.record_back_moves(piece.sources, is_last_of_class, back_keys);
+  }
+
+  SlicedDecoder decoder_;
+  SlicedMoveFinder move_finder_;
+  const BoardLayout& layout_;
+  bool has_one_empty_cell_;  // Then the metric is `step`, and no two moves commute.
+  KeyBatch batch_;
+  SlicedEncoder encoder_;
+  const DuplicateFilter* previous_depth_ = nullptr;
+};
+
+}  // namespace
+
+std::unique_ptr<MoveGenerator> create_sliced_generator_for_target(const BoardLayout& layout) {
+  return std::make_unique<SlicedGenerator>(layout);
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace neroli {
+
+HWY_EXPORT(create_sliced_generator_for_target);
+
+std::unique_ptr<MoveGenerator> create_sliced_generator(const BoardLayout& layout) {
+  return HWY_DYNAMIC_DISPATCH(create_sliced_generator_for_target)(layout);
+}
+
+}  // namespace neroli
+#endif

@@ -1,0 +1,303 @@
+#include "search/positions/depth_step.h"
+
+#include <algorithm>
+#include <bit>
+#include <iterator>
+#include <utility>
+
+#include "search/keys/duplicate_filter.h"
+#include "search/keys/key_array.h"
+#include "search/keys/key_buffer.h"
+#include "search/keys/key_difference.h"
+#include "search/keys/key_segments.h"
+#include "search/keys/key_sorter.h"
+#include "search/positions/block_plan.h"
+#include "search/runs/run_writer.h"
+#include "search/runs/slice_reader.h"
+
+namespace neroli {
+namespace {
+
+// Input keys of a block. journal/block-filter.md has the measurements of these sizes.
+constexpr std::size_t kBlockWordCount = 48 << 10;
+constexpr std::size_t kMaxFilterWordCount = 32 << 10;  // Of both filters together.
+// A small task clears only a small filter.
+constexpr std::size_t kSlotsPerKey = 8;
+// The filter receives the known positions this far ahead of the expansion.
+constexpr std::size_t kLookaheadKeyCount = 256;
+// The granularity at which segments are interleaved.
+constexpr std::size_t kLoadKeyCount = 64;
+constexpr std::size_t kExpandKeyCount = 16;
+// Cross-block successors per sort. Each sort adds a run per owner that later tasks must read.
+constexpr std::size_t kRemoteWordLimit = 128 << 10;
+// An upper estimate of all scratch memory per input word of a block.
+constexpr std::size_t kScratchBytesPerWord = 128;
+// The same per successor word of a batch, mostly in the generator.
+constexpr std::size_t kScratchBytesPerSuccessorWord = 64;
+
+std::size_t choose_batch_key_count(const PositionSpace& space, const MoveGenerator& generator,
+                                   std::size_t scratch_byte_limit) {
+  const std::size_t word_count = (space.get_max_move_count() + 1) * space.get_key_word_count();
+  return std::clamp<std::size_t>(scratch_byte_limit / kScratchBytesPerSuccessorWord / word_count, 1,
+                                 generator.get_max_batch_size());
+}
+
+// Candidates form clusters about as wide as their parents' intervals, with other tasks in between.
+KeyWord compute_width(std::span<const PrefixInterval> intervals) {
+  return intervals.empty() ? 0 : intervals.back().last - intervals.front().first;
+}
+
+class BlockStepper final : public DepthStepper {
+ public:
+  BlockStepper(std::shared_ptr<const PositionSpace> space, std::size_t scratch_byte_limit)
+      : space_(std::move(space)),
+        generator_(space_->create_move_generator()),
+        key_word_count_(space_->get_key_word_count()),
+        batch_size_(choose_batch_key_count(*space_, *generator_, scratch_byte_limit) *
+                    key_word_count_),
+        block_key_count_(std::min(kBlockWordCount, scratch_byte_limit / kScratchBytesPerWord) /
+                         key_word_count_),
+        max_slot_count_(std::min(kMaxFilterWordCount, scratch_byte_limit / kScratchBytesPerWord) /
+                        key_word_count_ / (generator_->can_omit_successors() ? 2 : 1)),
+        remote_word_limit_(std::min(kRemoteWordLimit, scratch_byte_limit / kScratchBytesPerWord)) {}
+
+  StepOutput run_step(const StepInput& input) override {
+    Task task(input, key_word_count_);
+    older_reader_.open_slices(input.older);
+    previous_reader_.open_slices(input.previous);
+    accepted_reader_.open_slices(input.accepted);
+    candidate_reader_.open_slices(input.candidates);
+    remote_keys_.clear();
+    generator_->set_previous_depth(nullptr);
+    for (const PrefixInterval& block : plan_blocks(input, block_key_count_)) {
+      complete_block(block, task);
+      expand_block(block, task);
+      drain_if_full(task);
+    }
+    write_candidates(sorter_.sort_unique_keys(remote_keys_.get_words()), task);
+    task.admitted_writer.finish_runs();
+    task.accepted_writer.finish_runs();
+    task.goal_writer.finish_runs();
+    return std::move(task.output);
+  }
+
+ private:
+  // The state of one run_step call.
+  struct Task {
+    Task(const StepInput& step_input, std::size_t key_word_count)
+        : input(step_input),
+          admitted_writer(create_writer(key_word_count, output.admitted)),
+          accepted_writer(create_writer(key_word_count, output.next_accepted)),
+          candidate_writer(create_writer(key_word_count, output.next_candidates,
+                                         compute_width(input.intervals))),
+          goal_writer(create_writer(key_word_count, output.goals)) {}
+
+    RunWriter create_writer(std::size_t key_word_count, std::vector<OwnedRun>& runs,
+                            KeyWord prefix_gap_limit = kMaxPrefix) const {
+      return {key_word_count, {kRunPayloadSizeLimit, prefix_gap_limit}, *input.partition_map, runs};
+    }
+
+    const StepInput& input;
+    StepOutput output;
+    RunWriter admitted_writer;
+    RunWriter accepted_writer;
+    RunWriter candidate_writer;
+    RunWriter goal_writer;
+    // The runs of the output that drain_if_full has counted, and their size.
+    std::size_t accepted_run_count = 0;
+    std::size_t candidate_run_count = 0;
+    std::uint64_t successor_byte_count = 0;
+    bool has_filter = false;
+    bool has_previous_filter = false;
+  };
+
+  // Reads the block. Leaves its positions of depth d in current_segments_, and in known_segments_
+  // every known position that can be one of their successors.
+  void complete_block(PrefixInterval block, Task& task) {
+    task.output.candidate_digest += candidate_reader_.read_keys(block, candidates_);
+    std::span<KeyWord> keys = candidates_.buffer.get_words();
+    if (candidates_.segments.size() > 1) keys = sorter_.sort_unique_keys(keys);
+    // Depth d - 2 borrows the memory of depth d - 1, which is then already in the cache.
+    task.output.older_digest += older_reader_.read_keys(block, previous_);
+    keys = subtractor_.subtract_keys(keys, previous_.segments);
+    task.output.accepted_digest += accepted_reader_.read_keys(block, accepted_);
+    keys = subtractor_.subtract_keys(keys, accepted_.segments);
+    task.output.previous_digest += previous_reader_.read_keys(block, previous_);
+    // Parity keeps candidates out of depth d - 1, and successors out of depth d.
+    if (!task.input.has_parity) keys = subtractor_.subtract_keys(keys, previous_.segments);
+    task.admitted_writer.append_keys(keys);
+
+    current_segments_ = accepted_.segments;
+    if (!keys.empty()) current_segments_.emplace_back(keys);
+    known_segments_ = previous_.segments;
+    if (!task.input.has_parity) {
+      std::ranges::copy(current_segments_, std::back_inserter(known_segments_));
+    }
+  }
+
+  // Most successors are near their parent in key order. So depth d is expanded in nearly ascending
+  // order, and the filter receives each known position shortly before its neighbors are expanded.
+  void expand_block(PrefixInterval block, Task& task) {
+    if (current_segments_.empty()) return;
+    if (!std::exchange(task.has_filter, true)) {
+      reset_filter(filter_, current_segments_, task.input);
+    }
+    unloaded_segments_ = known_segments_;
+    unloaded_previous_segments_.clear();
+    if (generator_->can_omit_successors() && !previous_.segments.empty())
+      share_previous_depth(task);
+    next_keys_.clear();
+    goal_keys_.clear();
+    batch_keys_.clear();
+    while (!current_segments_.empty()) {
+      const auto find_bound = [&](std::size_t lookahead_key_count) {
+        const std::size_t free_size = batch_size_ - batch_keys_.get_size();
+        return find_least_key_at(current_segments_,
+                                 free_size + (lookahead_key_count * key_word_count_),
+                                 key_word_count_);
+      };
+      take_keys_below(unloaded_segments_, find_bound(kLookaheadKeyCount), kLoadKeyCount,
+                      key_word_count_, [&](auto keys) { filter_.load_keys(keys); });
+      take_keys_below(unloaded_previous_segments_, find_bound(kLookaheadKeyCount), kLoadKeyCount,
+                      key_word_count_, [&](auto keys) { previous_filter_.load_keys(keys); });
+      take_keys_below(current_segments_, find_bound(0), kExpandKeyCount, key_word_count_,
+                      [&](auto keys) { add_parents(keys, block, task); });
+    }
+    if (batch_keys_.get_size() > 0) expand_batch(block, task);
+    task.accepted_writer.append_keys(find_new_successors());
+    record_goals(task);
+  }
+
+  // The generator removes the successors in depth d - 1 itself, so that depth gets its own filter.
+  void share_previous_depth(Task& task) {
+    if (!std::exchange(task.has_previous_filter, true)) {
+      reset_filter(previous_filter_, previous_.segments, task.input);
+      generator_->set_previous_depth(&previous_filter_);
+    }
+    unloaded_previous_segments_ = previous_.segments;
+    unloaded_segments_.erase(unloaded_segments_.begin(),
+                             unloaded_segments_.begin() + std::ssize(previous_.segments));
+  }
+
+  // For the rest of the task, `filter` has only keys that are known or already in the output.
+  void reset_filter(DuplicateFilter& filter, const KeySegments& segments,
+                    const StepInput& input) const {
+    std::size_t key_count = 1;
+    for (const auto* slices : {&input.accepted, &input.candidates}) {
+      for (const RunSlice& slice : *slices) {
+        for (const Chunk& chunk : slice.chunks) key_count += chunk.key_count;
+      }
+    }
+    filter.reset_keys(segments.front().first(key_word_count_),
+                      std::bit_floor(std::min(kSlotsPerKey * key_count, max_slot_count_)));
+  }
+
+  // Expands every full batch.
+  void add_parents(std::span<const KeyWord> keys, PrefixInterval block, Task& task) {
+    while (!keys.empty()) {
+      const auto part = keys.first(std::min(keys.size(), batch_size_ - batch_keys_.get_size()));
+      keys = keys.subspan(part.size());
+      batch_keys_.append_words(part);
+      if (batch_keys_.get_size() == batch_size_) expand_batch(block, task);
+    }
+  }
+
+  void expand_batch(PrefixInterval block, Task& task) {
+    const auto [successors, goal_keys] = generator_->expand_keys(batch_keys_.get_words());
+    task.output.expanded_count += batch_keys_.get_size() / key_word_count_;
+    batch_keys_.clear();
+    task.output.successor_count += successors.size() / key_word_count_;
+    goal_keys_.append_words(goal_keys);
+    const std::size_t initial_size = next_keys_.get_size();
+    filter_.filter_keys(successors, next_keys_);
+    const auto inside_keys = partition_keys(next_keys_.get_words().subspan(initial_size),
+                                            key_word_count_, block, remote_keys_);
+    next_keys_.truncate_words(initial_size + inside_keys.size());
+    if (remote_keys_.get_size() >= remote_word_limit_) {
+      write_candidates(sorter_.sort_unique_keys(remote_keys_.get_words()), task);
+      remote_keys_.clear();
+    }
+    if (next_keys_.get_size() >= 4 * block_key_count_ * key_word_count_) reduce_next_keys(task);
+  }
+
+  // The filter can pass any number of duplicates, and a block can have any number of new
+  // successors.
+  void reduce_next_keys(Task& task) {
+    const auto keys = find_new_successors();
+    const bool is_full = keys.size() > 3 * block_key_count_ * key_word_count_;
+    if (is_full) write_candidates(keys, task);
+    next_keys_.truncate_words(is_full ? 0 : keys.size());
+  }
+
+  std::span<KeyWord> find_new_successors() {
+    return subtractor_.subtract_keys(sorter_.sort_unique_keys(next_keys_.get_words()),
+                                     known_segments_);
+  }
+
+  static void write_candidates(std::span<const KeyWord> keys, Task& task) {
+    task.candidate_writer.append_keys(keys);
+    task.candidate_writer.finish_runs();
+    drain_if_full(task);
+  }
+
+  static void drain_if_full(Task& task) {
+    const auto count_new_runs = [&](const std::vector<OwnedRun>& runs, std::size_t& run_count) {
+      for (; run_count < runs.size(); ++run_count) {
+        task.successor_byte_count += runs[run_count].run.get_byte_count();
+      }
+    };
+    count_new_runs(task.output.next_accepted, task.accepted_run_count);
+    count_new_runs(task.output.next_candidates, task.candidate_run_count);
+    if (task.successor_byte_count <= task.input.successor_byte_limit) return;
+    task.input.drain_successors(task.output);
+    task.successor_byte_count = task.accepted_run_count = task.candidate_run_count = 0;
+  }
+
+  void record_goals(Task& task) {
+    if (goal_keys_.get_size() == 0) return;
+    task.output.goal_count += goal_keys_.get_size() / key_word_count_;
+    if (task.input.collect_goals) {
+      task.goal_writer.append_keys(sorter_.sort_unique_keys(goal_keys_.get_words()));
+    }
+    if (task.input.find_smallest_goal) {
+      if (task.output.smallest_goal) goal_keys_.append_words(*task.output.smallest_goal);
+      task.output.smallest_goal = space_->find_smallest_position(goal_keys_.get_words());
+    }
+  }
+
+  std::shared_ptr<const PositionSpace> space_;
+  std::unique_ptr<MoveGenerator> generator_;
+  std::size_t key_word_count_;
+  std::size_t batch_size_;  // In words.
+  std::size_t block_key_count_;
+  std::size_t max_slot_count_;
+  std::size_t remote_word_limit_;
+  SliceReader older_reader_{key_word_count_};
+  SliceReader previous_reader_{key_word_count_};
+  SliceReader accepted_reader_{key_word_count_};
+  SliceReader candidate_reader_{key_word_count_};
+  DuplicateFilter filter_{key_word_count_};
+  DuplicateFilter previous_filter_{key_word_count_};
+  KeySorter sorter_{key_word_count_};
+  KeySubtractor subtractor_{key_word_count_};
+  KeySegments current_segments_;
+  KeySegments known_segments_;
+  KeySegments unloaded_previous_segments_;
+  KeySegments unloaded_segments_;
+  DecodedKeys previous_;
+  DecodedKeys accepted_;
+  DecodedKeys candidates_;
+  KeyBuffer batch_keys_;
+  KeyBuffer next_keys_;
+  KeyBuffer remote_keys_;
+  KeyBuffer goal_keys_;
+};
+
+}  // namespace
+
+std::unique_ptr<DepthStepper> create_depth_stepper(std::shared_ptr<const PositionSpace> space,
+                                                   std::size_t scratch_byte_limit) {
+  return std::make_unique<BlockStepper>(std::move(space), scratch_byte_limit);
+}
+
+}  // namespace neroli

@@ -1,0 +1,167 @@
+#include "search/runs/run.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/io/coded_stream.h>
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+#include "base/errors.h"
+#include "search/keys/key_array.h"
+#include "search/keys/key_difference.h"
+#include "search/runs/chunk_codec.h"
+#include "search/runs/run_writer.h"
+
+namespace neroli {
+namespace {
+
+using google::protobuf::io::CodedInputStream;
+using google::protobuf::io::CodedOutputStream;
+
+constexpr std::size_t kMaxVarintSize = 10;
+constexpr std::size_t kMinIndexEntrySize = 4;
+
+void append_varint(std::uint64_t value, std::string& output) {
+  std::array<std::uint8_t, kMaxVarintSize> bytes{};
+  output.append(bytes.data(), CodedOutputStream::WriteVarint64ToArray(value, bytes.data()));
+}
+
+void append_fixed64(std::uint64_t value, std::string& output) {
+  std::array<std::uint8_t, sizeof(value)> bytes{};
+  output.append(bytes.data(), CodedOutputStream::WriteLittleEndian64ToArray(value, bytes.data()));
+}
+
+std::uint64_t read_varint(CodedInputStream& stream, std::string_view name, std::uint64_t minimum,
+                          std::uint64_t maximum) {
+  std::uint64_t value = 0;
+  if (!stream.ReadVarint64(&value)) {
+    throw CorruptDataError(fmt::format("run index has a truncated or malformed {}", name));
+  }
+  if (value < minimum || value > maximum) {
+    throw CorruptDataError(
+        fmt::format("run index has {}={}, outside [{}, {}]", name, value, minimum, maximum));
+  }
+  return value;
+}
+
+}  // namespace
+
+Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count) {
+  Run run;
+  append_chunks(keys, key_word_count, kMaxPrefix, run);
+  run.chunks.shrink_to_fit();
+  run.payload.shrink_to_fit();
+  return run;
+}
+
+void decode_slice(const RunSlice& slice, std::size_t key_word_count, std::vector<KeyWord>& keys) {
+  KeyBuffer chunk_keys;
+  for (const Chunk& chunk : slice.chunks) {
+    chunk_keys.clear();
+    decode_chunk(slice, chunk, key_word_count, chunk_keys);
+    keys.insert(keys.end(), chunk_keys.get_words().begin(), chunk_keys.get_words().end());
+  }
+}
+
+std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_map,
+                                std::size_t key_word_count, std::span<const KeyWord> removed_keys) {
+  std::map<std::uint32_t, Run> parts;
+  std::map<std::uint32_t, std::vector<KeyWord>> keys_by_owner;
+  KeyBuffer buffer;
+  KeySubtractor subtractor(key_word_count);
+  KeyDigest digest;
+  for (const Chunk& chunk : run.chunks) {
+    buffer.clear();
+    decode_chunk({run.chunks, run.payload}, chunk, key_word_count, buffer);
+    std::span<KeyWord> keys = buffer.get_words();
+    const KeyDigest chunk_digest = compute_digest(keys, key_word_count);
+    digest += chunk_digest;
+    if (chunk.first_prefix > 0) {
+      removed_keys = removed_keys.subspan(
+          count_words_up_to(removed_keys, key_word_count, chunk.first_prefix - 1));
+    }
+    if (const std::size_t size =
+            count_words_up_to(removed_keys, key_word_count, chunk.last_prefix)) {
+      keys = subtractor.subtract_keys(keys, {removed_keys.first(size)});
+    }
+    keys_by_owner.clear();
+    visit_owned_keys(keys, key_word_count, partition_map,
+                     [&](std::uint32_t owner, std::span<const KeyWord> owned_keys) {
+                       std::vector<KeyWord>& words = keys_by_owner[owner];
+                       words.insert(words.end(), owned_keys.begin(), owned_keys.end());
+                     });
+    for (const auto& [owner, words] : keys_by_owner) {
+      Run& part = parts[owner];
+      if (words.size() < buffer.get_size()) {
+        append_chunks(words, key_word_count, kMaxPrefix, part);
+        continue;
+      }
+      part.chunks.emplace_back(chunk).payload_offset =
+          static_cast<std::uint32_t>(part.payload.size());
+      part.payload.append(run.payload, chunk.payload_offset, chunk.payload_size);
+      part.digest += chunk_digest;
+    }
+  }
+  // The parts have new digests, which must not hide a corrupt payload.
+  if (digest != run.digest) {
+    throw CorruptDataError(fmt::format("run decodes to checksum={:#x}, expected {:#x}",
+                                       digest.checksum, run.digest.checksum));
+  }
+  std::vector<OwnedRun> owned_runs;
+  for (auto& [owner, part] : parts) {
+    part.chunks.shrink_to_fit();
+    part.payload.shrink_to_fit();
+    owned_runs.push_back({.owner = owner, .run = std::move(part)});
+  }
+  return owned_runs;
+}
+
+void serialize_run(const Run& run, std::string& output) {
+  append_fixed64(run.digest.checksum, output);
+  append_varint(run.chunks.size(), output);
+  KeyWord previous_prefix = 0;
+  for (const Chunk& chunk : run.chunks) {
+    append_varint(chunk.first_prefix - previous_prefix, output);
+    append_varint(chunk.last_prefix - chunk.first_prefix, output);
+    append_varint(chunk.key_count, output);
+    append_varint(chunk.payload_size, output);
+    previous_prefix = chunk.last_prefix;
+  }
+  output += run.payload;
+}
+
+Run parse_run(std::string_view& input) {
+  const std::size_t input_size =
+      std::min<std::size_t>(input.size(), std::numeric_limits<int>::max());
+  CodedInputStream stream(reinterpret_cast<const std::uint8_t*>(input.data()),
+                          static_cast<int>(input_size));
+  Run run;
+  if (!stream.ReadLittleEndian64(&run.digest.checksum)) {
+    throw CorruptDataError("run index has a truncated checksum");
+  }
+  run.chunks.resize(read_varint(stream, "chunk_count", 1, input_size / kMinIndexEntrySize));
+  KeyWord prefix = 0;
+  std::size_t payload_size = 0;
+  for (Chunk& chunk : run.chunks) {
+    chunk.first_prefix = prefix += read_varint(stream, "prefix_gap", 0, kMaxPrefix - prefix);
+    chunk.last_prefix = prefix += read_varint(stream, "prefix_span", 0, kMaxPrefix - prefix);
+    chunk.key_count =
+        static_cast<std::uint16_t>(read_varint(stream, "key_count", 1, kMaxChunkKeyCount));
+    chunk.payload_size =
+        static_cast<std::uint16_t>(read_varint(stream, "payload_size", 0, kChunkBufferSize));
+    chunk.payload_offset = static_cast<std::uint32_t>(payload_size);
+    payload_size += chunk.payload_size;
+    run.digest.count += chunk.key_count;
+  }
+  const auto index_size = static_cast<std::size_t>(stream.CurrentPosition());
+  if (payload_size > input_size - index_size) {
+    throw CorruptDataError(fmt::format("run has payload_size={}, but only {} bytes remain",
+                                       payload_size, input_size - index_size));
+  }
+  run.payload = std::string(input.substr(index_size, payload_size));
+  input.remove_prefix(index_size + payload_size);
+  return run;
+}
+
+}  // namespace neroli

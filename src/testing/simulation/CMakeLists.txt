@@ -1,0 +1,1 @@
+neroli_add_module(simulation DEPENDS neroli_runtime neroli_base)

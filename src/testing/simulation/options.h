@@ -1,0 +1,27 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+
+#include "testing/simulation/random.h"
+
+namespace neroli::simulation {
+
+using namespace std::chrono_literals;
+
+struct SimulatorOptions {
+  std::uint64_t seed = 1;
+  std::size_t node_count = 3;
+  std::size_t nodes_per_machine = 1;
+  // Each start of a node draws its compute thread count from this range.
+  std::size_t min_thread_count = 1;
+  std::size_t max_thread_count = 4;
+  std::uint64_t memory_limit_bytes = std::uint64_t{4} << 30;
+  DurationDistribution message_latency{50us, 500us, 0.01, 10ms};
+  DurationDistribution work_duration{5us, 500us, 0.01, 10ms};
+  // How long a connection with undelivered messages stays silent before it fails.
+  DurationDistribution connection_timeout{2s, 10s, 0.2, 60s};
+};
+
+}  // namespace neroli::simulation

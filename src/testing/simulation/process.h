@@ -1,0 +1,106 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/environment.h"
+#include "testing/simulation/disk.h"
+#include "testing/simulation/event_queue.h"
+#include "testing/simulation/options.h"
+
+namespace neroli::simulation {
+
+class SimulatedNetwork;
+
+// The state that all parts of one simulation share.
+struct SimulationContext {
+  explicit SimulationContext(const SimulatorOptions& simulator_options)
+      : options(simulator_options), random(simulator_options.seed) {}
+
+  SimulatorOptions options;
+  Random random;
+  EventQueue events;
+  std::optional<NodeId> current_node;  // The node whose callback is running.
+};
+
+// One boot of a node: the Environment that its software runs on.
+class Process final : public Clock, public Network, public std::enable_shared_from_this<Process> {
+ public:
+  Process(SimulationContext& context, SimulatedNetwork& network, Disk& disk, NodeId node_id);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process() override;
+
+  Environment& get_environment() { return environment_; }
+  void set_software(std::shared_ptr<void> software) { software_ = std::move(software); }
+  [[nodiscard]] void* get_software() const { return software_.get(); }
+
+  // Discards every pending callback and destroys the software.
+  // Precondition: no callback of this process is running.
+  void stop_process();
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  void pause_process() { is_paused_ = true; }
+  void resume_process();
+  void jump_clock(Duration offset);
+  void set_slowdown_factor(std::uint32_t factor) { slowdown_factor_ = factor; }
+  [[nodiscard]] std::uint32_t get_slowdown_factor() const { return slowdown_factor_; }
+
+  // Runs `callback` now, or in order after a pause.
+  void dispatch_input(std::function<void()> callback);
+  void deliver_message(NodeId sender, Channel channel, std::string message);
+  void run_disconnect_handlers(NodeId peer);
+
+  [[nodiscard]] TimePoint get_time() const override;
+  [[nodiscard]] std::chrono::system_clock::time_point get_wall_time() const override;
+  [[nodiscard]] std::unique_ptr<Timer> start_timer(Duration delay,
+                                                   std::function<void()> callback) override;
+
+  void send_message(NodeId receiver, Channel channel, std::string message) override;
+  void connect_peer(NodeId peer) override;
+  void set_message_handler(Channel channel, MessageHandler handler) override;
+  void add_disconnect_handler(DisconnectHandler handler) override;
+
+ private:
+  class TaskTimer;
+  class ThreadPool;
+  using TaskId = std::uint64_t;
+
+  struct Task {
+    TimePoint deadline;
+    std::function<void()> callback;
+  };
+
+  TaskId schedule_task(Duration delay, std::function<void()> callback);
+  void schedule_wakeup(TaskId task_id, Duration delay);
+  void run_task(TaskId task_id);
+  void run_callback(const std::function<void()>& callback);
+  void check_event_thread(const char* method_name) const;
+
+  SimulationContext& context_;
+  SimulatedNetwork& network_;
+  Random random_;
+  Environment environment_;
+  std::unique_ptr<FileSystem> file_system_;
+  std::vector<std::unique_ptr<ThreadPool>> thread_pools_;
+  std::array<MessageHandler, kChannelCount> message_handlers_;
+  std::vector<DisconnectHandler> disconnect_handlers_;
+  std::map<TaskId, Task> tasks_;
+  TaskId next_task_id_ = 0;
+  std::deque<std::function<void()>> deferred_inputs_;
+  std::deque<TaskId> deferred_tasks_;
+  Duration monotonic_offset_;
+  Duration wall_offset_{};
+  std::uint32_t slowdown_factor_ = 1;
+  bool is_paused_ = false;
+  bool is_stopped_ = false;
+  bool is_in_background_work_ = false;
+  std::shared_ptr<void> software_;
+};
+
+}  // namespace neroli::simulation
