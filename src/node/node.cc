@@ -67,6 +67,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   for (const NodeConfig& node : options_.config.nodes)
     environment_.machines.push_back(node.machine);
   environment_.memory_limit_bytes = options_.memory_limit_bytes;
+  environment_.memory_accountant = create_memory_accountant(options_.memory_limit_bytes);
   environment_.generate_random = [this] { return random_generator_(); };
   environment_.get_peak_memory_bytes = [this, bytes = std::uint64_t{0},
                                         expiry_time = TimePoint::min()]() mutable {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_accountant.h"
 #include "runtime/file_system.h"
 
 namespace neroli {
@@ -82,6 +83,8 @@ struct Environment {
   BootId boot_id = 0;
   std::vector<std::string> machines;     // The failure domain of every node, indexed by NodeId.
   std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.
+  // Grants the part of that limit which the process can allocate.
+  MemoryAccountant memory_accountant = MemoryAccountant();
   std::function<std::uint64_t()> generate_random;
   std::function<std::uint64_t()> get_peak_memory_bytes;  // Peak resident memory of the process.
 

@@ -11,9 +11,13 @@ NodeResources create_resources(const Environment& environment, const SearchTunin
   const MemoryPlan memory =
       plan_memory(environment.memory_limit_bytes, environment.compute_executor->get_thread_count(),
                   environment.get_node_count(), tuning);
-  return {
-      tuning, memory, environment.node_id, environment.get_node_count(),
-      std::make_shared<RunStore>(*environment.file_system, memory.run_bytes, memory.max_run_bytes)};
+  return {.tuning = tuning,
+          .memory = memory,
+          .node_id = environment.node_id,
+          .node_count = environment.get_node_count(),
+          .run_store = std::make_shared<RunStore>(*environment.file_system, memory.run_bytes,
+                                                  memory.max_run_bytes),
+          .memory_accountant = environment.memory_accountant};
 }
 
 }  // namespace

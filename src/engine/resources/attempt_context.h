@@ -23,6 +23,7 @@ struct NodeResources {
   std::size_t node_count = 1;
   std::shared_ptr<RunStore> run_store;
   std::shared_ptr<StepperInventory> steppers = std::make_shared<StepperInventory>();
+  MemoryAccountant memory_accountant = MemoryAccountant();
 };
 
 // The constants of one attempt on one node. Background work keeps it alive.

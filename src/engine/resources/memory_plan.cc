@@ -18,6 +18,12 @@ constexpr std::uint64_t kMaxTaskBytes = 32 * kMebibyte;
 
 }  // namespace
 
+MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes) {
+  const std::uint64_t capacity_bytes = memory_limit_bytes - kProcessBytes + kProcessSlackBytes;
+  return MemoryAccountant(capacity_bytes,
+                          std::clamp(capacity_bytes / 8, 8 * kMebibyte, 256 * kMebibyte));
+}
+
 MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_count,
                        std::size_t node_count, const SearchTuning& tuning) {
   CHECK(memory_limit_bytes >= kMinMemoryLimitBytes, "memory_limit_bytes={} is below {}",

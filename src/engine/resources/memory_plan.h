@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/memory_accountant.h"
 #include "engine/protocol/search_tuning.h"
 
 namespace neroli {
@@ -25,7 +26,8 @@ struct MemoryPlan {
   std::uint64_t queue_bytes = 0;        // Bytes that wait for credit, and bytes that wait to spill.
 };
 
-// Precondition: memory_limit_bytes >= kMinMemoryLimitBytes.
+// Precondition of both: memory_limit_bytes >= kMinMemoryLimitBytes.
+MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes);
 MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_count,
                        std::size_t node_count, const SearchTuning& tuning);
 

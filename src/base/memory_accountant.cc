@@ -1,0 +1,129 @@
+#include "base/memory_accountant.h"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+
+namespace neroli {
+
+struct MemoryLedger {
+  struct EvictorSlot {
+    std::mutex mutex;  // Held during a call.
+    MemoryAccountant::Evictor evictor;
+  };
+
+  [[nodiscard]] std::uint64_t get_limit_bytes(MemoryClass memory_class) const {
+    return capacity_bytes - (memory_class == MemoryClass::kEvictable ? headroom_bytes : 0);
+  }
+
+  std::vector<std::shared_ptr<EvictorSlot>> copy_slots() {
+    const std::scoped_lock lock(slots_mutex);
+    return slots;
+  }
+
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t headroom_bytes = 0;
+  std::atomic<std::uint64_t> reserved_bytes = 0;
+  std::mutex slots_mutex;
+  std::vector<std::shared_ptr<EvictorSlot>> slots;
+};
+
+MemoryReservation::MemoryReservation(std::shared_ptr<MemoryLedger> ledger, std::uint64_t byte_count)
+    : ledger_(std::move(ledger)), byte_count_(byte_count) {}
+
+MemoryReservation::MemoryReservation(MemoryReservation&& other) noexcept
+    : ledger_(std::move(other.ledger_)), byte_count_(std::exchange(other.byte_count_, 0)) {}
+
+MemoryReservation& MemoryReservation::operator=(MemoryReservation&& other) noexcept {
+  MemoryReservation source(std::move(other));
+  std::swap(ledger_, source.ledger_);
+  std::swap(byte_count_, source.byte_count_);
+  return *this;
+}
+
+MemoryReservation::~MemoryReservation() {
+  if (ledger_) ledger_->reserved_bytes -= byte_count_;
+}
+
+void MemoryReservation::set_byte_count(std::uint64_t byte_count) {
+  if (byte_count == byte_count_) return;
+  CHECK(ledger_ != nullptr, "byte_count={} for a reservation without an accountant", byte_count);
+  ledger_->reserved_bytes += byte_count - std::exchange(byte_count_, byte_count);
+}
+
+MemoryAccountant::MemoryAccountant(std::uint64_t capacity_bytes, std::uint64_t headroom_bytes)
+    : ledger_(std::make_shared<MemoryLedger>()) {
+  CHECK(headroom_bytes <= capacity_bytes, "headroom_bytes={} exceeds capacity_bytes={}",
+        headroom_bytes, capacity_bytes);
+  ledger_->capacity_bytes = capacity_bytes;
+  ledger_->headroom_bytes = headroom_bytes;
+}
+
+std::uint64_t MemoryAccountant::get_capacity_bytes() const { return ledger_->capacity_bytes; }
+
+std::uint64_t MemoryAccountant::get_headroom_bytes() const { return ledger_->headroom_bytes; }
+
+std::uint64_t MemoryAccountant::get_reserved_bytes() const { return ledger_->reserved_bytes; }
+
+std::uint64_t MemoryAccountant::get_available_bytes(MemoryClass memory_class) const {
+  const std::uint64_t limit_bytes = ledger_->get_limit_bytes(memory_class);
+  return limit_bytes - std::min(limit_bytes, get_reserved_bytes());
+}
+
+std::optional<MemoryReservation> MemoryAccountant::try_reserve_bytes(
+    std::uint64_t byte_count, MemoryClass memory_class) const {
+  const std::uint64_t limit_bytes = ledger_->get_limit_bytes(memory_class);
+  std::uint64_t reserved_bytes = get_reserved_bytes();
+  while (byte_count <= limit_bytes && reserved_bytes <= limit_bytes - byte_count) {
+    if (ledger_->reserved_bytes.compare_exchange_weak(reserved_bytes,
+                                                      reserved_bytes + byte_count)) {
+      return MemoryReservation(ledger_, byte_count);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<MemoryReservation> MemoryAccountant::reserve_bytes_evicting(
+    std::uint64_t byte_count, MemoryClass memory_class) const {
+  const std::uint64_t limit_bytes = ledger_->get_limit_bytes(memory_class);
+  std::optional<MemoryReservation> reservation = try_reserve_bytes(byte_count, memory_class);
+  if (reservation || byte_count > limit_bytes) return reservation;
+
+  // The charge comes first, so that no other thread takes the evicted bytes.
+  MemoryReservation charge = charge_bytes(byte_count);
+  const auto slots = ledger_->copy_slots();
+  for (const auto& slot : slots | std::views::reverse) {
+    const std::scoped_lock lock(slot->mutex);
+    const std::uint64_t reserved_bytes = get_reserved_bytes();
+    if (reserved_bytes <= limit_bytes) return charge;
+    if (slot->evictor) slot->evictor(reserved_bytes - limit_bytes);
+  }
+  if (get_reserved_bytes() <= limit_bytes) return charge;
+  return std::nullopt;
+}
+
+MemoryReservation MemoryAccountant::charge_bytes(std::uint64_t byte_count) const {
+  ledger_->reserved_bytes += byte_count;
+  return {ledger_, byte_count};
+}
+
+MemoryAccountant::EvictorHandle MemoryAccountant::add_evictor(Evictor evictor) const {
+  auto slot = std::make_shared<MemoryLedger::EvictorSlot>();
+  slot->evictor = std::move(evictor);
+  {
+    const std::scoped_lock lock(ledger_->slots_mutex);
+    ledger_->slots.push_back(slot);
+  }
+  return {slot.get(), [ledger = ledger_, slot](void* /*pointer*/) {
+            const std::scoped_lock lock(ledger->slots_mutex, slot->mutex);
+            std::erase(ledger->slots, slot);
+            slot->evictor = nullptr;
+          }};
+}
+
+}  // namespace neroli
