@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the Spin models exhaustively, and that each omitted safety rule has a counterexample."""
+"""Checks the Spin models exhaustively, and that each omitted rule has a counterexample."""
 
 import argparse
 import re
@@ -12,6 +12,9 @@ from pathlib import Path
 
 SPEC_DIRECTORY = Path(__file__).resolve().parent
 
+# Any majority counts after a timeout. That rule loses every copy of a reported record.
+TIMEOUT_ONLY_RULE = "OMIT_MARKS OMIT_BOOT_RECORDS OMIT_WAIT_OF_SOURCES CHECK_ONLY_PERMANENT_LOSS"
+
 # Each configuration is a list of preprocessor definitions. One with an OMIT_ definition must
 # violate an assertion; every other one must have no error.
 CONFIGURATIONS = {
@@ -22,6 +25,35 @@ CONFIGURATIONS = {
         "REPLICA_COUNT=5 MAX_VERSION=1 MAX_RESTART_COUNT=1 OMIT_CONFIRMATION",
         "REPLICA_COUNT=3 MAX_VERSION=1 MAX_RESTART_COUNT=0 OMIT_WRITE_BACK",
         "REPLICA_COUNT=3 MAX_VERSION=1 MAX_RESTART_COUNT=1 OMIT_CATCH_UP",
+        "REPLICA_COUNT=3 MAX_VERSION=1 MAX_RESTART_COUNT=1 OMIT_BOOT_ID_RENEWAL",
+    ],
+    "catch_up": [
+        "REPLICA_COUNT=3 FIRST_START RESTARTS WIPES DROPS GOSSIP CHECK_RECOVERY",
+        "REPLICA_COUNT=3 FIRST_START RESTARTS WIPES OLD_DISKS TIMELY_LINKS",
+        "REPLICA_COUNT=4 RESTARTS WIPES DROPS GOSSIP CHECK_RECOVERY",
+        "REPLICA_COUNT=5 WIPES",
+        f"REPLICA_COUNT=3 RESTARTS WIPES {TIMEOUT_ONLY_RULE}",
+        f"REPLICA_COUNT=5 WIPES TIMELY_LINKS {TIMEOUT_ONLY_RULE}",
+        "REPLICA_COUNT=3 WIPES OMIT_MARKS",
+        "REPLICA_COUNT=3 WIPES OMIT_ONE_MARKED_STORE",
+        "REPLICA_COUNT=3 WIPES OMIT_ONE_READY_SOURCE",
+        "REPLICA_COUNT=3 FIRST_START WIPES OMIT_BOOT_RECORDS",
+        "REPLICA_COUNT=5 WIPES OMIT_FIRST_SURVEY",
+        "REPLICA_COUNT=3 DROPS OMIT_UNMARKING",
+        "REPLICA_COUNT=3 DROPS OMIT_ABORT",
+        "REPLICA_COUNT=3 OMIT_KEEPING_HUNG_STORES",
+        "REPLICA_COUNT=3 RESTARTS OLD_DISKS TIMELY_LINKS OMIT_WAIT_OF_OWNER",
+        "REPLICA_COUNT=3 RESTARTS OLD_DISKS TIMELY_LINKS OMIT_WAIT_OF_SOURCES",
+        "REPLICA_COUNT=3 RESTARTS CHECK_RECOVERY OMIT_MARKED_QUORUM",
+        "REPLICA_COUNT=3 FIRST_START WIPES CHECK_RECOVERY OMIT_ALL_NODES_QUORUM",
+        "REPLICA_COUNT=3 FIRST_START CHECK_RECOVERY OMIT_FOUNDING",
+        "REPLICA_COUNT=3 FIRST_START CHECK_RECOVERY OMIT_MARKED_FOUNDERS",
+    ],
+    "fencing": [
+        "MAX_RESTART_COUNT=1",
+        "MAX_RESTART_COUNT=0 OMIT_OUTRANKED_REPLY_CHECK",
+        "MAX_RESTART_COUNT=1 OMIT_UNMARKING",
+        "MAX_RESTART_COUNT=1 OMIT_STORE_NUMBERS",
     ],
     "depth_termination": [
         "RADIX=3 STAGE_COUNT=1 MAX_FRAME_COUNT=2 FRAME_FAULTS",
@@ -38,7 +70,8 @@ def run_verifier(model: str, configuration: str) -> str:
     """Generates, compiles and runs the verifier, and returns its standard output."""
     definitions = [f"-D{definition}" for definition in configuration.split()]
     with tempfile.TemporaryDirectory() as directory:
-        shutil.copy(SPEC_DIRECTORY / f"{model}.pml", directory)
+        for path in SPEC_DIRECTORY.glob("*.pml"):
+            shutil.copy(path, directory)
         for command in (
             ["spin", *definitions, "-a", f"{model}.pml"],
             ["gcc", "-O1", "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=2048", "-o", "pan", "pan.c"],

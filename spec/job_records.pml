@@ -1,30 +1,23 @@
 /*
- * The replicated record of one job (src/cluster/replication/quorum_batch.cc, anti_entropy.cc).
+ * The replicated record of one job (src/cluster/replication/quorum_batch.cc).
  *
  * Property: an operation reports a version that is at least as high as every version that was
  * reported before it started. So an accepted job is never lost, and no read goes backward.
  *
  * One client suffices. A violation involves two operations in sequence, and the Writes process
  * stands for all others: it raises any replica to any version at any time.
+ *
+ * A catch-up is reduced to its quorum of marked stores. catch_up.pml has the whole rule.
  */
 
-#ifndef REPLICA_COUNT
-#define REPLICA_COUNT 3
-#endif
+#include "node_sets.pml"
+
 #ifndef MAX_VERSION
 #define MAX_VERSION 2 /* 0 is "no record". */
 #endif
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 3 /* A power loss of all nodes counts once. */
 #endif
-
-#define MAJORITY (REPLICA_COUNT / 2 + 1)
-#define MAX_FAULTY_COUNT (REPLICA_COUNT - MAJORITY)
-#define ALL_NODES ((1 << REPLICA_COUNT) - 1)
-#define BIT(node) (1 << (node))
-#define HAS(set, node) (((set) >> (node)) & 1)
-#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
-#define MAX(first, second) ((first) > (second) -> (first) : (second))
 
 /* Applies `statement` to one node that satisfies `condition`. */
 #define FOR_ANY_NODE(condition, statement)                         \
@@ -38,12 +31,11 @@
 
 byte versions[5];
 byte ready_nodes = ALL_NODES;
-byte stale_nodes;   /* Ghost: on an empty or old disk, and not caught up yet. */
+byte unmarked_nodes; /* They have lost data, and have not caught up since. */
 byte restart_count;
 
-/* The catch-up attempt of each node. A stale source counts as absent; Writes covers its effect. */
+/* The catch-up of each node. An unmarked source counts as absent; Writes covers its effect. */
 byte merged_nodes[5];
-bool has_unready_source[5];
 
 /* The client. */
 mtype = { reading, writing, confirming };
@@ -71,7 +63,7 @@ inline reset_operation() {
 #define CAN_READ(node) (phase == reading && HAS(ready_nodes & ~replies, node))
 inline read_replica(node) {
   operation_version = MAX(operation_version, versions[node]);
-  replies = replies | BIT(node);
+  ADD(replies, BIT(node));
   if
   :: SIZE(replies) < MAJORITY
   :: else ->
@@ -89,7 +81,7 @@ inline read_replica(node) {
 #define CAN_WRITE(node) (phase == writing && HAS(ready_nodes & ~acknowledgements, node))
 inline write_replica(node) {
   versions[node] = MAX(operation_version, versions[node]);
-  acknowledgements = acknowledgements | BIT(node);
+  ADD(acknowledgements, BIT(node));
   if
   :: SIZE(acknowledgements) < MAJORITY
   :: else ->
@@ -104,7 +96,7 @@ inline write_replica(node) {
 #define CAN_CONFIRM(node) \
   (phase == confirming && HAS(acknowledgements & ready_nodes & ~restarted_nodes & ~replies, node))
 inline confirm_replica(node) {
-  replies = replies | BIT(node);
+  ADD(replies, BIT(node));
   if
   :: SIZE(replies) < MAJORITY
   :: else -> report_version()
@@ -131,35 +123,23 @@ end:
   od
 }
 
-inline reset_catch_up(node) {
-  merged_nodes[node] = 0;
-  has_unready_source[node] = false
-}
-
 inline restart_node(node) {
-  ready_nodes = ready_nodes & ~BIT(node);
-  restarted_nodes = restarted_nodes | (acknowledgements & BIT(node));
-  reset_catch_up(node)
+  REMOVE(ready_nodes, BIT(node));
+  ADD(restarted_nodes, acknowledgements & BIT(node));
+  merged_nodes[node] = 0
 }
 
 #define CAN_MERGE(peer) \
-  (peer != self && !HAS(ready_nodes, self) && !HAS(merged_nodes[self] | stale_nodes, peer))
+  (peer != self && !HAS(ready_nodes, self) && !HAS(merged_nodes[self] | unmarked_nodes, peer))
 inline merge_replica(peer) {
   versions[self] = MAX(versions[self], versions[peer]);
-  merged_nodes[self] = merged_nodes[self] | BIT(peer);
-  has_unready_source[self] = has_unready_source[self] || !HAS(ready_nodes, peer)
+  ADD(merged_nodes[self], BIT(peer))
 }
 
 #ifdef OMIT_CATCH_UP
 #define HAS_CAUGHT_UP true
 #else
-/*
- * The first case needs no assumption. The second is the timeout, and states its assumption: the
- * absent and the stale nodes together are a minority.
- */
-#define HAS_CAUGHT_UP                                                                   \
-  ((!has_unready_source[self] && SIZE(merged_nodes[self]) >= (REPLICA_COUNT + 1) / 2) ||   \
-   SIZE(ALL_NODES & ~merged_nodes[self] & ~(BIT(self) & ~stale_nodes)) <= MAX_FAULTY_COUNT)
+#define HAS_CAUGHT_UP (SIZE(merged_nodes[self] | (BIT(self) & ~unmarked_nodes)) >= HALF)
 #endif
 
 /* Nodes are symmetric, so they may be numbered in the order of their first restart. */
@@ -171,18 +151,23 @@ end:
   do
   :: d_step { CAN_RESTART -> restart_count++; restart_node(self) }
   :: d_step {
-      CAN_RESTART && SIZE(stale_nodes | BIT(self)) <= MAX_FAULTY_COUNT ->
+      CAN_RESTART && SIZE(unmarked_nodes | BIT(self)) <= MAX_FAULTY_COUNT ->
       restart_count++;
+#ifdef OMIT_BOOT_ID_RENEWAL /* A running process drops its data. */
+      REMOVE(ready_nodes, BIT(self));
+      merged_nodes[self] = 0;
+#else
       restart_node(self);
-      stale_nodes = stale_nodes | BIT(self);
-      versions[self] = 0 /* Followed by Writes, this is also every old disk. */
+#endif
+      ADD(unmarked_nodes, BIT(self));
+      versions[self] = 0 /* Followed by Writes, this is also every partial loss. */
     }
   :: FOR_ANY_NODE(CAN_MERGE, merge_replica)
   :: d_step {
       !HAS(ready_nodes, self) && HAS_CAUGHT_UP ->
-      ready_nodes = ready_nodes | BIT(self);
-      stale_nodes = stale_nodes & ~BIT(self);
-      reset_catch_up(self)
+      ADD(ready_nodes, BIT(self));
+      REMOVE(unmarked_nodes, BIT(self));
+      merged_nodes[self] = 0
     }
   od
 }
