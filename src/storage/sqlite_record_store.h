@@ -7,9 +7,7 @@
 
 namespace neroli {
 
-// Opens or creates the SQLite job store at `path`, whose directory must exist, and locks it. A
-// corrupt database is renamed to `path`.corrupt and replaced by an empty one, which the node fills
-// from its peers. Throws StorageError if the store is in use or has another format version.
+// Opens the SQLite job store at `path`, whose directory must exist, with open_job_store_file.
 std::unique_ptr<RecordStore> open_sqlite_record_store(const std::filesystem::path& path);
 
 }  // namespace neroli

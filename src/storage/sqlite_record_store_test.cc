@@ -8,9 +8,11 @@
 #include <fstream>
 #include <limits>
 
+#include <spdlog/spdlog.h>
 #include "base/errors.h"
 #include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"
+#include "storage/file_descriptor.h"
 
 namespace neroli {
 namespace {
@@ -96,11 +98,11 @@ TEST_F(SqliteRecordStoreTest, RefusesAStoreThatIsInUse) {
               ThrowsMessage<StorageError>(HasSubstr("locked")));
 }
 
-TEST_F(SqliteRecordStoreTest, RefusesAnotherFormatVersion) {
+TEST_F(SqliteRecordStoreTest, RefusesALaterFormatVersion) {
   open_sqlite_record_store(path_).reset();
-  execute_sql("PRAGMA user_version = 2");
+  execute_sql("ALTER TABLE jobs ADD COLUMN later ANY; PRAGMA user_version = 99");
   EXPECT_THAT([&] { open_sqlite_record_store(path_); },
-              ThrowsMessage<StorageError>(HasSubstr("format version 2")));
+              ThrowsMessage<StorageError>(HasSubstr("format version 99")));
 }
 
 TEST_F(SqliteRecordStoreTest, RefusesAnotherProgramsDatabase) {
@@ -115,6 +117,26 @@ TEST_F(SqliteRecordStoreTest, ReplacesACorruptDatabaseAndKeepsIt) {
     std::fstream(path_).seekp(offset) << std::string(64, 'x');
     EXPECT_THAT(open_sqlite_record_store(path_)->list_versions(), IsEmpty()) << "offset=" << offset;
     EXPECT_TRUE(std::filesystem::remove(path_.string() + ".corrupt"));
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, IsWholeOrSetAsideAfterDamageToAnyByteOfTheHeaderOrSchema) {
+  const StoredRecord row = create_row(1, RecordState::kComplete);
+  open_sqlite_record_store(path_)->write_records({row});
+  const std::string intact_bytes = read_small_file(path_, 1 << 20);
+  constexpr std::size_t kHeaderSize = 120;  // Of the file and of its first page.
+  constexpr std::size_t kPageSize = 4096;
+  spdlog::set_level(spdlog::level::off);
+  for (std::size_t offset = 0; offset < kPageSize; offset += offset < kHeaderSize ? 1 : 5) {
+    if (offset >= kHeaderSize && intact_bytes[offset] == 0) continue;
+    SCOPED_TRACE(testing::Message() << "offset=" << offset);
+    std::string bytes = intact_bytes;
+    bytes[offset] ^= 0x14;
+    std::ofstream(path_, std::ios::binary) << bytes;
+    const auto store = open_sqlite_record_store(path_);
+    const bool is_set_aside = std::filesystem::remove(path_.string() + ".corrupt");
+    EXPECT_EQ(store->read_record(row.id), is_set_aside ? std::nullopt : std::optional(row));
+    EXPECT_NO_THROW(store->write_records({create_row(2, RecordState::kSubmitted)}));
   }
 }
 
