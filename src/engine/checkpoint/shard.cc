@@ -153,11 +153,14 @@ std::string ShardSerializer::read_block(std::size_t size) {
     append_run(*shard_->runs[role_][run_index_++], block);
   }
   if (role_ == kRunRoles.size()) {
-    const std::string footer = footer_.SerializeAsString();
-    block += footer;
-    append_trailer(block,
-                   FileTrailer{static_cast<std::uint32_t>(footer.size()), compute_crc32c(footer)});
-    is_finished_ = true;
+    if (tail_.empty()) {
+      tail_ = std::exchange(footer_, {}).SerializeAsString();
+      append_trailer(tail_,
+                     FileTrailer{static_cast<std::uint32_t>(tail_.size()), compute_crc32c(tail_)});
+    }
+    block.append(tail_, tail_offset_, size);
+    tail_offset_ += size;
+    is_finished_ = tail_offset_ >= tail_.size();
   }
   offset_ += block.size();
   return block;

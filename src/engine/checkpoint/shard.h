@@ -58,6 +58,8 @@ class ShardSerializer {
   std::size_t role_ = 0;
   std::size_t run_index_ = 0;
   std::uint64_t offset_ = 0;
+  std::string tail_;  // The footer and the trailer, once all runs are written.
+  std::size_t tail_offset_ = 0;
   bool is_compressible_ = true;  // No run has failed to shrink by a third.
   bool is_finished_ = false;
 };

@@ -69,6 +69,20 @@ TEST_F(ShardTest, FilePreservesRunsForAnyBlockSize) {
   EXPECT_EQ(serialize_shard(opened), bytes);
 }
 
+TEST_F(ShardTest, SplitsALargeFooterIntoBlocks) {
+  shard.runs = {};
+  for (KeyWord key = 0; key < 5000; ++key)
+    shard.runs[kGoalRole].push_back(store.add_keys(create_keys(key, 1, 1)));
+  ShardSerializer serializer(std::make_shared<Shard>(shard));
+  std::string bytes;
+  while (!serializer.is_finished()) {
+    const std::string block = serializer.read_block(1000);
+    EXPECT_LE(block.size(), 2100U);
+    bytes += block;
+  }
+  EXPECT_EQ(open_bytes(bytes).footer.runs_size(), 5000);
+}
+
 TEST_F(ShardTest, CompressesOnlyLargeRepetitiveRuns) {
   std::mt19937 random(1);
   std::vector<KeyWord>& random_keys = expected_keys[kGoalRole] = {0};
