@@ -60,7 +60,8 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   configure_process();
   environment_.boot_id = random_generator_() | 1U;
   network_ = create_tcp_network(io_context, create_network_options(options_, environment_.boot_id));
-  file_system_ = create_posix_file_system(data_directory_.get_position_directory());
+  file_system_ = create_posix_file_system(data_directory_.get_position_directory(),
+                                          {environment_.memory_accountant});
   record_store_ = open_sqlite_record_store(data_directory_.get_record_store_path());
 
   environment_.node_id = options_.node_id;

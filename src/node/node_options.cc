@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "node/machine_limits.h"
+#include "node/process.h"
 
 namespace neroli {
 namespace {
@@ -17,6 +18,18 @@ std::size_t count_colocated_nodes(const ClusterConfig& config, NodeId node_id) {
     return node.peer_address.host == own_host ||
            (is_loopback && is_loopback_host(node.peer_address.host));
   }));
+}
+
+// The libraries and the service threads' stacks take a fixed part of the address space. The
+// workers' stacks and the allocator's unused mappings take up to half of the rest.
+std::uint64_t compute_max_resident_bytes(std::uint64_t address_space_bytes) {
+  constexpr std::uint64_t kFixedMappingBytes = std::uint64_t{128} << 20;
+  constexpr std::uint64_t kMinAddressSpaceBytes = kFixedMappingBytes + (2 * kMinMemoryLimitBytes);
+  if (address_space_bytes < kMinAddressSpaceBytes) {
+    throw InputError(fmt::format("ulimit -v or -d allows {} MiB, but a node needs at least {} MiB",
+                                 address_space_bytes >> 20, kMinAddressSpaceBytes >> 20));
+  }
+  return (address_space_bytes - kFixedMappingBytes) / 2;
 }
 
 }  // namespace
@@ -39,6 +52,10 @@ NodeOptions resolve_node_options(NodeOptions options) {
   if (options.memory_limit_bytes == 0) {
     options.memory_limit_bytes =
         std::max(limits.memory_bytes / 4 * 3 / colocated_count, kMinMemoryLimitBytes);
+  }
+  if (const std::optional<std::uint64_t> limit_bytes = get_address_space_limit()) {
+    options.memory_limit_bytes =
+        std::min(options.memory_limit_bytes, compute_max_resident_bytes(*limit_bytes));
   }
   if (options.thread_count > kMaxThreadCount) {
     throw InputError(fmt::format("thread count {} exceeds the maximum of {}", options.thread_count,

@@ -25,7 +25,8 @@ struct NodeOptions {
   std::optional<int> http_listener_descriptor;
 };
 
-// Returns `options` with every default filled in. Throws InputError for a value out of range.
+// Returns `options` with every default filled in, and memory_limit_bytes lowered to fit the address
+// space limit. Throws InputError for a value out of range.
 NodeOptions resolve_node_options(NodeOptions options);
 
 }  // namespace neroli

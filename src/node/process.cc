@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <ctime>
 #include <fstream>
@@ -45,9 +46,25 @@ void configure_allocator() {
   mallopt(M_MMAP_THRESHOLD, 2 << 20);  // NOLINT(concurrency-mt-unsafe): glibc locks the arena.
   mallopt(M_TRIM_THRESHOLD, 8 << 20);  // NOLINT(concurrency-mt-unsafe)
   mallopt(M_TOP_PAD, 1 << 20);         // NOLINT(concurrency-mt-unsafe)
+  // Each further arena maps at least 64 MiB.
+  if (const std::optional<std::uint64_t> limit_bytes = get_address_space_limit()) {
+    const auto arena_count =
+        static_cast<int>(std::clamp<std::uint64_t>(*limit_bytes >> 30, 1, 1024));
+    mallopt(M_ARENA_MAX, arena_count);  // NOLINT(concurrency-mt-unsafe)
+  }
 }
 
 }  // namespace
+
+std::optional<std::uint64_t> get_address_space_limit() {
+  rlimit address_limit{RLIM_INFINITY, RLIM_INFINITY};
+  rlimit data_limit = address_limit;
+  getrlimit(RLIMIT_AS, &address_limit);
+  getrlimit(RLIMIT_DATA, &data_limit);
+  const rlim_t limit_bytes = std::min(address_limit.rlim_cur, data_limit.rlim_cur);
+  if (limit_bytes == RLIM_INFINITY) return std::nullopt;
+  return limit_bytes;
+}
 
 void raise_descriptor_limit() {
   rlimit limit{};

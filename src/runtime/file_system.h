@@ -28,7 +28,7 @@ class FileSystem {
   virtual ~FileSystem() = default;
   // Replaces any file of that name.
   virtual std::shared_ptr<File> create_file(const std::string& name) = 0;
-  // Returns a file without a name, whose space is freed with its last reference.
+  // Returns a file that list_files omits, and whose space is freed with its last reference.
   virtual std::shared_ptr<File> create_temporary_file() = 0;
   virtual std::shared_ptr<File> open_file(const std::string& name) = 0;
   // Does nothing if the file is absent.

@@ -2,51 +2,130 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <map>
 #include <mutex>
 
 #include "base/errors.h"
+#include "storage/descriptor_cache.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli {
 namespace {
 
-// Names a temporary file between its creation and its removal.
+// Marks a file that is unlinked with its last reference, or by the next process.
 constexpr std::string_view kTemporaryPrefix = ".temporary-";
+constexpr std::size_t kMaxDescriptorCount = 64;
+constexpr std::uint64_t kMaxDefaultFreeBytes = std::uint64_t{256} << 20;
+
+// What the files of one directory share. They can outlive their FileSystem.
+struct Volume {
+  Volume(const std::filesystem::path& directory, PosixFileSystemOptions options)
+      : directory(directory),
+        options(std::move(options)),
+        is_in_memory(is_memory_backed(directory)) {}
+
+  // Throws DiskFullError unless a file may grow by `byte_count`.
+  void require_space(std::uint64_t byte_count) const {
+    if (is_in_memory &&
+        byte_count > options.memory_accountant.get_available_bytes(MemoryClass::kEvictable)) {
+      throw DiskFullError(
+          fmt::format("{} is on a memory-backed file system, and its files would exceed --memory",
+                      directory.string()));
+    }
+    // Some network file systems report no size, and so have no reserve.
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(directory, error);
+    if (error || space.capacity == 0) return;
+    const std::uint64_t min_free_bytes =
+        options.min_free_bytes.value_or(std::min(space.capacity / 16, kMaxDefaultFreeBytes));
+    if (space.available >= min_free_bytes + byte_count) return;
+    throw DiskFullError(fmt::format("the disk of {} is full, apart from {} MiB for the job store",
+                                    directory.string(), space.available >> 20));
+  }
+
+  std::filesystem::path directory;
+  PosixFileSystemOptions options;
+  bool is_in_memory;
+  DescriptorCache descriptors{kMaxDescriptorCount};
+};
 
 class PosixFile final : public File {
  public:
-  PosixFile(const std::filesystem::path& path, int flags)
-      : descriptor_(path, flags), size_(descriptor_.get_size()) {}
+  PosixFile(std::shared_ptr<Volume> volume, std::string name, int flags)
+      : volume_(std::move(volume)),
+        name_(std::move(name)),
+        size_(get_descriptor(flags)->get_size()),
+        reservation_(volume_->options.memory_accountant.charge_bytes(get_memory_size())) {}
+  PosixFile(const PosixFile&) = delete;
+  PosixFile& operator=(const PosixFile&) = delete;
+
+  ~PosixFile() override {
+    volume_->descriptors.close_descriptor(this);
+    if (name_.starts_with(kTemporaryPrefix)) ::unlink((volume_->directory / name_).c_str());
+  }
 
   std::uint64_t append_bytes(std::string_view bytes) override {
+    volume_->require_space(bytes.size());
     const std::lock_guard lock(append_mutex_);
     const std::uint64_t offset = size_;
-    descriptor_.write_bytes(offset, bytes);
+    get_descriptor()->write_bytes(offset, bytes);
     size_ = offset + bytes.size();
+    reservation_.set_byte_count(get_memory_size());
     return offset;
   }
 
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const override {
-    return descriptor_.read_bytes(offset, size);
+    return get_descriptor()->read_bytes(offset, size);
   }
 
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }
 
+  // Does nothing if the file is absent.
+  void rename_file(std::string new_name) {
+    const std::lock_guard lock(name_mutex_);
+    const std::filesystem::path path = volume_->directory / name_;
+    if (::rename(path.c_str(), (volume_->directory / new_name).c_str()) != 0 && errno != ENOENT) {
+      throw_storage_error("rename", path, errno);
+    }
+    name_ = std::move(new_name);
+  }
+
  private:
-  FileDescriptor descriptor_;
+  // `first_flags` are those of the first open(2). The absence of a file after that is lost data.
+  std::shared_ptr<const FileDescriptor> get_descriptor(
+      std::optional<int> first_flags = std::nullopt) const {
+    const std::lock_guard lock(name_mutex_);
+    return volume_->descriptors.get_descriptor(this, [&] {
+      const std::filesystem::path path = volume_->directory / name_;
+      if (!first_flags && ::access(path.c_str(), F_OK) != 0 && errno == ENOENT) {
+        throw CorruptDataError(fmt::format("{} no longer exists", path.string()));
+      }
+      return std::make_shared<const FileDescriptor>(path, first_flags.value_or(O_RDWR));
+    });
+  }
+
+  [[nodiscard]] std::uint64_t get_memory_size() const {
+    return volume_->is_in_memory ? size_.load() : 0;
+  }
+
+  std::shared_ptr<Volume> volume_;
+  mutable std::mutex name_mutex_;
+  std::string name_;
   std::mutex append_mutex_;
   std::atomic<std::uint64_t> size_;  // Excludes the bytes of a failed append.
+  MemoryReservation reservation_;
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
-  explicit PosixFileSystem(std::filesystem::path directory) : directory_(std::move(directory)) {
-    create_private_directory(directory_);
+  explicit PosixFileSystem(std::shared_ptr<Volume> volume) : volume_(std::move(volume)) {
     for (const std::string& name : list_directory()) {
       if (name.starts_with(kTemporaryPrefix)) remove_file(name);
     }
@@ -55,23 +134,28 @@ class PosixFileSystem final : public FileSystem {
   std::shared_ptr<File> create_file(const std::string& name) override {
     // Truncation would destroy the contents for those who have the old file open.
     remove_file(name);
-    return std::make_shared<PosixFile>(get_path(name), O_RDWR | O_CREAT | O_EXCL);
+    return open_named_file(name, O_RDWR | O_CREAT | O_EXCL);
   }
 
   std::shared_ptr<File> create_temporary_file() override {
-    const std::string name = fmt::format("{}{}", kTemporaryPrefix, temporary_file_count_++);
-    std::shared_ptr<File> file = create_file(name);
-    remove_file(name);
-    return file;
+    return std::make_shared<PosixFile>(volume_, create_temporary_name(), O_RDWR | O_CREAT | O_EXCL);
   }
 
   std::shared_ptr<File> open_file(const std::string& name) override {
-    return std::make_shared<PosixFile>(get_path(name), O_RDWR);
+    return open_named_file(name, O_RDWR);
   }
 
   void remove_file(const std::string& name) override {
-    const std::filesystem::path path = get_path(name);
-    if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_storage_error("remove", path, errno);
+    validate_name(name);
+    const std::lock_guard lock(mutex_);
+    const auto entry = named_files_.extract(name);
+    const std::filesystem::path path = volume_->directory / name;
+    // A referenced file needs a name, because its descriptor can be closed.
+    if (const std::shared_ptr<PosixFile> file = entry ? entry.mapped().lock() : nullptr) {
+      file->rename_file(create_temporary_name());
+    } else if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
+      throw_storage_error("remove", path, errno);
+    }
   }
 
   std::vector<std::string> list_files() override {
@@ -83,34 +167,58 @@ class PosixFileSystem final : public FileSystem {
   }
 
  private:
-  [[nodiscard]] std::filesystem::path get_path(const std::string& name) const {
+  static void validate_name(const std::string& name) {
     if (name.empty() || name == "." || name == ".." ||
         name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
       throw StorageError(fmt::format("file name {:?} is not a single path component", name));
     }
-    return directory_ / name;
+  }
+
+  std::string create_temporary_name() {
+    return fmt::format("{}{}", kTemporaryPrefix, temporary_file_count_++);
+  }
+
+  std::shared_ptr<File> open_named_file(const std::string& name, int flags) {
+    validate_name(name);
+    const std::lock_guard lock(mutex_);
+    if (const auto entry = named_files_.find(name); entry != named_files_.end()) {
+      if (std::shared_ptr<File> file = entry->second.lock()) return file;
+    }
+    auto file = std::make_shared<PosixFile>(volume_, name, flags);
+    named_files_[name] = file;
+    return file;
   }
 
   [[nodiscard]] std::vector<std::string> list_directory() const {
     std::vector<std::string> names;
     try {
-      for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      for (const auto& entry : std::filesystem::directory_iterator(volume_->directory)) {
         names.push_back(entry.path().filename().string());
       }
     } catch (const std::filesystem::filesystem_error& error) {
-      throw_storage_error("list", directory_, error.code().value());
+      throw_storage_error("list", volume_->directory, error.code().value());
     }
     return names;
   }
 
-  std::filesystem::path directory_;
+  std::shared_ptr<Volume> volume_;
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<PosixFile>> named_files_;
   std::atomic<std::uint64_t> temporary_file_count_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<FileSystem> create_posix_file_system(const std::filesystem::path& directory) {
-  return std::make_unique<PosixFileSystem>(directory);
+std::unique_ptr<FileSystem> create_posix_file_system(const std::filesystem::path& directory,
+                                                     const PosixFileSystemOptions& options) {
+  create_private_directory(directory);
+  return std::make_unique<PosixFileSystem>(std::make_shared<Volume>(directory, options));
+}
+
+bool is_memory_backed(const std::filesystem::path& path) {
+  struct statfs status{};
+  return ::statfs(path.c_str(), &status) == 0 &&
+         (status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC);
 }
 
 }  // namespace neroli

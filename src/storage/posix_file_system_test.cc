@@ -48,13 +48,54 @@ TEST_F(PosixFileSystemTest, OpenFileSurvivesReplacementAndRemoval) {
   EXPECT_THROW(file_system_->open_file("a"), StorageError);
 }
 
-TEST_F(PosixFileSystemTest, TemporaryFilesLeaveNoName) {
+TEST_F(PosixFileSystemTest, RemovesTemporaryFilesWithTheirLastReference) {
   directory_.write_file("new/positions/.temporary-7", "left by a crash");
-  const std::shared_ptr<File> file = create_posix_file_system(path_)->create_temporary_file();
+  std::shared_ptr<File> file = create_posix_file_system(path_)->create_temporary_file();
   file->append_bytes("abc");
   EXPECT_EQ(file->read_bytes(0, 3), "abc");
   EXPECT_THAT(file_system_->list_files(), IsEmpty());
+  file = nullptr;
   EXPECT_TRUE(std::filesystem::is_empty(path_));
+}
+
+TEST_F(PosixFileSystemTest, KeepsFewDescriptorsForManyFiles) {
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto initial_count = count_descriptors();
+  std::vector<std::shared_ptr<File>> files;
+  for (int index = 0; index < 900; ++index) {
+    const std::string name = std::to_string(index);
+    files.push_back(index % 3 == 0 ? file_system_->create_temporary_file()
+                                   : file_system_->create_file(name));
+    files.back()->append_bytes(name);
+    if (index % 3 == 1) file_system_->remove_file(name);
+  }
+  for (int index = 0; index < 900; ++index) {
+    EXPECT_EQ(files[index]->read_bytes(0, files[index]->get_size()), std::to_string(index));
+  }
+  EXPECT_LE(count_descriptors(), initial_count + 64);
+  files.clear();
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path_), {}), 300);
+}
+
+TEST_F(PosixFileSystemTest, LeavesFreeSpaceForTheJobStore) {
+  const auto file_system =
+      create_posix_file_system(path_, {.min_free_bytes = std::filesystem::space(path_).capacity});
+  EXPECT_THROW(file_system->create_temporary_file()->append_bytes("x"), DiskFullError);
+}
+
+TEST_F(PosixFileSystemTest, CountsMemoryBackedFilesAsMemory) {
+  std::string directory = "/dev/shm/neroli-test-XXXXXX";
+  if (!is_memory_backed("/dev/shm") || mkdtemp(directory.data()) == nullptr) GTEST_SKIP();
+  const MemoryAccountant accountant(5);
+  std::shared_ptr<File> file =
+      create_posix_file_system(directory, {accountant})->create_temporary_file();
+  file->append_bytes("abc");
+  EXPECT_THROW(file->append_bytes("def"), DiskFullError);
+  file = nullptr;
+  EXPECT_EQ(accountant.get_reserved_bytes(), 0);
+  std::filesystem::remove(directory);
 }
 
 TEST_F(PosixFileSystemTest, RejectsNamesOutsideTheDirectory) {

@@ -37,7 +37,7 @@ def damage_file(path: Path, generator: random.Random) -> None:
         size = file.seek(0, 2)
         offset = file.seek(generator.randrange(max(size, 1)))
         action = generator.choice(["delete", "truncate", "invert", "invert"])
-        if action == "delete" and path.parts[1] != "proc":
+        if action == "delete":
             path.unlink()
         elif action != "invert":
             file.truncate()
@@ -86,15 +86,7 @@ class LocalCluster:
         return self._directory / "cluster" / f"node-{node_id}"
 
     def get_position_files(self, node_id: int) -> list[Path]:
-        """Returns a running node's files, and its descriptors of those that have no name."""
-        directory = (self.get_data_directory(node_id) / "positions").resolve()
-        paths = sorted(path for path in directory.rglob("*") if path.is_file())
-        for descriptor in Path(f"/proc/{self._processes[node_id].pid}/fd").glob("*"):
-            with contextlib.suppress(FileNotFoundError):
-                target = descriptor.readlink()
-                if target.parent == directory and target.name.endswith(" (deleted)"):
-                    paths.append(descriptor)
-        return paths
+        return sorted((self.get_data_directory(node_id) / "positions").glob("*"))
 
     def get_coordinator_id(self) -> int | None:
         """Returns the running coordinator that a running node names."""
@@ -201,13 +193,7 @@ class LocalCluster:
         paths = [path for node_id in node_ids for path in self.get_position_files(node_id)]
         self._record_fault(f"damage {len(paths)} position files", node_ids)
         for path in paths:
-            # The node may have closed a descriptor and reused its number. O_PATH pins the file.
-            with contextlib.suppress(FileNotFoundError):
-                descriptor = os.open(path, os.O_PATH)
-                pinned_path = Path(f"/proc/self/fd/{descriptor}")
-                if pinned_path.readlink().parent.name == "positions":
-                    damage_file(pinned_path if path.parts[1] == "proc" else path, generator)
-                os.close(descriptor)
+            damage_file(path, generator)
 
     def damage_job_stores(self, node_ids: list[int], generator: random.Random) -> None:
         """Precondition: the nodes are not running."""

@@ -16,6 +16,7 @@
 #include <system_error>
 
 #include "base/errors.h"
+#include "storage/posix_file_system.h"
 
 namespace neroli::cli {
 
@@ -106,7 +107,12 @@ void run_in_parallel(std::size_t task_count, const std::function<void(std::size_
 
 std::filesystem::path create_temporary_directory() {
   std::error_code error;
-  std::string path = std::filesystem::temp_directory_path(error) / "neroli-XXXXXX";
+  const std::filesystem::path parent = std::filesystem::temp_directory_path(error);
+  if (is_memory_backed(parent) && !is_memory_backed("/var/tmp")) {
+    std::string disk_path = "/var/tmp/neroli-XXXXXX";
+    if (mkdtemp(disk_path.data()) != nullptr) return disk_path;
+  }
+  std::string path = parent / "neroli-XXXXXX";
   if (!error && mkdtemp(path.data()) == nullptr) error.assign(errno, std::generic_category());
   if (error) throw InputError("cannot create a directory in TMPDIR: " + error.message());
   return path;

@@ -50,7 +50,8 @@ std::string quote_for_shell(std::string_view text);
 // exceptions. For tasks that wait for other machines.
 void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task);
 
-// Creates a private directory under the system's temporary directory. The caller removes it.
+// Creates a private directory under TMPDIR, or under /var/tmp if only that is on a disk. The caller
+// removes it.
 std::filesystem::path create_temporary_directory();
 
 }  // namespace neroli::cli
