@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     Every node serves the same API. A loopback address uses plain HTTP, and any other address uses
-    TLS. The page (`/` and its static files) needs no token and holds no data.
+    TLS. The page (`/` and its static files) needs no token and holds no data. A request with the
+    header `Neroli-Cluster-Id` gets 421 from a node whose `cluster_id` differs.
 security:
   - token: []
 paths:
@@ -419,7 +420,7 @@ components:
         code:
           type: string
           enum: [invalid_request, invalid_puzzle, unauthorized, not_found, method_not_allowed,
-                 no_result, too_large, queue_full, unavailable, internal]
+                 no_result, too_large, wrong_cluster, queue_full, unavailable, internal]
         message: {type: string}
         key: {type: string, description: The puzzle key that has the error.}
         row: {type: integer, description: The grid row. The first is 1.}

@@ -14,13 +14,14 @@ struct ErrorKind {
 };
 
 // Indexed by ErrorCode.
-constexpr std::array<ErrorKind, 10> kErrorKinds{{{400, "invalid_request"},
+constexpr std::array<ErrorKind, 11> kErrorKinds{{{400, "invalid_request"},
                                                  {400, "invalid_puzzle"},
                                                  {401, "unauthorized"},
                                                  {404, "not_found"},
                                                  {405, "method_not_allowed"},
                                                  {409, "no_result"},
                                                  {413, "too_large"},
+                                                 {421, "wrong_cluster"},
                                                  {429, "queue_full"},
                                                  {500, "internal"},
                                                  {503, "unavailable"}}};

@@ -19,6 +19,7 @@ enum class ErrorCode : std::uint8_t {
   kMethodNotAllowed,
   kNoResult,
   kTooLarge,
+  kWrongCluster,
   kQueueFull,
   kInternal,
   kUnavailable,

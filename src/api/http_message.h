@@ -18,6 +18,7 @@ struct HttpRequest {
   std::string authorization;
   std::string media_type;  // Lowercase and without parameters.
   std::optional<std::string> idempotency_key;
+  std::string cluster_id;  // The cluster that the client expects. Empty: any.
   std::string body;
 };
 

@@ -115,6 +115,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (const auto field = header.find("Idempotency-Key"); field != header.end()) {
       request_.idempotency_key = field->value();
     }
+    request_.cluster_id = header["Neroli-Cluster-Id"];
     parse_request_target(header.target(), request_);
   }
 

@@ -89,6 +89,13 @@ class Router final : public HttpHandler {
       throw ApiError(ErrorCode::kUnauthorized,
                      "send the cluster's token in the header `Authorization: Bearer TOKEN`");
     }
+    const std::string cluster_id = format_cluster_id(node_.get_options().config.cluster_id);
+    if (!request.cluster_id.empty() && request.cluster_id != cluster_id) {
+      throw ApiError(ErrorCode::kWrongCluster,
+                     fmt::format("this node belongs to cluster {}, but the client's cluster.toml "
+                                 "describes cluster {}; {}",
+                                 cluster_id, quote_text(request.cluster_id), kResizeAdvice));
+    }
     const Route* const route = find_route(request);
     if (route == nullptr) return kMaxPuzzleBytes;
     for (const auto& [name, value] : request.query) {

@@ -19,6 +19,14 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
         client::HttpConnection(endpoint, token)
             .send_request({client::Method::kGet, "/v1/cluster", ""}, kProbeTimeout);
     const auto body = client::Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+    // Nodes before release 0.4.0 ignore the request's cluster ID.
+    status.has_other_cluster_id =
+        response.status == 421 ||
+        (body.contains("cluster_id") && body.at("cluster_id") != endpoint.cluster_id);
+    if (status.has_other_cluster_id) {
+      status.detail = "it runs with another set of nodes or another cluster_nonce";
+      return status;
+    }
     if (response.status != 200 || !body.contains("node_id") || body.at("node_id") != node_id) {
       status.detail = fmt::format("another server has this port (HTTP status {})", response.status);
       return status;
@@ -43,7 +51,8 @@ client::ClusterAccess create_cluster_access(const ClusterConfig& config) {
   client::ClusterAccess access;
   access.bearer_token = read_api_token(config);
   for (const NodeConfig& node : config.nodes) {
-    access.endpoints.push_back({node.http_address, uses_https(node) ? config.http_ca_file : ""});
+    access.endpoints.push_back({node.http_address, uses_https(node) ? config.http_ca_file : "",
+                                format_cluster_id(config.cluster_id)});
   }
   return access;
 }

@@ -25,6 +25,7 @@ struct NodeStatus {
   std::string detail;  // Why the node is not healthy.
   std::string version;
   bool has_other_wire_protocol = false;  // It cannot connect to a node that this program runs.
+  bool has_other_cluster_id = false;     // It accepts the token, but has another cluster.toml.
   std::optional<NodeId> coordinator_id;
 };
 

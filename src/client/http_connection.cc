@@ -103,6 +103,7 @@ class HttpConnection::Implementation {
         kHttpVersion, request.json_body);
     message.set(http::field::host, format_network_address(endpoint_.address));
     message.set(http::field::authorization, "Bearer " + bearer_token_);
+    message.set("Neroli-Cluster-Id", endpoint_.cluster_id);
     if (!request.json_body.empty()) message.set(http::field::content_type, "application/json");
     message.prepare_payload();
     run_operation([&](auto handler) { http::async_write(stream, message, handler); });

@@ -15,6 +15,7 @@ struct Endpoint {
   NetworkAddress address;
   // The PEM file of the certificates that the server's chain must lead to. Empty: plain HTTP.
   std::filesystem::path trusted_certificate_path;
+  std::string cluster_id;  // A node of another cluster refuses each request.
 };
 
 enum class Method : std::uint8_t { kGet, kPost };

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "net/openssl_support.h"
 #include "puzzle/formats/toml_library.h"
 #include "storage/file_descriptor.h"
 
@@ -71,6 +72,10 @@ std::uint64_t compute_cluster_id(const std::string& nonce, std::size_t node_coun
   return boost::endian::load_big_u64(digest.data());
 }
 
+std::string format_nonce_suffix(std::size_t node_count) {
+  return fmt::format("-{}-nodes", node_count);
+}
+
 ClusterConfig parse_config(const toml::table& root, const std::filesystem::path& directory) {
   reject_unknown_keys(root, {"cluster_nonce", "secret_file", "token_file", "http_certificate_file",
                              "http_key_file", "http_ca_file", "nodes"});
@@ -84,8 +89,12 @@ ClusterConfig parse_config(const toml::table& root, const std::filesystem::path&
   std::ranges::sort(config.nodes, {}, &NodeConfig::id);
   validate_node_configs(config.nodes);
 
-  config.cluster_id =
-      compute_cluster_id(get_string(root, "cluster_nonce", ""), config.nodes.size());
+  const std::string nonce = get_string(root, "cluster_nonce", "");
+  if (nonce.ends_with("-nodes") && !nonce.ends_with(format_nonce_suffix(config.nodes.size()))) {
+    throw InputError(fmt::format("{} nodes are listed, but cluster_nonce={:?}; {}",
+                                 config.nodes.size(), nonce, kResizeAdvice));
+  }
+  config.cluster_id = compute_cluster_id(nonce, config.nodes.size());
   config.secret_file = directory / get_string(root, "secret_file", kSecretFileName);
   config.token_file = directory / get_string(root, "token_file", kTokenFileName);
   config.http_certificate_file =
@@ -111,6 +120,14 @@ std::string read_credential(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+std::string generate_cluster_nonce(std::size_t node_count) {
+  return generate_random_hex(16) + format_nonce_suffix(node_count);
+}
+
+std::string format_cluster_id(std::uint64_t cluster_id) {
+  return fmt::format("{:016x}", cluster_id);
+}
 
 ClusterConfig load_cluster_config(const std::filesystem::path& config_file) {
   const std::string text = read_input_file(config_file, kMaxConfigSize);

@@ -19,6 +19,11 @@ inline constexpr const char* kTokenFileName = "token";
 inline constexpr const char* kCertificateFileName = "http.crt";
 inline constexpr const char* kPrivateKeyFileName = "http.key";
 
+// Ends each error about a changed set of nodes.
+inline constexpr const char* kResizeAdvice =
+    "the set of nodes cannot change: restore cluster.toml, and resize with `neroli export`, "
+    "`neroli cluster up` in a new --dir and `neroli import`";
+
 struct NodeConfig {
   NodeId id = 0;
   NetworkAddress peer_address;
@@ -40,6 +45,12 @@ struct ClusterConfig {
   // Clients trust the certificates in this file, and verify the host of http_address.
   std::filesystem::path http_ca_file;
 };
+
+// Returns a new value of `cluster_nonce`, which is valid only with `node_count` nodes.
+std::string generate_cluster_nonce(std::size_t node_count);
+
+// Returns 16 hexadecimal digits.
+std::string format_cluster_id(std::uint64_t cluster_id);
 
 // Reads no other file than `config_file`. Throws InputError that names the file and the key.
 ClusterConfig load_cluster_config(const std::filesystem::path& config_file);

@@ -30,7 +30,7 @@ std::string format_config(const std::vector<NodeConfig>& nodes) {
       "# The nonce and the set of node IDs identify the cluster: do not change them.\n"
       "# Addresses and machines can be edited.\n"
       "cluster_nonce = \"{}\"\n",
-      generate_random_hex(16));
+      generate_cluster_nonce(nodes.size()));
   for (const NodeConfig& node : nodes) {
     text += fmt::format("\n[[nodes]]\nid = {}\npeer_address = \"{}\"\nhttp_address = \"{}\"\n{}\n",
                         node.id, format_network_address(node.peer_address),

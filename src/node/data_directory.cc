@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "base/errors.h"
+#include "node/cluster_config.h"
 
 namespace neroli {
 
@@ -22,9 +23,11 @@ DataDirectory::DataDirectory(std::filesystem::path path, std::uint64_t cluster_i
   constexpr std::size_t kMaxIdentitySize = 256;
   const std::string identity = read_small_file(identity_file, kMaxIdentitySize);
   if (identity != expected_identity) {
-    throw InputError(fmt::format(
-        "data directory {} belongs to {:?}, not to {:?}; use this node's own or an empty directory",
-        path_.string(), identity, expected_identity));
+    throw InputError(
+        fmt::format("data directory {} belongs to {:?}, not to {:?}; use this node's own or an "
+                    "empty directory. "
+                    "If nodes were added or removed, {}",
+                    path_.string(), identity, expected_identity, kResizeAdvice));
   }
 }
 

@@ -13,6 +13,7 @@ from support import (
     BINARY,
     HUARONG_DAO,
     LARGE_PUZZLE,
+    NODE_RESOURCES,
     PARKING,
     WORKLOADS,
     CommandTest,
@@ -123,6 +124,39 @@ class RunningClusterTest(CommandTest):
             self.run_neroli("import", "backup.json", *new_cluster)
             self.assertEqual(self.run_json("jobs", *new_cluster), self.run_json("jobs"))
         self.assertEqual(len(self.run_json("jobs")), 2)
+
+
+class ChangedNodeSetTest(CommandTest):
+    def check_refusals(self, config):
+        """Appends six nodes to the running cluster of `config`."""
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "main")
+        self.addCleanup(config.write_text, config.read_text())
+        self.run_neroli("cluster", "up", "--dir", "main", *NODE_RESOURCES)
+        self.run_neroli("cluster", "init", "--dir", "larger", "--local", 9)
+        tables = (self.directory / "larger/cluster.toml").read_text().split("[[nodes]]")
+        config.write_text("[[nodes]]".join([config.read_text(), *tables[4:]]))
+        backup = self.write_file("backup.json", "previous")
+        for command in (
+            ("cluster", "up", "--dir", "main"),
+            ("cluster", "restart", "--dir", "main"),
+            ("export", backup, "--config", config),
+        ):
+            self.assertIn("resize", self.run_neroli(*command, expected_status=2).stderr)
+        self.assertEqual(backup.read_text(), "previous")
+        self.assertEqual(len(find_processes(self.directory / "main")), 3)
+
+    def test_nonce_states_the_node_count(self):
+        self.run_neroli("cluster", "init", "--dir", "main", "--local", 3)
+        config = self.directory / "main/cluster.toml"
+        self.check_refusals(config)
+        node = ("node", "--config", config, "--id", 8, "--data-dir", "data")
+        self.assertIn("resize", self.run_neroli(*node, expected_status=2).stderr)
+
+    def test_nonce_without_a_node_count(self):
+        self.run_neroli("cluster", "init", "--dir", "main", "--local", 3)
+        config = self.directory / "main/cluster.toml"
+        config.write_text(config.read_text().replace("-3-nodes", ""))
+        self.check_refusals(config)
 
 
 class OldNodeHandler(BaseHTTPRequestHandler):

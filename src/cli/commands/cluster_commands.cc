@@ -68,9 +68,15 @@ std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeI
 }
 
 // Returns true if a running node cannot connect to the nodes that this program would start.
+// Throws InputError if the cause is a changed cluster ID, which no restart corrects.
 bool has_incompatible_node(const ClusterConfig& config) {
-  return std::ranges::any_of(probe_nodes(config, select_nodes(config, {})),
-                             &NodeStatus::has_other_wire_protocol);
+  const std::vector<NodeStatus> statuses = probe_nodes(config, select_nodes(config, {}));
+  if (const auto status = std::ranges::find_if(statuses, &NodeStatus::has_other_cluster_id);
+      status != statuses.end()) {
+    throw InputError(
+        fmt::format("node {}: {}; {}", status - statuses.begin(), status->detail, kResizeAdvice));
+  }
+  return std::ranges::any_of(statuses, &NodeStatus::has_other_wire_protocol);
 }
 
 void require_compatible_nodes(const ClusterConfig& config) {
