@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/api_error.h"
+#include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/native_format.h"
 #include "puzzle/position.h"
@@ -96,13 +97,21 @@ Json encode_goal(const Puzzle& puzzle, const Goal& goal) {
 }  // namespace
 
 Json encode_job(const Job& job, JobDetail detail) {
-  const Puzzle puzzle = get_job_puzzle(job);
   Json object{{"id", job.id},
               {"name", job.name},
               {"state", kStateNames.at(static_cast<std::size_t>(job.state))},
-              {"submitted_at", format_timestamp(job.submitted_at)},
-              {"kind", get_kind_name(puzzle.kind)},
-              {"metric", get_metric_name(puzzle.metric)}};
+              {"submitted_at", format_timestamp(job.submitted_at)}};
+  Puzzle puzzle;
+  try {
+    puzzle = decode_job_puzzle(job);
+  } catch (const InputError& error) {
+    // An earlier release has imported it. It must not fail the page that lists it.
+    object["state"] = "failed";
+    object["error"] = fmt::format("the job's record is invalid: {}", error.what());
+    return object;
+  }
+  object["kind"] = get_kind_name(puzzle.kind);
+  object["metric"] = get_metric_name(puzzle.metric);
   if (job.options.max_positions != 0) object["max_positions"] = job.options.max_positions;
   if (job.driver_id) object["driver_id"] = *job.driver_id;
   if (!job.waiting_reason.empty()) object["waiting_reason"] = job.waiting_reason;
@@ -119,12 +128,6 @@ Json encode_job(const Job& job, JobDetail detail) {
     object["statistics"] = encode_statistics(outcome->statistics, job.elapsed_seconds, detail);
   }
   return object;
-}
-
-Puzzle get_job_puzzle(const Job& job) {
-  Puzzle puzzle = deserialize_puzzle(job.canonical_puzzle);
-  puzzle.name = job.name;
-  return puzzle;
 }
 
 Json encode_resolved_puzzle(const Puzzle& puzzle) {

@@ -13,9 +13,6 @@ enum class JobDetail : std::uint8_t { kFull, kWithoutTimeline };
 
 nlohmann::ordered_json encode_job(const Job& job, JobDetail detail = JobDetail::kFull);
 
-// Returns the job's puzzle under the job's name.
-Puzzle get_job_puzzle(const Job& job);
-
 nlohmann::ordered_json encode_resolved_puzzle(const Puzzle& puzzle);
 
 // Returns an entry of the reply to POST /v1/check.

@@ -8,6 +8,7 @@
 #include "api/batch_submission.h"
 #include "api/job_json.h"
 #include "api/request_parser.h"
+#include "jobs/record_validation.h"
 #include "render/svg.h"
 
 namespace neroli {
@@ -168,26 +169,26 @@ void serve_job_cancellation(const ApiCallPointer& call) {
 
 void serve_job_puzzle(const ApiCallPointer& call) {
   call->service.get_job(call->job_id, {}, bind_response<Job>(call, [](const Job& job) {
-                          return create_json_response(200,
-                                                      encode_resolved_puzzle(get_job_puzzle(job)));
+                          return create_json_response(
+                              200, encode_resolved_puzzle(decode_job_puzzle(job)));
                         }));
 }
 
 void serve_start_image(const ApiCallPointer& call) {
-  serve_image(call, [](const Job& job) { return render_start_svg(get_job_puzzle(job)); });
+  serve_image(call, [](const Job& job) { return render_start_svg(decode_job_puzzle(job)); });
 }
 
 void serve_solution_image(const ApiCallPointer& call) {
   serve_image(call, [](const Job& job) {
     const std::optional<std::vector<Move>>& solution = get_result(job).solution;
     if (!solution) throw ApiError(ErrorCode::kNoResult, "the puzzle has no solution");
-    return render_solution_svg(get_job_puzzle(job), *solution);
+    return render_solution_svg(decode_job_puzzle(job), *solution);
   });
 }
 
 void serve_histogram_image(const ApiCallPointer& call) {
   serve_image(call, [](const Job& job) {
-    return render_histogram_svg(get_job_puzzle(job), get_result(job));
+    return render_histogram_svg(decode_job_puzzle(job), get_result(job));
   });
 }
 
@@ -227,8 +228,8 @@ void serve_record_export(const ApiCallPointer& call) {
 
 void serve_record_import(const ApiCallPointer& call) {
   run_in_background(
-      call, [call] { return parse_string_list(call->request, "records"); },
-      [call](std::vector<std::string> records) {
+      call, [call] { return parse_import(call->request); },
+      [call](std::vector<Record> records) {
         call->service.import_records(
             std::move(records), bind_response<std::size_t>(call, [](std::size_t count) {
               return create_json_response(200, {{"imported_count", count}});

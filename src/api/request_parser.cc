@@ -6,6 +6,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/native_format.h"
 
@@ -243,6 +244,21 @@ std::vector<std::string> parse_string_list(const HttpRequest& request, const std
     reject_request(fmt::format("`{}` must be a list of strings", key));
   }
   return list.get<std::vector<std::string>>();
+}
+
+std::vector<Record> parse_import(const HttpRequest& request) {
+  std::vector<Record> records;
+  for (const std::string& line : parse_string_list(request, "records")) {
+    std::string description = fmt::format("record {}", records.size() + 1);
+    try {
+      records.push_back(parse_exported_record(line));
+      description = "the record of job " + format_job_id(records.back()->id);
+      validate_record(*records.back());
+    } catch (const InputError& error) {
+      reject_request(fmt::format("{} is invalid: {}", description, error.what()));
+    }
+  }
+  return records;
 }
 
 }  // namespace neroli

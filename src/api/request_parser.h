@@ -7,6 +7,7 @@
 
 #include "api/api_error.h"
 #include "jobs/job.h"
+#include "jobs/job_record.h"
 #include "puzzle/formats/puzzle_file.h"
 
 // These functions are pure and can be slow, so they run off the event thread. They throw ApiError
@@ -37,5 +38,8 @@ std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request);
 
 // Reads a JSON object whose only key is `key`, with a list of strings.
 std::vector<std::string> parse_string_list(const HttpRequest& request, const std::string& key);
+
+// Reads POST /v1/records, and validates each record.
+std::vector<Record> parse_import(const HttpRequest& request);
 
 }  // namespace neroli

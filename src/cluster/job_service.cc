@@ -7,7 +7,6 @@
 #include <limits>
 #include <utility>
 
-#include "base/errors.h"
 #include "cluster/job_waiters.h"
 #include "cluster/replication/anti_entropy.h"
 #include "cluster/replication/record_exchange.h"
@@ -58,7 +57,7 @@ ServiceCallback<Value> forward_errors(Callback callback, OnValue on_value) {
 class ReplicatedJobService final : public JobService {
  public:
   ReplicatedJobService(Environment& environment, RecordStore& store,
-                       const SearchServiceFactory& create_search)
+                       const SearchServiceFactory& create_search, RecordValidator validator)
       : environment_(environment),
         gatherer_(create_gatherer(environment)),
         timers_(*environment.clock),
@@ -75,7 +74,7 @@ class ReplicatedJobService final : public JobService {
         replicator_(context_),
         assignments_(context_, membership_, replicator_),
         scheduler_(context_, membership_, replicator_, assignments_, create_search),
-        admission_(context_, membership_, replicator_, assignments_, scheduler_) {
+        admission_(context_, membership_, replicator_, assignments_, scheduler_, validator) {
     serve_record_requests(*gatherer_, replica_, survey_);
   }
 
@@ -184,20 +183,28 @@ class ReplicatedJobService final : public JobService {
               }));
   }
 
-  void import_records(std::vector<std::string> records,
-                      ServiceCallback<std::size_t> callback) override {
-    std::vector<Record> parsed_records;
-    try {
-      for (const std::string& line : records) parsed_records.push_back(parse_exported_record(line));
-    } catch (const InputError& error) {
-      return reject_argument(callback,
-                             fmt::format("line {}: {}", parsed_records.size() + 1, error.what()));
+  void import_records(std::vector<Record> records, ServiceCallback<std::size_t> callback) override {
+    std::vector<Record> changed_records;
+    std::vector<JobId> changed_ids;
+    for (const Record& record : records) {
+      const RecordVersion version = replica_.get_stored_version(record->id);
+      if (version.state == RecordState::kAbsent || version == record->version) continue;
+      changed_records.push_back(record);
+      changed_ids.push_back(record->id);
     }
-    replicator_.write_records(
-        parsed_records, {},
-        require_majority(callback, [callback](const std::vector<Record>& committed) {
-          callback(committed.size());
-        }));
+    const auto write_records = [=, this](const std::vector<Record>& stored) {
+      for (std::size_t index = 0; index < stored.size(); ++index) {
+        if (!stored[index] || have_same_submission(*stored[index], *changed_records[index]))
+          continue;
+        return reject_argument(callback, fmt::format("job {} exists with another puzzle or options",
+                                                     format_job_id(stored[index]->id)));
+      }
+      replicator_.write_records(
+          records, {}, require_majority(callback, [callback](const std::vector<Record>& committed) {
+            callback(committed.size());
+          }));
+    };
+    replicator_.read_records(changed_ids, require_majority(callback, write_records));
   }
 
   [[nodiscard]] bool is_healthy() const override {
@@ -348,8 +355,9 @@ class ReplicatedJobService final : public JobService {
 }  // namespace
 
 std::unique_ptr<JobService> create_job_service(Environment& environment, RecordStore& store,
-                                               const SearchServiceFactory& create_search) {
-  return std::make_unique<ReplicatedJobService>(environment, store, create_search);
+                                               const SearchServiceFactory& create_search,
+                                               RecordValidator validator) {
+  return std::make_unique<ReplicatedJobService>(environment, store, create_search, validator);
 }
 
 }  // namespace neroli

@@ -3,13 +3,15 @@
 #include <functional>
 #include <memory>
 #include "jobs/job_service.h"
+#include "jobs/record_validation.h"
 #include "runtime/gather/gatherer.h"
 
 namespace neroli {
 
 // Starts the protocols of one node; call it on the event thread. `environment` and `store` must
-// outlive the service.
+// outlive the service. A stored result is reused only if `validator` accepts its record.
 std::unique_ptr<JobService> create_job_service(Environment& environment, RecordStore& store,
-                                               const SearchServiceFactory& create_search);
+                                               const SearchServiceFactory& create_search,
+                                               RecordValidator validator = validate_record);
 
 }  // namespace neroli

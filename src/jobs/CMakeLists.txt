@@ -1,1 +1,2 @@
-neroli_add_module(jobs DEPENDS neroli_puzzle neroli_runtime Boost::headers OpenSSL::Crypto)
+neroli_add_module(jobs DEPENDS neroli_puzzle neroli_reference neroli_runtime
+                               Boost::headers OpenSSL::Crypto)

@@ -123,9 +123,10 @@ class JobService {
   // The pages together hold every job that was accepted before the first call.
   virtual void export_records(std::string cursor, std::size_t max_bytes,
                               ServiceCallback<RecordPage> callback) = 0;
-  // Merges exported records of any cluster and returns their count. Idempotent. Unfinished jobs
-  // are searched again.
-  virtual void import_records(std::vector<std::string> records,
+  // Merges the records of any cluster and returns their count. Idempotent. Unfinished jobs are
+  // searched again. Refuses all if one has the ID of a stored job with another puzzle or options.
+  // Precondition: validate_record accepts each record.
+  virtual void import_records(std::vector<Record> records,
                               ServiceCallback<std::size_t> callback) = 0;
 
   // Returns true if this node has caught up and follows a coordinator that has a ready majority.

@@ -286,13 +286,12 @@ TEST(JobServiceTest, ExportsEachJobOnceAlthoughSubmissionTimesChangeBetweenPages
   };
   const RecordPage first_page = export_page("");
 
-  std::vector<std::string> changed_records;
+  std::vector<Record> changed_records;
   for (const Job& job : jobs) {
     stored::JobRecord fields =
         parse_fields(cluster.get_store(0).read_record(parse_job_id(job.id).value()).value());
     fields.set_submitted_at_us(fields.submitted_at_us() + 1'000'000);
-    changed_records.push_back(
-        format_exported_record(*encode_record(fields, RecordState::kCancelled)));
+    changed_records.push_back(encode_record(fields, RecordState::kCancelled));
   }
   get_value(cluster.call_service<std::size_t>(0, &JobService::import_records, changed_records));
 
@@ -310,9 +309,11 @@ TEST(JobServiceTest, ImportsAnExportIntoASmallerCluster) {
   TestCluster source(5);
   const Job complete = source.solve_job(4, "small");
   const Job unfinished = source.submit_job(4, "held");
-  const std::vector<std::string> records =
+  std::vector<Record> records;
+  std::ranges::transform(
       get_value(source.call_service<RecordPage>(0, &JobService::export_records, "", SIZE_MAX))
-          .records;
+          .records,
+      std::back_inserter(records), parse_exported_record);
 
   TestCluster target(2, 2);
   EXPECT_EQ(get_value(target.call_service<std::size_t>(1, &JobService::import_records, records)),
@@ -323,9 +324,34 @@ TEST(JobServiceTest, ImportsAnExportIntoASmallerCluster) {
   ASSERT_EQ(target.searches.size(), 1);
   EXPECT_EQ(target.searches[0].request.job_id, unfinished.id);
 
-  const auto result = target.call_service<std::size_t>(1, &JobService::import_records,
-                                                       std::vector<std::string>{records[0], "x"});
-  EXPECT_THAT(std::get<ServiceError>(result).message, HasSubstr("line 2"));
+  stored::JobRecord fields = parse_fields(*records[0]);
+  fields.set_canonical_puzzle("another");
+  const auto result = target.call_service<std::size_t>(
+      1, &JobService::import_records, std::vector{encode_record(fields, RecordState::kCancelled)});
+  EXPECT_THAT(std::get<ServiceError>(result).message, HasSubstr("another puzzle"));
+}
+
+TEST(JobServiceTest, SearchesAgainInsteadOfReusingAnInvalidResult) {
+  TestCluster cluster(3);
+  cluster.solve_job(0, "invalid");
+  EXPECT_EQ(cluster.solve_job(0, "invalid").reused_job_id, "");
+  EXPECT_EQ(cluster.searches.size(), 2);
+}
+
+TEST(JobServiceTest, EndsAnImportedJobWithAnyDriverAndGeneration) {
+  TestCluster cluster(3);
+  for (const auto& [generation, expected_state] :
+       {std::pair(1U, JobState::kComplete), std::pair(~0U, JobState::kFailed)}) {
+    const JobId id{static_cast<std::uint8_t>(generation)};
+    stored::JobRecord fields;
+    fields.set_id(encode_job_id(id));
+    fields.set_generation(generation);
+    fields.set_driver_id(99);
+    get_value(cluster.call_service<std::size_t>(
+        0, &JobService::import_records,
+        std::vector{encode_record(fields, RecordState::kSubmitted)}));
+    EXPECT_EQ(get_value(cluster.get_job(1, format_job_id(id), 5s)).state, expected_state);
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/errors.h"
 #include "jobs/job_record.h"
 
 namespace neroli {
@@ -50,10 +51,15 @@ TestCluster::TestCluster(std::size_t node_count, std::uint64_t seed)
 
 std::shared_ptr<JobService> TestCluster::start_service(Environment& environment) {
   return create_job_service(
-      environment, stores_[environment.node_id], [&](Environment&, Gatherer&, SearchHost& host) {
+      environment, stores_[environment.node_id],
+      [&](Environment&, Gatherer&, SearchHost& host) {
         auto search = std::make_unique<ScriptedSearch>(environment, host, searches);
         search_services_[environment.node_id] = search.get();
         return search;
+      },
+      /*validator=*/
+      [](const StoredRecord& record) {
+        if (parse_fields(record).canonical_puzzle() == "invalid") throw InputError("scripted");
       });
 }
 

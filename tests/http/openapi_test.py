@@ -1,5 +1,6 @@
 """Checks the replies of a real cluster against docs/openapi.yaml."""
 
+import hashlib
 import http.client
 import json
 import os
@@ -270,6 +271,18 @@ class OpenApiTest(ClusterTestCase):
             [(job["id"], job["result"]) for job in first_page["jobs"] + last_page["jobs"]],
             [(job["id"], job["result"]) for job in reversed(jobs)],
         )
+
+    def test_import_refuses_an_invalid_record_with_a_valid_checksum(self):
+        self.submit_job(SMALL_PUZZLE, wait=60)
+        valid_line = self.call_api("GET", "/v1/records", 200)["records"][0]
+        valid_record = bytes.fromhex(valid_line.split(":")[2])
+        self.start_cluster(1)
+        for old, new, cause in ((b"sliding", b"xxxxxxx", "kind"), (b" piece ", b" slide ", "moves")):
+            record = valid_record.replace(old, new)
+            line = f"neroli-record-1:{hashlib.sha256(record).hexdigest()[:16]}:{record.hex()}"
+            reply = self.call_api("POST", "/v1/records", 400, {"records": [valid_line, line]})
+            self.assertRegex(reply["error"]["message"], f"record of job .* is invalid.*{cause}")
+        self.assertEqual(self.call_api("GET", "/v1/jobs", 200)["jobs"], [])
 
     def test_minority_accepts_nothing(self):
         self.assertEqual(len(self.call_api("GET", "/v1/cluster", 200)["nodes"]), 3)

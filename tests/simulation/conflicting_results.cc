@@ -28,7 +28,7 @@ void ConflictingResults::import_result(std::uint64_t position_count) {
   fields.set_elapsed_seconds(std::chrono::duration<double>(cluster_.simulator.get_time()).count());
   requested_results_.insert(position_count);
   cluster_.get_service(node_id).import_records(
-      {format_exported_record(*encode_record(fields, RecordState::kComplete))},
+      {encode_record(fields, RecordState::kComplete)},
       [this, position_count](const ServiceResult<std::size_t>& result) {
         if (std::holds_alternative<std::size_t>(result)) imported_results_.insert(position_count);
       });

@@ -2,9 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <spdlog/spdlog.h>
+#include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
+#include "base/errors.h"
 
 namespace neroli {
 namespace {
@@ -18,10 +22,25 @@ constexpr std::size_t kJobsPerBlock = 16;
 
 bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& submission) {
   const JobOptions& options = submission.options;
-  return !options.force && source.canonical_puzzle() == submission.canonical_puzzle &&
+  return source.canonical_puzzle() == submission.canonical_puzzle &&
          source.find_hardest_start() == options.find_hardest_start &&
          (options.max_positions == 0 ||
           source.outcome().result().reachable_positions() <= options.max_positions);
+}
+
+void clear_invalid_records(RecordValidator validator, std::vector<Record>& records) {
+  std::set<JobId> valid_ids;
+  for (Record& record : records) {
+    if (!record || valid_ids.contains(record->id)) continue;
+    try {
+      validator(*record);
+      valid_ids.insert(record->id);
+    } catch (const InputError& error) {
+      spdlog::error("the result of job {} is invalid and is not reused: {}",
+                    format_job_id(record->id), error.what());
+      record = nullptr;
+    }
+  }
 }
 
 }  // namespace
@@ -66,16 +85,29 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
                                                    has_client_key,
                                                    {},
                                                    {}});
-  context_.replica.find_complete_records(
-      std::move(puzzle_hashes), max_result_bytes,
-      [this, batch](std::vector<Record> stored_results) {
-        batch->submissions.resize(stored_results.size());
-        batch->stored_results = std::move(stored_results);
-        assignments_.choose_drivers(batch->submissions.size(),
-                                    [this, batch](const std::vector<ProcessId>& drivers) {
-                                      propose_batch(batch, drivers);
-                                    });
-      });
+  context_.replica.find_complete_records(std::move(puzzle_hashes), max_result_bytes,
+                                         [this, batch](std::vector<Record> stored_results) {
+                                           batch->submissions.resize(stored_results.size());
+                                           for (std::size_t index = 0;
+                                                index < stored_results.size(); ++index) {
+                                             if (batch->submissions[index].options.force)
+                                               stored_results[index] = nullptr;
+                                           }
+                                           batch->stored_results = std::move(stored_results);
+                                           validate_stored_results(batch);
+                                         });
+}
+
+// An import by an earlier release can have stored any result.
+void Admission::validate_stored_results(const std::shared_ptr<Batch>& batch) {
+  const auto choose_drivers = [this, batch] {
+    assignments_.choose_drivers(batch->submissions.size(),
+                                std::bind_front(&Admission::propose_batch, this, batch));
+  };
+  if (std::ranges::all_of(batch->stored_results, std::logical_not())) return choose_drivers();
+  context_.environment.compute_executor->submit_work(
+      [validator = validator_, batch] { clear_invalid_records(validator, batch->stored_results); },
+      choose_drivers);
 }
 
 Record Admission::create_record(const Batch& batch, std::size_t index, const JobId& id,

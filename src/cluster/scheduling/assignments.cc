@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include <limits>
 #include "base/probe.h"
 
 namespace neroli {
@@ -23,6 +24,12 @@ constexpr Duration kOrphanCheckTimeout = milliseconds(500);
 
 Record change_driver(const StoredRecord& record, const ProcessId& driver) {
   stored::JobRecord fields = parse_fields(record);
+  if (fields.generation() == std::numeric_limits<std::uint32_t>::max()) {
+    fields.set_error(
+        "the job's record allows no further change of its driver; submit the puzzle with another "
+        "key");
+    return encode_record(std::move(fields), RecordState::kFailed);
+  }
   fields.set_generation(fields.generation() + 1);
   fields.set_driver_id(driver.node_id);
   fields.set_driver_boot_id(driver.boot_id);
@@ -109,20 +116,22 @@ void Assignments::reassign_orphaned_jobs() {
   }
   if (suspects.empty()) return;
   is_reassigning_ = true;
-  membership_.ping_nodes(std::move(suspect_nodes), kOrphanCheckTimeout,
-                         [this, suspects](std::map<NodeId, BootId> boot_ids) {
-                           std::vector<JobId> ids;
-                           for (const ProcessId& suspect : suspects) {
-                             const auto jobs = jobs_by_driver_.find(suspect);
-                             if (jobs == jobs_by_driver_.end()) continue;
-                             if (boot_ids[suspect.node_id] == suspect.boot_id ||
-                                 membership_.is_process_ready(suspect.node_id, suspect.boot_id)) {
-                               continue;
-                             }
-                             ids.insert(ids.end(), jobs->second.begin(), jobs->second.end());
-                           }
-                           reassign_jobs(std::move(ids));
-                         });
+  membership_.ping_nodes(
+      std::move(suspect_nodes), kOrphanCheckTimeout,
+      [this, suspects](const std::map<NodeId, BootId>& boot_ids) {
+        std::vector<JobId> ids;
+        for (const ProcessId& suspect : suspects) {
+          const auto jobs = jobs_by_driver_.find(suspect);
+          if (jobs == jobs_by_driver_.end()) continue;
+          const auto boot_id = boot_ids.find(suspect.node_id);
+          if ((boot_id != boot_ids.end() && boot_id->second == suspect.boot_id) ||
+              membership_.is_process_ready(suspect.node_id, suspect.boot_id)) {
+            continue;
+          }
+          ids.insert(ids.end(), jobs->second.begin(), jobs->second.end());
+        }
+        reassign_jobs(std::move(ids));
+      });
 }
 
 void Assignments::reassign_jobs(std::vector<JobId> ids) {

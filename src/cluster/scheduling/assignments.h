@@ -19,7 +19,8 @@ struct ProcessId {
   auto operator<=>(const ProcessId&) const = default;
 };
 
-// Returns the next generation of a submitted `record`, which names `driver`.
+// Returns the next generation of a submitted `record`, which names `driver`, or a failed record if
+// there is no next generation.
 Record change_driver(const StoredRecord& record, const ProcessId& driver);
 
 // The unfinished jobs of the whole cluster, each with the driver that its record names. On the

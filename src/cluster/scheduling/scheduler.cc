@@ -101,9 +101,10 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
 void Scheduler::take_over_job(const Record& record, NodeId lost_driver_id) {
   observe_record(record, std::nullopt);
   const auto found = jobs_.find(record->id);
-  if (found == jobs_.end()) return;
-  found->second.lost_driver_id = lost_driver_id;
-  cluster_lock_.inherit_lock(record->id);
+  if (found != jobs_.end()) {
+    found->second.lost_driver_id = lost_driver_id;
+    cluster_lock_.inherit_lock(record->id);
+  }
   commit_record(record, {});
 }
 

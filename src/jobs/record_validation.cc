@@ -1,0 +1,110 @@
+#include "jobs/record_validation.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "base/errors.h"
+#include "jobs/job_record.h"
+#include "puzzle/canonical_form.h"
+#include "puzzle/position.h"
+#include "reference/verifier.h"
+
+namespace neroli {
+namespace {
+
+// Leaves room for as many further changes of the driver.
+constexpr std::uint32_t kMaxValidGeneration = std::uint32_t{1} << 31;
+// The range of std::chrono::system_clock, which counts nanoseconds.
+constexpr std::int64_t kMaxSubmissionTimeUs = std::numeric_limits<std::int64_t>::max() / 1000;
+
+void require_condition(bool condition, const char* violation) {
+  if (!condition) throw InputError(violation);
+}
+
+bool is_legal_position(const Puzzle& puzzle, const Position& position) {
+  const std::vector<PieceView> pieces = list_pieces(puzzle);
+  if (position.size() != pieces.size()) return false;
+  std::set<CellIndex> covered_cells;
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    const PieceClass& piece_class = *pieces[index].piece_class;
+    const auto cells = find_covered_cells(puzzle, piece_class, position[index]);
+    const auto cover_cell = [&](CellIndex cell) {
+      return piece_class.is_cell_allowed[cell] && covered_cells.insert(cell).second;
+    };
+    if (!cells || !std::ranges::all_of(*cells, cover_cell)) return false;
+  }
+  return true;
+}
+
+void validate_distances(const PuzzleResult& result, const std::vector<std::uint64_t>& histogram) {
+  require_condition(histogram.size() > result.optimal_moves &&
+                        histogram.front() == result.goal_positions &&
+                        std::ranges::count(histogram, 0U) == 0 &&
+                        std::accumulate(histogram.begin(), histogram.end(), __uint128_t{0}) ==
+                            result.reachable_positions,
+                    "distance_histogram of hardest_start contradicts the result");
+}
+
+void validate_outcome(const Puzzle& puzzle, const JobOptions& options,
+                      const SearchOutcome& outcome) {
+  const PuzzleResult& result = outcome.result;
+  const std::vector<std::string> violations = verify_result(puzzle, result);
+  if (!violations.empty()) throw InputError(violations.front());
+  require_condition(result.reachable_positions <= kMaxCount, "reachable_positions exceeds 2^63-1");
+  require_condition(
+      outcome.hardest_start.has_value() == (options.find_hardest_start && result.solvable == true),
+      "hardest_start must be present if and only if it is requested and the puzzle is solvable");
+  if (outcome.hardest_start) validate_distances(result, outcome.hardest_start->distance_histogram);
+}
+
+void validate_metadata(const StoredRecord& record) {
+  const stored::JobRecord fields = parse_fields(record);
+  if (fields.generation() > kMaxValidGeneration &&
+      record.version.state == RecordState::kSubmitted) {
+    throw InputError(
+        fmt::format("generation={} exceeds {}", fields.generation(), kMaxValidGeneration));
+  }
+  require_condition(record.submitted_at_us >= 0 && record.submitted_at_us <= kMaxSubmissionTimeUs,
+                    "submitted_at is outside the years 1970 to 2262");
+  require_condition(std::isfinite(fields.elapsed_seconds()) && fields.elapsed_seconds() >= 0,
+                    "elapsed_seconds is not a non-negative number");
+  require_condition(fields.has_outcome() == (record.version.state >= RecordState::kComplete),
+                    "a result must be present if and only if a search has completed");
+  require_condition(fields.reused_job_id().empty() ||
+                        (fields.has_outcome() && fields.reused_job_id().size() == sizeof(JobId)),
+                    "source_job_id is not the ID of a reused result");
+  // A malformed ID in a request is looked up as this one.
+  require_condition(record.id != JobId{}, "the ID is zero");
+}
+
+}  // namespace
+
+Puzzle decode_job_puzzle(const Job& job) {
+  Puzzle puzzle = deserialize_puzzle(job.canonical_puzzle);
+  puzzle.name = job.name;
+  if (job.outcome && job.outcome->hardest_start) {
+    require_condition(is_legal_position(puzzle, job.outcome->hardest_start->position),
+                      "hardest_start is not a position of the puzzle");
+  }
+  return puzzle;
+}
+
+void validate_record(const StoredRecord& record) {
+  validate_metadata(record);
+  const Job job = convert_to_job(record);
+  const Puzzle puzzle = decode_job_puzzle(job);
+  if (job.outcome) validate_outcome(puzzle, job.options, *job.outcome);
+}
+
+bool have_same_submission(const StoredRecord& first, const StoredRecord& second) {
+  const Job first_job = convert_to_job(first);
+  const Job second_job = convert_to_job(second);
+  return first_job.canonical_puzzle == second_job.canonical_puzzle &&
+         first_job.options == second_job.options;
+}
+
+}  // namespace neroli

@@ -1,0 +1,87 @@
+#include "jobs/record_validation.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <functional>
+
+#include "jobs/job_record.h"
+#include "puzzle/canonical_form.h"
+#include "puzzle/formats/puzzle_file.h"
+#include "puzzle/test_helpers.h"
+#include "reference/solver.h"
+
+namespace neroli {
+namespace {
+
+using Fields = stored::JobRecord;
+
+Fields create_complete_fields() {
+  const Puzzle puzzle =
+      parse_puzzle_entries(R"({"start": "AB.\n...", "goal": "...\n..A", "metric": "step"})", "", {})
+          .at(0)
+          .parsed.value()
+          .puzzle;
+  SearchOutcome outcome;
+  outcome.result = solve_reference(puzzle);
+  outcome.hardest_start = find_reference_hardest_start(puzzle);
+  Fields fields;
+  fields.set_id(encode_job_id({1}));
+  fields.set_canonical_puzzle(serialize_puzzle(puzzle));
+  fields.set_find_hardest_start(true);
+  *fields.mutable_outcome() = encode_outcome(outcome);
+  return fields;
+}
+
+void expect_refusal(const std::function<void(Fields&)>& change_fields, const std::string& cause,
+                    RecordState state = RecordState::kComplete) {
+  Fields fields = create_complete_fields();
+  if (state < RecordState::kComplete) fields.clear_outcome();
+  EXPECT_NO_THROW(validate_record(*encode_record(fields, state)));
+  change_fields(fields);
+  EXPECT_THAT([&] { validate_record(*encode_record(fields, state)); }, throws_input_error(cause));
+}
+
+TEST(RecordValidationTest, RefusesInvalidMetadata) {
+  constexpr RecordState kState = RecordState::kSubmitted;
+  expect_refusal([](Fields& fields) { fields.set_canonical_puzzle("x"); }, "puzzle", kState);
+  expect_refusal([](Fields& fields) { fields.set_generation(~0U); }, "generation", kState);
+  expect_refusal([](Fields& fields) { fields.mutable_outcome(); }, "result", kState);
+  expect_refusal([](Fields& fields) { fields.set_submitted_at_us(kMaxCount); }, "submitted_at");
+  expect_refusal([](Fields& fields) { fields.set_elapsed_seconds(NAN); }, "elapsed_seconds");
+  expect_refusal([](Fields& fields) { fields.set_reused_job_id("x"); }, "source_job_id");
+  expect_refusal([](Fields& fields) { fields.set_id(encode_job_id({})); }, "ID");
+}
+
+TEST(RecordValidationTest, RefusesAnInconsistentResult) {
+  const auto get_result = [](Fields& fields) { return fields.mutable_outcome()->mutable_result(); };
+  expect_refusal([&](Fields& fields) { get_result(fields)->set_reachable_positions(3); },
+                 "reachable_positions");
+  expect_refusal(
+      [&](Fields& fields) {
+        get_result(fields)->mutable_solution()->mutable_moves(0)->set_path("U");
+      },
+      "illegal");
+  expect_refusal(
+      [&](Fields& fields) {
+        stored::Result& result = *get_result(fields);
+        result.add_depth_histogram(kMaxCount);
+        result.set_reachable_positions(result.reachable_positions() + kMaxCount);
+      },
+      "2^63-1");
+}
+
+TEST(RecordValidationTest, RefusesAnInconsistentHardestStart) {
+  const auto get_start = [](Fields& fields) {
+    return fields.mutable_outcome()->mutable_hardest_start();
+  };
+  expect_refusal([&](Fields& fields) { get_start(fields)->set_position(0, 99); }, "not a position");
+  expect_refusal([&](Fields& fields) { get_start(fields)->clear_position(); }, "not a position");
+  expect_refusal([&](Fields& fields) { get_start(fields)->clear_distance_histogram(); },
+                 "distance_histogram");
+  expect_refusal([](Fields& fields) { fields.mutable_outcome()->clear_hardest_start(); },
+                 "must be present");
+}
+
+}  // namespace
+}  // namespace neroli
