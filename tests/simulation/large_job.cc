@@ -9,7 +9,7 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr Duration kWaitTimeout = 10min;
+constexpr Duration kWaitTimeout = 2h;
 constexpr Duration kPollInterval = 10ms;
 
 // Runs the simulation until `call` has passed a result to its callback.
@@ -80,6 +80,25 @@ Job LargeJob::wait_for_end(NodeId node_id) { return wait_for_job(node_id, &Job::
 
 NodeId LargeJob::get_coordinator_id() {
   return cluster.get_service(0).get_cluster_status().coordinator_id.value();
+}
+
+RunningJob::RunningJob(const Scenario& scenario, std::size_t depth)
+    : LargeJob(scenario, get_large_job_puzzle()) {
+  submit_job(0);
+  wait_for_depth(0, depth);
+  earlier_probe_counts_ = get_probe_counts();
+}
+
+SearchStatistics RunningJob::verify_result(NodeId node_id) {
+  const Job job = wait_for_end(node_id);
+  if (!job.outcome || job.outcome->result != get_large_job_puzzle().result) {
+    throw std::runtime_error("the job has failed, or its result differs from the reference");
+  }
+  return job.outcome->statistics;
+}
+
+std::uint64_t RunningJob::count_probes(const std::string& name) {
+  return get_probe_counts()[name] - earlier_probe_counts_[name];
 }
 
 }  // namespace neroli::simulation

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "base/probe.h"
 #include "tests/simulation/cluster.h"
 #include "tests/simulation/puzzle_pool.h"
 
@@ -34,6 +35,26 @@ class LargeJob {
  private:
   const SolvedPuzzle& puzzle_;
   std::string job_id_;
+};
+
+inline constexpr std::size_t kFaultDepth = 30;
+
+// A job of get_large_job_puzzle() that node 0 drives, and that has reached `depth`.
+class RunningJob : public LargeJob {
+ public:
+  explicit RunningJob(const Scenario& scenario, std::size_t depth = kFaultDepth);
+
+  // Waits for the job's end on `node_id`. Throws std::runtime_error if its result is wrong.
+  SearchStatistics verify_result(NodeId node_id);
+
+  // Returns how often the probe `name` has been recorded since the job reached `depth`.
+  [[nodiscard]] std::uint64_t count_probes(const std::string& name);
+
+  Simulator& simulator = cluster.simulator;
+  SimulatedNetwork& network = simulator.get_network();
+
+ private:
+  decltype(get_probe_counts()) earlier_probe_counts_;
 };
 
 }  // namespace neroli::simulation

@@ -15,27 +15,6 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr std::size_t kFaultDepth = 30;
-
-// A job that node 0 drives, and that has reached kFaultDepth.
-class RunningJob : public LargeJob {
- public:
-  explicit RunningJob(const Scenario& scenario) : LargeJob(scenario, get_large_job_puzzle()) {
-    submit_job(0);
-    wait_for_depth(0, kFaultDepth);
-  }
-
-  // Waits for the job's end on `node_id`, and checks the result.
-  SearchStatistics verify_result(NodeId node_id) {
-    const SearchOutcome outcome = wait_for_end(node_id).outcome.value();
-    EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
-    return outcome.statistics;
-  }
-
-  Simulator& simulator = cluster.simulator;
-  SimulatedNetwork& network = simulator.get_network();
-};
-
 // The job takes over a minute.
 Scenario create_long_job_scenario(std::size_t node_count, std::uint64_t seed) {
   Scenario scenario = create_large_job_scenario(node_count, seed);
@@ -43,13 +22,8 @@ Scenario create_long_job_scenario(std::size_t node_count, std::uint64_t seed) {
   return scenario;
 }
 
-std::uint64_t count_restarts_at_depth_zero() {
-  return get_probe_counts()["engine.restart_at_depth_zero"];
-}
-
 TEST(RecoveryTest, ReadsShardsOfAnExcludedNode) {
   RunningJob job(create_long_job_scenario(9, 1));
-  const std::uint64_t restart_count = count_restarts_at_depth_zero();
   // Nodes 3 and 4 hold the two copies of shard 3.
   job.simulator.crash_node(3);
   job.simulator.run_for(500ms);
@@ -57,12 +31,11 @@ TEST(RecoveryTest, ReadsShardsOfAnExcludedNode) {
   job.simulator.run_for(2s);
   job.simulator.crash_node(4);
   job.verify_result(0);
-  EXPECT_EQ(count_restarts_at_depth_zero(), restart_count);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
 TEST(RecoveryTest, ReplicatesARetainedDepthAgainAfterItsTransferHasFailed) {
   RunningJob job(create_long_job_scenario(5, 1));
-  const std::uint64_t restart_count = count_restarts_at_depth_zero();
   // Node 2 stores the replicas of node 1.
   job.simulator.get_disk(2).set_faulty(true);
   job.wait_for_depth(0, kFaultDepth + 15);
@@ -71,7 +44,7 @@ TEST(RecoveryTest, ReplicatesARetainedDepthAgainAfterItsTransferHasFailed) {
   job.wait_for_depth(0, kFaultDepth + 35);
   job.simulator.crash_node(1);
   job.verify_result(0);
-  EXPECT_EQ(count_restarts_at_depth_zero(), restart_count);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
 TEST(RecoveryTest, DropsAShardThatItsOnlyHolderCannotCopy) {
@@ -90,7 +63,6 @@ TEST(RecoveryTest, KeepsCheckpointsUnderACrashEveryFiveSeconds) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     RunningJob job(create_long_job_scenario(5, seed));
-    const std::uint64_t restart_count = count_restarts_at_depth_zero();
     for (int crash_count = 0; crash_count < 12; ++crash_count) {
       const NodeId node_id = job.simulator.get_random().draw_integer(0, 4);
       job.simulator.crash_node(node_id);
@@ -99,7 +71,7 @@ TEST(RecoveryTest, KeepsCheckpointsUnderACrashEveryFiveSeconds) {
       job.simulator.run_for(3s);
     }
     EXPECT_GE(job.verify_result(0).recoveries, 5);
-    EXPECT_EQ(count_restarts_at_depth_zero(), restart_count);
+    EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
   }
 }
 

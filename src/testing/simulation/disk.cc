@@ -23,6 +23,7 @@ class Disk::MemoryFile final : public File {
     const std::uint64_t free_bytes =
         disk_.capacity_bytes_ - std::min(disk_.capacity_bytes_, disk_.used_bytes_);
     contents_.append(bytes.substr(0, free_bytes));
+    disk_.transferred_bytes_ += std::ssize(bytes);
     disk_.used_bytes_ += contents_.size() - offset;
     if (bytes.size() > free_bytes) {
       throw DiskFullError(
@@ -37,6 +38,7 @@ class Disk::MemoryFile final : public File {
       throw CorruptDataError(fmt::format("read at offset={} of size={} exceeds file_size={}",
                                          offset, size, contents_.size()));
     }
+    disk_.transferred_bytes_ += static_cast<std::int64_t>(size);
     return contents_.substr(offset, size);
   }
 

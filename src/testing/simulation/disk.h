@@ -36,6 +36,9 @@ class Disk {
 
   // Counts temporary files, and removed files that are still open.
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
+  // Counts the bytes that were read or written.
+  [[nodiscard]] std::int64_t get_transferred_bytes() const { return transferred_bytes_; }
+
   // An append beyond `capacity_bytes` writes what fits and throws DiskFullError.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // Every operation on a faulty disk throws StorageError.
@@ -58,6 +61,7 @@ class Disk {
 
   std::uint64_t capacity_bytes_ = kUnlimitedCapacity;
   std::uint64_t used_bytes_ = 0;
+  std::int64_t transferred_bytes_ = 0;
   std::uint64_t mount_generation_ = 0;
   bool is_faulty_ = false;
   std::map<std::string, std::shared_ptr<MemoryFile>> files_;

@@ -74,6 +74,7 @@ void SimulatedNetwork::attach_process(NodeId node_id, const std::shared_ptr<Proc
   endpoint.outgoing_connections.clear();
   endpoint.process = process;
   endpoint.is_powered_off = false;
+  endpoint.transmission_end_time = {};
   retry_stalled_connections();
 }
 
@@ -111,7 +112,8 @@ void SimulatedNetwork::send_message(Message message) {
   const MessageAction action = message_hook_ ? message_hook_(message) : MessageAction{};
   if (connection->is_failed || action.copy_count == 0) return;
   Duration& arrival_time = connection->last_arrival_times.at(channel_index);
-  arrival_time = std::max(arrival_time, now + draw_latency(*connection) + action.extra_delay);
+  arrival_time = std::max(
+      arrival_time, reserve_bandwidth(message) + draw_latency(*connection) + action.extra_delay);
   for (std::size_t copy_index = 1; copy_index < action.copy_count; ++copy_index) {
     connection->messages_by_arrival_time.emplace(arrival_time, message);
   }
@@ -223,6 +225,15 @@ Duration SimulatedNetwork::draw_latency(const Connection& connection) {
   const std::shared_ptr<Process> sender = connection.sender_process.lock();
   return context_.options.message_latency.draw_sample(context_.random) *
          (sender ? sender->get_slowdown_factor() : 1);
+}
+
+Duration SimulatedNetwork::reserve_bandwidth(const Message& message) {
+  const Duration now = context_.events.get_time();
+  if (message.channel != Channel::kSearchData || message.sender == message.receiver) return now;
+  Duration& end_time = endpoints_[message.sender].transmission_end_time;
+  end_time =
+      std::max(end_time, now) + context_.options.link_time_per_byte * std::ssize(message.payload);
+  return end_time;
 }
 
 LinkState& SimulatedNetwork::get_link_state(NodeId sender, NodeId receiver) {

@@ -79,6 +79,7 @@ class SimulatedNetwork {
     bool is_powered_off = false;
     std::map<NodeId, ConnectionPointer> outgoing_connections;
     TrafficCounters traffic;
+    Duration transmission_end_time{};  // Of the search data that the node has sent so far.
   };
 
   ConnectionPointer open_connection(NodeId sender, NodeId receiver);
@@ -88,6 +89,8 @@ class SimulatedNetwork {
   void fail_connection(const ConnectionPointer& connection);
   void schedule_advance(const ConnectionPointer& connection, Duration delay);
   Duration draw_latency(const Connection& connection);
+  // Returns the time at which the last byte of `message` leaves its sender.
+  Duration reserve_bandwidth(const Message& message);
   LinkState& get_link_state(NodeId sender, NodeId receiver);
 
   SimulationContext& context_;

@@ -22,6 +22,14 @@ struct SimulatorOptions {
   DurationDistribution work_duration{5us, 500us, 0.01, 10ms};
   // How long a connection with undelivered messages stays silent before it fails.
   DurationDistribution connection_timeout{2s, 10s, 0.2, 60s};
+
+  // Reciprocal bandwidths; zero is unlimited. Large values give a small puzzle the transfer times
+  // of a large one. A node's links share its bandwidth, and only Channel::kSearchData waits for it.
+  Duration link_time_per_byte{};
+  Duration disk_time_per_byte{};
+  // How long a callback occupies the event thread, and how much longer per byte of search data.
+  DurationDistribution event_duration{};
+  Duration event_time_per_byte{};
 };
 
 }  // namespace neroli::simulation

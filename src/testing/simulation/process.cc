@@ -52,10 +52,13 @@ class Process::ThreadPool final : public Executor {
           context.options.work_duration.draw_sample(context.random) * process_.slowdown_factor_;
       const Duration effect_delay = context.random.draw_duration({}, duration);
       process_.schedule_task(effect_delay, [this, item, remainder = duration - effect_delay] {
+        const std::int64_t earlier_bytes = process_.disk_.get_transferred_bytes();
         process_.is_in_background_work_ = true;
         if (item->work) item->work();
         process_.is_in_background_work_ = false;
-        process_.schedule_task(remainder, [this, item] { finish_work(*item); });
+        const Duration disk_time = process_.context_.options.disk_time_per_byte *
+                                   (process_.disk_.get_transferred_bytes() - earlier_bytes);
+        process_.schedule_task(remainder + disk_time, [this, item] { finish_work(*item); });
       });
     }
   }
@@ -75,6 +78,7 @@ class Process::ThreadPool final : public Executor {
 Process::Process(SimulationContext& context, SimulatedNetwork& network, Disk& disk, NodeId node_id)
     : context_(context),
       network_(network),
+      disk_(disk),
       random_(context.random.draw_bits()),
       file_system_(disk.mount_file_system()),
       monotonic_offset_(context.random.draw_duration(0s, 1000h) - context.events.get_time()) {
@@ -119,9 +123,29 @@ void Process::stop_process() {
 
 void Process::resume_process() {
   is_paused_ = false;
+  run_deferred_callbacks();
+}
+
+bool Process::is_blocked() const {
+  return is_paused_ || context_.events.get_time() < busy_end_time_;
+}
+
+void Process::schedule_deferred_callbacks() {
+  if (is_paused_ || std::exchange(has_deferred_wakeup_, true)) return;
+  context_.events.schedule_event(busy_end_time_ - context_.events.get_time(),
+                                 [weak_process = weak_from_this()] {
+                                   if (const auto process = weak_process.lock()) {
+                                     process->has_deferred_wakeup_ = false;
+                                     process->run_deferred_callbacks();
+                                   }
+                                 });
+}
+
+void Process::run_deferred_callbacks() {
   // Expired timers and buffered messages race, and the bias differs from pause to pause.
   const double input_probability = context_.random.draw_element(std::array{0.0, 0.5, 1.0});
   while (!deferred_inputs_.empty() || !deferred_tasks_.empty()) {
+    if (is_blocked()) return schedule_deferred_callbacks();
     if (deferred_tasks_.empty() ||
         (!deferred_inputs_.empty() && context_.random.draw_boolean(input_probability))) {
       const std::function<void()> input = std::move(deferred_inputs_.front());
@@ -143,8 +167,9 @@ void Process::jump_clock(Duration offset) {
 }
 
 void Process::dispatch_input(std::function<void()> callback) {
-  if (is_paused_) {
+  if (is_blocked() || !deferred_inputs_.empty()) {
     deferred_inputs_.push_back(std::move(callback));
+    schedule_deferred_callbacks();
   } else {
     run_callback(callback);
   }
@@ -153,6 +178,9 @@ void Process::dispatch_input(std::function<void()> callback) {
 void Process::deliver_message(NodeId sender, Channel channel, std::string message) {
   dispatch_input([this, sender, channel, message = std::move(message)]() mutable {
     const MessageHandler& handler = message_handlers_.at(static_cast<std::size_t>(channel));
+    if (channel == Channel::kSearchData) {
+      busy_end_time_ += context_.options.event_time_per_byte * std::ssize(message);
+    }
     if (handler) handler(sender, std::move(message));
   });
 }
@@ -210,8 +238,9 @@ void Process::schedule_wakeup(TaskId task_id, Duration delay) {
 }
 
 void Process::run_task(TaskId task_id) {
-  if (is_paused_) {
+  if (is_blocked()) {
     deferred_tasks_.push_back(task_id);
+    schedule_deferred_callbacks();
   } else if (const auto task = tasks_.extract(task_id)) {
     run_callback(task.mapped().callback);
   }
@@ -219,6 +248,8 @@ void Process::run_task(TaskId task_id) {
 
 void Process::run_callback(const std::function<void()>& callback) {
   const auto previous_node = std::exchange(context_.current_node, environment_.node_id);
+  busy_end_time_ =
+      context_.events.get_time() + context_.options.event_duration.draw_sample(context_.random);
   callback();
   context_.current_node = previous_node;
 }

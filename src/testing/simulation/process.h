@@ -51,7 +51,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   void set_slowdown_factor(std::uint32_t factor) { slowdown_factor_ = factor; }
   [[nodiscard]] std::uint32_t get_slowdown_factor() const { return slowdown_factor_; }
 
-  // Runs `callback` now, or in order after a pause.
+  // Runs `callback` now, or in order once the event thread is free and not paused.
   void dispatch_input(std::function<void()> callback);
   void deliver_message(NodeId sender, Channel channel, std::string message);
   void run_disconnect_handlers(NodeId peer);
@@ -79,11 +79,15 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   TaskId schedule_task(Duration delay, std::function<void()> callback);
   void schedule_wakeup(TaskId task_id, Duration delay);
   void run_task(TaskId task_id);
+  [[nodiscard]] bool is_blocked() const;
+  void schedule_deferred_callbacks();
+  void run_deferred_callbacks();
   void run_callback(const std::function<void()>& callback);
   void check_event_thread(const char* method_name) const;
 
   SimulationContext& context_;
   SimulatedNetwork& network_;
+  const Disk& disk_;
   Random random_;
   Environment environment_;
   std::unique_ptr<FileSystem> file_system_;
@@ -97,6 +101,8 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   Duration monotonic_offset_;
   Duration wall_offset_{};
   std::uint32_t slowdown_factor_ = 1;
+  Duration busy_end_time_{};  // Of the event thread.
+  bool has_deferred_wakeup_ = false;
   bool is_paused_ = false;
   bool is_stopped_ = false;
   bool is_in_background_work_ = false;

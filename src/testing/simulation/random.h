@@ -56,6 +56,7 @@ struct DurationDistribution {
   Duration outlier_max{};
 
   Duration draw_sample(Random& random) const {
+    if (max == Duration::zero() && outlier_probability == 0) return {};
     return random.draw_boolean(outlier_probability)
                ? random.draw_duration(max, std::max(max, outlier_max))
                : random.draw_duration(min, max);
