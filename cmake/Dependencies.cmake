@@ -11,6 +11,7 @@ if(NEROLI_STATIC_LIBRARIES)
   set(OPENSSL_USE_STATIC_LIBS ON)
   set(Protobuf_USE_STATIC_LIBS ON)
   find_library(SQLite3_LIBRARY libsqlite3.a REQUIRED)
+  find_library(CSV_LIBRARY libcsv.a REQUIRED)
 
   # These have no archive either, but their headers hold the whole source. Compiling fmt and spdlog
   # once, instead of in every file, shortens the build by a third.
@@ -22,6 +23,7 @@ if(NEROLI_STATIC_LIBRARIES)
   add_library(spdlog::spdlog ALIAS static_spdlog)
   add_library(tomlplusplus::tomlplusplus INTERFACE IMPORTED)
 else()
+  find_library(CSV_LIBRARY csv REQUIRED)
   find_package(fmt REQUIRED)
   find_package(spdlog REQUIRED)
   find_package(tomlplusplus REQUIRED)

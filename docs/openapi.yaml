@@ -425,6 +425,13 @@ components:
         key: {type: string, description: The puzzle key that has the error.}
         row: {type: integer, description: The grid row. The first is 1.}
         column: {type: integer, description: The grid column. The first is 1.}
+        text_line: {type: integer, description: The line of the submitted text. The first is 1.}
+        text_column: {type: integer, description: The code point in that line. The first is 1.}
+        option: {type: string, description: The parameter that resolves an ambiguous puzzle.}
+        candidates:
+          type: array
+          items: {type: string}
+          description: The values of `option` that apply, if they are known.
     Submission:
       type: object
       description: Has `puzzle` or `text`. The other keys are those of `POST /v1/jobs`.

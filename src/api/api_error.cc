@@ -42,6 +42,14 @@ nlohmann::ordered_json ApiError::encode_json() const {
   if (!diagnostic_.key.empty()) object["key"] = diagnostic_.key;
   if (diagnostic_.row) object["row"] = *diagnostic_.row;
   if (diagnostic_.column) object["column"] = *diagnostic_.column;
+  if (diagnostic_.position) {
+    object["text_line"] = diagnostic_.position->line;
+    object["text_column"] = diagnostic_.position->column;
+  }
+  if (!diagnostic_.option.empty()) {
+    object["option"] = diagnostic_.option;
+    object["candidates"] = diagnostic_.candidates;
+  }
   return object;
 }
 

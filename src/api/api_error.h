@@ -31,7 +31,7 @@ class ApiError : public std::runtime_error {
   explicit ApiError(Diagnostic diagnostic);
 
   [[nodiscard]] unsigned get_status() const;
-  // Returns {"code", "message"}, and "key", "row" and "column" where they apply.
+  // Returns {"code", "message"}, and the fields of a Diagnostic where they apply.
   [[nodiscard]] nlohmann::ordered_json encode_json() const;
   [[nodiscard]] HttpResponse create_response() const;
 

@@ -104,9 +104,10 @@ class CommandLineParser {
 
   void add_read_options(CLI::App& app) {
     ReadOptions& read = options_.read_options;
-    add_parsed_option(app, "--format", "NAME",
-                      "toml, json, fogleman, thinkfun, huarong-dao, grid, csv or jimslide",
-                      [&read](const std::string& text) { read.format = parse_format(text); });
+    add_parsed_option(
+        app, "--format", "NAME",
+        "toml, json, fogleman, thinkfun, huarong-dao, grid, csv, car-lines or jimslide",
+        [&read](const std::string& text) { read.format = parse_format(text); });
     add_parsed_option(app, "--metric", "NAME", "What counts as one move: step, slide or piece",
                       [&read](const std::string& text) { read.metric = parse_metric(text); });
     add_parsed_option(app, "--kind", "NAME", "The rules of a bare grid: sliding or parking",

@@ -12,64 +12,72 @@
 namespace neroli {
 namespace {
 
-// Keeps the bytes of one UTF-8 character together, so that an error can quote the character.
-std::vector<std::string_view> split_characters(std::string_view text) {
-  std::vector<std::string_view> characters;
-  while (!text.empty()) {
-    std::size_t length = 1;
-    while (length < text.size() && (static_cast<unsigned char>(text[length]) & 0xC0U) == 0x80U) {
-      ++length;
-    }
-    characters.push_back(text.substr(0, length));
-    text.remove_prefix(length);
-  }
-  return characters;
-}
-
 std::size_t measure_indentation(const TextLine& line) { return line.text.find_first_not_of(" \t"); }
 
-bool has_inner_whitespace(const TextLine& line) {
-  return trim_whitespace(line.text).find_first_of(" \t") != std::string_view::npos;
+// Returns the index of the first row of the most frequent width; the greater width wins a tie.
+std::size_t find_reference_row(const std::vector<int>& widths) {
+  const auto rank_width = [&](int width) {
+    return std::pair(std::ranges::count(widths, width), width);
+  };
+  return std::ranges::max_element(widths, {}, rank_width) - widths.begin();
 }
 
 }  // namespace
 
-CellGrid parse_cell_grid(std::string key, std::string_view text) {
-  const std::vector<TextLine> lines = split_lines(remove_byte_order_mark(text));
-  if (lines.empty()) throw PuzzleError(key, "the grid has no rows");
-  const bool has_tokens = std::ranges::any_of(lines, has_inner_whitespace);
+bool has_inner_whitespace(std::string_view row) {
+  return trim_whitespace(row).find_first_of(" \t") != std::string_view::npos;
+}
 
-  CellGrid grid{.key = std::move(key)};
-  for (const TextLine& line : lines) {
+std::vector<std::string_view> split_row_cells(std::string_view row, bool has_tokens) {
+  return has_tokens ? split_fields(row) : split_characters(trim_whitespace(row));
+}
+
+CellGrid parse_cell_grid(std::string key, std::string_view text) {
+  const std::vector<TextLine> rows = split_lines(remove_byte_order_mark(text));
+  for (std::size_t index = 1; index < rows.size(); ++index) {
+    if (rows[index].number == rows[index - 1].number + 1) continue;
+    throw PuzzleError({key, static_cast<int>(index) + 1, 1, "a blank line is inside the grid"});
+  }
+  return parse_cell_grid(std::move(key), rows);
+}
+
+CellGrid parse_cell_grid(std::string key, std::span<const TextLine> rows) {
+  if (rows.empty()) throw PuzzleError(key, "the grid has no rows");
+  if (rows.size() > kMaxBoardSide) {
+    throw PuzzleError(
+        {key, kMaxBoardSide + 1, 1,
+         fmt::format("the grid has {} rows, the limit is {}", rows.size(), kMaxBoardSide)});
+  }
+  const bool has_tokens = std::ranges::any_of(rows, has_inner_whitespace, &TextLine::text);
+  std::vector<int> widths;
+  for (const TextLine& line : rows) {
+    widths.push_back(static_cast<int>(split_row_cells(line.text, has_tokens).size()));
+  }
+  const std::size_t reference_index = find_reference_row(widths);
+
+  CellGrid grid{.key = std::move(key), .column_count = widths[reference_index]};
+  if (grid.column_count == 0) throw PuzzleError(grid.key, "the grid has no cells");
+  for (const TextLine& line : rows) {
     const int row = ++grid.row_count;
     const auto make_error = [&](int column, std::string message) {
       return PuzzleError({grid.key, row, column, std::move(message)});
     };
-    if (row > kMaxBoardSide) {
-      throw make_error(
-          1, fmt::format("the grid has {} rows, the limit is {}", lines.size(), kMaxBoardSide));
-    }
-    if (line.number != lines.front().number + row - 1) {
-      throw make_error(1, "a blank line is inside the grid");
-    }
-    const std::vector<std::string_view> cells =
-        has_tokens ? split_fields(line.text) : split_characters(trim_whitespace(line.text));
-    const int cell_count = static_cast<int>(cells.size());
+    const int cell_count = widths[row - 1];
     if (cell_count > kMaxBoardSide) {
       throw make_error(kMaxBoardSide + 1, fmt::format("the row has {} cells, the limit is {}",
                                                       cell_count, kMaxBoardSide));
     }
-    if (row == 1) grid.column_count = cell_count;
     if (cell_count != grid.column_count) {
       throw make_error(
           std::min(cell_count, grid.column_count) + 1,
-          fmt::format("ragged grid: this row has {} cells, row 1 has {}{}", cell_count,
-                      grid.column_count,
+          fmt::format("ragged grid: this row has {} cells, row {} has {}{}", cell_count,
+                      reference_index + 1, grid.column_count,
                       has_tokens ? " (spaces separate cells; write an empty cell as \".\")" : ""));
     }
-    if (!has_tokens && measure_indentation(line) != measure_indentation(lines.front())) {
+    if (!has_tokens && measure_indentation(line) != measure_indentation(rows.front())) {
       throw make_error(1, "the indentation differs from row 1; write a wall as \"#\"");
     }
+    const std::vector<std::string_view> cells = split_row_cells(line.text, has_tokens);
     grid.cells.insert(grid.cells.end(), cells.begin(), cells.end());
   }
   return grid;
@@ -98,6 +106,19 @@ Diagnostic locate_diagnostic(const CellGrid& grid, std::size_t cell, std::string
           .message = std::move(message)};
 }
 
+std::optional<TextPosition> locate_cell(std::span<const TextLine> rows, int row, int column) {
+  if (row > std::ssize(rows)) return std::nullopt;
+  const TextLine& line = rows[row - 1];
+  const std::vector<std::string_view> cells =
+      split_row_cells(line.text, std::ranges::any_of(rows, has_inner_whitespace, &TextLine::text));
+  return locate_part(
+      line, column <= std::ssize(cells) ? cells[column - 1] : line.text.substr(line.text.size()));
+}
+
+std::string format_goal_key(std::size_t goal_index, std::size_t goal_count) {
+  return goal_count == 1 ? "goal" : fmt::format("goal[{}]", goal_index + 1);
+}
+
 bool is_piece_label(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, [](char character) {
     return (character >= '0' && character <= '9') || (character >= 'A' && character <= 'Z') ||
@@ -105,19 +126,25 @@ bool is_piece_label(std::string_view text) {
   });
 }
 
+void check_cell_symbols(const CellGrid& grid, std::string_view symbols) {
+  for (std::size_t cell = 0; cell < grid.cells.size(); ++cell) {
+    const std::string& text = grid.cells[cell];
+    if (is_piece_label(text) || (text.size() == 1 && symbols.find(text) != std::string::npos))
+      continue;
+    throw PuzzleError(locate_diagnostic(
+        grid, cell,
+        fmt::format("{} is neither a label (ASCII letters and digits) nor one of {}",
+                    quote_text(text), fmt::join(symbols, " "))));
+  }
+}
+
 std::map<std::string, std::vector<CellIndex>> collect_labeled_cells(const CellGrid& grid,
                                                                     std::string_view symbols) {
+  check_cell_symbols(grid, symbols);
   std::map<std::string, std::vector<CellIndex>> labeled_cells;
   for (std::size_t cell = 0; cell < grid.cells.size(); ++cell) {
     const std::string& text = grid.cells[cell];
-    if (is_piece_label(text)) {
-      labeled_cells[text].push_back(static_cast<CellIndex>(cell));
-    } else if (text.size() != 1 || symbols.find(text) == std::string_view::npos) {
-      throw PuzzleError(locate_diagnostic(
-          grid, cell,
-          fmt::format("{} is neither a label (ASCII letters and digits) nor one of {}",
-                      quote_text(text), fmt::join(symbols, " "))));
-    }
+    if (is_piece_label(text)) labeled_cells[text].push_back(static_cast<CellIndex>(cell));
   }
   return labeled_cells;
 }
@@ -180,11 +207,19 @@ void draw_cell(CellGrid& grid, int row, int column, const std::string& text) {
   grid.cells[cell] = text;
 }
 
-void translate_fogleman_symbols(CellGrid& grid) {
-  for (std::string& cell : grid.cells) {
-    if (cell == "o") cell = '.';
-    if (cell == "x") cell = '#';
-  }
+bool has_cell(const CellGrid& grid, std::string_view text) {
+  return std::ranges::find(grid.cells, text) != grid.cells.end();
+}
+
+void replace_cells(CellGrid& grid, std::string_view old_text, std::string_view new_text) {
+  std::ranges::replace(grid.cells, old_text, new_text);
+}
+
+bool translate_empty_symbols(CellGrid& start) {
+  if (!has_cell(start, ".")) replace_cells(start, "_", ".");
+  const bool is_zero_empty = !has_cell(start, ".") && !has_cell(start, "-") && has_cell(start, "0");
+  if (is_zero_empty) replace_cells(start, "0", ".");
+  return is_zero_empty;
 }
 
 }  // namespace neroli

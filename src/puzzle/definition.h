@@ -14,9 +14,12 @@ namespace neroli {
 
 inline constexpr int kMaxBoardSide = 32;
 inline constexpr std::size_t kMaxPieceCount = 255;
+inline constexpr std::size_t kMaxNameBytes = 1024;
 inline constexpr std::size_t kMaxPuzzleBytes = std::size_t{1} << 20U;
 
 enum class Edge : std::uint8_t { kRight, kLeft, kTop, kBottom };
+
+constexpr bool is_side_edge(Edge edge) { return edge == Edge::kRight || edge == Edge::kLeft; }
 
 // The keys of the native format, as written: not validated, and without defaults. Every file
 // format is read into this type. Grids are text with one line per row.

@@ -35,9 +35,10 @@ PuzzleError::PuzzleError(Diagnostic diagnostic)
 PuzzleError::PuzzleError(std::string key, std::string message)
     : PuzzleError(Diagnostic{.key = std::move(key), .message = std::move(message)}) {}
 
-PuzzleError add_line_number(const PuzzleError& error, int line_number) {
+PuzzleError add_text_position(const PuzzleError& error, TextPosition position) {
   Diagnostic diagnostic = error.get_diagnostic();
-  diagnostic.message = fmt::format("line {}: {}", line_number, diagnostic.message);
+  diagnostic.message = fmt::format("line {}: {}", position.line, diagnostic.message);
+  diagnostic.position = position;
   return PuzzleError(std::move(diagnostic));
 }
 

@@ -3,8 +3,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/errors.h"
+#include "puzzle/text.h"
 
 namespace neroli {
 
@@ -14,6 +16,9 @@ struct Diagnostic {
   std::optional<int> row{};     // In the grid of `key`, from 1.
   std::optional<int> column{};  // In the grid of `key`, from 1.
   std::string message{};        // The cause, without the location.
+  std::optional<TextPosition> position{};  // In the file's text, after any byte order mark.
+  std::string option{};  // The read option that resolves an ambiguity: "target", "board_size".
+  std::vector<std::string> candidates{};  // The values of `option` that apply, if they are known.
   bool operator==(const Diagnostic&) const = default;
 };
 
@@ -31,8 +36,8 @@ class PuzzleError : public InputError {
   Diagnostic diagnostic_;
 };
 
-// Returns `error` with the line of the file that caused it in its message.
-PuzzleError add_line_number(const PuzzleError& error, int line_number);
+// Returns `error` at `position`, with the line number in its message.
+PuzzleError add_text_position(const PuzzleError& error, TextPosition position);
 
 // Returns `text` with each invalid UTF-8 sequence replaced by U+FFFD.
 std::string replace_invalid_utf8(std::string_view text);

@@ -48,7 +48,9 @@ void normalize_goals(std::vector<Goal>& goals) {
 class Resolver {
  public:
   explicit Resolver(const PuzzleDefinition& definition)
-      : definition_(definition), start_(parse_cell_grid("start", definition.start)) {}
+      : definition_(definition),
+        start_(parse_cell_grid("start", definition.start)),
+        is_zero_empty_(translate_empty_symbols(start_)) {}
 
   Puzzle build_puzzle() && {
     const bool is_parking = definition_.kind == PuzzleKind::kParking;
@@ -143,7 +145,11 @@ class Resolver {
       };
       const bool is_row = is_horizontal_line(piece.shape);
       const bool is_column = is_vertical_line(piece.shape);
-      if (!is_row && !is_column) throw make_error("is not one straight line of adjacent cells");
+      if (!is_row && !is_column) {
+        throw make_error(
+            "is not one straight line of adjacent cells; for other shapes, set kind = \"sliding\" "
+            "and a goal, and list the cars in horizontal and vertical");
+      }
       piece.moves_horizontally = piece.moves_horizontally && is_row;
       piece.moves_vertically = piece.moves_vertically && is_column;
       if (piece.moves_horizontally && piece.moves_vertically) {
@@ -212,9 +218,18 @@ class Resolver {
     if (definition_.target) return *definition_.target;
     const bool has_a = find_piece_index("A").has_value();
     if (has_a == find_piece_index("X").has_value()) {
-      throw PuzzleError("target", fmt::format("start has {}: set target to the label of the piece "
-                                              "that must reach the exit",
-                                              has_a ? "both A and X" : "neither A nor X"));
+      const Edge edge = definition_.exit.value_or(Edge::kRight);
+      std::vector<std::string> candidates;
+      for (const DeclaredPiece& piece : pieces_) {
+        if (piece.moves_horizontally == is_side_edge(edge)) candidates.push_back(piece.label);
+      }
+      throw PuzzleError(
+          {.key = "target",
+           .message = fmt::format(
+               "start has {}: set target to the label of the piece that must reach the exit",
+               has_a ? "both A and X" : "neither A nor X"),
+           .option = "target",
+           .candidates = std::move(candidates)});
     }
     return has_a ? "A" : "X";
   }
@@ -236,7 +251,7 @@ class Resolver {
     const std::size_t index = get_piece_index("target", choose_target_label());
     const DeclaredPiece& target = pieces_[index];
     const Edge edge = definition_.exit.value_or(Edge::kRight);
-    if (target.moves_horizontally != (edge == Edge::kLeft || edge == Edge::kRight)) {
+    if (target.moves_horizontally != is_side_edge(edge)) {
       throw PuzzleError(locate_diagnostic(
           start_, target.cells[0],
           fmt::format("target {} moves {} and cannot reach exit = \"{}\"", target.label,
@@ -276,10 +291,9 @@ class Resolver {
                         "this key applies only with kind = \"parking\" and without goal");
     }
     for (const std::string& text : definition_.goals) {
-      const CellGrid grid = parse_board_grid(
-          definition_.goals.size() == 1 ? "goal"
-                                        : fmt::format("goal[{}]", puzzle_.goals.size() + 1),
-          text);
+      CellGrid grid =
+          parse_board_grid(format_goal_key(puzzle_.goals.size(), definition_.goals.size()), text);
+      if (is_zero_empty_) replace_cells(grid, "0", has_cell(grid, ".") ? "_" : ".");
       Goal& goal = puzzle_.goals.emplace_back();
       for (const auto& [label, cells] : collect_labeled_cells(grid, ".#-_")) {
         goal.placements.push_back(read_placement(grid, label, cells));
@@ -324,6 +338,7 @@ class Resolver {
 
   const PuzzleDefinition& definition_;
   CellGrid start_;
+  bool is_zero_empty_;                 // True if `start` writes its empty cells as "0".
   std::vector<DeclaredPiece> pieces_;  // Ascending by anchor.
   Puzzle puzzle_;
 };
@@ -331,6 +346,10 @@ class Resolver {
 }  // namespace
 
 ParsedPuzzle resolve_puzzle(PuzzleDefinition definition) {
+  if (definition.name.size() > kMaxNameBytes) {
+    throw PuzzleError("name", fmt::format("the name has {} bytes, the limit is {}",
+                                          definition.name.size(), kMaxNameBytes));
+  }
   Puzzle puzzle = Resolver(definition).build_puzzle();
   std::vector<Diagnostic> warnings = collect_warnings(definition, puzzle);
   return {.definition = std::move(definition),

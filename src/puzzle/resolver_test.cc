@@ -53,6 +53,19 @@ TEST(ResolverTest, IgnoresWhitespaceAroundAGrid) {
   }
 }
 
+TEST(ResolverTest, ReadsOtherSymbolsAsEmptyOnlyWhereNothingElseIs) {
+  EXPECT_THAT(list_classes({.start = "1_"}), ElementsAre("1"));
+  EXPECT_THAT(list_classes({.start = "010"}), ElementsAre("1"));
+  for (const char* start : {"10.", "10_", "10-"}) {
+    EXPECT_THAT(list_classes({.start = start}), ElementsAre("10")) << start;
+  }
+}
+
+TEST(ResolverTest, ReadsAnEmptyZeroInAGoalByWhetherThatGridHasADot) {
+  EXPECT_EQ(resolve_definition({.start = "120", .goals = {"010", "01."}}),
+            resolve_definition({.start = "12.", .goals = {".1.", "_1."}}));
+}
+
 TEST(ResolverTest, AnchorsAShapeAtItsFirstCell) {
   const PieceClass piece_class = resolve_definition({.start = ".A\nAA"}).classes[0];
   EXPECT_EQ(piece_class.pieces[0].start_anchor, 1);
@@ -112,6 +125,10 @@ TEST(ResolverTest, NamesTheLocationAndCauseOfEachError) {
       {{.start = " \n"}, "start: the grid has no rows"},
       {{.start = "..#"}, "start: the grid has no piece"},
       {{.start = "AB.\nC."}, "start, row 2, column 3: ragged"},
+      {{.start = "A.\n...\n..."}, "start, row 1, column 3: ragged"},
+      {{.name = std::string(kMaxNameBytes + 1, 'n'), .start = "A."},
+       "name: the name has 1025 bytes"},
+      {{.kind = kParking, .start = "AA.\nAA."}, R"(set kind = "sliding")"},
       {{.start = "A.\n\nB."}, "start, row 2, column 1: a blank line"},
       {{.start = "A.\n B."}, "start, row 2, column 1: the indentation"},
       {{.start = "A.\n._"}, R"(start, row 2, column 2: "_" is neither)"},
@@ -152,7 +169,8 @@ TEST(ResolverTest, ExposesTheLocationAsFields) {
   EXPECT_THAT(
       [] { resolve_puzzle({.start = "A..\n..?"}); },
       testing::Throws<PuzzleError>(testing::Property(
-          &PuzzleError::get_diagnostic, testing::FieldsAre("start", 2, 3, HasSubstr("neither")))));
+          &PuzzleError::get_diagnostic,
+          testing::FieldsAre("start", 2, 3, HasSubstr("neither"), std::nullopt, "", IsEmpty()))));
 }
 
 TEST(ResolverTest, WarnsAboutSuspiciousInput) {
@@ -163,6 +181,11 @@ TEST(ResolverTest, WarnsAboutSuspiciousInput) {
   EXPECT_THAT(list_warnings({.start = "12.", .interchangeable = {{"1", "2"}}}), IsEmpty());
   EXPECT_THAT(list_warnings({.start = "0ox."}),
               ElementsAre(HasSubstr("empty cell"), HasSubstr("empty cell"), HasSubstr("wall")));
+  EXPECT_THAT(list_warnings({.start = "AB.", .goals = {"_.B"}}), IsEmpty());
+  EXPECT_THAT(list_warnings({.start = "AB_", .goals = {"__B"}}),
+              ElementsAre(HasSubstr("requires 2 empty cells")));
+  EXPECT_THAT(list_warnings({.kind = kParking, .start = "AA--"}),
+              ElementsAre(HasSubstr("every empty cell is a gate")));
   EXPECT_THAT(list_warnings({.start = "A#."}), ElementsAre("start: the start has no legal move"));
 }
 

@@ -17,6 +17,10 @@ inline void PrintTo(const Diagnostic& diagnostic, std::ostream* output) {
   *output << format_diagnostic(diagnostic);
 }
 
+inline void PrintTo(const TextPosition& position, std::ostream* output) {
+  *output << position.line << ':' << position.column;
+}
+
 // Returns the labels of each class, concatenated.
 inline std::vector<std::string> list_class_labels(const Puzzle& puzzle) {
   std::vector<std::string> class_labels;

@@ -14,6 +14,28 @@ std::string_view trim_end(std::string_view text) {
 
 }  // namespace
 
+TextPosition advance_position(TextPosition position, std::string_view text) {
+  char previous = 0;
+  for (const char byte : text) {
+    if (byte == '\r' || (byte == '\n' && previous != '\r')) {
+      position = {.line = position.line + 1, .column = 1};
+    } else if (byte != '\n' && !is_continuation_byte(byte)) {
+      ++position.column;
+    }
+    previous = byte;
+  }
+  return position;
+}
+
+TextPosition locate_part(const TextLine& line, std::string_view part) {
+  return advance_position({.line = line.number, .column = line.column},
+                          line.text.substr(0, part.begin() - line.text.begin()));
+}
+
+TextLine crop_line(const TextLine& line, std::string_view part) {
+  return {.number = line.number, .text = part, .column = locate_part(line, part).column};
+}
+
 std::string_view remove_byte_order_mark(std::string_view text) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   return text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text;
@@ -41,6 +63,17 @@ std::vector<std::string_view> split_fields(std::string_view text, std::string_vi
     begin = text.find_first_not_of(separators, end);
   }
   return fields;
+}
+
+std::vector<std::string_view> split_characters(std::string_view text) {
+  std::vector<std::string_view> characters;
+  while (!text.empty()) {
+    std::size_t length = 1;
+    while (length < text.size() && is_continuation_byte(text[length])) ++length;
+    characters.push_back(text.substr(0, length));
+    text.remove_prefix(length);
+  }
+  return characters;
 }
 
 std::string_view trim_whitespace(std::string_view text) {

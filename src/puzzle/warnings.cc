@@ -24,6 +24,35 @@ bool has_identical_numbered_tiles(const PuzzleDefinition& definition,
          std::ranges::none_of(definition.interchangeable, contains_class);
 }
 
+std::size_t count_empty_cells(const Puzzle& puzzle) {
+  std::size_t count = puzzle.terrain.size() - std::ranges::count(puzzle.terrain, Terrain::kWall);
+  for (const PieceClass& piece_class : puzzle.classes) {
+    count -= piece_class.shape.size() * piece_class.pieces.size();
+  }
+  return count;
+}
+
+void add_empty_cell_warnings(const Puzzle& puzzle, std::vector<Diagnostic>& warnings) {
+  const std::size_t empty_count = count_empty_cells(puzzle);
+  const std::size_t gate_count = std::ranges::count(puzzle.terrain, Terrain::kGate);
+  if (gate_count > 1 && gate_count == empty_count) {
+    warnings.push_back({.key = "start",
+                        .message = "every empty cell is a gate (\"-\"), which only pieces named by "
+                                   "the goal may enter; an ordinary empty cell is \".\""});
+  }
+  std::size_t required_count = 0;
+  for (const Goal& goal : puzzle.goals) {
+    required_count = std::max(required_count, goal.empty_cells.size());
+  }
+  if (required_count > empty_count) {
+    warnings.push_back(
+        {.key = "goal",
+         .message = fmt::format("a goal requires {} empty cells (\"_\"), but the board has {}; "
+                                "write \".\" for a cell without a condition",
+                                required_count, empty_count)});
+  }
+}
+
 }  // namespace
 
 std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, const Puzzle& puzzle) {
@@ -51,6 +80,7 @@ std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, con
                   "distinct = true to distinguish them");
     }
   }
+  add_empty_cell_warnings(puzzle, warnings);
   if (list_legal_steps(puzzle, get_start_position(puzzle)).empty()) {
     warnings.push_back({.key = "start", .message = "the start has no legal move"});
   }

@@ -191,6 +191,12 @@ class OpenApiTest(ClusterTestCase):
         moves = [entry["job"]["result"]["optimal_moves"] for entry in reply["entries"]]
         self.assertEqual(moves, [0, 1])
 
+    def test_puzzle_errors_have_a_text_position_and_candidates(self):
+        error = self.call_api("POST", "/v1/jobs", 400, "\n|...|\n|AA?|\n|...|\n")["error"]
+        self.assertEqual((error["text_line"], error["text_column"]), (3, 4))
+        error = self.call_api("POST", "/v1/jobs", 400, "AA.\nrr.\n...\n")["error"]
+        self.assertEqual((error["option"], error["candidates"]), ("target", ["r", "A"]))
+
     def test_default_name_does_not_alter_a_given_name(self):
         self.assertEqual(self.submit_job(SMALL_PUZZLE | {"name": "a_b"}, name="a/b")["name"], "a_b")
 

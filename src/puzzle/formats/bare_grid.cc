@@ -4,118 +4,228 @@
 
 #include <algorithm>
 
-#include "puzzle/cell_grid.h"
+#include "puzzle/formats/grid_drawing.h"
 #include "puzzle/formats/importers.h"
 
 namespace neroli {
 namespace {
 
-using LabeledCells = std::map<std::string, std::vector<CellIndex>>;
+using LineBlock = std::span<const TextLine>;
 
-std::string join_lines(std::span<const TextLine> lines) {
-  std::string text;
-  for (const TextLine& line : lines) text.append(line.text).push_back('\n');
-  return text;
+// The arrows can mark the exit in a frame of walls.
+constexpr std::string_view kDrawingSymbols = ".#-<>^";
+
+CellGrid read_drawing_cells(const GridDrawing& drawing) {
+  CellGrid grid = parse_cell_grid("start", drawing.rows);
+  translate_foreign_empty_symbols(grid);
+  return grid;
 }
 
 // True if the lines form one grid whose pieces are all connected. Grids of different puzzles reuse
 // labels, so together they have disconnected pieces.
-bool is_single_grid(std::span<const TextLine> lines) {
+bool is_single_grid(LineBlock lines, const ReadOptions& options) {
   try {
-    CellGrid grid = parse_cell_grid("start", join_lines(lines));
-    translate_fogleman_symbols(grid);
-    return std::ranges::all_of(collect_labeled_cells(grid, ".#-"), [&](const auto& piece) {
-      return is_shape_connected(compute_shape(piece.second, grid.column_count));
-    });
+    const CellGrid grid = read_drawing_cells(parse_drawing(lines, options));
+    return std::ranges::all_of(
+        collect_labeled_cells(grid, kDrawingSymbols), [&](const auto& piece) {
+          return piece.first == "o" || piece.first == "x" ||
+                 is_shape_connected(compute_shape(piece.second, grid.column_count));
+        });
   } catch (const PuzzleError&) {
     return false;
   }
 }
 
-bool can_be_start_and_goal(std::span<const TextLine> first, std::span<const TextLine> second) {
+bool can_be_start_and_goal(LineBlock first, LineBlock second, const ReadOptions& options) {
+  const auto format_block = [&](LineBlock block) {
+    CellGrid grid = read_drawing_cells(parse_drawing(block, options));
+    replace_cells(grid, "x", "#");
+    return format_grid_text(grid);
+  };
   try {
-    resolve_puzzle({.start = join_lines(first), .goals = {join_lines(second)}});
+    resolve_puzzle({.start = format_block(first), .goals = {format_block(second)}});
     return true;
   } catch (const PuzzleError&) {
     return false;
   }
 }
 
-bool is_vehicle(const std::vector<CellIndex>& cells, int column_count) {
-  const std::vector<CellOffset> shape = compute_shape(cells, column_count);
-  return shape.size() > 1 && (is_horizontal_line(shape) || is_vertical_line(shape));
+// Returns the tiles in ascending order before the empty cell, if `grid` has exactly those cells.
+std::optional<CellGrid> make_ordered_tiles(const CellGrid& grid) {
+  if (grid.row_count < 2 || grid.column_count < 2 || !has_cell(grid, "1")) return std::nullopt;
+  CellGrid ordered = make_empty_grid("goal", grid.row_count, grid.column_count);
+  for (std::size_t tile = 1; tile < ordered.cells.size(); ++tile) {
+    ordered.cells[tile - 1] = std::to_string(tile);
+  }
+  if (!std::ranges::is_permutation(grid.cells, ordered.cells)) return std::nullopt;
+  return ordered;
 }
 
-// The rule of ThinkFun lines: on a 6x6 board, a horizontal X in row 3 is the target.
-bool has_thinkfun_target(const CellGrid& grid, const LabeledCells& pieces) {
-  const auto target = pieces.find("X");
-  return grid.row_count == 6 && grid.column_count == 6 && target != pieces.end() &&
-         std::ranges::all_of(target->second, [](CellIndex cell) { return cell / 6 == 2; });
+// Writes "." for Fogleman's "o" and "#" for his "x", unless the grid has other lower-case labels.
+// A line of either stays a vehicle if it is the target, or if it could be: in the lane of `exit`.
+void translate_fogleman_symbols(CellGrid& grid, LotExit exit, const ReadOptions& options,
+                                std::vector<Diagnostic>& warnings) {
+  if (has_lower_case_labels(grid)) return;
+  const std::vector<std::string> lane = list_lane_vehicles(grid, exit);
+  for (const auto& [label, cells] : collect_labeled_cells(grid, kDrawingSymbols)) {
+    if (label != "o" && label != "x") continue;
+    if (is_vehicle(cells, grid.column_count)) {
+      if (options.target ? options.target == label : std::ranges::count(lane, label) > 0) continue;
+      warnings.push_back(
+          locate_diagnostic(grid, cells[0],
+                            fmt::format("each {} is {}; for a vehicle, use another label", label,
+                                        label == "o" ? "an empty cell" : "a wall")));
+    }
+    replace_cells(grid, label, label == "o" ? "." : "#");
+  }
 }
 
-// Returns the grid with Fogleman's "o" and "x" translated, unless it has other lower-case labels.
-CellGrid convert_to_parking_grid(CellGrid grid) {
-  const auto is_lower_case_label = [](const std::string& cell) {
-    return cell[0] >= 'a' && cell[0] <= 'z' && cell != "o" && cell != "x";
+std::string choose_drawn_target(const CellGrid& grid, const GridDrawing& drawing,
+                                const ReadOptions& options) {
+  const LotExit exit = drawing.exit.value_or(get_default_exit(grid.row_count));
+  const std::vector<std::string> lane = list_lane_vehicles(grid, exit);
+  if (!drawing.exit) {
+    if (options.target) return *options.target;
+    if (lane.size() == 1 && (lane[0] == "A" || lane[0] == "X")) return lane[0];
+    throw make_target_error(grid, exit,
+                            fmt::format("the grid names no target, and neither A nor X is the only "
+                                        "horizontal vehicle in row {}",
+                                        exit.lane + 1));
+  }
+  if (options.target) {
+    if (std::ranges::count(lane, *options.target) > 0) return *options.target;
+    throw make_target_error(
+        grid, exit,
+        fmt::format("vehicle {} cannot reach the marked exit", quote_text(*options.target)));
+  }
+  // Files that mark the exit with K call the target P.
+  if (drawing.is_exit_marked_by_k && std::ranges::count(lane, "P") > 0) return "P";
+  if (lane.size() == 1 && !(drawing.is_exit_marked_by_k && has_cell(grid, "P"))) return lane[0];
+  throw make_target_error(grid, exit, "the marked exit does not identify the target");
+}
+
+// Reads `drawing` as a parking lot. Returns nullopt if it has other pieces than vehicles, unless
+// `options` or an exit marker require a lot.
+std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOptions& options,
+                                               std::vector<TextLine>& start_rows) {
+  const bool is_lot_required = options.kind || options.target || drawing.exit;
+  remove_wall_frame(read_drawing_cells(drawing), drawing);
+  CellGrid grid = read_drawing_cells(drawing);
+  const LotExit exit = drawing.exit.value_or(get_default_exit(grid.row_count));
+  ImportedPuzzle imported;
+  translate_fogleman_symbols(grid, exit, options, imported.warnings);
+  const bool has_only_vehicles = std::ranges::all_of(
+      collect_labeled_cells(grid, kDrawingSymbols),
+      [&](const auto& piece) { return is_vehicle(piece.second, grid.column_count); });
+  if (!is_lot_required && !has_only_vehicles) return std::nullopt;
+  if (!is_lot_required && !drawing.exit && grid.row_count != grid.column_count) {
+    throw PuzzleError({.message = "the grid can be a parking or a sliding puzzle; pass --kind "
+                                  "sliding, or --kind parking with --target LABEL",
+                       .option = "kind",
+                       .candidates = {"parking", "sliding"}});
+  }
+  start_rows = drawing.rows;
+  imported.definition = {.kind = PuzzleKind::kParking, .start = format_grid_text(grid)};
+  imported.definition.target = choose_drawn_target(grid, drawing, options);
+  if (exit.edge != Edge::kRight) imported.definition.exit = exit.edge;
+  if (drawing.has_wall_frame) {
+    imported.warnings.push_back(
+        {.key = "start",
+         .message =
+             "the outer walls are a frame, so they and any gap in them are not cells of the lot"});
+  }
+  return imported;
+}
+
+ImportedPuzzle import_drawn_tray(const CellGrid& grid, const GridDrawing& drawing,
+                                 const ReadOptions& options) {
+  ImportedPuzzle imported{.definition = {.start = format_grid_text(grid)}};
+  if (const std::optional<CellGrid> ordered = make_ordered_tiles(grid)) {
+    imported.definition.metric = Metric::kStep;
+    imported.definition.goals.push_back(format_grid_text(*ordered));
+    if (drawing.has_size_line) return imported;
+    imported.warnings.push_back(
+        {.key = "goal",
+         .message = "the goal is the tiles in ascending order, with the empty cell last; for "
+                    "another, use the TOML keys start and goal"});
+    return imported;
+  }
+  if (options.kind) return imported;
+  for (const auto& [label, cells] : collect_labeled_cells(grid, kDrawingSymbols)) {
+    if (is_vehicle(cells, grid.column_count)) continue;
+    imported.warnings.push_back(locate_diagnostic(
+        grid, cells[0],
+        fmt::format("piece {} is not a vehicle, so the grid is a sliding puzzle without a goal; to "
+                    "set one, use the TOML keys start and goal",
+                    label)));
+    break;
+  }
+  return imported;
+}
+
+// Rejects a grid that is valid only if a symbol or the layout is taken for something it is not.
+void check_plausible_grid(const CellGrid& grid, const ReadOptions& options) {
+  if (collect_labeled_cells(grid, kDrawingSymbols).empty()) {
+    throw PuzzleError("start", "the grid has no piece");
+  }
+  if (options.format == PuzzleFormat::kGrid || options.kind) return;
+  const auto make_error = [](std::string_view cause) {
+    return PuzzleError({.key = "start",
+                        .message = fmt::format("{}, or pass --format grid", cause),
+                        .option = "format",
+                        .candidates = {"grid"}});
   };
-  if (std::ranges::none_of(grid.cells, is_lower_case_label)) translate_fogleman_symbols(grid);
-  return grid;
+  constexpr int kMinFlattenedCellCount = 9;
+  if (grid.row_count == 1 && grid.column_count >= kMinFlattenedCellCount) {
+    throw make_error("the line can be one row or a whole board; write one row per line");
+  }
+  if (!has_cell(grid, ".")) {
+    throw make_error("no cell is empty; write an empty cell as \".\"");
+  }
 }
 
 }  // namespace
 
-std::vector<std::span<const TextLine>> split_grids(std::span<const TextLine> lines,
-                                                   const ReadOptions& options) {
-  std::vector<std::span<const TextLine>> blocks;
+std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) {
+  const auto has_joined_rows = [](std::string_view line) {
+    return std::ranges::count(line, '/') > 1;
+  };
+  const bool has_grid_per_line = std::ranges::all_of(lines, has_joined_rows, &TextLine::text);
+  std::vector<LineBlock> blocks;
   std::size_t begin = 0;
   for (std::size_t end = 1; end <= lines.size(); ++end) {
-    if (end < lines.size() && lines[end].number == lines[end - 1].number + 1) continue;
+    if (!has_grid_per_line && end < lines.size() && lines[end].number == lines[end - 1].number + 1)
+      continue;
     blocks.push_back(lines.subspan(begin, end - begin));
     begin = end;
   }
+  if (has_grid_per_line) return blocks;
   const bool is_double_spaced = blocks.size() == lines.size();
-  if (is_double_spaced || is_single_grid(lines)) return {lines};
+  if (is_double_spaced || is_single_grid(lines, options)) return {lines};
   if (options.format == PuzzleFormat::kAuto && blocks.size() == 2 &&
-      can_be_start_and_goal(blocks[0], blocks[1])) {
-    throw PuzzleError("",
-                      "the second grid can be a goal or another puzzle; for a goal use the TOML "
-                      "keys start and goal, for two puzzles pass --format grid");
+      can_be_start_and_goal(blocks[0], blocks[1], options)) {
+    throw PuzzleError(
+        {.message = "the second grid can be a goal or another puzzle; for a goal use the TOML keys "
+                    "start and goal, for two puzzles pass --format grid",
+         .position = TextPosition{.line = blocks[1].front().number},
+         .option = "format",
+         .candidates = {"grid"}});
   }
   return blocks;
 }
 
-ImportedPuzzle import_grid(std::span<const TextLine> lines, const ReadOptions& options) {
-  const std::string text = join_lines(lines);
-  const CellGrid grid = convert_to_parking_grid(parse_cell_grid("start", text));
-  const LabeledCells pieces = collect_labeled_cells(grid, ".#-");
-  const auto other_piece = std::ranges::find_if(
-      pieces, [&](const auto& piece) { return !is_vehicle(piece.second, grid.column_count); });
-  const bool has_only_vehicles = other_piece == pieces.end();
-  if (!options.kind && !options.target && has_only_vehicles && !pieces.empty() &&
-      (grid.row_count != grid.column_count || !(pieces.contains("A") || pieces.contains("X")))) {
-    throw PuzzleError("",
-                      "the grid can be a parking or a sliding puzzle; pass --kind sliding, or "
-                      "--kind parking with --target LABEL");
-  }
-
-  ImportedPuzzle imported{.format = PuzzleFormat::kGrid};
-  PuzzleDefinition& definition = imported.definition;
-  definition.kind =
-      options.kind.value_or(has_only_vehicles ? PuzzleKind::kParking : PuzzleKind::kSliding);
-  if (definition.kind == PuzzleKind::kParking) {
-    definition.start = format_grid_text(grid);
-    if (has_thinkfun_target(grid, pieces)) definition.target.emplace("X");
-    return imported;
-  }
-  definition.start = text;
-  if (!options.kind) {
-    imported.warnings.push_back(locate_diagnostic(
-        grid, other_piece->second[0],
-        fmt::format("piece {} is not a vehicle, so the grid is a sliding puzzle without a goal; "
-                    "to set one, use the TOML keys start and goal",
-                    other_piece->first)));
-  }
-  return imported;
+ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
+                           std::vector<TextLine>& start_rows) {
+  const GridDrawing drawing = parse_drawing(lines, options);
+  start_rows = drawing.rows;
+  const CellGrid grid = read_drawing_cells(drawing);
+  check_plausible_grid(grid, options);
+  std::optional<ImportedPuzzle> imported;
+  if (options.kind != PuzzleKind::kSliding)
+    imported = import_drawn_lot(drawing, options, start_rows);
+  if (!imported) imported = import_drawn_tray(grid, drawing, options);
+  imported->definition.name = drawing.title;
+  return std::move(*imported);
 }
 
 }  // namespace neroli

@@ -8,12 +8,12 @@
 
 #include "puzzle/cell_grid.h"
 #include "puzzle/formats/importers.h"
+#include "puzzle/formats/parking_lot.h"
 
 namespace neroli {
 namespace {
 
 constexpr std::size_t kHuarongDaoLength = 20;
-constexpr std::size_t kThinkFunLength = 36;
 
 // [MOVES] BOARD [POSITION_COUNT [COUNT_BY_DISTANCE...]]
 struct BoardRow {
@@ -36,14 +36,26 @@ BoardRow split_row(std::string_view line) {
 bool is_count(std::string_view field) { return parse_integer(field).value_or(-1) >= 0; }
 
 bool has_only_board_characters(std::string_view board) {
-  return board.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ.ox@[") == std::string_view::npos;
+  const auto is_cell = [](char character) {
+    return is_piece_label({&character, 1}) ||
+           std::string_view(".-_#@[").find(character) != std::string_view::npos;
+  };
+  // A line that is short enough to be a row of a grid needs the usual symbols.
+  if (board.size() <= kMaxBoardSide) {
+    return board.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ.ox@[") == std::string_view::npos;
+  }
+  return std::ranges::all_of(board, is_cell) &&
+         board.find_first_not_of("-_#") != std::string_view::npos;
 }
 
-CellGrid split_board(std::string_view board, int column_count) {
+CellGrid split_board(const TextLine& board, int column_count, std::vector<TextLine>& start_rows) {
+  for (std::size_t offset = 0; offset < board.text.size(); offset += column_count) {
+    start_rows.push_back(crop_line(board, board.text.substr(offset, column_count)));
+  }
   CellGrid grid{.key = "start",
-                .row_count = static_cast<int>(board.size()) / column_count,
+                .row_count = static_cast<int>(board.text.size()) / column_count,
                 .column_count = column_count};
-  for (const char character : board) grid.cells.emplace_back(1, character);
+  for (const char character : board.text) grid.cells.emplace_back(1, character);
   return grid;
 }
 
@@ -60,7 +72,9 @@ void check_characters(const CellGrid& grid, std::string_view symbols) {
   }
 }
 
-PuzzleDefinition import_parking_board(std::string_view board) {
+CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
+                            std::vector<TextLine>& start_rows) {
+  const std::string_view board = line.text;
   const auto side = static_cast<std::size_t>(std::sqrt(board.size()));
   if (side < 3 || side * side != board.size()) {
     throw PuzzleError("", fmt::format("the board {} has {} characters; expected a square, such as "
@@ -71,10 +85,37 @@ PuzzleDefinition import_parking_board(std::string_view board) {
     throw PuzzleError("",
                       fmt::format("the board has {} rows, the limit is {}", side, kMaxBoardSide));
   }
-  CellGrid grid = split_board(board, static_cast<int>(side));
-  check_characters(grid, ".ox");
-  translate_fogleman_symbols(grid);
-  return {.kind = PuzzleKind::kParking, .start = format_grid_text(grid)};
+  CellGrid grid = split_board(line, static_cast<int>(side), start_rows);
+  translate_foreign_empty_symbols(grid);
+  if (!has_lower_case_labels(grid)) {
+    if (options.target != "o") replace_cells(grid, "o", ".");
+    if (options.target != "x") replace_cells(grid, "x", "#");
+  }
+  check_cell_symbols(grid, ".#");
+  return grid;
+}
+
+// A line does not say whether it follows Fogleman, whose target is A, or ThinkFun, whose is X.
+std::string choose_line_target(const CellGrid& grid, std::string_view board,
+                               const ReadOptions& options) {
+  if (options.target) return *options.target;
+  if (options.format == PuzzleFormat::kFogleman) return "A";
+  if (options.format == PuzzleFormat::kThinkFun) return "X";
+  const LotExit exit = get_default_exit(grid.row_count);
+  const std::vector<std::string> lane = list_lane_vehicles(grid, exit);
+  const bool is_x_in_lane = std::ranges::count(lane, "X") > 0;
+  const bool is_fogleman = board.find_first_of("ox") != std::string_view::npos && !is_x_in_lane;
+  std::string label = is_x_in_lane || (has_cell(grid, "X") && !has_cell(grid, "A")) ? "X" : "A";
+  check_conventional_target(grid, label);
+  if (is_fogleman) return label;
+  if (lane.empty() && label == "A" && has_cell(grid, "X")) {
+    throw make_target_error(grid, exit, "the lot has both A and X, and neither is in the exit row");
+  }
+  if (!lane.empty() && lane[0] != label) {
+    throw make_target_error(grid, exit,
+                            fmt::format("vehicle {} is between {} and the exit", lane[0], label));
+  }
+  return label;
 }
 
 std::vector<CellOffset> get_huarong_dao_shape(char label) {
@@ -84,12 +125,13 @@ std::vector<CellOffset> get_huarong_dao_shape(char label) {
   return {{0, 0}};
 }
 
-PuzzleDefinition import_huarong_dao_board(std::string_view board) {
+PuzzleDefinition import_huarong_dao_board(const TextLine& line, std::vector<TextLine>& start_rows) {
+  const std::string_view board = line.text;
   if (board.size() != kHuarongDaoLength) {
     throw PuzzleError("", fmt::format("the Huarong Dao string {} has {} characters; expected {}",
                                       quote_text(board), board.size(), kHuarongDaoLength));
   }
-  CellGrid grid = split_board(board, 4);
+  CellGrid grid = split_board(line, 4, start_rows);
   check_characters(grid, "@[");
   for (std::string& cell : grid.cells) {
     if (cell == "@") cell = '.';
@@ -104,13 +146,6 @@ PuzzleDefinition import_huarong_dao_board(std::string_view board) {
                     label)));
   }
   return {.start = format_grid_text(grid), .goals = {"....\n....\n....\n.AA.\n.AA.\n"}};
-}
-
-PuzzleFormat recognize_board(std::string_view board) {
-  if (board.find('@') != std::string_view::npos) return PuzzleFormat::kHuarongDao;
-  const bool has_x_in_row_3 =
-      board.size() == kThinkFunLength && board.substr(12, 6).find("XX") != std::string_view::npos;
-  return has_x_in_row_3 ? PuzzleFormat::kThinkFun : PuzzleFormat::kFogleman;
 }
 
 }  // namespace
@@ -141,37 +176,47 @@ std::vector<TextLine> select_board_rows(std::span<const TextLine> lines) {
         std::ranges::any_of(
             fields, [](std::string_view field) { return boost::iequals(field, "board"); }) &&
         !is_board_row(text);
-    const bool is_comment = text == "#" || text.starts_with("# ");
-    if (!fields.empty() && !is_header && !is_comment) rows.push_back(line);
+    if (!fields.empty() && !is_header && !is_comment_line(text)) rows.push_back(line);
   }
   return rows;
 }
 
-ImportedPuzzle import_board_row(std::string_view line, PuzzleFormat format) {
-  const BoardRow row = split_row(line);
-  if (row.board_index > 1 || !std::ranges::all_of(row.other_fields, is_count)) {
-    throw PuzzleError("", fmt::format("expected [MOVES] BOARD [POSITION_COUNT], found {}",
-                                      quote_text(trim_whitespace(line))));
+bool is_comment_line(std::string_view line) { return line == "#" || line.starts_with("# "); }
+
+ImportedPuzzle import_board(const TextLine& board, const ReadOptions& options,
+                            std::vector<TextLine>& start_rows) {
+  const bool is_lot =
+      options.format == PuzzleFormat::kFogleman || options.format == PuzzleFormat::kThinkFun;
+  if (options.format == PuzzleFormat::kHuarongDao ||
+      (!is_lot && board.text.find('@') != std::string_view::npos)) {
+    return {.definition = import_huarong_dao_board(board, start_rows),
+            .format = PuzzleFormat::kHuarongDao};
   }
-  ImportedPuzzle imported{.format =
-                              format == PuzzleFormat::kAuto ? recognize_board(row.board) : format};
+  const CellGrid grid = read_parking_board(board, options, start_rows);
+  const std::string target = choose_line_target(grid, board.text, options);
+  const PuzzleFormat recognized = target == "X" ? PuzzleFormat::kThinkFun : PuzzleFormat::kFogleman;
+  return {.definition = {.kind = PuzzleKind::kParking,
+                         .start = format_grid_text(grid),
+                         .target = target},
+          .format = is_lot ? options.format : recognized};
+}
+
+ImportedPuzzle import_board_row(const TextLine& line, const ReadOptions& options,
+                                std::vector<TextLine>& start_rows) {
+  const BoardRow row = split_row(line.text);
+  if (row.board.empty() || row.board_index > 1 ||
+      !std::ranges::all_of(row.other_fields, is_count)) {
+    throw PuzzleError("", fmt::format("expected [MOVES] BOARD [POSITION_COUNT], found {}; other "
+                                      "columns need a CSV header, such as name,board",
+                                      quote_text(trim_whitespace(line.text))));
+  }
+  ImportedPuzzle imported = import_board(crop_line(line, row.board), options, start_rows);
   if (row.board_index == 1) imported.stated_moves = parse_integer(row.other_fields[0]);
   if (row.other_fields.size() > row.board_index) {
     imported.stated_positions = parse_integer(row.other_fields[row.board_index]);
   }
-  if (imported.format == PuzzleFormat::kHuarongDao) {
-    imported.definition = import_huarong_dao_board(row.board);
-    if (imported.stated_moves == 0U) imported.stated_moves.reset();  // 0 means unsolvable.
-    return imported;
-  }
-  imported.definition = import_parking_board(row.board);
-  // Without a mark of either format, the native rule for A and X applies.
-  const bool has_fogleman_mark = format == PuzzleFormat::kFogleman || !row.other_fields.empty() ||
-                                 row.board.find_first_of("ox") != std::string_view::npos;
-  if (imported.format == PuzzleFormat::kThinkFun) {
-    imported.definition.target.emplace("X");
-  } else if (has_fogleman_mark || row.board.size() == kThinkFunLength) {
-    if (row.board.find('A') != std::string_view::npos) imported.definition.target.emplace("A");
+  if (imported.format == PuzzleFormat::kHuarongDao && imported.stated_moves == 0U) {
+    imported.stated_moves.reset();  // 0 means unsolvable.
   }
   return imported;
 }

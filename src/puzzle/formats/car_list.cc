@@ -3,135 +3,171 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/predicate.hpp>
-#include <boost/tokenizer.hpp>
-#include <charconv>
-#include <cmath>
 #include <regex>
 
-#include "puzzle/cell_grid.h"
+#include "puzzle/formats/csv_table.h"
 #include "puzzle/formats/importers.h"
+#include "puzzle/formats/parking_lot.h"
+#include "puzzle/formats/vehicle_list.h"
 
 namespace neroli {
 namespace {
 
-// The value of each column, by its lower-case header.
-using Record = std::map<std::string, std::string>;
-
-constexpr std::array<const char*, 5> kColumnNames{"car", "orientation", "col", "row", "length"};
-
-std::vector<std::string> split_csv_fields(std::string_view line) {
-  using Separator = boost::escaped_list_separator<char>;
-  const std::string text(line);
-  std::vector<std::string> fields;
-  for (const std::string& field : boost::tokenizer(text, Separator("", ",;\t", "\""))) {
-    fields.emplace_back(trim_whitespace(field));
-  }
-  return fields;
-}
-
-std::vector<std::string> parse_header(std::string_view line) {
-  std::vector<std::string> names = split_csv_fields(boost::to_lower_copy(std::string(line)));
-  std::ranges::replace(names, std::string("column"), std::string("col"));
-  return names;
-}
+const ColumnNames kOrientationColumn{"orientation", "direction"};
 
 int find_board_size(const std::string& file_stem, const ReadOptions& options) {
   static const std::regex size_pattern(R"((?:^|\D)(\d{1,2})[xX]\1(?!\d))");
-  std::optional<std::int64_t> size = options.board_size;
-  if (std::smatch match; !size && std::regex_search(file_stem, match, size_pattern)) {
-    size = parse_integer(match.str(1));
+  if (options.board_size) return check_board_size(*options.board_size);
+  if (std::smatch match; std::regex_search(file_stem, match, size_pattern)) {
+    return check_board_size(std::stoi(match.str(1)));
   }
-  if (!size) {
-    throw PuzzleError("",
-                      "a car list does not state its board size; put it in the file name, as in "
-                      "lot-6x6.csv, or pass --board-size 6");
-  }
-  if (*size < 2 || *size > kMaxBoardSide) {
-    throw PuzzleError("",
-                      fmt::format("the board size is {}; expected 2 to {}", *size, kMaxBoardSide));
-  }
-  return static_cast<int>(*size);
+  throw PuzzleError({.message = "a car list does not state its board size; put it in the file "
+                                "name, as in lot-6x6.csv, or pass --board-size 6",
+                     .option = "board_size"});
 }
 
-int read_number(const Record& record, const char* name, int board_size) {
-  // Spreadsheets and data frames can write 3 as 3.0.
-  const std::string& text = record.at(name);
-  double value = 0;
-  const char* const end = text.data() + text.size();
-  const bool is_integer =
-      std::from_chars(text.data(), end, value).ptr == end && value == std::floor(value);
-  if (!is_integer || value < 1 || value > board_size) {
-    throw PuzzleError("", fmt::format("{} is {}; expected an integer from 1 to the board size, {}",
-                                      name, quote_text(text), board_size));
-  }
-  return static_cast<int>(value);
+int read_number(const CsvField& field, const char* name, int minimum, int board_size) {
+  const std::optional<std::int64_t> value = parse_csv_integer(field.text);
+  if (value && *value >= minimum && *value <= board_size) return static_cast<int>(*value);
+  throw add_text_position(
+      {"", fmt::format("{} is {}; expected an integer from 1 to the board size, {}", name,
+                       quote_text(field.text), board_size)},
+      field.position);
 }
 
-void add_vehicle(const Record& record, CellGrid& grid, PuzzleDefinition& definition) {
-  const std::string& label = record.at("car");
-  if (!is_piece_label(label)) {
-    throw PuzzleError(
-        "", fmt::format("car is {}; expected ASCII letters and digits", quote_text(label)));
+enum class CoordinateColumns : std::uint8_t { kColAndRow, kXAndY, kXyPair };
+
+// The indices of the columns. With kXyPair, `column` and `row` are the same index.
+struct CarColumns {
+  CoordinateColumns coordinates = CoordinateColumns::kColAndRow;
+  std::size_t orientation = 0;
+  std::size_t label = 0;
+  std::size_t length = 0;
+  std::size_t column = 0;
+  std::size_t row = 0;
+};
+
+CarColumns find_car_columns(const CsvTable& table) {
+  CarColumns columns{.orientation = table.get_column(kOrientationColumn),
+                     .label = table.get_column({"car", "vehicle", "label", "id", "name"}),
+                     .length = table.get_column({"length", "len", "size"})};
+  if (!table.find_column({"row"})) {
+    if (const auto pair = table.find_column({"x,y", "x;y"})) {
+      columns.coordinates = CoordinateColumns::kXyPair;
+      columns.column = columns.row = *pair;
+      return columns;
+    }
+    columns.coordinates = CoordinateColumns::kXAndY;
   }
-  if (std::ranges::find(grid.cells, label) != grid.cells.end()) {
-    throw PuzzleError("", fmt::format("car {} is listed more than once", label));
+  columns.column = table.get_column({"col", "column", "x"});
+  columns.row = table.get_column({"row", "y"});
+  return columns;
+}
+
+ListedVehicle read_vehicle(const CsvRecord& record, const CarColumns& columns, int board_size) {
+  const CsvField& label = record[columns.label];
+  if (!is_piece_label(label.text)) {
+    throw add_text_position(
+        {"", fmt::format("car is {}; expected ASCII letters and digits", quote_text(label.text))},
+        label.position);
   }
-  const std::string orientation = boost::to_lower_copy(record.at("orientation"));
-  const bool is_horizontal = orientation == "h" || orientation == "horizontal";
-  if (!is_horizontal && orientation != "v" && orientation != "vertical") {
-    throw PuzzleError("", fmt::format("orientation is {}; expected H or V",
-                                      quote_text(record.at("orientation"))));
+  CsvField column = record[columns.column];
+  CsvField row = record[columns.row];
+  if (columns.coordinates == CoordinateColumns::kXyPair) {
+    const std::vector<std::string_view> pair = split_fields(record[columns.row].text, ",; ()");
+    if (pair.size() != 2) {
+      throw add_text_position(
+          {"", fmt::format("x,y is {}; expected two integers", quote_text(row.text))},
+          row.position);
+    }
+    column.text = pair[0];
+    row.text = pair[1];
   }
-  const int row = read_number(record, "row", grid.row_count) - 1;
-  const int column = read_number(record, "col", grid.row_count) - 1;
-  const int length = read_number(record, "length", grid.row_count);
-  for (int index = 0; index < length; ++index) {
-    draw_cell(grid, is_horizontal ? row : row + index, is_horizontal ? column + index : column,
-              label);
+  const CsvField& orientation = record[columns.orientation];
+  ListedVehicle vehicle{.label = label.text, .position = record[0].position};
+  vehicle.is_horizontal = parse_is_horizontal(orientation.text, orientation.position);
+  vehicle.row = read_number(row, "row", 0, board_size);
+  vehicle.column = read_number(column, "col", 0, board_size);
+  vehicle.length = read_number(record[columns.length], "length", 1, board_size);
+  return vehicle;
+}
+
+// Returns the label of the one car whose field in a `target` column is neither empty nor false.
+std::optional<std::string> find_flagged_target(const CsvTable& table, const CarColumns& columns) {
+  const std::optional<std::size_t> column =
+      table.find_column({"target", "istarget", "primary", "isprimary", "red", "isred"});
+  if (!column) return std::nullopt;
+  std::vector<std::string> labels;
+  for (const CsvRecord& record : table.get_records()) {
+    constexpr std::array<std::string_view, 7> kFalseValues{"", "-", "0", "0.0", "n", "no", "false"};
+    if (std::ranges::count(kFalseValues, boost::to_lower_copy(record[*column].text)) > 0) continue;
+    labels.push_back(record[columns.label].text);
   }
-  if (length == 1) (is_horizontal ? definition.horizontal : definition.vertical).push_back(label);
+  if (labels.empty()) return std::nullopt;
+  if (labels.size() == 1) return labels[0];
+  throw PuzzleError(
+      {.key = "target",
+       .message = fmt::format("the target column marks {} cars; pass --target", labels.size()),
+       .option = "target",
+       .candidates = labels});
+}
+
+bool has_zero_coordinate(const VehicleList& list) {
+  return std::ranges::any_of(list.vehicles, [](const ListedVehicle& vehicle) {
+    return vehicle.row == 0 || vehicle.column == 0;
+  });
+}
+
+// A y axis can point either way, and the two readings are mirror images with equal counts. It
+// points the way that puts the target in the exit row; if both or neither do, up for an x,y pair.
+void orient_y_axis(VehicleList& list, CoordinateColumns coordinates) {
+  if (has_zero_coordinate(list)) list.origin = 0;
+  VehicleList mirrored = list;
+  for (ListedVehicle& vehicle : mirrored.vehicles) {
+    const int height = vehicle.is_horizontal ? 1 : vehicle.length;
+    vehicle.row = list.board_size + (2 * list.origin) - vehicle.row - height;
+  }
+  const bool can_point_up = is_standard_lot(mirrored, list.origin);
+  const bool is_undecided = can_point_up == is_standard_lot(list, list.origin);
+  if (is_undecided ? coordinates == CoordinateColumns::kXyPair : can_point_up) list = mirrored;
 }
 
 }  // namespace
 
 bool is_car_list_header(std::string_view line) {
-  if (!boost::icontains(line, "orientation")) return false;
-  const std::vector<std::string> names = parse_header(line);
-  return names.size() > 1 && std::ranges::find(names, "orientation") != names.end();
+  return line.find_first_of(",;\t") != std::string_view::npos &&
+         is_csv_header(line, kOrientationColumn);
 }
 
-PuzzleDefinition import_car_list(std::span<const TextLine> lines, const std::string& file_stem,
-                                 const ReadOptions& options) {
-  auto header = std::ranges::find_if(lines, is_car_list_header, &TextLine::text);
-  if (header == lines.end()) header = lines.begin();
-  const std::vector<std::string> names = parse_header(header->text);
-  for (const char* name : kColumnNames) {
-    if (std::ranges::count(names, name) == 1) continue;
-    throw PuzzleError("", fmt::format("the header must have the column {} once; expected {}", name,
-                                      fmt::join(kColumnNames, ",")));
+ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::string& file_stem,
+                               const ReadOptions& options) {
+  const auto header = std::ranges::find_if(lines, is_car_list_header, &TextLine::text);
+  const CsvTable table(header == lines.end() ? lines : std::span(header, lines.end()),
+                       kOrientationColumn);
+  const CarColumns columns = find_car_columns(table);
+  VehicleList list{.board_size = find_board_size(file_stem, options), .origin = 1};
+  for (const CsvRecord& record : table.get_records()) {
+    table.check_field_count(record);
+    list.vehicles.push_back(read_vehicle(record, columns, list.board_size));
   }
-  const int board_size = find_board_size(file_stem, options);
-  CellGrid grid = make_empty_grid("start", board_size, board_size);
-  PuzzleDefinition definition{.kind = PuzzleKind::kParking, .target = "X"};
-  for (const TextLine& line : std::span(header + 1, lines.end())) {
-    std::vector<std::string> fields = split_csv_fields(line.text);
-    if (std::ranges::all_of(fields, &std::string::empty)) continue;
-    Record record;
-    for (const char* name : kColumnNames) {
-      const auto index = static_cast<std::size_t>(std::ranges::find(names, name) - names.begin());
-      record[name] = index < fields.size() ? fields[index] : std::string();
-    }
-    try {
-      add_vehicle(record, grid, definition);
-    } catch (const PuzzleError& error) {
-      throw add_line_number(error, line.number);
-    }
+  const std::optional<std::string> stated_target =
+      options.target ? options.target : find_flagged_target(table, columns);
+  list.target = stated_target.value_or("X");
+  // The format defines col and row to count from 1, so only a 0 contradicts that.
+  const bool has_xy = columns.coordinates != CoordinateColumns::kColAndRow;
+  if (has_xy) orient_y_axis(list, columns.coordinates);
+  if (has_zero_coordinate(list) || (has_xy && options.format == PuzzleFormat::kAuto)) {
+    infer_origin(list, get_format_name(PuzzleFormat::kCarCsv));
   }
-  definition.start = format_grid_text(grid);
-  return definition;
+  if (!stated_target) check_conventional_target(draw_vehicles(list), list.target);
+  ImportedPuzzle imported{.definition = define_listed_lot(list)};
+  if (list.origin == 1 && is_standard_lot(list, 0) && options.format == PuzzleFormat::kAuto) {
+    imported.warnings.push_back(
+        {.key = "start",
+         .message = "col and row count from 1, which puts the target above the middle row"});
+  }
+  return imported;
 }
 
 }  // namespace neroli

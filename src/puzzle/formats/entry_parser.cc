@@ -6,11 +6,14 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
+#include "puzzle/cell_grid.h"
 #include "puzzle/enum_names.h"
+#include "puzzle/formats/board_table.h"
 #include "puzzle/formats/format_recognition.h"
 #include "puzzle/formats/importers.h"
 #include "puzzle/formats/native_format.h"
 #include "puzzle/formats/native_keys.h"
+#include "puzzle/formats/native_location.h"
 
 namespace neroli {
 namespace {
@@ -40,10 +43,13 @@ class EntryParser {
   std::vector<PuzzleEntry> parse_entries() && {
     switch (file_entry_.format) {
       case PuzzleFormat::kToml:
-        add_whole_file([&] { return parse_toml_definition(text_); });
+        add_toml_file();
         break;
       case PuzzleFormat::kCarCsv:
-        add_whole_file([&] { return import_car_list(lines_, file_entry_.name, options_); });
+        add_csv_file();
+        break;
+      case PuzzleFormat::kCarLines:
+        add_car_lines();
         break;
       case PuzzleFormat::kJimSlide:
         add_whole_file([&] { return import_jimslide(lines_); });
@@ -63,20 +69,42 @@ class EntryParser {
 
  private:
   void add_entry(PuzzleEntry entry, const std::function<ImportedPuzzle()>& import_puzzle) {
+    start_rows_.clear();
     try {
       ImportedPuzzle imported = import_puzzle();
       if (imported.format != PuzzleFormat::kAuto) entry.format = imported.format;
       entry.stated_moves = imported.stated_moves;
       entry.stated_positions = imported.stated_positions;
       if (imported.definition.name.empty()) imported.definition.name = entry.name;
-      entry.name = imported.definition.name;
+      if (imported.definition.name.size() <= kMaxNameBytes) entry.name = imported.definition.name;
       apply_read_options(options_, imported.definition);
       entry.parsed = resolve_puzzle(std::move(imported.definition));
       std::ranges::move(imported.warnings, std::back_inserter(entry.parsed->warnings));
     } catch (const PuzzleError& error) {
-      entry.error = error.get_diagnostic();
+      entry.error = locate_error(error.get_diagnostic(), entry.line_number);
     }
     entries_.push_back(std::move(entry));
+  }
+
+  // An error without a position is at its cell of the start grid, or else at the puzzle's line.
+  [[nodiscard]] Diagnostic locate_error(Diagnostic error, std::optional<int> line_number) const {
+    if (!error.position && error.key == "start" && error.row) {
+      error.position = locate_cell(start_rows_, *error.row, error.column.value_or(1));
+    }
+    if (!error.position && line_number) error.position = {.line = *line_number};
+    return error;
+  }
+
+  void add_toml_file() {
+    add_whole_file([&] { return parse_toml_definition(text_); });
+    if (auto& error = entries_.back().error) error->position = locate_in_toml(text_, *error);
+  }
+
+  void add_csv_file() {
+    if (std::ranges::none_of(lines_, is_car_list_header, &TextLine::text) && add_board_table())
+      return;
+    check_puzzle_size(text_);
+    add_entry(file_entry_, [&] { return import_car_list(lines_, file_entry_.name, options_); });
   }
 
   void add_whole_file(const std::function<PuzzleDefinition()>& parse_definition) {
@@ -93,11 +121,27 @@ class EntryParser {
     return entry;
   }
 
+  // Returns false if no CSV header with a board column precedes the boards.
+  bool add_board_table() {
+    const auto header = std::ranges::find_if(lines_, [](const TextLine& line) {
+      return is_board_table_header(line.text) || is_board_row(line.text);
+    });
+    if (header == lines_.end() || is_board_row(header->text)) return false;
+    const BoardTable table({header, lines_.end()});
+    const std::vector<const CsvRecord*> records = table.list_records();
+    for (const CsvRecord* record : records) {
+      add_entry(make_pack_entry(record->front().position.line, records.size()),
+                [&] { return table.import_record(*record, options_, start_rows_); });
+    }
+    return true;
+  }
+
   void add_board_rows() {
+    if (add_board_table()) return;
     const std::vector<TextLine> rows = select_board_rows(lines_);
     for (const TextLine& row : rows) {
       add_entry(make_pack_entry(row.number, rows.size()),
-                [&] { return import_board_row(row.text, file_entry_.format); });
+                [&] { return import_board_row(row, options_, start_rows_); });
     }
   }
 
@@ -105,7 +149,28 @@ class EntryParser {
     const auto grids = split_grids(lines_, options_);
     for (const std::span<const TextLine> grid : grids) {
       add_entry(make_pack_entry(grid.front().number, grids.size()),
-                [&] { return import_grid(grid, options_); });
+                [&] { return import_grid(grid, options_, start_rows_); });
+    }
+  }
+
+  void add_car_lines() {
+    const auto lots = split_car_lines(lines_);
+    for (const std::span<const TextLine> lot : lots) {
+      add_entry(make_pack_entry(lot.front().number, lots.size()),
+                [&] { return ImportedPuzzle{.definition = import_car_lines(lot, options_)}; });
+    }
+  }
+
+  // `object` begins at `origin` of the file.
+  void add_json_object(PuzzleEntry entry, std::string_view object, TextPosition origin) {
+    const std::optional<int> line_number = std::exchange(entry.line_number, std::nullopt);
+    add_entry(std::move(entry),
+              [&] { return ImportedPuzzle{.definition = parse_json_definition(object)}; });
+    entries_.back().line_number = line_number;
+    if (auto& error = entries_.back().error) {
+      const TextPosition inner = locate_in_json(object, *error).value_or(TextPosition{});
+      error->position = {.line = origin.line + inner.line - 1,
+                         .column = inner.column + (inner.line == 1 ? origin.column - 1 : 0)};
     }
   }
 
@@ -117,24 +182,26 @@ class EntryParser {
       add_json_array();
     } else if (lines_.size() > 1 && std::ranges::any_of(lines_, is_object_line)) {
       for (const TextLine& line : lines_) {
-        add_entry(make_pack_entry(line.number, lines_.size()),
-                  [&] { return ImportedPuzzle{.definition = parse_json_definition(line.text)}; });
+        add_json_object(make_pack_entry(line.number, lines_.size()), line.text,
+                        {.line = line.number});
       }
     } else {
-      add_whole_file([&] { return parse_json_definition(text_); });
+      add_json_object(file_entry_, text_, {});
     }
   }
 
   void add_json_array() {
-    const nlohmann::json array = parse_json_text(text_);
-    check_puzzle_count(array.size());
-    for (const nlohmann::json& element : array) {
+    check_puzzle_count(parse_json_text(text_).size());
+    TextPosition position;
+    std::string_view rest = text_;
+    for (const JsonChild& element : list_json_children(text_)) {
+      position = advance_position(position, {rest.begin(), element.text.begin()});
+      rest = {element.text.begin(), text_.end()};
       PuzzleEntry entry = file_entry_;
       const std::string suffix = fmt::format("[{}]", entries_.size() + 1);
       entry.name += suffix;
       entry.path += suffix;
-      add_entry(std::move(entry),
-                [&] { return ImportedPuzzle{.definition = read_json_definition(element)}; });
+      add_json_object(std::move(entry), element.text, position);
     }
   }
 
@@ -149,6 +216,7 @@ class EntryParser {
   const ReadOptions& options_;
   PuzzleEntry file_entry_;
   std::vector<TextLine> lines_;
+  std::vector<TextLine> start_rows_;  // Of the puzzle that is being imported.
   std::vector<PuzzleEntry> entries_;
 };
 

@@ -11,8 +11,9 @@
 namespace neroli {
 
 // Indexed by PuzzleFormat.
-inline constexpr std::array<std::string_view, 9> kFormatNames{
-    "auto", "toml", "json", "fogleman", "thinkfun", "huarong-dao", "grid", "csv", "jimslide"};
+inline constexpr std::array<std::string_view, 10> kFormatNames{
+    "auto",        "toml", "json", "fogleman", "thinkfun",
+    "huarong-dao", "grid", "csv",  "jimslide", "car-lines"};
 
 // Returns the entry for an error that concerns the whole file.
 PuzzleEntry make_error_entry(const std::filesystem::path& path, const PuzzleError& error);

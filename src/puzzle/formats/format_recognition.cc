@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "puzzle/cell_grid.h"
+#include "puzzle/formats/board_table.h"
 #include "puzzle/formats/entry_parser.h"
+#include "puzzle/formats/grid_drawing.h"
 #include "puzzle/formats/importers.h"
 #include "puzzle/formats/native_keys.h"
 
@@ -24,18 +26,13 @@ bool is_short_parking_board(std::string_view line) {
   line = trim_whitespace(line);
   if (line.size() != 16 && line.size() != 25) return false;
   try {
-    resolve_puzzle(import_board_row(line, PuzzleFormat::kFogleman).definition);
+    std::vector<TextLine> start_rows;
+    const ReadOptions options{.target = line.find('A') == std::string_view::npos ? "X" : "A"};
+    resolve_puzzle(import_board_row({.number = 1, .text = line}, options, start_rows).definition);
     return true;
   } catch (const PuzzleError&) {
     return false;
   }
-}
-
-bool has_only_grid_characters(std::string_view line) {
-  return std::ranges::all_of(line, [](char character) {
-    return is_piece_label({&character, 1}) ||
-           std::string_view(".#-_ \t").find(character) != std::string_view::npos;
-  });
 }
 
 }  // namespace
@@ -50,17 +47,23 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
   if (extension == ".json" || first_line.starts_with('{')) return PuzzleFormat::kJson;
   if (has_line(is_native_assignment)) return PuzzleFormat::kToml;
   if (has_line(is_jimslide_command)) return PuzzleFormat::kJimSlide;
+  if (begins_with_car_lines(lines)) return PuzzleFormat::kCarLines;
   if (has_line(is_car_list_header)) return PuzzleFormat::kCarCsv;
-  if (has_line(is_board_row)) return PuzzleFormat::kAuto;
+  if (has_line(is_board_row) || has_line(is_board_table_header)) return PuzzleFormat::kAuto;
   if (first_line.starts_with('[')) return PuzzleFormat::kJson;
   if (has_line(is_short_parking_board)) {
     if (lines.size() == 1 || lines.size() > kMaxBoardSide) return PuzzleFormat::kAuto;
-    throw PuzzleError("",
-                      "the lines can be separate parking lots or the rows of one grid; pass "
-                      "--format fogleman or --format grid");
+    throw PuzzleError({.message = "the lines can be separate parking lots or the rows of one grid; "
+                                  "pass --format fogleman or --format grid",
+                       .option = "format",
+                       .candidates = {"fogleman", "grid"}});
   }
   if (extension == ".csv" || extension == ".tsv") return PuzzleFormat::kCarCsv;
-  if (has_only_grid_characters(first_line)) return PuzzleFormat::kGrid;
+  // The first line of a grid can be a title.
+  if (has_only_drawing_characters(first_line) ||
+      (lines.size() > 2 && has_only_drawing_characters(lines[1].text))) {
+    return PuzzleFormat::kGrid;
+  }
   throw PuzzleError(
       "", fmt::format("the format is not recognized from the first line, {}; pass "
                       "--format with one of {}",

@@ -1,7 +1,9 @@
 #pragma once
 
 // Converters from other programs' formats (docs/file-formats.md) to a PuzzleDefinition. They throw
-// PuzzleError, and leave to resolve_puzzle whatever it validates.
+// PuzzleError, and leave to resolve_puzzle whatever it validates. Those with a `start_rows`
+// parameter set it to the text of the start grid's rows as soon as they know it, so that the caller
+// can locate an error in a cell.
 
 #include <optional>
 #include <span>
@@ -27,21 +29,34 @@ struct ImportedPuzzle {
 bool is_board_row(std::string_view line);
 // Returns the lines that should have a board: no comments, column header or text around a section.
 std::vector<TextLine> select_board_rows(std::span<const TextLine> lines);
-// `format` is kFogleman, kThinkFun, kHuarongDao, or kAuto to recognize one of those three.
-ImportedPuzzle import_board_row(std::string_view line, PuzzleFormat format);
+bool is_comment_line(std::string_view line);
+// options.format is kFogleman, kThinkFun or kHuarongDao; any other recognizes one of those three.
+ImportedPuzzle import_board(const TextLine& board, const ReadOptions& options,
+                            std::vector<TextLine>& start_rows);
+// Like import_board, for a line that can have numbers beside the board.
+ImportedPuzzle import_board_row(const TextLine& line, const ReadOptions& options,
+                                std::vector<TextLine>& start_rows);
 
 // Bare grids: bare_grid.cc.
 
 // Returns the lines of each puzzle.
 std::vector<std::span<const TextLine>> split_grids(std::span<const TextLine> lines,
                                                    const ReadOptions& options);
-ImportedPuzzle import_grid(std::span<const TextLine> lines, const ReadOptions& options);
+ImportedPuzzle import_grid(std::span<const TextLine> lines, const ReadOptions& options,
+                           std::vector<TextLine>& start_rows);
 
 // CSV car lists: car_list.cc.
 
 bool is_car_list_header(std::string_view line);
-PuzzleDefinition import_car_list(std::span<const TextLine> lines, const std::string& file_stem,
-                                 const ReadOptions& options);
+ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::string& file_stem,
+                               const ReadOptions& options);
+
+// Packs of "X Y h|v LENGTH" lines: car_lines.cc.
+
+bool begins_with_car_lines(std::span<const TextLine> lines);
+// Returns the lines of each puzzle.
+std::vector<std::span<const TextLine>> split_car_lines(std::span<const TextLine> lines);
+PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const ReadOptions& options);
 
 // JimSlide configurations: jimslide.cc.
 

@@ -1,8 +1,8 @@
 // Tests of the importers and of format recognition, through parse_puzzle_entries.
 
 #include "puzzle/formats/puzzle_file.h"
+#include "puzzle/formats/test_helpers.h"
 #include "puzzle/position.h"
-#include "puzzle/test_helpers.h"
 
 namespace neroli {
 namespace {
@@ -13,34 +13,6 @@ using testing::IsEmpty;
 
 constexpr const char* kFoglemanBoard = "ooBoooooBooxAABoooooooooCCoooooooooo";
 constexpr const char* kThinkFunBoard = "AA......O...XXO.....O...............";
-
-// Returns the puzzle without its name.
-Puzzle parse_puzzle(const std::string& text, const ReadOptions& options = {},
-                    const char* path = "puzzle.txt") {
-  const std::vector<PuzzleEntry> entries = parse_puzzle_entries(text, path, options);
-  EXPECT_EQ(entries.size(), 1) << text;
-  EXPECT_EQ(entries[0].error, std::nullopt) << text;
-  Puzzle puzzle = entries[0].parsed.value().puzzle;
-  puzzle.name.clear();
-  return puzzle;
-}
-
-std::string parse_error(const std::string& text, const ReadOptions& options = {},
-                        const char* path = "puzzle.txt") {
-  return format_diagnostic(
-      parse_puzzle_entries(text, path, options).at(0).error.value_or(Diagnostic{}));
-}
-
-Puzzle make_lot(const std::string& start, const std::string& target) {
-  return resolve_puzzle({.kind = PuzzleKind::kParking, .start = start, .target = target}).puzzle;
-}
-
-Puzzle make_fogleman_lot() {
-  return make_lot("..B...\n..B..#\nAAB...\n......\nCC....\n......", "A");
-}
-Puzzle make_thinkfun_lot() {
-  return make_lot("AA....\n..O...\nXXO...\n..O...\n......\n......", "X");
-}
 
 TEST(BoardRowTest, ReadsFoglemanLinesAndRows) {
   const std::string board = kFoglemanBoard;
@@ -104,71 +76,49 @@ TEST(BoardRowTest, RequiresTheFormatIfShortLinesCanBeAGrid) {
       std::nullopt);
 }
 
-TEST(BareGridTest, RecognizesAParkingLot) {
-  EXPECT_EQ(parse_puzzle("ooBooo\nooBoox\nAABooo\noooooo\nCCoooo\noooooo"), make_fogleman_lot());
-  for (const char* text : {" AA....\r\n ..O...\r\n XXO...\r\n ..O...\r\n ......\r\n ......\r\n",
-                           "AA....\n..O...\nXXO...\n\n..O...\n......\n......",
-                           "AA....\n\n..O...\n\nXXO...\n\n..O...\n\n......\n\n......"}) {
-    EXPECT_EQ(parse_puzzle(text), make_thinkfun_lot()) << text;
+TEST(BoardRowTest, ReadsOtherSymbolsForAnEmptyCell) {
+  for (const char symbol : {'-', '_', '0'}) {
+    std::string line = ".........B..AA.B....................";
+    std::ranges::replace(line, '.', symbol);
+    EXPECT_EQ(parse_puzzle(line), make_two_car_lot('A')) << line;
   }
 }
 
-TEST(BareGridTest, ReadsOtherShapesAsASlidingPuzzleWithoutAGoal) {
-  EXPECT_EQ(parse_puzzle("AAB\nAA."), resolve_puzzle({.start = "AAB\nAA."}).puzzle);
-  EXPECT_THAT(parse_puzzle_entries("AAB\nAA.", "grid.txt")[0].parsed.value().warnings.at(0).message,
-              HasSubstr("without a goal"));
+TEST(BoardRowTest, RequiresTheTargetIfTheExitRowContradictsTheConvention) {
+  for (const char* line :
+       {"....AA...B..rr.B....................", "ooooAAoooBooRRoBoooooooooooooooooooo",
+        "............XXAA....................", "............AARR....................",
+        "AA....XX............................"}) {
+    EXPECT_EQ(parse_diagnostic(line).option, "target") << line;
+  }
+  EXPECT_EQ(parse_puzzle(".........B..rr.B....................", {.target = "r"}),
+            make_two_car_lot('r'));
 }
 
-TEST(BareGridTest, RequiresTheKindIfItIsAmbiguous) {
-  EXPECT_THAT(parse_error("BB.\nCC."), HasSubstr("--kind"));
-  EXPECT_EQ(parse_puzzle("BB.\nCC.", {.target = "C"}), make_lot("BB.\nCC.", "C"));
-  EXPECT_THAT(parse_puzzle("BB.\nCC.", {.kind = PuzzleKind::kSliding}).goals, IsEmpty());
-}
-
-TEST(BareGridTest, SplitsAPackAtBlankLines) {
+TEST(BoardTableTest, ReadsColumnsByName) {
+  const std::string long_name = "A card; its name is longer than its board is";
   const std::vector<PuzzleEntry> entries =
-      parse_puzzle_entries("AA.\n...\n...\n\n...\nAAB\n..B\n\n...\nAA\n", "pack.txt");
+      parse_puzzle_entries("Spring pack;;;;\nName;tier;Board;moves;metric\n\"" + long_name +
+                               "\";1;" + kFoglemanBoard + ";8;step\n# A comment.\n;2;" +
+                               kThinkFunBoard + "\nShifted;1;5;" + kThinkFunBoard + ";3;step",
+                           "pack.csv");
   ASSERT_EQ(entries.size(), 3);
+  EXPECT_EQ(entries[0].name, long_name);
+  EXPECT_EQ(entries[0].stated_moves, 8U);
+  EXPECT_EQ(entries[0].parsed.value().puzzle.metric, Metric::kStep);
   EXPECT_EQ(entries[1].parsed.value().puzzle.name, "pack:5");
-  EXPECT_THAT(format_entry_diagnostic(entries[2], entries[2].error.value()),
-              HasSubstr("pack.txt:9: start, row 2"));
-  EXPECT_THAT(parse_error("AB\n..\n\n..\n.A"), HasSubstr("can be a goal or another puzzle"));
+  EXPECT_EQ(entries[1].stated_moves, std::nullopt);
+  EXPECT_THAT(entries[2].error.value().message, HasSubstr("6 fields, the header has 5"));
 }
 
-TEST(CarListTest, ReadsFilesAsSpreadsheetsSaveThem) {
-  for (const char* text :
-       {"car,orientation,col,row,length\nX,H,1,3,2\nA,H,1,1,2\nO,V,3,2,3\n",
-        "\xEF\xBB\xBF"
-        "Car; Orientation; Col; Row; Length\r\nX; h; 1; 3.0; 2\r\n;;;;\r\nA;H;1;1;2\r\nO;V;3;2;3",
-        "Title\n\"row\"\tcolumn\tnote\tcar\tlength\torientation\n3\t1\t\"a, "
-        "b\"\tX\t2\tH\n1\t1\t\tA\t2\tH\n2\t3\t\t\"O\"\t3\tV"}) {
-    EXPECT_EQ(parse_puzzle(text, {}, "Rushhour6x6_1.csv"), make_thinkfun_lot()) << text;
-  }
-}
-
-TEST(CarListTest, KeepsLongLabelsAndTheAxisOfOneCellCars) {
-  const Puzzle puzzle =
-      parse_puzzle("car,orientation,col,row,length\nX,H,1,1,2\nAB,V,3,1,1", {.board_size = 3});
-  EXPECT_THAT(list_class_labels(puzzle), ElementsAre("X", "AB"));
-  EXPECT_FALSE(puzzle.classes[1].moves_horizontally);
-}
-
-TEST(CarListTest, NamesTheLineAndCauseOfEachError) {
-  const std::string prefix = "car,orientation,col,row,length\nX,H,1,3,2\n";
-  EXPECT_THAT(parse_error(prefix, {}, "lot.csv"), HasSubstr("--board-size"));
-  EXPECT_THAT(parse_error(prefix, {}, "lot-6x7.csv"), HasSubstr("--board-size"));
-  EXPECT_THAT(parse_error("car,col\nX,1", {}, "lot-6x6.csv"), HasSubstr("the column orientation"));
-  for (const auto& [row, expected] : std::map<std::string, std::string>{
-           {"A,H,1.5,1,2", R"(line 3: col is "1.5")"},
-           {"A,H,0,1,2", R"(line 3: col is "0")"},
-           {"A,H,1", R"(line 3: row is "")"},
-           {"A,D,1,1,2", R"(line 3: orientation is "D")"},
-           {"A,H,6,1,2", R"(line 3: "A" extends off)"},
-           {"A,V,2,2,2", R"(row 3, column 2: line 3: "A" overlaps "X")"},
-           {"X,H,1,1,2", "line 3: car X is listed more"},
-           {"#,H,1,1,2", R"(line 3: car is "#")"}}) {
-    EXPECT_THAT(parse_error(prefix + row, {}, "lot-6x6.csv"), HasSubstr(expected));
-  }
+TEST(BoardTableTest, IgnoresNoColumnThatChangesThePuzzle) {
+  EXPECT_EQ(parse_puzzle("board,target,exit\nAA..RR...,R,left", {.format = PuzzleFormat::kCarCsv}),
+            resolve_puzzle({.kind = PuzzleKind::kParking,
+                            .start = "AA.\n.RR\n...",
+                            .target = "R",
+                            .exit = Edge::kLeft})
+                .puzzle);
+  EXPECT_THAT(parse_error("board,goal\nAA.......,.AA......"), HasSubstr("a goal column"));
 }
 
 TEST(JimSlideTest, ReadsEveryCommand) {

@@ -41,7 +41,7 @@ constexpr std::array<std::string_view, 13> kIgnoredKeywords{
 
 struct Command {
   const Syntax* syntax = nullptr;
-  int line_number = 0;
+  TextPosition position{};
   std::vector<int> arguments{};
   std::string label{};
 };
@@ -68,7 +68,7 @@ std::optional<Command> parse_command(const TextLine& line) {
     return PuzzleError("", fmt::format("expected \"{}: {}\", found {}", keyword, syntax->usage,
                                        quote_text(trim_whitespace(line.text))));
   };
-  Command command{.syntax = syntax, .line_number = line.number};
+  Command command{.syntax = syntax, .position = locate_part(line, text)};
   text.remove_prefix(text.find(':') + 1);
   const std::size_t end = std::min(text.find_first_of("!#;'"), text.size());
   if (const std::string_view rest = text.substr(end); rest.starts_with('\'')) {
@@ -243,7 +243,7 @@ PuzzleDefinition import_jimslide(std::span<const TextLine> lines) {
     try {
       if (auto command = parse_command(line)) commands.push_back(std::move(*command));
     } catch (const PuzzleError& error) {
-      throw add_line_number(error, line.number);
+      throw add_text_position(error, locate_part(line, trim_whitespace(line.text)));
     }
   }
   for (const Syntax& required : std::span(kSyntaxes).first(2)) {
@@ -256,7 +256,7 @@ PuzzleDefinition import_jimslide(std::span<const TextLine> lines) {
     try {
       interpreter.execute_command(command);
     } catch (const PuzzleError& error) {
-      throw add_line_number(error, command.line_number);
+      throw add_text_position(error, command.position);
     }
   }
   return interpreter.build_definition();

@@ -2,22 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <boost/interprocess/streams/bufferstream.hpp>
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "puzzle/formats/native_grids.h"
 #include "puzzle/formats/native_keys.h"
 
 namespace neroli {
 namespace {
 
 using nlohmann::json;
-
-void require_type(const std::string& key, const json& value, bool has_expected_type,
-                  std::string_view expected_type) {
-  if (has_expected_type) return;
-  throw PuzzleError(
-      key, fmt::format("expected {}, found a value of type {}", expected_type, value.type_name()));
-}
 
 std::string read_string(const std::string& key, const json& value) {
   require_type(key, value, value.is_string(), "a string");
@@ -35,14 +30,7 @@ std::vector<std::string> read_labels(const std::string& key, const json& value) 
   return labels;
 }
 
-std::vector<std::string> read_goals(const std::string& key, const json& value) {
-  if (!value.is_array()) return {read_string(key, value)};
-  if (value.empty()) throw PuzzleError(key, "the list is empty; omit the key to have no goal");
-  std::vector<std::string> goals;
-  for (const json& element : value) goals.push_back(read_string(key, element));
-  return goals;
-}
-
+// Reads any key but `goal`, whose structure depends on `start`.
 void read_key(const std::string& key, const json& value, PuzzleDefinition& definition) {
   if (key == "name") {
     definition.name = read_string(key, value);
@@ -51,9 +39,7 @@ void read_key(const std::string& key, const json& value, PuzzleDefinition& defin
   } else if (key == "metric") {
     definition.metric = parse_metric(read_string(key, value));
   } else if (key == "start") {
-    definition.start = read_string(key, value);
-  } else if (key == "goal") {
-    definition.goals = read_goals(key, value);
+    definition.start = read_grid_value(key, value);
   } else if (key == "target") {
     definition.target = read_label(key, value);
   } else if (key == "exit") {
@@ -71,10 +57,8 @@ void read_key(const std::string& key, const json& value, PuzzleDefinition& defin
   } else if (key == "allowed") {
     require_type(key, value, value.is_object(), "a table from label to mask grid");
     for (const auto& [label, mask] : value.items()) {
-      definition.allowed[label] = read_string(key, mask);
+      definition.allowed[label] = read_grid_value("allowed." + label, mask);
     }
-  } else {
-    throw PuzzleError("", describe_unknown_key(key));
   }
 }
 
@@ -89,6 +73,14 @@ class StructureChecker : public nlohmann::detail::json_sax_acceptor<json> {
   bool key(std::string& name) {
     if (keys_by_depth_.back().insert(name).second) return true;
     throw PuzzleError("", "duplicate key " + quote_text(name));
+  }
+  static bool parse_error(std::size_t /*offset*/, const std::string& /*token*/,
+                          const json::exception& error) {
+    // what() is "[json.exception.ID] CAUSE", and CAUSE can quote a token of any length.
+    constexpr std::size_t kMaxCauseLength = 300;
+    const std::string_view message = error.what();
+    throw PuzzleError("", fmt::format("invalid JSON: {}",
+                                      message.substr(message.find(' ') + 1, kMaxCauseLength)));
   }
 
  private:
@@ -112,24 +104,26 @@ class StructureChecker : public nlohmann::detail::json_sax_acceptor<json> {
 PuzzleDefinition read_json_definition(const json& object) {
   require_type("", object, object.is_object(), "a puzzle object");
   PuzzleDefinition definition;
+  if (const auto key = find_unknown_key(object)) throw PuzzleError("", describe_unknown_key(*key));
   for (const auto& [key, value] : object.items()) read_key(key, value, definition);
   if (!object.contains("start")) throw PuzzleError("start", "this key is required");
+  if (object.contains("goal")) definition.goals = read_goal_value(object["goal"], definition.start);
   return definition;
 }
 
 json parse_json_text(std::string_view text) {
+  text = remove_byte_order_mark(text);
+  boost::interprocess::ibufferstream stream(text.data(), text.size());
   try {
-    json value = json::parse(text);
     StructureChecker checker;
-    json::sax_parse(text, &checker);
-    return value;
-  } catch (const json::exception& error) {
-    // what() is "[json.exception.ID] CAUSE", and CAUSE can quote a token of any length.
-    constexpr std::size_t kMaxCauseLength = 300;
-    const std::string_view message = error.what();
-    throw PuzzleError("", fmt::format("invalid JSON: {}",
-                                      message.substr(message.find(' ') + 1, kMaxCauseLength)));
+    json::sax_parse(static_cast<std::istream&>(stream), &checker);
+  } catch (const PuzzleError& error) {
+    const std::size_t read_count = text.size() - stream.rdbuf()->in_avail();
+    Diagnostic diagnostic = error.get_diagnostic();
+    diagnostic.position = advance_position({}, text.substr(0, read_count - 1));
+    throw PuzzleError(std::move(diagnostic));
   }
+  return json::parse(text);
 }
 
 PuzzleDefinition parse_json_definition(std::string_view text) {

@@ -46,6 +46,30 @@ allowed.A = "++."
   EXPECT_EQ(parse_json_definition(format_native_json(expected)), expected);
 }
 
+TEST(NativeFormatTest, ReadsGridsAsLists) {
+  const Puzzle expected =
+      parse_json_puzzle(R"({"start": "12\n.3", "goal": "12\n3.", "allowed": {"3": "..\n++"}})")
+          .puzzle;
+  for (const char* text :
+       {R"({"start": [[1, 2], [0, 3]], "goal": [[1, 2], [3, 0]], "allowed": {"3": ["..", "++"]}})",
+        R"({"start": ["12", [".", "3"]], "goal": ["1 2", "3 ."], "allowed": {"3": "..\n++"}})"}) {
+    EXPECT_EQ(parse_json_puzzle(text).puzzle, expected) << text;
+  }
+}
+
+TEST(NativeFormatTest, DistinguishesAListOfGoalsFromAListOfRows) {
+  for (const auto& [text, goal_count] : std::map<std::string, std::size_t>{
+           {"start = 'A..'\ngoal = ['.A.', '..A']", 2},
+           {"start = ['A.', '..']\ngoal = ['..', '.A']", 1},
+           {"start = ['A.', '..']\ngoal = [['.', '.'], ['.', 'A']]", 1},
+           {"start = ['A.', '..']\ngoal = [['..', '.A'], ['.A', '..']]", 2},
+           {"start = [[1, 0], [0, 0]]\ngoal = [[[0, 0], [0, 1]], [[0, 1], [0, 0]]]", 2},
+           {"start = ['10 11', '12 .']\ngoal = [['11', '12'], ['10', '.']]", 1},
+           {"start = ['A', '.']\ngoal = [['.', 'A'], ['A', '.']]", 2}}) {
+    EXPECT_EQ(parse_toml_puzzle(text).puzzle.goals.size(), goal_count) << text;
+  }
+}
+
 TEST(NativeFormatTest, AcceptsAByteOrderMarkAndCrlf) {
   const Puzzle expected = parse_toml_puzzle("start = '''\nA.\nB.'''").puzzle;
   EXPECT_EQ(parse_toml_puzzle("\xEF\xBB\xBFstart = '''\r\nA.\r\nB.'''\r\n").puzzle, expected);
@@ -70,6 +94,9 @@ TEST(NativeFormatTest, RejectsInvalidToml) {
       {"[.]", "invalid TOML at line 1"},
       {"goal = [}", "invalid TOML at line 1"},
       {"name = \u00e9", "invalid TOML at line 1"},
+      {"start = [1, 2, 0]", "start, row 1: expected a row"},
+      {"start = [['A', ''], ['B', '']]", "start, row 1, column 2: expected one label"},
+      {"start = [[10], [11]]", "one character in a row of one cell"},
       {"start = 3", "start: expected a string"},
       {"start = 'A.'\nmetric = 'moves'", R"(metric: "moves" is not one of step, slide, piece)"},
       {"start = 'A.'\ngoal = []", "goal: the list is empty"},

@@ -20,10 +20,11 @@ enum class PuzzleFormat : std::uint8_t {
   kHuarongDao,
   kGrid,
   kCarCsv,
-  kJimSlide
+  kJimSlide,
+  kCarLines
 };
 
-// The values of --format: auto, toml, json, fogleman, thinkfun, huarong-dao, grid, csv, jimslide.
+// The values of --format, such as "auto" and "huarong-dao".
 std::string_view get_format_name(PuzzleFormat format);
 PuzzleFormat parse_format(std::string_view name);  // Throws PuzzleError.
 

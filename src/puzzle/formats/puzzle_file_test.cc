@@ -30,7 +30,7 @@ class PuzzleFileTest : public testing::Test {
 };
 
 TEST_F(PuzzleFileTest, ReadsADirectoryInPathOrderAndSkipsOtherFiles) {
-  write_file("c/nested.puz", "AA.\n...\n...");
+  write_file("c/nested.puz", "...\nAA.\n...");
   write_file("b.toml", "start = 1");
   write_file("a.toml", "name = 'First'\nstart = 'A.'");
   for (const char* name : {"README.txt", "notes.md", "a.expected.json", ".git/config"}) {

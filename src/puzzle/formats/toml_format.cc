@@ -5,6 +5,7 @@
 
 #include "puzzle/formats/native_format.h"
 #include "puzzle/formats/native_keys.h"
+#include "puzzle/formats/native_location.h"
 #include "puzzle/formats/toml_library.h"
 
 namespace neroli {
@@ -63,6 +64,18 @@ json convert_node(const toml::node& node) {
   return value;
 }
 
+TextPosition convert_position(const toml::source_region& region) {
+  return {.line = static_cast<int>(region.begin.line),
+          .column = static_cast<int>(region.begin.column)};
+}
+
+PuzzleError make_toml_error(std::string_view prefix, const toml::source_region& region,
+                            std::string_view cause) {
+  return PuzzleError({.message = fmt::format("{}line {}, column {}: {}", prefix, region.begin.line,
+                                             region.begin.column, cause),
+                      .position = convert_position(region)});
+}
+
 }  // namespace
 
 PuzzleDefinition parse_toml_definition(std::string_view text) {
@@ -72,15 +85,26 @@ PuzzleDefinition parse_toml_definition(std::string_view text) {
     const toml::table table = toml::parse(text);
     for (const auto& [key, value] : table) {
       if (std::ranges::find(kNativeKeys, key.str()) != kNativeKeys.end()) continue;
-      throw PuzzleError("", fmt::format("line {}, column {}: {}", key.source().begin.line,
-                                        key.source().begin.column, describe_unknown_key(key)));
+      throw make_toml_error("", key.source(), describe_unknown_key(key));
     }
     return read_json_definition(convert_node(table));
   } catch (const toml::parse_error& error) {
-    throw PuzzleError(
-        "", fmt::format("invalid TOML at line {}, column {}: {}", error.source().begin.line,
-                        error.source().begin.column, error.description()));
+    throw make_toml_error("invalid TOML at ", error.source(), error.description());
   }
+}
+
+std::optional<TextPosition> locate_in_toml(std::string_view text, const Diagnostic& diagnostic) {
+  if (diagnostic.key.empty()) return diagnostic.position;
+  const toml::table table = toml::parse(text);
+  const ValueLocation location = find_value_location(convert_node(table), diagnostic);
+  if (location.path.empty()) return std::nullopt;
+  const toml::node* node = &table;
+  for (const std::string& name : location.path) {
+    node = node->is_table() ? node->as_table()->get(name) : node->as_array()->get(std::stoul(name));
+  }
+  const std::size_t offset = find_text_offset(text, convert_position(node->source()));
+  return advance_position(
+      {}, text.substr(0, offset + find_literal_offset(text.substr(offset), location)));
 }
 
 }  // namespace neroli

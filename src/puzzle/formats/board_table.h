@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "puzzle/formats/csv_table.h"
+#include "puzzle/formats/importers.h"
+
+namespace neroli {
+
+bool is_board_table_header(std::string_view line);
+
+// A CSV pack with a header, in which one column has the board. All members throw PuzzleError.
+class BoardTable {
+ public:
+  // Precondition: is_board_table_header(lines.front().text).
+  explicit BoardTable(std::span<const TextLine> lines);
+
+  // Returns the records that are not comments. They live as long as the table.
+  [[nodiscard]] std::vector<const CsvRecord*> list_records() const;
+
+  ImportedPuzzle import_record(const CsvRecord& record, ReadOptions options,
+                               std::vector<TextLine>& start_rows) const;
+
+ private:
+  CsvTable table_;
+  std::size_t board_column_;
+  std::optional<std::size_t> name_column_;
+  std::optional<std::size_t> moves_column_;
+  std::optional<std::size_t> positions_column_;
+  std::optional<std::size_t> target_column_;
+  std::optional<std::size_t> exit_column_;
+  std::optional<std::size_t> metric_column_;
+};
+
+}  // namespace neroli

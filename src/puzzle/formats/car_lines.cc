@@ -1,0 +1,107 @@
+// Packs in which a puzzle is a name, a board size and one "X Y h|v LENGTH" line per vehicle.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "puzzle/formats/importers.h"
+#include "puzzle/formats/parking_lot.h"
+#include "puzzle/formats/vehicle_list.h"
+
+namespace neroli {
+namespace {
+
+bool is_car_line(std::string_view line) {
+  const std::vector<std::string_view> fields = split_fields(line);
+  return fields.size() == 4 && parse_integer(fields[0]) && parse_integer(fields[1]) &&
+         fields[2].find_first_of("hvHV") == 0 && parse_integer(fields[3]);
+}
+
+// The target is X, and the other vehicles get the other letters in order.
+std::string make_vehicle_label(std::size_t index) {
+  constexpr std::string_view kLabels = "XABCDEFGHIJKLMNOPQRSTUVWYZ";
+  return index < kLabels.size() ? std::string(1, kLabels[index]) : fmt::format("V{}", index);
+}
+
+ListedVehicle parse_car_line(const TextLine& line, std::size_t index) {
+  const std::vector<std::string_view> fields = split_fields(line.text);
+  ListedVehicle vehicle{.label = make_vehicle_label(index),
+                        .position = locate_part(line, fields[0])};
+  if (fields.size() != 4) {
+    throw add_text_position({"", fmt::format("expected X Y h|v LENGTH, found {}",
+                                             quote_text(trim_whitespace(line.text)))},
+                            vehicle.position);
+  }
+  const auto read_field = [&](std::string_view field, const char* name, int minimum) {
+    const std::int64_t value = parse_integer(field).value_or(-1);
+    if (value >= minimum && value <= kMaxBoardSide) return static_cast<int>(value);
+    throw add_text_position({"", fmt::format("{} is {}; expected an integer from {} to {}", name,
+                                             quote_text(field), minimum, kMaxBoardSide)},
+                            locate_part(line, field));
+  };
+  vehicle.column = read_field(fields[0], "x", 0);
+  vehicle.row = read_field(fields[1], "y", 0);
+  vehicle.is_horizontal = parse_is_horizontal(std::string(fields[2]), locate_part(line, fields[2]));
+  vehicle.length = read_field(fields[3], "length", 1);
+  return vehicle;
+}
+
+std::optional<std::int64_t> parse_board_size_line(const TextLine& line) {
+  return parse_integer(trim_whitespace(line.text));
+}
+
+// Returns the number of lines, 0 to 2, with which `lines` state a name and a board size.
+std::size_t count_heading_lines(std::span<const TextLine> lines) {
+  const bool can_be_name = !is_car_line(lines[0].text) && trim_whitespace(lines[0].text) != ".";
+  if (can_be_name && lines.size() > 1 && parse_board_size_line(lines[1])) return 2;
+  return parse_board_size_line(lines[0]) ? 1 : 0;
+}
+
+}  // namespace
+
+bool begins_with_car_lines(std::span<const TextLine> lines) {
+  const std::size_t heading_count = count_heading_lines(lines);
+  if (heading_count == 0) return std::ranges::all_of(lines, is_car_line, &TextLine::text);
+  return heading_count < lines.size() && is_car_line(lines[heading_count].text);
+}
+
+std::vector<std::span<const TextLine>> split_car_lines(std::span<const TextLine> lines) {
+  std::vector<std::span<const TextLine>> blocks;
+  while (!lines.empty()) {
+    std::size_t end = count_heading_lines(lines);
+    while (end < lines.size() && trim_whitespace(lines[end].text) != "." &&
+           count_heading_lines(lines.subspan(end)) == 0) {
+      ++end;
+    }
+    if (end > 0) blocks.push_back(lines.first(end));
+    lines = lines.subspan(std::max<std::size_t>(end, 1));
+  }
+  return blocks;
+}
+
+PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const ReadOptions& options) {
+  const std::size_t heading_count = count_heading_lines(lines);
+  std::optional<std::int64_t> size = options.board_size;
+  if (heading_count > 0) size = parse_board_size_line(lines[heading_count - 1]);
+  if (!size) {
+    throw PuzzleError(
+        {.message =
+             "no line with the board size precedes the vehicles; add one, or pass --board-size 6",
+         .option = "board_size"});
+  }
+  VehicleList list{.board_size = check_board_size(*size), .target = options.target.value_or("X")};
+  for (const TextLine& line : lines.subspan(heading_count)) {
+    list.vehicles.push_back(parse_car_line(line, list.vehicles.size()));
+  }
+  if (options.format == PuzzleFormat::kAuto)
+    infer_origin(list, get_format_name(PuzzleFormat::kCarLines));
+  PuzzleDefinition definition = define_listed_lot(list);
+  const ListedVehicle* const target = find_target_vehicle(list);
+  if (target != nullptr && !target->is_horizontal) definition.exit = Edge::kBottom;
+  if (target != nullptr && !options.target)
+    check_conventional_target(draw_vehicles(list), list.target);
+  if (heading_count == 2) definition.name = replace_invalid_utf8(trim_whitespace(lines[0].text));
+  return definition;
+}
+
+}  // namespace neroli

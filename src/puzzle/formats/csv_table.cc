@@ -1,0 +1,151 @@
+#include "puzzle/formats/csv_table.h"
+
+#include <csv.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <memory>
+#include <utility>
+
+#include "puzzle/diagnostic.h"
+
+namespace neroli {
+namespace {
+
+// The state of libcsv's callbacks.
+struct CsvDocument {
+  std::vector<CsvRecord> records{};
+  CsvRecord open_record{};
+  TextPosition position{};
+  std::optional<TextPosition> field_position{};  // Set from a field's first byte to its end.
+  bool is_valid = true;
+};
+
+void finish_csv_field(void* data, std::size_t size, void* context) {
+  auto& document = *static_cast<CsvDocument*>(context);
+  document.open_record.push_back(
+      {.text = std::string(trim_whitespace({static_cast<const char*>(data), size})),
+       .position = std::exchange(document.field_position, {}).value_or(document.position)});
+}
+
+void finish_csv_record(int /*terminator*/, void* context) {
+  auto& document = *static_cast<CsvDocument*>(context);
+  CsvRecord record = std::exchange(document.open_record, {});
+  if (std::ranges::all_of(record, &std::string::empty, &CsvField::text)) return;
+  document.records.push_back(std::move(record));
+}
+
+// libcsv reports no positions, so it gets one character at a time.
+CsvDocument parse_csv(std::string_view text, char separator, int line_number) {
+  csv_parser parser{};
+  csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  const std::unique_ptr<csv_parser, decltype(&csv_free)> parser_guard(&parser, csv_free);
+  csv_set_delim(&parser, separator);
+  csv_set_space_func(&parser, [](unsigned char byte) { return byte == ' ' ? 1 : 0; });
+  CsvDocument document{.position = {.line = line_number}};
+  while (!text.empty() && document.is_valid) {
+    const std::string_view unit = text.substr(0, text.starts_with("\r\n") ? 2 : 1);
+    if (!document.field_position && !trim_whitespace(unit).empty() && unit != "\"") {
+      document.field_position = document.position;
+    }
+    document.is_valid = csv_parse(&parser, unit.data(), unit.size(), finish_csv_field,
+                                  finish_csv_record, &document) == unit.size();
+    document.position = advance_position(document.position, unit);
+    text.remove_prefix(unit.size());
+  }
+  document.is_valid =
+      document.is_valid && csv_fini(&parser, finish_csv_field, finish_csv_record, &document) == 0;
+  return document;
+}
+
+std::vector<std::size_t> list_matching_columns(const CsvRecord& header, ColumnNames names) {
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < header.size(); ++index) {
+    std::string name = boost::to_lower_copy(header[index].text);
+    std::erase_if(name, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
+    if (std::ranges::find(names, name) != names.end()) indices.push_back(index);
+  }
+  return indices;
+}
+
+std::optional<char> find_separator(std::string_view line, ColumnNames names) {
+  // Format recognition calls this for every line of a pack, and few of them need the parser.
+  const std::string lower_case = boost::to_lower_copy(std::string(line));
+  const auto is_in_line = [&](std::string_view name) {
+    return lower_case.find(name) != std::string::npos;
+  };
+  if (std::ranges::none_of(names, is_in_line)) return std::nullopt;
+  std::optional<char> best_separator;
+  std::size_t best_field_count = 0;
+  for (const char separator : {',', ';', '\t'}) {
+    const CsvDocument document = parse_csv(line, separator, 1);
+    const CsvRecord& header = document.records.empty() ? document.open_record : document.records[0];
+    if (header.size() <= best_field_count || list_matching_columns(header, names).empty()) continue;
+    best_separator = separator;
+    best_field_count = header.size();
+  }
+  return best_separator;
+}
+
+}  // namespace
+
+std::optional<std::int64_t> parse_csv_integer(std::string_view text) {
+  const std::size_t point = text.find_first_of(".,");
+  if (point != std::string_view::npos && text.find_last_not_of('0') != point) return std::nullopt;
+  return parse_integer(text.substr(0, point));
+}
+
+bool is_csv_header(std::string_view line, ColumnNames names) {
+  return find_separator(line, names).has_value();
+}
+
+CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column) {
+  const std::string_view text(lines.front().text.begin(), lines.back().text.end());
+  const char separator = find_separator(lines.front().text, key_column).value_or(',');
+  CsvDocument document = parse_csv(text, separator, lines.front().number);
+  if (!document.is_valid) {
+    throw add_text_position({"",
+                             "a CSV field has an unmatched quote; enclose the field in quotes, and "
+                             "double each quote inside it"},
+                            document.field_position.value_or(document.position));
+  }
+  if (document.records.empty()) throw PuzzleError("", "the CSV table is empty");
+  records_ = std::move(document.records);
+  header_ = std::move(records_.front());
+  records_.erase(records_.begin());
+  const bool has_trailing_separators = std::ranges::all_of(records_, [&](const CsvRecord& record) {
+    return record.size() == header_.size() + 1 && record.back().text.empty();
+  });
+  for (CsvRecord& record : records_) {
+    if (record.size() > header_.size() && !has_trailing_separators) continue;
+    record.resize(header_.size(), {.position = record.back().position});
+  }
+}
+
+std::optional<std::size_t> CsvTable::find_column(ColumnNames names) const {
+  for (const std::string_view name : names) {
+    const std::vector<std::size_t> indices = list_matching_columns(header_, {name});
+    if (indices.empty()) continue;
+    if (indices.size() == 1) return indices[0];
+    throw add_text_position({"", fmt::format("the header has the column {} more than once", name)},
+                            header_[indices[1]].position);
+  }
+  return std::nullopt;
+}
+
+std::size_t CsvTable::get_column(ColumnNames names) const {
+  if (const auto index = find_column(names)) return *index;
+  throw add_text_position({"", fmt::format("the header lacks the column {}", *names.begin())},
+                          header_[0].position);
+}
+
+void CsvTable::check_field_count(const CsvRecord& record) const {
+  if (record.size() == header_.size()) return;
+  throw add_text_position({"", fmt::format("the row has {} fields, the header has {}; enclose a "
+                                           "value that contains the separator in quotes",
+                                           record.size(), header_.size())},
+                          record[header_.size()].position);
+}
+
+}  // namespace neroli

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "puzzle/text.h"
+
+namespace neroli {
+
+struct CsvField {
+  std::string text{};       // Without quotes and surrounding whitespace.
+  TextPosition position{};  // After any opening quote.
+};
+
+using CsvRecord = std::vector<CsvField>;
+
+// The alternative names of one column: in lower case, without spaces, "_" and "-".
+using ColumnNames = std::initializer_list<std::string_view>;
+
+// Like parse_integer, but also accepts 3.0 and 3,00, as spreadsheets write them.
+std::optional<std::int64_t> parse_csv_integer(std::string_view text);
+
+// True if `line` is a CSV record with a field that is one of `names`.
+bool is_csv_header(std::string_view line, ColumnNames names);
+
+// A table in the syntax of RFC 4180. Its one separator is the comma, semicolon or tab that delimits
+// the key column in the header. All members throw PuzzleError.
+class CsvTable {
+ public:
+  // `lines` are consecutive results of split_lines, and the first one is the header.
+  CsvTable(std::span<const TextLine> lines, ColumnNames key_column);
+
+  // Both return the index of the first of `names` that the header has. It must have it only once.
+  [[nodiscard]] std::optional<std::size_t> find_column(ColumnNames names) const;
+  [[nodiscard]] std::size_t get_column(ColumnNames names) const;
+
+  // Returns the records below the header that have any text, each with a field for every column.
+  [[nodiscard]] const std::vector<CsvRecord>& get_records() const { return records_; }
+
+  // Rejects a record with more fields than the header: a separator in a value shifts its columns.
+  void check_field_count(const CsvRecord& record) const;
+
+ private:
+  CsvRecord header_;
+  std::vector<CsvRecord> records_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,292 @@
+#include "puzzle/formats/grid_drawing.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace neroli {
+namespace {
+
+using RowCells = std::vector<std::string_view>;
+
+// Sets of UTF-8 characters.
+constexpr std::string_view kFrameSides = "|│┃║";
+constexpr std::string_view kFrameRules = "-=_+─━═┌┐└┘┏┓┗┛╔╗╚╝╭╮╰╯ \t";
+// Indexed by Edge.
+constexpr std::array<std::string_view, 4> kExitMarkers{"K>→", "K<←", "K^↑", "KvV↓"};
+
+bool is_in_set(std::string_view character, std::string_view set) {
+  const RowCells members = split_characters(set);
+  return std::ranges::find(members, character) != members.end();
+}
+
+bool is_exit_marker(std::string_view cell, Edge edge) {
+  return is_in_set(cell, kExitMarkers.at(static_cast<std::size_t>(edge)));
+}
+
+void set_exit(GridDrawing& drawing, Edge edge, std::size_t lane, std::string_view marker) {
+  if (drawing.exit) throw PuzzleError("", "the drawing marks more than one exit");
+  drawing.exit = {.edge = edge, .lane = static_cast<int>(lane)};
+  drawing.is_exit_marked_by_k = marker == "K";
+}
+
+// A space before an exit marker must not turn the rows into tokens, so most rows decide.
+std::vector<RowCells> split_drawing_cells(std::span<const TextLine> rows) {
+  const bool has_tokens =
+      2 * std::ranges::count_if(rows, has_inner_whitespace, &TextLine::text) > std::ssize(rows);
+  std::vector<RowCells> cells;
+  for (const TextLine& row : rows) {
+    cells.push_back(split_row_cells(row.text, has_tokens));
+    std::erase(cells.back(), " ");
+  }
+  return cells;
+}
+
+TextLine crop_to_cells(const TextLine& row, std::string_view first, std::string_view last) {
+  return crop_line(row, {first.begin(), last.end()});
+}
+
+std::vector<std::int64_t> parse_size_numbers(std::string_view line) {
+  std::vector<std::int64_t> numbers;
+  for (const std::string_view field : split_fields(line, " \t,x")) {
+    const std::optional<std::int64_t> number = parse_integer(field);
+    if (!number || field.size() > 2 || numbers.size() == 2) return {};
+    numbers.push_back(*number);
+  }
+  return numbers;
+}
+
+bool is_size_line(std::string_view line) { return !parse_size_numbers(line).empty(); }
+
+// A title has a word, and neither the length nor the token count of the last row.
+void remove_title(GridDrawing& drawing) {
+  const std::string_view line = trim_whitespace(drawing.rows.front().text);
+  const std::string_view last_row = trim_whitespace(drawing.rows.back().text);
+  const auto has_word = [](std::string_view text) {
+    const auto is_word = [](std::string_view field) {
+      return field.size() > 2 && field[1] != field[2] &&
+             std::ranges::all_of(field.substr(1),
+                                 [](char byte) { return byte >= 'a' && byte <= 'z'; });
+    };
+    return std::ranges::any_of(split_fields(text, " \t:,-"), is_word);
+  };
+  const bool is_text = has_inner_whitespace(line) || line.ends_with(':');
+  const bool can_be_row =
+      has_inner_whitespace(last_row)
+          ? split_fields(line).size() == split_fields(last_row).size() ||
+                std::ranges::any_of(std::span(drawing.rows).subspan(1), has_word, &TextLine::text)
+          : line.size() == last_row.size();
+  if (drawing.rows.size() < 3 || !is_text || !has_word(line) || can_be_row) return;
+  const RowCells words = split_fields(line, " \t#/:");
+  drawing.title = replace_invalid_utf8({words.front().begin(), words.back().end()});
+  drawing.rows.erase(drawing.rows.begin());
+}
+
+// Returns the index of the character of `rule` that is an exit marker or a gap.
+std::optional<std::size_t> find_rule_opening(const TextLine& rule, Edge edge) {
+  const RowCells characters = split_characters(rule.text);
+  const auto marker = std::ranges::find_if(
+      characters, [&](std::string_view cell) { return is_exit_marker(cell, edge); });
+  if (marker != characters.end()) return marker - characters.begin();
+  const RowCells segments = split_fields(rule.text);
+  if (segments.size() != 2) return std::nullopt;
+  const std::size_t gap_width = segments[1].begin() - segments[0].end();
+  return locate_part(rule, segments[1]).column - 2 - (gap_width / 2);
+}
+
+bool is_frame_rule(const TextLine& line, Edge edge) {
+  return std::ranges::all_of(split_characters(line.text), [&](std::string_view character) {
+    return is_in_set(character, kFrameRules) || is_exit_marker(character, edge);
+  });
+}
+
+// Sets the exit if `rule` has an opening. Precondition: the sides of the frame are removed.
+void read_rule_exit(const TextLine& rule, Edge edge, GridDrawing& drawing) {
+  const std::optional<std::size_t> opening = find_rule_opening(rule, edge);
+  if (!opening) return;
+  const RowCells cells = split_drawing_cells(drawing.rows).front();
+  const auto cell = std::ranges::find_if(cells, [&](std::string_view candidate) {
+    return std::cmp_equal(locate_part(drawing.rows.front(), candidate).column - 1, *opening);
+  });
+  if (cell == cells.end()) {
+    throw add_text_position({"", "the exit is not aligned with a column"}, {.line = rule.number});
+  }
+  set_exit(drawing, edge, cell - cells.begin(), split_characters(rule.text)[*opening]);
+}
+
+// Returns `text` without the frame's side at `edge`. Anything else there marks the exit.
+std::string_view remove_frame_side(std::string_view text, Edge edge, std::size_t row_index,
+                                   GridDrawing& drawing) {
+  const bool is_left = edge == Edge::kLeft;
+  const auto remove_outer_character = [&](std::string_view set) {
+    const RowCells characters = split_characters(text);
+    if (characters.size() < 2 ||
+        !is_in_set(is_left ? characters.front() : characters.back(), set)) {
+      return false;
+    }
+    text = trim_whitespace(is_left ? text.substr(characters.front().size())
+                                   : text.substr(0, text.size() - characters.back().size()));
+    return true;
+  };
+  const bool has_arrow = remove_outer_character(is_left ? "<←" : ">→");
+  if (has_arrow) remove_outer_character("=");
+  if (!remove_outer_character(kFrameSides) || has_arrow) set_exit(drawing, edge, row_index, "");
+  return text;
+}
+
+void remove_line_frame(GridDrawing& drawing) {
+  const auto begins_with_side = [](const TextLine& row) {
+    return is_in_set(split_characters(trim_whitespace(row.text)).front(), kFrameSides);
+  };
+  std::vector<TextLine>& rows = drawing.rows;
+  if (std::ranges::count_if(rows, begins_with_side) < 2) return;
+  std::vector<std::pair<TextLine, Edge>> rules;
+  while (is_frame_rule(rows.front(), Edge::kTop)) {
+    rules.emplace_back(rows.front(), Edge::kTop);
+    rows.erase(rows.begin());
+  }
+  while (is_frame_rule(rows.back(), Edge::kBottom)) {
+    rules.emplace_back(rows.back(), Edge::kBottom);
+    rows.pop_back();
+  }
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    std::string_view text = trim_whitespace(rows[index].text);
+    for (const Edge edge : {Edge::kLeft, Edge::kRight})
+      text = remove_frame_side(text, edge, index, drawing);
+    rows[index] = crop_line(rows[index], text);
+  }
+  for (const auto& [rule, edge] : rules) read_rule_exit(rule, edge, drawing);
+}
+
+// Removes a marker that is alone on the line above or below the board.
+void remove_marker_line(GridDrawing& drawing, Edge edge) {
+  if (drawing.rows.size() < 3 || trim_whitespace(drawing.rows[1].text).size() == 1) return;
+  const auto line = edge == Edge::kTop ? drawing.rows.begin() : drawing.rows.end() - 1;
+  if (!is_exit_marker(trim_whitespace(line->text), edge)) return;
+  const TextLine marker_line = *line;
+  drawing.rows.erase(line);
+  read_rule_exit(marker_line, edge, drawing);
+}
+
+// Removes a marker that makes one row longer than all others.
+void remove_side_marker(GridDrawing& drawing) {
+  std::vector<RowCells> cells = split_drawing_cells(drawing.rows);
+  const auto longest = std::ranges::max_element(cells, {}, &RowCells::size);
+  const std::size_t width = longest->size() - 1;
+  if (cells.size() < 3 || longest->size() < 3 ||
+      std::ranges::count(cells, width, &RowCells::size) != std::ssize(cells) - 1) {
+    return;
+  }
+  const Edge edge = is_exit_marker(longest->back(), Edge::kRight) ? Edge::kRight : Edge::kLeft;
+  const auto marker = edge == Edge::kRight ? longest->end() - 1 : longest->begin();
+  std::ptrdiff_t occurrence_count = 0;  // A K that occurs again is a vehicle in a ragged row.
+  for (const RowCells& row : cells) occurrence_count += std::ranges::count(row, *marker);
+  if (!is_exit_marker(*marker, edge) || occurrence_count > 1) return;
+  set_exit(drawing, edge, longest - cells.begin(), *marker);
+  longest->erase(marker);
+  for (std::size_t index = 0; index < cells.size(); ++index) {
+    drawing.rows[index] =
+        crop_to_cells(drawing.rows[index], cells[index].front(), cells[index].back());
+  }
+}
+
+void remove_frame_and_marker(GridDrawing& drawing) {
+  remove_line_frame(drawing);
+  remove_marker_line(drawing, Edge::kTop);
+  remove_marker_line(drawing, Edge::kBottom);
+  remove_side_marker(drawing);
+}
+
+// Returns the drawing below a size line and up to two more numeric lines, if it has that size.
+std::optional<GridDrawing> parse_sized_drawing(GridDrawing drawing) {
+  std::vector<std::int64_t> numbers;
+  const bool is_size_on_one_line = parse_size_numbers(drawing.rows[0].text).size() == 2;
+  while (drawing.rows.size() > 2 && numbers.size() < 3 && is_size_line(drawing.rows[0].text)) {
+    std::ranges::copy(parse_size_numbers(drawing.rows[0].text), std::back_inserter(numbers));
+    drawing.rows.erase(drawing.rows.begin());
+    // A count line follows.
+    if (parse_size_numbers(drawing.rows[0].text).size() == 1 &&
+        !is_size_line(drawing.rows.back().text))
+      continue;
+    GridDrawing board = drawing;
+    remove_frame_and_marker(board);
+    const std::array size{std::ssize(board.rows), std::ssize(split_drawing_cells(board.rows)[0])};
+    board.has_size_line =
+        (!is_size_on_one_line && std::ranges::count(size, numbers[0]) == 2) ||
+        (numbers.size() > 1 && std::ranges::is_permutation(size, std::span(numbers).first(2)));
+    if (board.has_size_line) return board;
+    break;
+  }
+  return std::nullopt;
+}
+
+// Returns the exit that the cell of the border would be, in the coordinates of the inner board.
+std::optional<LotExit> convert_border_cell(const CellGrid& grid, int row, int column) {
+  if (column == 0) return LotExit{.edge = Edge::kLeft, .lane = row - 1};
+  if (column == grid.column_count - 1) return LotExit{.edge = Edge::kRight, .lane = row - 1};
+  if (row == 0) return LotExit{.edge = Edge::kTop, .lane = column - 1};
+  if (row == grid.row_count - 1) return LotExit{.edge = Edge::kBottom, .lane = column - 1};
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool has_only_drawing_characters(std::string_view line) {
+  return std::ranges::all_of(split_characters(line), [](std::string_view character) {
+    return is_piece_label(character) || is_in_set(character, ".#/<>^←→↑") ||
+           is_in_set(character, kFrameSides) || is_in_set(character, kFrameRules);
+  });
+}
+
+GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& options) {
+  GridDrawing drawing{.rows = {lines.begin(), lines.end()}};
+  if (lines.size() > std::size_t{2} * kMaxBoardSide) return drawing;
+  if (lines.size() == 1) {
+    drawing.rows.clear();
+    TextLine rest = lines[0];
+    for (const std::string_view row : split_fields(lines[0].text, "/")) {
+      rest = crop_line(rest, {row.begin(), rest.text.end()});
+      drawing.rows.push_back(crop_line(rest, trim_whitespace(row)));
+    }
+    return drawing;
+  }
+  remove_title(drawing);
+  std::optional<GridDrawing> sized = parse_sized_drawing(drawing);
+  if (!sized) {
+    remove_frame_and_marker(drawing);
+    return drawing;
+  }
+  const std::vector<RowCells> cells = split_drawing_cells(drawing.rows);
+  if (cells.front().size() != cells.back().size() || sized->exit) return std::move(*sized);
+  if (options.format == PuzzleFormat::kGrid) return drawing;
+  throw PuzzleError({.message = "the first line can be the size or a row of the grid; delete it if "
+                                "it is the size, or pass --format grid",
+                     .option = "format",
+                     .candidates = {"grid"}});
+}
+
+void remove_wall_frame(const CellGrid& grid, GridDrawing& drawing) {
+  if (drawing.exit || grid.row_count < 3 || grid.column_count < 3) return;
+  std::optional<LotExit> gap;
+  for (int cell = 0; cell < std::ssize(grid.cells); ++cell) {
+    const int row = cell / grid.column_count;
+    const std::optional<LotExit> exit = convert_border_cell(grid, row, cell % grid.column_count);
+    if (!exit || grid.cells[cell] == "#") continue;
+    const bool is_corner = is_side_edge(exit->edge) && (row == 0 || row == grid.row_count - 1);
+    const bool is_marker = is_exit_marker(grid.cells[cell], exit->edge) &&
+                           std::ranges::count(grid.cells, grid.cells[cell]) == 1;
+    if (gap || is_corner || (grid.cells[cell] != "." && !is_marker)) return;
+    gap = exit;
+  }
+  const std::vector<RowCells> cells = split_drawing_cells(drawing.rows);
+  std::vector<TextLine> rows;
+  for (int row = 1; row < grid.row_count - 1; ++row) {
+    rows.push_back(
+        crop_to_cells(drawing.rows[row], cells[row][1], cells[row][grid.column_count - 2]));
+  }
+  drawing.rows = std::move(rows);
+  drawing.exit = gap;
+  drawing.has_wall_frame = true;
+}
+
+}  // namespace neroli

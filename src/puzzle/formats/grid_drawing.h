@@ -1,0 +1,36 @@
+#pragma once
+
+// Separates the rows of a bare grid from what people write around it: a title, size lines, a frame
+// and an exit marker.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "puzzle/formats/parking_lot.h"
+#include "puzzle/formats/puzzle_file.h"
+
+namespace neroli {
+
+struct GridDrawing {
+  std::vector<TextLine> rows{};
+  std::string title{};
+  bool has_size_line = false;
+  bool has_wall_frame = false;
+  std::optional<LotExit> exit{};
+  bool is_exit_marked_by_k = false;
+};
+
+// True if `line` has only characters of cells, frames and exit markers.
+bool has_only_drawing_characters(std::string_view line);
+
+// Precondition: `lines` is not empty. Throws PuzzleError for several exits, and for a first line
+// that can be a size or a row. Leaves the validation of the rows to parse_cell_grid.
+GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& options);
+
+// Removes a border of "#" that has at most one gap, the exit. Around a sliding puzzle such a border
+// is part of the board, so parse_drawing keeps it. `grid` has the cells of drawing.rows.
+void remove_wall_frame(const CellGrid& grid, GridDrawing& drawing);
+
+}  // namespace neroli

@@ -1,0 +1,73 @@
+#include "puzzle/formats/parking_lot.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace neroli {
+
+bool is_vehicle(const std::vector<CellIndex>& cells, int column_count) {
+  const std::vector<CellOffset> shape = compute_shape(cells, column_count);
+  return shape.size() > 1 && (is_horizontal_line(shape) || is_vertical_line(shape));
+}
+
+void translate_foreign_empty_symbols(CellGrid& grid) {
+  if (has_cell(grid, ".")) return;
+  replace_cells(grid, "-", "_");
+  translate_empty_symbols(grid);
+  if (!has_cell(grid, ".")) replace_cells(grid, "o", ".");
+}
+
+bool has_lower_case_labels(const CellGrid& grid) {
+  return std::ranges::any_of(grid.cells, [](const std::string& cell) {
+    return cell[0] >= 'a' && cell[0] <= 'z' && cell != "o" && cell != "x";
+  });
+}
+
+std::vector<std::string> list_lane_vehicles(const CellGrid& grid, LotExit exit) {
+  const bool is_row = is_side_edge(exit.edge);
+  const int stride = is_row ? 1 : grid.column_count;
+  const int first_cell = is_row ? exit.lane * grid.column_count : exit.lane;
+  std::vector<std::string> labels;
+  for (int index = 1; index < (is_row ? grid.column_count : grid.row_count); ++index) {
+    const int cell = first_cell + (index * stride);
+    const std::string& label = grid.cells[cell];
+    if (is_piece_label(label) && label == grid.cells[cell - stride]) labels.push_back(label);
+  }
+  labels.erase(std::ranges::unique(labels).begin(), labels.end());
+  if (exit.edge == Edge::kRight || exit.edge == Edge::kBottom) std::ranges::reverse(labels);
+  return labels;
+}
+
+PuzzleError make_target_error(const CellGrid& grid, LotExit exit, std::string_view cause) {
+  std::vector<std::string> candidates = list_lane_vehicles(grid, exit);
+  const int lane_count = is_side_edge(exit.edge) ? grid.row_count : grid.column_count;
+  for (int lane = 0; lane < lane_count; ++lane) {
+    if (lane == exit.lane) continue;
+    std::ranges::move(list_lane_vehicles(grid, {.edge = exit.edge, .lane = lane}),
+                      std::back_inserter(candidates));
+  }
+  const std::string remedy =
+      candidates.empty()
+          ? fmt::format("no vehicle moves toward the {} edge, so use the TOML keys target and exit",
+                        get_edge_name(exit.edge))
+          : fmt::format("pass --target with one of {}", fmt::join(candidates, ", "));
+  return PuzzleError({.key = "target",
+                      .message = fmt::format("{}; {}", cause, remedy),
+                      .option = "target",
+                      .candidates = std::move(candidates)});
+}
+
+void check_conventional_target(const CellGrid& grid, const std::string& label) {
+  const LotExit exit = get_default_exit(grid.row_count);
+  if (!has_cell(grid, label)) {
+    throw make_target_error(grid, exit, fmt::format("the lot has no vehicle {}", label));
+  }
+  const std::vector<std::string> lane = list_lane_vehicles(grid, exit);
+  if (lane.empty() || std::ranges::find(lane, label) != lane.end()) return;
+  throw make_target_error(grid, exit,
+                          fmt::format("the exit row, row {}, has vehicle {} and not {}",
+                                      exit.lane + 1, lane[0], label));
+}
+
+}  // namespace neroli

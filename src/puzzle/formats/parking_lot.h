@@ -1,0 +1,44 @@
+#pragma once
+
+// Conventions of parking lots that several formats share: symbols and the choice of the target.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "puzzle/cell_grid.h"
+#include "puzzle/definition.h"
+
+namespace neroli {
+
+struct LotExit {
+  Edge edge = Edge::kRight;
+  int lane = 0;  // The row of a left or right exit, otherwise the column; from 0.
+};
+
+// The exit of a lot that marks none: the right end of the middle row, the third of six.
+constexpr LotExit get_default_exit(int row_count) { return {.lane = (row_count - 1) / 2}; }
+
+// True if the ascending `cells` are one straight line of at least two cells.
+bool is_vehicle(const std::vector<CellIndex>& cells, int column_count);
+
+// In a grid without ".", writes "." for "-" and "_", or else for "0", or else for "o".
+void translate_foreign_empty_symbols(CellGrid& grid);
+
+// True if a label other than "o" and "x" is in lower case. Those two are then labels as well, and
+// otherwise Fogleman's symbols for an empty cell and a wall.
+bool has_lower_case_labels(const CellGrid& grid);
+
+// Returns the labels of the vehicles that move along the lane of `exit`, the nearest to it first.
+std::vector<std::string> list_lane_vehicles(const CellGrid& grid, LotExit exit);
+
+// Returns the error that asks for --target. Its candidates are the vehicles that move along the
+// axis of `exit`, those in its lane first.
+PuzzleError make_target_error(const CellGrid& grid, LotExit exit, std::string_view cause);
+
+// Checks `label`, the target by the convention of a format. Throws make_target_error if that
+// vehicle is absent, or if it is outside the exit row while another one is in it.
+void check_conventional_target(const CellGrid& grid, const std::string& label);
+
+}  // namespace neroli

@@ -1,0 +1,97 @@
+#include "puzzle/formats/vehicle_list.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "puzzle/formats/parking_lot.h"
+
+namespace neroli {
+namespace {
+
+bool are_vehicles_on_board(const VehicleList& list, int origin) {
+  return std::ranges::all_of(list.vehicles, [&](const ListedVehicle& vehicle) {
+    const int last = (vehicle.is_horizontal ? vehicle.column : vehicle.row) + vehicle.length - 1;
+    return std::min(vehicle.row, vehicle.column) >= origin &&
+           std::max({vehicle.row, vehicle.column, last}) < origin + list.board_size;
+  });
+}
+
+}  // namespace
+
+int check_board_size(std::int64_t size) {
+  if (size >= 2 && size <= kMaxBoardSide) return static_cast<int>(size);
+  throw PuzzleError("", fmt::format("the board size is {}; expected 2 to {}", size, kMaxBoardSide));
+}
+
+bool parse_is_horizontal(const std::string& text, TextPosition position) {
+  const std::string orientation = boost::to_lower_copy(text);
+  if (orientation == "h" || orientation == "horizontal") return true;
+  if (orientation == "v" || orientation == "vertical") return false;
+  throw add_text_position({"", fmt::format("orientation is {}; expected H or V", quote_text(text))},
+                          position);
+}
+
+const ListedVehicle* find_target_vehicle(const VehicleList& list) {
+  const auto match = std::ranges::find(list.vehicles, list.target, &ListedVehicle::label);
+  return match == list.vehicles.end() ? nullptr : &*match;
+}
+
+bool is_standard_lot(const VehicleList& list, int origin) {
+  const ListedVehicle* const target = find_target_vehicle(list);
+  return target != nullptr && target->is_horizontal &&
+         target->row - origin == get_default_exit(list.board_size).lane &&
+         are_vehicles_on_board(list, origin);
+}
+
+void infer_origin(VehicleList& list, std::string_view format_name) {
+  const int other_origin = 1 - list.origin;
+  if (!is_standard_lot(list, other_origin)) return;
+  if (are_vehicles_on_board(list, list.origin)) {
+    throw PuzzleError(
+        {.message = fmt::format("the target is in the exit row only if coordinates count from {}; "
+                                "renumber them from {}, or pass --format {} if they already do",
+                                other_origin, list.origin, format_name),
+         .position = find_target_vehicle(list)->position,
+         .option = "format",
+         .candidates = {std::string(format_name)}});
+  }
+  list.origin = other_origin;
+}
+
+CellGrid draw_vehicles(const VehicleList& list) {
+  CellGrid grid = make_empty_grid("start", list.board_size, list.board_size);
+  for (const ListedVehicle& vehicle : list.vehicles) {
+    try {
+      if (has_cell(grid, vehicle.label)) {
+        throw PuzzleError("", fmt::format("car {} is listed more than once", vehicle.label));
+      }
+      if (std::min(vehicle.row, vehicle.column) < list.origin) {
+        throw PuzzleError(
+            "", fmt::format("car {} begins off the board, whose coordinates count from {}",
+                            vehicle.label, list.origin));
+      }
+      for (int index = 0; index < vehicle.length; ++index) {
+        draw_cell(grid, vehicle.row - list.origin + (vehicle.is_horizontal ? 0 : index),
+                  vehicle.column - list.origin + (vehicle.is_horizontal ? index : 0),
+                  vehicle.label);
+      }
+    } catch (const PuzzleError& error) {
+      throw add_text_position(error, vehicle.position);
+    }
+  }
+  return grid;
+}
+
+PuzzleDefinition define_listed_lot(const VehicleList& list) {
+  PuzzleDefinition definition{.kind = PuzzleKind::kParking, .target = list.target};
+  definition.start = format_grid_text(draw_vehicles(list));
+  for (const ListedVehicle& vehicle : list.vehicles) {
+    if (vehicle.length > 1) continue;
+    (vehicle.is_horizontal ? definition.horizontal : definition.vertical).push_back(vehicle.label);
+  }
+  return definition;
+}
+
+}  // namespace neroli

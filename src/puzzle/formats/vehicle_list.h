@@ -1,0 +1,50 @@
+#pragma once
+
+// Builds a square parking lot from the coordinates of its vehicles.
+
+#include <string>
+#include <vector>
+
+#include "puzzle/cell_grid.h"
+#include "puzzle/definition.h"
+
+namespace neroli {
+
+struct ListedVehicle {
+  std::string label{};
+  bool is_horizontal = true;
+  int row = 0;  // Of the top-left cell, counted from the list's origin.
+  int column = 0;
+  int length = 0;
+  TextPosition position{};
+};
+
+struct VehicleList {
+  std::vector<ListedVehicle> vehicles{};
+  int board_size = 0;
+  int origin = 0;  // The number of the first row and column: 0 or 1.
+  std::string target{};
+};
+
+// All functions throw PuzzleError.
+
+int check_board_size(std::int64_t size);
+
+// Parses H, V, horizontal or vertical, in any case.
+bool parse_is_horizontal(const std::string& text, TextPosition position);
+
+// Returns nullptr if no vehicle has the label list.target.
+const ListedVehicle* find_target_vehicle(const VehicleList& list);
+
+// True if, counted from `origin`, all vehicles are on the board and the target is in the exit row.
+bool is_standard_lot(const VehicleList& list, int origin);
+
+// Replaces list.origin, the convention of the format `format_name`, if only the other origin gives
+// a standard lot. If the vehicles are on the board either way, it asks for --format instead.
+void infer_origin(VehicleList& list, std::string_view format_name);
+
+CellGrid draw_vehicles(const VehicleList& list);
+
+PuzzleDefinition define_listed_lot(const VehicleList& list);
+
+}  // namespace neroli
