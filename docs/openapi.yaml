@@ -34,6 +34,10 @@ paths:
           in: query
           description: Also find the position that is farthest from the goal.
           schema: {type: boolean}
+        - name: representation
+          in: query
+          description: Any other value than `auto` forces that representation, and implies `force`.
+          schema: {type: string, enum: [auto, positions, matrices, labels]}
         - name: force
           in: query
           description: Search even if a stored result exists.
@@ -449,6 +453,7 @@ components:
         max_positions: {type: integer, minimum: 0}
         hardest_start: {type: boolean}
         force: {type: boolean}
+        representation: {type: string, enum: [auto, positions, matrices, labels]}
     ResolvedPuzzle:
       type: object
       description: Cells are row-major indices.
@@ -582,6 +587,8 @@ components:
       properties:
         elapsed_seconds: {type: number}
         positions_expanded: {type: integer}
+        representation: {type: string, enum: [positions, matrices, labels]}
+        records_expanded: {type: integer}
         successors_generated: {type: integer}
         successors_sent: {type: integer}
         messages_sent: {type: integer}

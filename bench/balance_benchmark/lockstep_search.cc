@@ -44,13 +44,11 @@ LockstepSearch::LockstepSearch(const Puzzle& puzzle, std::size_t member_count,
   invite.set_canonical_puzzle(serialize_puzzle(puzzle));
   context_ = std::make_shared<AttemptContext>(node, "lockstep", invite);
 
-  const PositionSpace& space = *context_->space;
-  Run start_run = encode_run(space.get_start_key(), space.get_key_word_count());
-  wire::SearchState state = create_initial_state(start_run);
+  wire::SearchState state = create_initial_state();
   state.set_thread_count(1);
   for (NodeId id = 0; id < member_count; ++id) state.add_members()->set_node_id(id);
   members_[0].table = std::make_unique<MemberTable>(context_, 0, std::move(state), PartitionPlan{});
-  members_[0].table->add_run(kAcceptedRole, node.run_store->add_run(std::move(start_run)));
+  run_round();  // Writes the start position.
 }
 
 const wire::SearchState& LockstepSearch::get_state() const {

@@ -63,24 +63,23 @@ std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthSte
     std::uint64_t position_count = 0;
     for (const std::vector<PrefixInterval>& intervals : plan.tasks) {
       const PrefixInterval hull{intervals.front().first, intervals.back().last};
-      StepOutput output = stepper.run_step({.intervals = intervals,
-                                            .older = older.find_slices(hull),
-                                            .previous = previous.find_slices(hull),
-                                            .accepted = accepted.find_slices(hull),
-                                            .candidates = candidates.find_slices(hull),
-                                            .partition_map = &plan.partition_map,
-                                            .has_parity = space.is_bipartite(),
-                                            .find_smallest_goal = options.collect_goals,
-                                            .collect_goals = options.collect_goals});
+      StepOutput output =
+          stepper.run_step({.intervals = intervals,
+                            .slices = {older.find_slices(hull), previous.find_slices(hull),
+                                       accepted.find_slices(hull), candidates.find_slices(hull)},
+                            .partition_map = &plan.partition_map,
+                            .has_parity = space.is_bipartite(),
+                            .find_smallest_goal = options.collect_goals,
+                            .collect_goals = options.collect_goals});
       options.observe_step(depth, plan, output);
-      older.read_digest += output.older_digest;
-      previous.read_digest += output.previous_digest;
-      accepted.read_digest += output.accepted_digest;
-      candidates.read_digest += output.candidate_digest;
-      admitted.add_runs(output.admitted);
-      next_accepted.add_runs(output.next_accepted);
-      next_candidates.add_runs(output.next_candidates);
-      position_count += output.expanded_count;
+      older.read_digest += output.read_digests[kOlderRole];
+      previous.read_digest += output.read_digests[kPreviousRole];
+      accepted.read_digest += output.read_digests[kAcceptedRole];
+      candidates.read_digest += output.read_digests[kCandidateRole];
+      admitted.add_runs(output.runs[kPreviousRole]);
+      next_accepted.add_runs(output.runs[kAcceptedRole]);
+      next_candidates.add_runs(output.runs[kCandidateRole]);
+      position_count += output.expanded_record_count;
     }
     for (RunSet* set : {&older, &previous, &accepted, &candidates}) set->check_digest(depth);
     if (position_count == 0) return histogram;

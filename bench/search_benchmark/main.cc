@@ -68,11 +68,11 @@ bool run_benchmark(std::filesystem::path path, int word_bit_limit, bool keeps_al
   double position_count = 0;
   double successor_count = 0;
   const auto observe_step = [&](std::size_t, const DepthPlan&, const StepOutput& output) {
-    table_totals.add_runs(output.next_accepted);
-    table_totals.add_runs(output.admitted);
-    admitted_totals.add_runs(output.admitted);
-    candidate_totals.add_runs(output.next_candidates);
-    position_count += static_cast<double>(output.expanded_count);
+    table_totals.add_runs(output.runs[kAcceptedRole]);
+    table_totals.add_runs(output.runs[kPreviousRole]);
+    admitted_totals.add_runs(output.runs[kPreviousRole]);
+    candidate_totals.add_runs(output.runs[kCandidateRole]);
+    position_count += static_cast<double>(output.expanded_record_count);
     successor_count += static_cast<double>(output.successor_count);
   };
   const auto start_time = std::chrono::steady_clock::now();

@@ -131,10 +131,10 @@ void check_random_graph(const GraphShape& shape, std::uint64_t seed) {
     const auto decode_runs = [&](const std::vector<OwnedRun>& runs) {
       return decode_owned_runs(runs, plan.partition_map, shape.key_word_count);
     };
-    depths.at(depth).merge(decode_runs(output.admitted));
-    depths.at(depth + 1).merge(decode_runs(output.next_accepted));
-    decode_runs(output.next_candidates);
-    std::multiset<Key> step_goals = decode_runs(output.goals);
+    depths.at(depth).merge(decode_runs(output.runs[kPreviousRole]));
+    depths.at(depth + 1).merge(decode_runs(output.runs[kAcceptedRole]));
+    decode_runs(output.runs[kCandidateRole]);
+    std::multiset<Key> step_goals = decode_runs(output.runs[kGoalRole]);
     EXPECT_EQ(output.goal_count, step_goals.size());
     std::optional<Key> expected_goal;
     if (!step_goals.empty()) {

@@ -51,6 +51,8 @@ Json encode_statistics(const SearchStatistics& statistics, double elapsed_second
                        JobDetail detail) {
   Json object{{"elapsed_seconds", elapsed_seconds},
               {"positions_expanded", statistics.positions_expanded},
+              {"representation", get_representation_name(statistics.representation)},
+              {"records_expanded", statistics.records_expanded},
               {"successors_generated", statistics.successors_generated},
               {"successors_sent", statistics.successors_sent},
               {"messages_sent", statistics.messages_sent},

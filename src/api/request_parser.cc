@@ -8,6 +8,7 @@
 
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
+#include "puzzle/enum_names.h"
 #include "puzzle/formats/native_format.h"
 
 namespace neroli {
@@ -121,6 +122,11 @@ JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::s
           .options = options};
 }
 
+RepresentationKind parse_representation(std::string_view name) {
+  if (name.empty()) return RepresentationKind::kAuto;
+  return parse_enum_name<RepresentationKind>("representation", kRepresentationNames, name);
+}
+
 void check_entry_types(const json& entry) {
   static const std::map<std::string, json::value_t> kTypes = {
       {"puzzle", json::value_t::object},          {"text", json::value_t::string},
@@ -128,7 +134,8 @@ void check_entry_types(const json& entry) {
       {"metric", json::value_t::string},          {"kind", json::value_t::string},
       {"target", json::value_t::string},          {"board_size", json::value_t::number_unsigned},
       {"idempotency_key", json::value_t::string}, {"max_positions", json::value_t::number_unsigned},
-      {"hardest_start", json::value_t::boolean},  {"force", json::value_t::boolean}};
+      {"hardest_start", json::value_t::boolean},  {"force", json::value_t::boolean},
+      {"representation", json::value_t::string}};
   if (!entry.is_object() || entry.contains("puzzle") == entry.contains("text")) {
     reject_request("an entry must be an object with either `puzzle` or `text`");
   }
@@ -161,10 +168,12 @@ JobSubmission parse_batch_entry(const json& entry) {
   check_entry_types(entry);
   std::optional<std::string> key;
   if (entry.contains("idempotency_key")) key = entry.at("idempotency_key").get<std::string>();
-  return create_submission(parse_entry_puzzle(entry), key,
-                           {.max_positions = entry.value("max_positions", std::uint64_t{0}),
-                            .find_hardest_start = entry.value("hardest_start", false),
-                            .force = entry.value("force", false)});
+  return create_submission(
+      parse_entry_puzzle(entry), key,
+      {.max_positions = entry.value("max_positions", std::uint64_t{0}),
+       .find_hardest_start = entry.value("hardest_start", false),
+       .force = entry.value("force", false),
+       .representation = parse_representation(entry.value("representation", ""))});
 }
 
 void check_entry_count(std::size_t count) {
@@ -217,7 +226,8 @@ JobSubmission parse_submission(const HttpRequest& request) {
       parse_single_puzzle(request.body, parse_query_options(request)), request.idempotency_key,
       {.max_positions = parse_query_number(request, "max_positions", std::uint64_t{0}),
        .find_hardest_start = parse_flag(request, "hardest_start"),
-       .force = parse_flag(request, "force")});
+       .force = parse_flag(request, "force"),
+       .representation = parse_representation(get_query_value(request, "representation"))});
 }
 
 std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request) {

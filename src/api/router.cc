@@ -45,7 +45,7 @@ std::vector<Route> list_job_routes() {
        "/v1/jobs",
        serve_job_submission,
        {"format", "metric", "kind", "target", "board_size", "name", "max_positions",
-        "hardest_start", "force", "wait"},
+        "hardest_start", "force", "representation", "wait"},
        kMaxPuzzleBytes},
       {"GET", "/v1/jobs", serve_job_list, {"limit", "cursor"}},
       {"GET", "/v1/jobs/{id}", serve_job, {"wait"}},

@@ -16,6 +16,12 @@ class CorruptDataError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A representation cannot hold a puzzle, or cannot within a node's memory.
+class RepresentationError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // A file or database operation failed.
 class StorageError : public std::runtime_error {
  public:

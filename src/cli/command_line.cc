@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "cli/quantities.h"
 #include "puzzle/definition.h"
+#include "puzzle/representation_kind.h"
 
 namespace neroli::cli {
 namespace {
@@ -166,6 +167,10 @@ class CommandLineParser {
       app->add_flag("--hardest-start", options_.finds_hardest_start,
                     "Also find the position that is farthest from the goal");
       app->add_flag("--force", options_.forces_search, "Search even if a stored result exists");
+      app->add_option("--representation", options_.representation,
+                      "Search with this representation, as a cross-check; implies --force")
+          ->check(CLI::IsMember(
+              std::vector<std::string>(kRepresentationNames.begin(), kRepresentationNames.end())));
       add_count_option(*app, "--max-positions", options_.max_positions, 1,
                        std::numeric_limits<std::int64_t>::max(),
                        "Fail a job that has more positions");

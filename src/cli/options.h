@@ -40,6 +40,7 @@ struct Options {
   std::string job_id;
   std::string idempotency_key;
   std::uint64_t max_positions = 0;
+  std::string representation = "auto";
   bool finds_hardest_start = false;
   bool forces_search = false;
   bool waits = false;

@@ -14,6 +14,7 @@ struct JobOptions {
   std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
   bool find_hardest_start = false;
   bool force = false;  // Search even if a stored result exists.
+  RepresentationKind representation = RepresentationKind::kAuto;  // Any other implies `force`.
   bool operator==(const JobOptions&) const = default;
 };
 

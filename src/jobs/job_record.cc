@@ -45,6 +45,7 @@ Record index_record(const stored::JobRecord& fields, std::string bytes) {
 // The scalar fields, listed once for both directions.
 #define NEROLI_STATISTICS_FIELDS(APPLY) \
   APPLY(positions_expanded)             \
+  APPLY(records_expanded)               \
   APPLY(successors_generated)           \
   APPLY(successors_sent)                \
   APPLY(messages_sent)                  \
@@ -79,12 +80,18 @@ DepthTiming decode_timing(const stored::DepthTiming& encoded) {
 
 void encode_statistics(const SearchStatistics& value, stored::Statistics& encoded) {
   NEROLI_STATISTICS_FIELDS(NEROLI_ENCODE_FIELD)
+  encoded.set_representation(static_cast<std::uint32_t>(value.representation));
   for (const DepthTiming& timing : value.timeline) encode_timing(timing, *encoded.add_timeline());
 }
 
 SearchStatistics decode_statistics(const stored::Statistics& encoded) {
   SearchStatistics value;
   NEROLI_STATISTICS_FIELDS(NEROLI_DECODE_FIELD)
+  if (encoded.has_representation()) {
+    value.representation = static_cast<RepresentationKind>(encoded.representation());
+  } else {
+    value.records_expanded = value.positions_expanded;
+  }
   for (const auto& timing : encoded.timeline()) value.timeline.push_back(decode_timing(timing));
   return value;
 }
@@ -135,9 +142,16 @@ SearchOutcome decode_outcome(const stored::Outcome& encoded) {
 
 JobId compute_job_id(const JobSubmission& submission) {
   const JobOptions& options = submission.options;
-  return compute_sha256(fmt::format(
-      "{:d},{:d},{:d},{}:{}{}", options.max_positions, options.find_hardest_start, options.force,
-      submission.idempotency_key.size(), submission.idempotency_key, submission.canonical_puzzle));
+  // An option that has its default is omitted, so that a job keeps the ID of earlier releases.
+  std::string named_options;
+  if (options.representation != RepresentationKind::kAuto) {
+    named_options +=
+        fmt::format("representation={},", get_representation_name(options.representation));
+  }
+  return compute_sha256(fmt::format("{}{:d},{:d},{:d},{}:{}{}", named_options,
+                                    options.max_positions, options.find_hardest_start,
+                                    options.force, submission.idempotency_key.size(),
+                                    submission.idempotency_key, submission.canonical_puzzle));
 }
 
 std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, bool find_hardest_start) {
@@ -185,6 +199,10 @@ Record decode_record(std::string bytes) {
   }
   if (static_cast<RecordState>(fields.state()) == RecordState::kComplete && !fields.has_outcome()) {
     throw CorruptDataError("complete job record has no outcome");
+  }
+  if (std::max(fields.representation(), fields.outcome().statistics().representation()) >=
+      kRepresentationNames.size()) {
+    throw CorruptDataError("job record has an unknown representation");
   }
   return index_record(fields, std::move(bytes));
 }
@@ -241,7 +259,8 @@ Job convert_to_job(const StoredRecord& record) {
   job.id = format_job_id(record.id);
   job.name = fields.name();
   job.canonical_puzzle = fields.canonical_puzzle();
-  job.options = {fields.max_positions(), fields.find_hardest_start(), fields.force()};
+  job.options = {fields.max_positions(), fields.find_hardest_start(), fields.force(),
+                 static_cast<RepresentationKind>(fields.representation())};
   job.submitted_at += std::chrono::microseconds(fields.submitted_at_us());
   switch (record.version.state) {
     case RecordState::kAbsent:

@@ -13,7 +13,19 @@ namespace {
 SearchOutcome create_outcome() {
   SearchOutcome outcome{{7, 1, {1, 2, 4}, true, 2, {{{"A", "UL"}, {"b", "D"}}}},
                         HardestStart{{1, 6}, {3, 500}},
-                        {1, 2, 3, 4, 5, 6, 7, 8, 9, 1.5, {{1, 2, 3, 4, 5, 6, 7, 8, 9}}}};
+                        {RepresentationKind::kLabels,
+                         1,
+                         2,
+                         3,
+                         4,
+                         5,
+                         6,
+                         7,
+                         8,
+                         9,
+                         10,
+                         1.5,
+                         {{1, 2, 3, 4, 5, 6, 7, 8, 9}}}};
   return outcome;
 }
 
@@ -53,7 +65,8 @@ TEST(JobRecordTest, PreservesEveryKindOfResult) {
         convert_to_job(*decode_record(create_record(RecordState::kComplete, outcome)->bytes));
     EXPECT_EQ(job.outcome.value().result, result);
     EXPECT_EQ(job.outcome->hardest_start, outcome.hardest_start);
-    EXPECT_EQ(job.outcome->statistics.peak_node_memory_bytes, 9);
+    EXPECT_EQ(job.outcome->statistics.peak_node_memory_bytes, 10);
+    EXPECT_EQ(job.outcome->statistics.representation, RepresentationKind::kLabels);
     EXPECT_EQ(job.outcome->statistics.timeline.at(0).slowest_node_id, 8);
   }
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <memory>
+#include "puzzle/representation_kind.h"
 #include "puzzle/result.h"
 #include "runtime/environment.h"
 
@@ -17,6 +18,7 @@ struct SearchRequest {
   std::string canonical_puzzle;     // From serialize_puzzle (puzzle/canonical_form.h).
   std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
   bool find_hardest_start = false;
+  RepresentationKind representation = RepresentationKind::kAuto;
   // If not 0, the search looks for checkpoints, and reports at least this many recoveries.
   std::uint32_t earlier_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
@@ -38,7 +40,9 @@ struct DepthTiming {
 };
 
 struct SearchStatistics {
+  RepresentationKind representation = RepresentationKind::kPositions;  // Of the last depth.
   std::uint64_t positions_expanded = 0;
+  std::uint64_t records_expanded = 0;
   std::uint64_t successors_generated = 0;
   std::uint64_t successors_sent = 0;
   std::uint64_t messages_sent = 0;

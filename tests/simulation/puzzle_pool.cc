@@ -28,18 +28,20 @@ const SolvedPuzzle& get_solved_puzzle(const std::string& name,
                                       const std::function<Puzzle()>& create_puzzle) {
   static std::map<std::string, SolvedPuzzle> solved_puzzles;
   const auto [entry, is_new] = solved_puzzles.try_emplace(name);
-  if (is_new) {
-    const Puzzle puzzle = create_puzzle();
-    const ReferenceOptions options{.thread_count = 1};
-    entry->second = {name, serialize_puzzle(puzzle), solve_reference(puzzle, options),
-                     find_reference_hardest_start(puzzle, options)};
-    CHECK(verify_result(puzzle, entry->second.result).empty(),
-          "the reference solution of {} does not replay", name);
-  }
+  if (is_new) entry->second = solve_puzzle(name, create_puzzle());
   return entry->second;
 }
 
 }  // namespace
+
+SolvedPuzzle solve_puzzle(const std::string& name, const Puzzle& puzzle) {
+  const ReferenceOptions options{.thread_count = 1};
+  SolvedPuzzle solved{name, serialize_puzzle(puzzle), solve_reference(puzzle, options),
+                      find_reference_hardest_start(puzzle, options)};
+  CHECK(verify_result(puzzle, solved.result).empty(),
+        "the reference solution of {} does not replay", name);
+  return solved;
+}
 
 const SolvedPuzzle& get_workload(const std::string& name) {
   return get_solved_puzzle(name, [&] {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "puzzle/puzzle.h"
 #include "puzzle/result.h"
 #include "testing/simulation/random.h"
 
@@ -15,6 +16,8 @@ struct SolvedPuzzle {
   PuzzleResult result;
   std::optional<HardestStart> hardest_start;
 };
+
+SolvedPuzzle solve_puzzle(const std::string& name, const Puzzle& puzzle);
 
 // Returns one of a fixed pool of random puzzles and small workloads. Each is solved at its first
 // use, and lives until the process ends. Not thread-safe.

@@ -89,6 +89,7 @@ std::vector<JobReply> submit_entries(client::JobClient& client,
          {"idempotency_key", entries.size() == 1 ? key : fmt::format("{}:{}", key, index)},
          {"max_positions", options.max_positions},
          {"hardest_start", options.finds_hardest_start},
+         {"representation", options.representation},
          {"force", options.forces_search}});
     entry_indices.push_back(index);
   }

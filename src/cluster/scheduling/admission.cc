@@ -119,6 +119,7 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   fields.set_canonical_puzzle(submission.canonical_puzzle);
   fields.set_max_positions(submission.options.max_positions);
   fields.set_find_hardest_start(submission.options.find_hardest_start);
+  fields.set_representation(static_cast<std::uint32_t>(submission.options.representation));
   fields.set_force(submission.options.force);
   // The offset keeps a batch in its input order, in the queue and in the list.
   fields.set_submitted_at_us(batch.submitted_at_us + static_cast<std::int64_t>(index));

@@ -133,12 +133,14 @@ void Scheduler::start_searches() {
     const stored::JobRecord fields = parse_fields(*job.record);
     running_ids_.insert(id);
     ++context_.metrics.searches_started;
-    search_->start_search({.job_id = format_job_id(id),
-                           .canonical_puzzle = fields.canonical_puzzle(),
-                           .max_positions = fields.max_positions(),
-                           .find_hardest_start = fields.find_hardest_start(),
-                           .earlier_driver_count = fields.generation(),
-                           .lost_driver_id = job.lost_driver_id});
+    search_->start_search(
+        {.job_id = format_job_id(id),
+         .canonical_puzzle = fields.canonical_puzzle(),
+         .max_positions = fields.max_positions(),
+         .find_hardest_start = fields.find_hardest_start(),
+         .representation = static_cast<RepresentationKind>(fields.representation()),
+         .earlier_driver_count = fields.generation(),
+         .lost_driver_id = job.lost_driver_id});
   }
   has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;
   context_.metrics.running_search_count = running_ids_.size();

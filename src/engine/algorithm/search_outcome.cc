@@ -19,6 +19,8 @@ SearchStatistics build_statistics(const wire::SearchState& state) {
   SearchStatistics statistics;
   statistics.positions_expanded =
       get_counter(kExpandedCounter) + get_counter(kLateExpansionCounter);
+  statistics.representation = RepresentationChoice::decode_id(state.representation_id()).kind;
+  statistics.records_expanded = get_counter(kExpandedRecordCounter);
   statistics.successors_generated = get_counter(kSuccessorCounter);
   statistics.successors_sent = get_counter(kSentSuccessorCounter);
   statistics.messages_sent = get_counter(kMessageCounter);

@@ -39,24 +39,27 @@ void accumulate_statistics(wire::SearchState& state, const wire::RoundSummary& s
 void select_smallest_key(const wire::RoundSummary& summary, const PositionSpace& space,
                          SumList& key) {
   const SumList& keys = summary.selected_keys();
+  if (keys.empty()) throw CorruptDataError("the last depth has no position");
   const Key smallest = space.find_smallest_position(Key(keys.begin(), keys.end()));
   key.Assign(smallest.begin(), smallest.end());
 }
 
-void count_depth(wire::SearchState& state, const wire::RoundSummary& summary,
-                 std::uint64_t position_count, const PositionSpace& space) {
-  state.set_progress(state.progress() + position_count);
-  if (state.is_measuring_distance()) {
-    state.add_distance_histogram(position_count);
-    return;
+void count_positions(wire::SearchState& state, const wire::RoundSummary& summary,
+                     const PositionSpace& space) {
+  SumList& histogram = state.is_measuring_distance() ? *state.mutable_distance_histogram()
+                                                     : *state.mutable_depth_histogram();
+  for (const wire::DepthCount& count : summary.depth_counts()) {
+    add_sum(histogram, static_cast<int>(count.depth()), count.position_count());
+    state.set_progress(state.progress() + count.position_count());
+    if (!state.is_measuring_distance() && state.progress() > kMaxPositionCount) return;
   }
-  state.add_depth_histogram(position_count);
-  const std::uint64_t goal_count = get_sum(summary.counters(), kGoalCounter);
-  if (goal_count > 0 && state.goal_count() == 0) {
+  state.set_unfinished_depth_count(summary.unfinished_depth_count());
+  if (state.is_measuring_distance()) return;
+  state.set_goal_count(state.goal_count() + get_sum(summary.counters(), kGoalCounter));
+  if (state.goal_key().empty() && !summary.selected_keys().empty()) {
     state.set_goal_depth(state.depth());
     select_smallest_key(summary, space, *state.mutable_goal_key());
   }
-  state.set_goal_count(state.goal_count() + goal_count);
 }
 
 void end_exhausted_search(wire::SearchState& state, const AttemptContext& context) {
@@ -65,7 +68,7 @@ void end_exhausted_search(wire::SearchState& state, const AttemptContext& contex
   } else if (context.invite.find_hardest_start() && state.goal_count() > 0) {
     const KeyDigest goals = get_digest(state.expected_digests(), kGoalRole);
     state.clear_expected_digests();
-    add_digest(*state.mutable_expected_digests(), kAcceptedRole, goals);
+    add_digest(*state.mutable_expected_digests(), kCandidateRole, goals);
     state.set_is_measuring_distance(true);
     state.set_depth(0);
   } else {
@@ -73,27 +76,26 @@ void end_exhausted_search(wire::SearchState& state, const AttemptContext& contex
   }
 }
 
-// Returns false if the depth was empty.
+// Verifies the round's input, and returns its digests. The round's output replaces them.
+SumList exchange_digests(wire::SearchState& state, const wire::RoundSummary& summary) {
+  for (const RunRole role : kRunRoles) verify_digest(state, summary, role);
+  return std::exchange(*state.mutable_expected_digests(), summary.written_digests());
+}
+
+// Returns false if the step has found nothing left to do.
 bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
                     const AttemptContext& context) {
-  for (const RunRole role : kRunRoles) verify_digest(state, summary, role);
-  SumList digests = summary.written_digests();
-  add_digest(digests, kOlderRole, get_digest(state.expected_digests(), kPreviousRole));
-  add_digest(digests, kPreviousRole, get_digest(state.expected_digests(), kAcceptedRole));
-  add_digest(digests, kGoalRole, get_digest(state.expected_digests(), kGoalRole));
-  state.mutable_expected_digests()->Swap(&digests);
-
-  const std::uint64_t position_count = get_frontier_size(state);
-  const std::uint64_t expanded_count = get_sum(summary.counters(), kExpandedCounter);
-  if (expanded_count != position_count) {
-    throw CorruptDataError(fmt::format("depth={}: expanded {} of {} positions", state.depth(),
-                                       expanded_count, position_count));
+  const SumList read_digests = exchange_digests(state, summary);
+  for (const RunRole role : kRunRoles) {
+    if (const std::optional<RunRole> next_role = get_next_role(role)) {
+      add_digest(*state.mutable_expected_digests(), *next_role, get_digest(read_digests, role));
+    }
   }
-  if (position_count == 0) return false;
-  state.set_output_bytes_per_position(get_sum(summary.counters(), kOutputByteCounter) /
-                                      position_count);
-  if (!state.is_recount()) count_depth(state, summary, position_count, *context.space);
-  state.set_is_recount(false);
+  count_positions(state, summary, *context.space);
+  const auto get_counter = [&](Counter counter) { return get_sum(summary.counters(), counter); };
+  if (get_counter(kExpandedRecordCounter) + get_counter(kPendingRecordCounter) == 0) return false;
+  state.set_output_bytes_per_key(get_counter(kOutputByteCounter) /
+                                 std::max<std::uint64_t>(get_frontier_size(state), 1));
   state.set_depth(state.depth() + 1);
   return true;
 }
@@ -105,8 +107,9 @@ void schedule_saves(wire::SearchState& state, const wire::RoundSummary& summary,
     set.set_shard_count(shard_count);
     set.set_depth(state.depth() - 1);
     set.set_progress(state.progress());
+    set.set_representation_id(state.representation_id());
   };
-  if (!context.puzzle.goals.empty() && state.goal_count() == 0) {
+  if (!context.puzzle.goals.empty() && state.goal_key().empty()) {
     const auto& layers = state.trace_layers();
     const std::uint64_t retained_depth = layers.empty() ? 0 : layers.rbegin()->depth();
     update_neighbor_count(state, summary);
@@ -127,25 +130,39 @@ void schedule_saves(wire::SearchState& state, const wire::RoundSummary& summary,
   }
 }
 
+void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
+                 std::uint32_t next_width, const AttemptContext& context) {
+  const bool has_next_depth = complete_depth(state, summary, context);
+  if (!state.is_measuring_distance() &&
+      state.progress() > get_position_limit(context.invite.max_positions())) {
+    state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
+  } else if (!has_next_depth) {
+    end_exhausted_search(state, context);
+  } else if (summary.representation_id() != 0) {
+    record_probe("engine.convert_representation");
+    state.set_representation_id(summary.representation_id());
+    state.set_action(wire::ROUND_ACTION_CONVERT);
+  } else {
+    schedule_saves(state, summary, next_width, context);
+  }
+}
+
 }  // namespace
 
-wire::SearchState create_initial_state(const Run& start_run) {
+std::uint64_t get_position_limit(std::uint64_t max_positions) {
+  return max_positions == 0 ? kMaxPositionCount : std::min(max_positions, kMaxPositionCount);
+}
+
+wire::SearchState create_initial_state() {
   wire::SearchState state;
-  add_digest(*state.mutable_expected_digests(), kAcceptedRole, start_run.digest);
+  state.set_action(wire::ROUND_ACTION_START);
   return state;
 }
 
 wire::SearchState create_resumed_state(wire::SearchState manifest) {
   wire::SearchState state = std::move(manifest);
-  SumList digests;
-  add_digest(digests, kPreviousRole, get_digest(state.expected_digests(), kOlderRole));
-  add_digest(digests, kAcceptedRole, get_digest(state.expected_digests(), kPreviousRole));
-  add_digest(digests, kGoalRole, get_digest(state.expected_digests(), kGoalRole));
-  state.mutable_expected_digests()->Swap(&digests);
   state.set_round(0);
   state.set_action(wire::ROUND_ACTION_LOAD);
-  state.set_depth(state.depth() - 1);
-  state.set_is_recount(true);
   state.set_saves_trace_layer(false);
   state.set_saves_checkpoint(false);
   state.clear_members();
@@ -162,8 +179,10 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   state.mutable_members()->MergeFrom(summary.added_members());
   if (!summary.solution_keys().empty()) *state.mutable_solution_keys() = summary.solution_keys();
 
-  const std::uint64_t max_positions = context.invite.max_positions();
-  if (state.action() == wire::ROUND_ACTION_LOAD) {
+  if (!summary.representation_error().empty()) {
+    state.set_representation_error(summary.representation_error());
+    state.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
+  } else if (state.action() == wire::ROUND_ACTION_LOAD) {
     state.set_action(wire::ROUND_ACTION_SPREAD);
   } else if (state.action() == wire::ROUND_ACTION_SPREAD) {
     state.set_action(wire::ROUND_ACTION_STEP);
@@ -171,19 +190,21 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
     verify_digest(state, summary, kOlderRole);
     select_smallest_key(summary, *context.space, *state.mutable_hardest_key());
     state.set_action(wire::ROUND_ACTION_COMPLETE);
-  } else if (!complete_depth(state, summary, context)) {
-    end_exhausted_search(state, context);
-  } else if (max_positions != 0 && state.progress() > max_positions &&
-             !state.is_measuring_distance()) {
-    state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
+  } else if (state.action() == wire::ROUND_ACTION_STEP) {
+    finish_step(state, summary, next_width, context);
   } else {
-    schedule_saves(state, summary, next_width, context);
+    if (state.action() == wire::ROUND_ACTION_START) {
+      state.set_representation_id(summary.representation_id());
+    }
+    exchange_digests(state, summary);
+    state.set_action(wire::ROUND_ACTION_STEP);
   }
 }
 
 bool is_search_ended(const wire::SearchState& state) {
   return state.action() == wire::ROUND_ACTION_COMPLETE ||
-         state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT;
+         state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT ||
+         state.action() == wire::ROUND_ACTION_UNREPRESENTABLE;
 }
 
 std::vector<NodeId> list_member_node_ids(const wire::SearchState& state) {
@@ -203,8 +224,12 @@ std::uint64_t forecast_frontier_size(const wire::SearchState& state) {
   const std::uint64_t size = get_frontier_size(state);
   const std::uint64_t older_size = get_digest(state.expected_digests(), kOlderRole).count;
   const std::uint64_t growth = std::clamp<std::uint64_t>(size / (older_size + 1), 1, kMaxGrowth);
-  return growth *
-         std::max(growth * size, get_digest(state.expected_digests(), kAcceptedRole).count);
+  const auto count_keys = [&](RunRole role) {
+    return get_digest(state.expected_digests(), role).count;
+  };
+  // The goal positions are the first depth of the second search, so they must stay spread out.
+  return std::max(growth * std::max(growth * size, count_keys(kAcceptedRole)),
+                  count_keys(state.depth() == 0 ? kCandidateRole : kGoalRole));
 }
 
 std::uint64_t get_frontier_size(const wire::SearchState& state) {

@@ -8,10 +8,13 @@
 
 namespace neroli {
 
-// Returns the state before depth 0, without members.
-wire::SearchState create_initial_state(const Run& start_run);
+// Returns the count beyond which a job with the option `max_positions` fails.
+std::uint64_t get_position_limit(std::uint64_t max_positions);
 
-// Returns the state that loads the checkpoint of `manifest` and expands its last depth again.
+// Returns the state before depth 0, without members.
+wire::SearchState create_initial_state();
+
+// Returns the state that loads the checkpoint of `manifest`.
 wire::SearchState create_resumed_state(wire::SearchState manifest);
 
 // Applies the merged reports of all members of a round. `next_width` is the number of members that
@@ -23,7 +26,7 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
 
 bool is_search_ended(const wire::SearchState& state);
 
-// Returns the number of positions in the last counted depth.
+// Returns the key count of the last completed depth: its positions, or the weight of its records.
 std::uint64_t get_frontier_size(const wire::SearchState& state);
 
 // Returns the node IDs of the members, by slot.

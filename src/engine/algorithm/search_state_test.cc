@@ -20,7 +20,6 @@ TEST(SearchStateTest, RoundMustReadTheExpectedKeysOfEveryRole) {
     wire::SearchState state;
     add_digest(*state.mutable_expected_digests(), role, digest);
     wire::RoundSummary summary;
-    add_sum(*summary.mutable_counters(), kExpandedCounter, role == kAcceptedRole ? 2 : 0);
 
     wire::SearchState failed_state = state;
     EXPECT_THROW(advance_state(failed_state, summary, 1, context), CorruptDataError);

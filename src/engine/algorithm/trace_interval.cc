@@ -12,34 +12,22 @@ bool is_sampling_round(const wire::SearchState& state) {
   // A sample costs as much as a whole single-task round, and only a deep search has many of those.
   const std::uint64_t interval =
       std::max(kMinSamplingInterval, std::bit_floor(std::uint64_t{state.depth()} / 16));
-  return state.goal_count() == 0 &&
+  return state.goal_key().empty() &&
          (state.depth() < kMinSamplingInterval / 2 || state.depth() % interval == 0);
 }
 
-void sample_neighbors(const PositionSpace& space, const StepOutput& output, SumList& counters) {
-  constexpr std::size_t kMaxSampleSize = 16;
+void count_neighbors(const PositionSpace& space, std::span<const KeyWord> keys, SumList& counters) {
   constexpr std::size_t kMaxNeighborCount = 4096;
-  const auto& runs = output.next_accepted.empty() ? output.next_candidates : output.next_accepted;
-  if (runs.empty()) return;
-  const Run& run = runs[runs.size() / 2].run;
-  const Chunk& chunk = run.chunks[run.chunks.size() / 2];
+  if (keys.empty()) return;
   const std::size_t word_count = space.get_key_word_count();
-  std::vector<KeyWord> keys;
-  decode_slice(get_chunk_slice(run, chunk), word_count, keys);
-
   const std::unique_ptr<MoveGenerator> generator = space.create_move_generator();
-  const std::size_t sample_size =
-      std::min({kMaxSampleSize, 1 + (kMaxNeighborCount / (space.get_max_move_count() + 1)),
-                std::size_t{chunk.key_count}, generator->get_max_batch_size()});
-  std::vector<KeyWord> sample;
-  for (std::size_t index = 0; index < sample_size; ++index) {
-    const auto key =
-        std::span(keys).subspan(index * chunk.key_count / sample_size * word_count, word_count);
-    sample.insert(sample.end(), key.begin(), key.end());
-  }
+  const std::size_t sample_size = std::min(
+      {keys.size() / word_count, 1 + (kMaxNeighborCount / (space.get_max_move_count() + 1)),
+       generator->get_max_batch_size()});
   add_sum(counters, kSampledPositionCounter, sample_size);
-  add_sum(counters, kSampledNeighborCounter,
-          generator->expand_keys(sample).successors.size() / word_count);
+  add_sum(
+      counters, kSampledNeighborCounter,
+      generator->expand_keys(keys.first(sample_size * word_count)).successors.size() / word_count);
 }
 
 void update_neighbor_count(wire::SearchState& state, const wire::RoundSummary& summary) {

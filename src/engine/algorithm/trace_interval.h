@@ -4,18 +4,18 @@
 
 #include "engine/protocol/round_summary.h"
 #include "engine/protocol/search_tuning.h"
-#include "search/positions/depth_step.h"
+#include "search/moves/position_space.h"
 
 namespace neroli {
 
 // Chooses how far apart the depths are that the solution trace needs. The trace visits all
 // neighbors of a position, while the search omits many, so some rounds count them for a sample.
 
-// Returns true if the tasks of the round that starts with `state` call sample_neighbors.
+// Returns true if the tasks of the round that starts with `state` call count_neighbors.
 bool is_sampling_round(const wire::SearchState& state);
 
-// Counts the neighbors of a few keys of `output` in `counters`.
-void sample_neighbors(const PositionSpace& space, const StepOutput& output, SumList& counters);
+// Counts the neighbors of the first few `keys` in `counters`.
+void count_neighbors(const PositionSpace& space, std::span<const KeyWord> keys, SumList& counters);
 
 // Sets state.neighbor_count if the round of `summary` has a sample.
 void update_neighbor_count(wire::SearchState& state, const wire::RoundSummary& summary);

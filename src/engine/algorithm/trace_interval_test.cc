@@ -12,11 +12,8 @@ TEST(TraceIntervalTest, SampleCountsAllNeighborsOfItsPositions) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     const Puzzle puzzle = generate_random_puzzle(seed);
     const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
-    StepOutput output;
-    output.next_candidates.push_back(
-        {0, encode_run(space->get_start_key(), space->get_key_word_count())});
     wire::RoundSummary summary;
-    sample_neighbors(*space, output, *summary.mutable_counters());
+    count_neighbors(*space, space->get_start_key(), *summary.mutable_counters());
     wire::SearchState state;
     update_neighbor_count(state, summary);
     update_neighbor_count(state, {});

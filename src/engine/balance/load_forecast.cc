@@ -17,6 +17,9 @@ LoadForecast::LoadForecast(const RunTable& runs, const RunList& admitted_runs, d
       next_({{runs[kAcceptedRole]}, {admitted_runs}}, max_sample_count),
       growth_(growth) {}
 
+LoadForecast::LoadForecast(const RunList& goal_runs, std::size_t max_sample_count)
+    : current_({{goal_runs}}, max_sample_count), next_(current_), growth_(1) {}
+
 LoadForecast::Prediction LoadForecast::predict_positions(const PrefixInterval& interval) const {
   const auto current_count = static_cast<double>(current_.get_load(interval));
   const auto next_count = static_cast<double>(next_.get_load(interval));

@@ -20,6 +20,8 @@ class LoadForecast {
   // d that were candidates. `growth` is the whole frontier's last factor per depth.
   LoadForecast(const RunTable& runs, const RunList& admitted_runs, double growth,
                std::size_t max_sample_count);
+  // Predicts the positions of `goal_runs`, which start the second search.
+  LoadForecast(const RunList& goal_runs, std::size_t max_sample_count);
 
   [[nodiscard]] Prediction predict_positions(const PrefixInterval& interval) const;
   // Returns the front part of `interval` with about half of its positions, or all of it if it

@@ -4,6 +4,27 @@
 #include <utility>
 
 namespace neroli {
+namespace {
+
+// The key at `key_offset` of a run, or any within `tolerance` of it.
+struct LoadSample {
+  std::span<const Chunk> chunks;
+  std::uint64_t half_chunk_index = 0;  // Where it is if all chunks have equal key counts.
+  std::uint64_t key_offset = 0;
+  std::uint64_t tolerance = 0;
+};
+
+KeyWord find_sample_prefix(const LoadSample& sample) {
+  const Chunk* chunk = &sample.chunks[sample.half_chunk_index / 2];
+  if (chunk->key_offset > sample.key_offset + sample.tolerance ||
+      sample.tolerance + chunk->key_offset + chunk->key_count <= sample.key_offset) {
+    chunk = &*std::prev(
+        std::ranges::upper_bound(sample.chunks, sample.key_offset, {}, &Chunk::key_offset));
+  }
+  return sample.half_chunk_index % 2 == 0 ? chunk->first_prefix : chunk->last_prefix;
+}
+
+}  // namespace
 
 std::uint64_t compute_total_load(const SumList& digests) {
   std::uint64_t load = 0;
@@ -33,7 +54,7 @@ LoadProfile::LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max
   std::uint64_t offset = step / 2;
   // Other cores wrote the indices. Reading the samples in a loop of their own overlaps the misses.
   std::vector<std::shared_ptr<const Run>> indices;
-  std::vector<const KeyWord*> samples;
+  std::vector<LoadSample> samples;
   samples.reserve(max_sample_count);
   for (const auto& [runs, key_load] : lists) {
     for (const auto& run : runs) {
@@ -42,15 +63,14 @@ LoadProfile::LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max
         const Run* index = indices.emplace_back(run->get_index()).get();
         for (; offset < run_load; offset += step) {
           const std::uint64_t half = offset * 2 * index->chunks.size() / run_load;
-          const Chunk& chunk = index->chunks[half / 2];
-          samples.push_back(half % 2 == 0 ? &chunk.first_prefix : &chunk.last_prefix);
+          samples.push_back({index->chunks, half, offset / key_load, step / key_load});
         }
       }
       offset -= run_load;
     }
   }
   prefixes_.resize(samples.size());
-  std::ranges::transform(samples, prefixes_.begin(), [](const KeyWord* prefix) { return *prefix; });
+  std::ranges::transform(samples, prefixes_.begin(), find_sample_prefix);
   std::ranges::sort(prefixes_);
   sample_load_ = step;
 }
@@ -105,31 +125,6 @@ std::vector<std::vector<PrefixInterval>> divide_intervals(const LoadProfile& pro
     }
   }
   return tasks;
-}
-
-std::vector<PrefixInterval> intersect_intervals(std::span<const PrefixInterval> left,
-                                                std::span<const PrefixInterval> right) {
-  std::vector<PrefixInterval> result;
-  while (!left.empty() && !right.empty()) {
-    const PrefixInterval overlap{std::max(left[0].first, right[0].first),
-                                 std::min(left[0].last, right[0].last)};
-    if (overlap.first <= overlap.last) result.push_back(overlap);
-    auto& earlier = left[0].last < right[0].last ? left : right;
-    earlier = earlier.subspan(1);
-  }
-  return result;
-}
-
-std::vector<PrefixInterval> subtract_intervals(std::span<const PrefixInterval> left,
-                                               std::span<const PrefixInterval> right) {
-  std::vector<PrefixInterval> gaps(1);
-  for (const PrefixInterval& interval : right) {
-    const PrefixInterval rest = gaps.back();
-    gaps.pop_back();
-    if (interval.first > rest.first) gaps.push_back({rest.first, interval.first - 1});
-    if (interval.last < rest.last) gaps.push_back({interval.last + 1, rest.last});
-  }
-  return intersect_intervals(left, gaps);
 }
 
 }  // namespace neroli

@@ -12,7 +12,7 @@
 namespace neroli {
 
 // The relative time that a round spends on one input key, by RunRole.
-inline constexpr std::array<std::uint64_t, kRunRoles.size()> kRoleLoads{1, 1, 8, 3, 0};
+inline constexpr RoleArray<std::uint64_t> kRoleLoads{1, 1, 8, 3, 0, 8};
 
 // Returns the load of all members' input, from a SearchState's expected_digests.
 std::uint64_t compute_total_load(const SumList& digests);
@@ -52,11 +52,5 @@ std::vector<std::vector<PrefixInterval>> divide_intervals(const LoadProfile& pro
                                                           std::size_t worker_count,
                                                           std::uint64_t min_load,
                                                           std::uint64_t max_load);
-
-// Returns the prefixes that are in both ascending lists, or only in the first.
-std::vector<PrefixInterval> intersect_intervals(std::span<const PrefixInterval> left,
-                                                std::span<const PrefixInterval> right);
-std::vector<PrefixInterval> subtract_intervals(std::span<const PrefixInterval> left,
-                                               std::span<const PrefixInterval> right);
 
 }  // namespace neroli

@@ -81,33 +81,12 @@ void visit_shard_runs(const Shard& shard, const std::function<bool(const PrefixI
 }
 
 std::vector<KeyWord> find_shard_keys(const Shard& shard, std::span<const KeyWord> keys,
-                                     std::size_t key_word_count) {
-  std::vector<KeyWord> prefixes;
-  for (std::size_t end = key_word_count; end <= keys.size(); end += key_word_count) {
-    prefixes.push_back(keys[end - 1]);
-  }
-  const auto list_keys_inside = [&](const PrefixInterval& bounds) {
-    const auto first = std::ranges::lower_bound(prefixes, bounds.first);
-    const auto last = std::ranges::upper_bound(prefixes, bounds.last);
-    return keys.subspan((first - prefixes.begin()) * key_word_count,
-                        (last - first) * key_word_count);
-  };
-  std::vector<KeyWord> found_keys;
-  std::vector<KeyWord> chunk_keys;
-  visit_shard_runs(
-      shard, [&](const PrefixInterval& bounds) { return !list_keys_inside(bounds).empty(); },
-      [&](RunRole /*role*/, const Run& run) {
-        for (const Chunk& chunk : run.chunks) {
-          const auto query_keys = list_keys_inside({chunk.first_prefix, chunk.last_prefix});
-          if (query_keys.empty()) continue;
-          chunk_keys.clear();
-          decode_slice(get_chunk_slice(run, chunk), key_word_count, chunk_keys);
-          const std::vector<KeyWord> common =
-              intersect_keys(query_keys, chunk_keys, key_word_count);
-          found_keys.insert(found_keys.end(), common.begin(), common.end());
-        }
+                                     PreparedPuzzle& puzzle) {
+  const wire::ShardSet& set = shard.footer.description().set();
+  return puzzle.get_representation(set.representation_id())
+      .find_keys(keys, set.depth(), [&](const RunFilter& filter, const RunVisitor& visitor) {
+        visit_shard_runs(shard, filter, [&](RunRole /*role*/, const Run& run) { visitor(run); });
       });
-  return found_keys;
 }
 
 ShardSerializer::ShardSerializer(std::shared_ptr<const Shard> shard)

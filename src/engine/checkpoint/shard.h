@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "engine/protocol/engine.pb.h"
+#include "engine/resources/puzzle_cache.h"
 #include "engine/resources/run_store.h"
-#include "search/moves/position_space.h"
 
 namespace neroli {
 
@@ -38,7 +38,7 @@ void visit_shard_runs(const Shard& shard, const std::function<bool(const PrefixI
 
 // Returns those of the ascending `keys` that the shard contains, in any order.
 std::vector<KeyWord> find_shard_keys(const Shard& shard, std::span<const KeyWord> keys,
-                                     std::size_t key_word_count);
+                                     PreparedPuzzle& puzzle);
 
 // Produces the bytes of a shard's file, block by block.
 class ShardSerializer {

@@ -7,6 +7,8 @@
 
 #include "base/errors.h"
 #include "engine/resources/test_helpers.h"
+#include "puzzle/canonical_form.h"
+#include "puzzle/formats/puzzle_file.h"
 
 namespace neroli {
 namespace {
@@ -97,9 +99,13 @@ TEST_F(ShardTest, CompressesOnlyLargeRepetitiveRuns) {
 }
 
 TEST_F(ShardTest, FindsKeysInMemoryAndInFile) {
+  PreparedPuzzle puzzle(
+      serialize_puzzle(
+          read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/examples/huarong-dao.toml").puzzle),
+      MemoryAccountant());
   const std::vector<KeyWord> query{0, 1, 15, 2560, 59990, 60000};
   for (const Shard& source : {shard, open_bytes(serialize_shard(shard))}) {
-    EXPECT_THAT(find_shard_keys(source, query, 1), UnorderedElementsAre(0, 15, 2560, 59990));
+    EXPECT_THAT(find_shard_keys(source, query, puzzle), UnorderedElementsAre(0, 15, 2560, 59990));
   }
 }
 

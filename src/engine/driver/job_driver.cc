@@ -16,6 +16,17 @@ namespace {
 constexpr std::size_t kMaxTimelineSize = 1000;
 constexpr const char* kWaitingForTurn = "another large job is using the cluster";
 
+std::string describe_position_limit(std::uint64_t max_positions) {
+  if (get_position_limit(max_positions) == kMaxPositionCount) {
+    return fmt::format(
+        "the puzzle has more than {} positions, which is the greatest count that a result can hold",
+        kMaxPositionCount);
+  }
+  return fmt::format(
+      "the puzzle has more than max_positions={} positions; raise or remove that limit",
+      max_positions);
+}
+
 }  // namespace
 
 JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
@@ -52,6 +63,11 @@ void JobDriver::stop_job() {
 SearchProgress JobDriver::get_progress() const {
   SearchProgress progress;
   progress.depth_histogram.assign(state_.depth_histogram().begin(), state_.depth_histogram().end());
+  if (!state_.is_measuring_distance()) {
+    progress.depth_histogram.resize(std::min<std::size_t>(
+        progress.depth_histogram.size(),
+        state_.depth() - std::min(state_.depth(), state_.unfinished_depth_count())));
+  }
   for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
   progress.node_count = width_;
   progress.waiting_reason = waiting_reason_;
@@ -62,7 +78,8 @@ void JobDriver::begin_attempt(bool is_recovery) {
   end_attempt();
   waiting_reason_.clear();
   attempt_ = std::make_shared<Attempt>(CheckpointSchedule(tuning_, environment_.clock->get_time()));
-  const wire::Invite invite = node_.create_invite(request_);
+  wire::Invite invite = node_.create_invite(request_);
+  invite.set_representation_kind(static_cast<std::uint32_t>(representation_));
   attempt_->id = invite.attempt_id();
   attempt_->selector =
       std::make_shared<MemberSelector>(node_, exclusions_, request_.job_id, invite);
@@ -142,11 +159,9 @@ void JobDriver::resume_search(const MemberSelection& selection) {
 }
 
 void JobDriver::start_at_depth_zero(const std::vector<wire::MemberId>& members) {
-  const PositionSpace& space = *attempt_->member->get_context()->space;
-  Run start_run = encode_run(space.get_start_key(), space.get_key_word_count());
-  install_state(create_initial_state(start_run), members);
+  install_state(create_initial_state(), members);
   start_stall_detector();
-  attempt_->member->start_search(state_, std::move(start_run));
+  attempt_->member->start_search(state_);
 }
 
 void JobDriver::load_checkpoint(const LoadPlan& plan) {
@@ -268,13 +283,14 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
   }
   if (state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT) {
-    fail_job(
-        fmt::format("the puzzle has more than max_positions={} positions; raise or remove "
-                    "that limit",
-                    request_.max_positions));
+    fail_job(describe_position_limit(request_.max_positions));
     return true;
   }
-  if (state.goal_count() > 0 && solution_keys_.empty() && !attempt_->tracer) start_trace();
+  if (state.action() == wire::ROUND_ACTION_UNREPRESENTABLE) {
+    handle_representation_error(state.representation_error());
+    return true;
+  }
+  if (!state.goal_key().empty() && solution_keys_.empty() && !attempt_->tracer) start_trace();
   if (is_search_ended(state)) {
     complete_if_ready();
     return true;
@@ -287,6 +303,18 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     return true;
   wait_for_turn([this] { attempt_->member->resume(); });
   return false;
+}
+
+void JobDriver::handle_representation_error(const std::string& error) {
+  if (request_.representation != RepresentationKind::kAuto) {
+    fail_job(error + "; submit the puzzle with representation=auto");
+    return;
+  }
+  spdlog::warn("job {}: {}; starting again with single positions", request_.job_id, error);
+  record_probe("engine.fall_back_to_positions");
+  representation_ = RepresentationKind::kPositions;
+  attempt_->has_failed = true;
+  timer_ = environment_.clock->start_timer({}, [this] { begin_attempt(/*is_recovery=*/false); });
 }
 
 void JobDriver::retire_straggler(const wire::RoundSummary& summary, Duration elapsed) {

@@ -78,6 +78,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void invite_missing_nodes();
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
   void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
+  void handle_representation_error(const std::string& error);
   void start_trace();
   void resign_job();
   void restart_attempt(const std::string& reason);
@@ -92,6 +93,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   SearchHost& host_;
   ExclusionList& exclusions_;
   SearchRequest request_;
+  RepresentationKind representation_ = request_.representation;  // Of the next attempt.
   std::function<void()> handle_end_;
 
   std::shared_ptr<Attempt> attempt_;

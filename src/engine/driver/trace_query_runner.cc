@@ -13,8 +13,11 @@ namespace neroli {
 // Belongs to a worker while advance_trace runs, and otherwise to the event thread.
 struct TraceQueryRunner::Work {
   Work(const AttemptContext& context, const wire::SearchState& state)
-      : key_word_count(context.space->get_key_word_count()),
-        trace(context.space, state, context.node.memory.trace_bytes) {}
+      : puzzle(context.prepared),
+        key_word_count(context.space->get_key_word_count()),
+        trace(context.space, state, context.node.memory.trace_bytes) {
+    query.set_canonical_puzzle(context.invite.canonical_puzzle());
+  }
 
   // Continues until the trace ends or needs other nodes.
   void run_local_queries() {
@@ -23,13 +26,12 @@ struct TraceQueryRunner::Work {
       const wire::ShardSet& layer = trace.get_query_layer();
       const auto shard = local_layers.find(layer.id());
       if (shard != local_layers.end() && !capture_failure([&] {
-            trace.apply_query_result(find_shard_keys(*shard->second, keys, key_word_count));
+            trace.apply_query_result(find_shard_keys(*shard->second, keys, *puzzle));
           })) {
         continue;
       }
-      query.Clear();
+      query.clear_run();
       query.set_set_id(layer.id());
-      query.set_key_word_count(key_word_count);
       serialize_run(encode_run(keys, key_word_count), *query.mutable_run());
       shard_count = layer.shard_count();
       return;
@@ -37,6 +39,7 @@ struct TraceQueryRunner::Work {
     solution_keys = trace.list_solution_keys();
   }
 
+  std::shared_ptr<PreparedPuzzle> puzzle;
   std::size_t key_word_count;
   PathReconstruction trace;
   std::map<std::uint64_t, std::shared_ptr<const Shard>> local_layers;  // Those of one shard.

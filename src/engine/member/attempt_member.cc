@@ -30,10 +30,9 @@ std::shared_ptr<const AttemptContext> AttemptMember::get_context() {
   return context_;
 }
 
-void AttemptMember::start_search(wire::SearchState state, Run start_run) {
+void AttemptMember::start_search(wire::SearchState state) {
   run_and_advance([&] {
     table_ = std::make_shared<MemberTable>(get_context(), 0, std::move(state), PartitionPlan{});
-    table_->add_run(kAcceptedRole, node_.run_store->add_run(std::move(start_run)));
   });
 }
 

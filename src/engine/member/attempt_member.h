@@ -43,8 +43,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::shared_ptr<const AttemptContext> get_context();
   void set_observer(AttemptObserver* observer) { observer_ = observer; }
 
-  // Starts at depth 0 as the only member. `state` comes from create_initial_state(start_run).
-  void start_search(wire::SearchState state, Run start_run);
+  // Starts at depth 0 as the only member. `state` comes from create_initial_state.
+  void start_search(wire::SearchState state);
   // Ignores a repeated `join`.
   void accept_join(wire::Join join);
   void resume();

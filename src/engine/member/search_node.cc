@@ -248,14 +248,16 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
   }
   // On the file thread, the lookup would wait behind every queued shard of a slow disk.
   environment_.compute_executor->submit_work(
-      [lookup, query = call.find_keys()] {
+      [lookup, query = call.find_keys(), node = resources_] {
         for (const auto& shard : lookup->shards) {
           const auto failure = capture_failure([&] {
             std::string_view input = query.run();
             const Run run = parse_run(input);
             std::vector<KeyWord> keys;
-            decode_slice({run.chunks, run.payload}, query.key_word_count(), keys);
-            keys = find_shard_keys(*shard, keys, query.key_word_count());
+            const auto puzzle =
+                node.puzzles->prepare_puzzle(query.canonical_puzzle(), node.memory_accountant);
+            decode_slice({run.chunks, run.payload}, puzzle->space->get_key_word_count(), keys);
+            keys = find_shard_keys(*shard, keys, *puzzle);
             lookup->answer.mutable_keys()->Add(keys.begin(), keys.end());
             lookup->answer.add_searched_indices(shard->footer.description().index());
           });

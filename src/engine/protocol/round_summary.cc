@@ -31,6 +31,23 @@ void clear_digest(SumList& digests, RunRole role) {
   add_digest(digests, role, {-digest.count, -digest.checksum});
 }
 
+std::uint64_t add_position_counts(std::uint64_t left, std::uint64_t right) {
+  return std::max({left, right, left + right}) > kMaxPositionCount ? kMaxPositionCount + 1
+                                                                   : left + right;
+}
+
+void add_depth_count(wire::RoundSummary& summary, std::uint64_t depth,
+                     std::uint64_t position_count) {
+  if (position_count == 0) return;
+  auto& counts = *summary.mutable_depth_counts();
+  const auto match = std::find_if(counts.begin(), counts.end(), [&](const wire::DepthCount& count) {
+    return count.depth() == depth;
+  });
+  wire::DepthCount& count = match == counts.end() ? *counts.Add() : *match;
+  count.set_depth(depth);
+  count.set_position_count(add_position_counts(count.position_count(), position_count));
+}
+
 void append_interval(wire::IntervalList& list, const PrefixInterval& interval,
                      std::uint32_t value) {
   list.add_firsts(interval.first);
@@ -52,6 +69,15 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   add_sums(*summary.mutable_read_digests(), later.read_digests());
   add_sums(*summary.mutable_written_digests(), later.written_digests());
   summary.set_peak_memory_bytes(std::max(summary.peak_memory_bytes(), later.peak_memory_bytes()));
+  for (const wire::DepthCount& count : later.depth_counts()) {
+    add_depth_count(summary, count.depth(), count.position_count());
+  }
+  summary.set_unfinished_depth_count(
+      std::max(summary.unfinished_depth_count(), later.unfinished_depth_count()));
+  summary.set_representation_id(std::max(summary.representation_id(), later.representation_id()));
+  if (summary.representation_error().empty() && !later.representation_error().empty()) {
+    summary.set_representation_error(later.representation_error());
+  }
   summary.mutable_link_milliseconds()->MergeFrom(later.link_milliseconds());
   summary.mutable_retained_shares()->MergeFrom(later.retained_shares());
   summary.mutable_worker_speeds()->MergeFrom(later.worker_speeds());

@@ -5,14 +5,16 @@
 #include <vector>
 
 #include "engine/protocol/engine.pb.h"
-#include "engine/protocol/run_role.h"
 #include "search/keys/prefix_interval.h"
+#include "search/runs/run_role.h"
 
 namespace neroli {
 
 // Indices into the `counters` of a RoundSummary and a SearchState.
 enum Counter : std::uint8_t {
-  kExpandedCounter,
+  kExpandedCounter,  // Positions.
+  kExpandedRecordCounter,
+  kPendingRecordCounter,
   kSuccessorCounter,
   kSentSuccessorCounter,
   kMessageCounter,
@@ -43,6 +45,13 @@ void add_sums(SumList& sums, const SumList& addends);
 KeyDigest get_digest(const SumList& digests, RunRole role);
 void add_digest(SumList& digests, RunRole role, const KeyDigest& digest);
 void clear_digest(SumList& digests, RunRole role);
+
+// Counts stay below 2^63, so that clients can hold them in signed 64-bit integers.
+inline constexpr std::uint64_t kMaxPositionCount = (std::uint64_t{1} << 63) - 1;
+// Returns the sum, or kMaxPositionCount + 1 if it is greater.
+std::uint64_t add_position_counts(std::uint64_t left, std::uint64_t right);
+void add_depth_count(wire::RoundSummary& summary, std::uint64_t depth,
+                     std::uint64_t position_count);
 
 void append_interval(wire::IntervalList& list, const PrefixInterval& interval, std::uint32_t value);
 

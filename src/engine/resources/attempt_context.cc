@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "puzzle/canonical_form.h"
 
 namespace neroli {
 
@@ -11,8 +10,10 @@ AttemptContext::AttemptContext(NodeResources node, std::string job_id, const wir
     : node(std::move(node)),
       job_id(std::move(job_id)),
       invite(invite),
-      puzzle(deserialize_puzzle(invite.canonical_puzzle())),
-      space(create_position_space(puzzle)) {}
+      prepared(this->node.puzzles->prepare_puzzle(invite.canonical_puzzle(),
+                                                  this->node.memory_accountant)),
+      puzzle(prepared->puzzle),
+      space(prepared->space) {}
 
 wire::Failure create_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id,
                              const std::string& detail) {
@@ -30,6 +31,8 @@ std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function
     return std::nullopt;
   } catch (const StorageError& error) {
     return create_failure(wire::FAILURE_CAUSE_DISK, node_id, node_id, error.what());
+  } catch (const RepresentationError& error) {
+    return create_failure(wire::FAILURE_CAUSE_STOPPED, node_id, node_id, error.what());
   } catch (const CorruptDataError& error) {
     return create_failure(wire::FAILURE_CAUSE_CORRUPT, node_id, node_id, error.what());
   }

@@ -8,6 +8,7 @@
 
 #include "engine/protocol/engine.pb.h"
 #include "engine/resources/memory_plan.h"
+#include "engine/resources/puzzle_cache.h"
 #include "engine/resources/run_store.h"
 #include "engine/resources/stepper_pool.h"
 #include "puzzle/puzzle.h"
@@ -24,6 +25,7 @@ struct NodeResources {
   std::shared_ptr<RunStore> run_store;
   std::shared_ptr<StepperInventory> steppers = std::make_shared<StepperInventory>();
   MemoryAccountant memory_accountant = MemoryAccountant();
+  std::shared_ptr<PuzzleCache> puzzles = std::make_shared<PuzzleCache>();
 };
 
 // The constants of one attempt on one node. Background work keeps it alive.
@@ -34,7 +36,8 @@ struct AttemptContext {
   NodeResources node;
   std::string job_id;
   wire::Invite invite;
-  Puzzle puzzle;
+  std::shared_ptr<PreparedPuzzle> prepared;
+  const Puzzle& puzzle;
   std::shared_ptr<const PositionSpace> space;
 };
 

@@ -23,7 +23,8 @@ std::vector<Chunk> create_sparse_index(const std::vector<Chunk>& chunks) {
   std::vector<Chunk> entries((chunks.size() + kChunksPerSparseEntry - 1) / kChunksPerSparseEntry);
   for (std::size_t index = 0; index < chunks.size(); ++index) {
     Chunk& entry = entries[index / kChunksPerSparseEntry];
-    if (index % kChunksPerSparseEntry == 0) entry.first_prefix = chunks[index].first_prefix;
+    if (index % kChunksPerSparseEntry == 0) entry = chunks[index];
+    entry.key_count = chunks[index].key_offset + chunks[index].key_count - entry.key_offset;
     entry.last_prefix = chunks[index].last_prefix;
   }
   return entries;

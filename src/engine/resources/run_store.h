@@ -7,10 +7,10 @@
 #include <mutex>
 #include <vector>
 
-#include "engine/protocol/run_role.h"
 #include "runtime/file_system.h"
 #include "search/keys/prefix_interval.h"
 #include "search/runs/run.h"
+#include "search/runs/run_role.h"
 
 namespace neroli {
 
@@ -33,7 +33,7 @@ class StoredRun {
 
   [[nodiscard]] const KeyDigest& get_digest() const { return digest_; }
   [[nodiscard]] const PrefixInterval& get_bounds() const { return bounds_; }
-  // Only the prefixes of the returned run's chunks are valid, and each can span several chunks.
+  // The returned run can lack its payload, and each of its chunks can then stand for several.
   [[nodiscard]] std::shared_ptr<const Run> get_index() const;
   [[nodiscard]] bool is_index_spilled() const;
 
@@ -55,7 +55,7 @@ class StoredRun {
 };
 
 using RunList = std::vector<std::shared_ptr<StoredRun>>;
-using RunTable = std::array<RunList, kRunRoles.size()>;
+using RunTable = RoleArray<RunList>;
 
 // Accounts for the memory of a node's runs, and spills the excess. Thread-safe.
 class RunStore {

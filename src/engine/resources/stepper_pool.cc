@@ -7,8 +7,12 @@
 namespace neroli {
 
 StepperPool::StepperPool(std::shared_ptr<StepperInventory> inventory,
-                         std::shared_ptr<const PositionSpace> space, const MemoryPlan& memory)
-    : inventory_(std::move(inventory)), space_(std::move(space)), memory_(memory) {}
+                         std::shared_ptr<PreparedPuzzle> puzzle, std::uint64_t representation_id,
+                         const MemoryPlan& memory)
+    : inventory_(std::move(inventory)),
+      puzzle_(std::move(puzzle)),
+      representation_id_(representation_id),
+      memory_(memory) {}
 
 StepperPool::~StepperPool() {
   const std::scoped_lock lock(inventory_->mutex);
@@ -36,7 +40,10 @@ std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
 StepOutput StepperPool::run_step(const StepInput& input) {
   std::unique_ptr<DepthStepper> stepper = acquire_stepper();
   try {
-    if (!stepper) stepper = create_depth_stepper(space_, memory_.scratch_bytes);
+    if (!stepper) {
+      stepper =
+          puzzle_->get_representation(representation_id_).create_stepper(memory_.scratch_bytes);
+    }
     StepOutput output = stepper->run_step(input);
     const std::scoped_lock lock(inventory_->mutex);
     inventory_->idle_entries.push_back({this, std::move(stepper)});

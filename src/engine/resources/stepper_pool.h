@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "engine/resources/memory_plan.h"
-#include "search/positions/depth_step.h"
+#include "engine/resources/puzzle_cache.h"
 
 namespace neroli {
 
@@ -27,8 +27,8 @@ struct StepperInventory {
 // MemoryPlan::max_stepper_count, a new stepper replaces idle ones of other searches. Thread-safe.
 class StepperPool {
  public:
-  StepperPool(std::shared_ptr<StepperInventory> inventory,
-              std::shared_ptr<const PositionSpace> space, const MemoryPlan& memory);
+  StepperPool(std::shared_ptr<StepperInventory> inventory, std::shared_ptr<PreparedPuzzle> puzzle,
+              std::uint64_t representation_id, const MemoryPlan& memory);
   StepperPool(const StepperPool&) = delete;
   StepperPool& operator=(const StepperPool&) = delete;
   ~StepperPool();
@@ -40,7 +40,8 @@ class StepperPool {
   std::unique_ptr<DepthStepper> acquire_stepper();
 
   std::shared_ptr<StepperInventory> inventory_;
-  std::shared_ptr<const PositionSpace> space_;
+  std::shared_ptr<PreparedPuzzle> puzzle_;
+  std::uint64_t representation_id_;
   MemoryPlan memory_;
 };
 

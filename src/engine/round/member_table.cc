@@ -43,23 +43,25 @@ MemberTable::MemberTable(std::shared_ptr<const AttemptContext> context, Slot slo
 
 void MemberTable::release_steppers() {
   const NodeResources& node = context_->node;
-  steppers_ = std::make_shared<StepperPool>(node.steppers, context_->space, node.memory);
+  steppers_ = std::make_shared<StepperPool>(node.steppers, context_->prepared,
+                                            state_.representation_id(), node.memory);
 }
 
 std::uint64_t MemberTable::get_task_key_count() const {
   const NodeResources& node = context_->node;
   const std::uint64_t key_count =
       compute_total_load(state_.expected_digests()) / kLoadPerKey / partition_plan_.input_width;
-  return plan_task_key_count(node.memory, key_count, state_.output_bytes_per_position(),
-                             node.tuning);
+  return plan_task_key_count(node.memory, key_count, state_.output_bytes_per_key(), node.tuning);
 }
 
 bool MemberTable::is_single_task_round() const {
   const NodeResources& node = context_->node;
   const std::uint64_t max_key_count =
       std::min(2 * node.tuning.min_task_key_count, get_task_key_count());
-  return state_.action() == wire::ROUND_ACTION_STEP && !state_.saves_checkpoint() &&
-         partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1 &&
+  const bool is_step =
+      state_.action() == wire::ROUND_ACTION_STEP || state_.action() == wire::ROUND_ACTION_START;
+  return is_step && !state_.saves_checkpoint() && partition_plan_.grid.get_width() == 1 &&
+         partition_plan_.target_shares.size() == 1 &&
          compute_total_load(state_.expected_digests()) <= max_key_count * kLoadPerKey;
 }
 
@@ -67,16 +69,18 @@ bool MemberTable::can_spill() const {
   return slot_ != 0 || !state_.is_driver_diskless() || state_.members_size() == 1;
 }
 
-std::shared_ptr<RoundInput> MemberTable::create_round_input(bool is_recount) const {
+std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   auto input = std::make_shared<RoundInput>();
   input->context = context_;
   input->steppers = steppers_;
   input->slot = slot_;
+  input->depth = state_.depth();
+  input->representation_id = state_.representation_id();
   input->output_map = partition_plan_.output_map;
-  const bool counts_goals = !state_.is_measuring_distance() && !is_recount;
+  const bool counts_goals = !state_.is_measuring_distance();
   // Several positions at depth 0 can differ in parity, even in a bipartite space.
   input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
-  input->finds_smallest_goal = counts_goals && state_.goal_count() == 0;
+  input->finds_smallest_goal = counts_goals && state_.goal_key().empty();
   input->collects_goals = counts_goals && context_->invite.find_hardest_start();
   input->samples_neighbors = !context_->puzzle.goals.empty() && is_sampling_round(state_);
   input->can_spill = can_spill();
@@ -85,7 +89,7 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input(bool is_recount) con
 
 MemberTable::RoundPlan MemberTable::plan_round() {
   RoundPlan plan;
-  plan.input = create_round_input(state_.is_recount());
+  plan.input = create_round_input();
   report_.Clear();
   load_ = 0;
   const RunTable runs = std::exchange(runs_, {});
@@ -101,22 +105,43 @@ MemberTable::RoundPlan MemberTable::plan_round() {
     }
   } else if (state_.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
     for (const auto& run : runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
+  } else if (state_.action() == wire::ROUND_ACTION_START) {
+    plan.tasks.emplace_back(StartTask{});
+  } else if (state_.action() == wire::ROUND_ACTION_CONVERT) {
+    for (const RunRole role : kRunRoles) {
+      for (const auto& run : runs[role]) plan.tasks.emplace_back(ConversionTask{role, run});
+    }
   }
   return plan;
+}
+
+bool MemberTable::is_choice_due() const {
+  const SumList& histogram = state_.depth_histogram();
+  return static_cast<RepresentationKind>(context_->invite.representation_kind()) ==
+             RepresentationKind::kAuto &&
+         state_.representation_id() == 0 && !state_.is_measuring_distance() &&
+         context_->prepared->catalog.is_choice_due(
+             {histogram.data(), histogram.data() + histogram.size()}, state_.progress());
 }
 
 void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
                             const std::vector<PrefixInterval>& intervals) {
   plan_shards(plan, runs, intervals);
+  if (slot_ == 0 && is_choice_due()) {
+    plan.tasks.emplace_back(
+        ChoiceTask{{state_.depth_histogram().begin(), state_.depth_histogram().end()}});
+  }
   // No step reads the goal runs, so a missing one would otherwise enter every later checkpoint.
   for (const auto& run : runs[kGoalRole]) {
     add_digest(*report_.mutable_read_digests(), kGoalRole, run->get_digest());
   }
 
   const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, kept_intervals_);
-  plan_migration(plan, runs[kPreviousRole], kOlderRole, lost_intervals);
-  plan_migration(plan, runs[kAcceptedRole], kPreviousRole, lost_intervals);
-  plan_migration(plan, runs[kGoalRole], kGoalRole, lost_intervals);
+  for (const RunRole role : kRunRoles) {
+    if (const std::optional<RunRole> next_role = get_next_role(role)) {
+      plan_migration(plan, runs[role], *next_role, lost_intervals);
+    }
+  }
   load_ = compute_load(weight_runs(runs));
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
   add_sums(*report_.mutable_counters(), lookahead.get_counters());
@@ -133,13 +158,15 @@ MemberTable::RoundPlan MemberTable::plan_lookahead() {
   // its intervals, so they must fit in memory. They are about as large as this member's output.
   const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
   if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
-      state_.action() != wire::ROUND_ACTION_STEP || !node.run_store->is_mostly_free() ||
+      state_.action() != wire::ROUND_ACTION_STEP || is_choice_due() ||
+      !node.run_store->is_mostly_free() ||
       get_sum(report_.counters(), kOutputByteCounter) >
           node.memory.task_bytes * node.memory.worker_count * node.tuning.lookahead_step_count) {
     return {};
   }
-  const std::shared_ptr<RoundInput> input = create_round_input(/*is_recount=*/false);
+  const std::shared_ptr<RoundInput> input = create_round_input();
   input->is_lookahead = true;
+  ++input->depth;
   RoundPlan plan;
   plan.input = input;
   lookahead_ = Lookahead(runs_[kCandidateRole].size());
@@ -204,12 +231,9 @@ void MemberTable::plan_shards(RoundPlan& plan, const RunTable& runs,
     add_shard(*state_.trace_layers().rbegin()).runs[kPreviousRole] = runs[kPreviousRole];
   }
   if (state_.saves_checkpoint()) {
-    // The roles are those of the round that expands the last counted depth again.
     Shard& shard = add_shard(state_.pending_checkpoint());
     shard.is_checkpoint = true;
-    shard.runs[kPreviousRole] = runs[kOlderRole];
-    shard.runs[kAcceptedRole] = runs[kPreviousRole];
-    shard.runs[kGoalRole] = runs[kGoalRole];
+    shard.runs = runs;
     for (const PrefixInterval& interval : intervals) {
       append_interval(*shard.footer.mutable_intervals(), interval, 0);
     }
@@ -257,24 +281,29 @@ void MemberTable::add_offers() {
   const auto count_keys = [&](RunRole role) {
     return std::max(static_cast<double>(get_digest(state_.expected_digests(), role).count), 1.0);
   };
-  const double growth =
-      state_.is_recount()
-          ? 1
-          : std::clamp(count_keys(kPreviousRole) / count_keys(kOlderRole), 0.5, 2.0);
+  const double growth = std::clamp(count_keys(kPreviousRole) / count_keys(kOlderRole), 0.5, 2.0);
   const std::size_t segment_count = partition_plan_.target_shares.size() *
                                     tuning.segments_per_member / partition_plan_.input_width;
+  const std::size_t sample_count = count_samples(segment_count);
+  const double key_count = (count_keys(kPreviousRole) + count_keys(kAcceptedRole)) / 2;
+  // The last depths before the second search cost little beside its first one.
+  constexpr double kMinGoalsPerKey = 16;
+  const bool balances_goals = count_keys(kGoalRole) > kMinGoalsPerKey * key_count;
   offer_ranges(partition_plan_, slot_, kept_intervals_,
-               LoadForecast(runs_, admitted_runs_, growth, count_samples(segment_count)),
-               (count_keys(kPreviousRole) + count_keys(kAcceptedRole)) / 2, tuning, report_);
+               balances_goals ? LoadForecast(runs_[kGoalRole], sample_count)
+                              : LoadForecast(runs_, admitted_runs_, growth, sample_count),
+               balances_goals ? count_keys(kGoalRole) : key_count, tuning, report_);
 }
 
 void MemberTable::end_round(const wire::RoundSummary& summary) {
   const bool was_measuring_distance = state_.is_measuring_distance();
+  const std::uint64_t representation_id = state_.representation_id();
   advance_state(state_, summary, partition_plan_.output_width, *context_);
+  if (state_.representation_id() != representation_id) release_steppers();
   if (state_.is_measuring_distance() && !was_measuring_distance) {
     RunList goals = std::move(runs_[kGoalRole]);
     runs_ = {};
-    runs_[kAcceptedRole] = std::move(goals);
+    runs_[kCandidateRole] = std::move(goals);
   }
   const PartitionPlanInput input{
       .frontier_size = forecast_frontier_size(state_),

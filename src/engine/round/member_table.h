@@ -43,8 +43,8 @@ class MemberTable {
   RoundPlan plan_round();
   void add_run(RunRole role, std::shared_ptr<StoredRun> run);
   void add_result(TaskResult& result);
-  // Adds the member's speed and its offers to the report, after its last task. Thin rounds omit it.
-  // The lookahead took `lookahead_time` before the round began.
+  // Adds the member's speed and its offers to the report, after its last task. Single-task rounds
+  // omit it. The lookahead took `lookahead_time` before the round began.
   void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed);
   // Returns steps of the next round that can run now, or none. Any of them may run, and their
   // results must be in get_lookahead() before the next plan_round. Precondition: the report is
@@ -59,7 +59,9 @@ class MemberTable {
 
  private:
   [[nodiscard]] std::uint64_t get_task_key_count() const;
-  [[nodiscard]] std::shared_ptr<RoundInput> create_round_input(bool is_recount) const;
+  [[nodiscard]] std::shared_ptr<RoundInput> create_round_input() const;
+  // Returns true if the next round can have another representation.
+  [[nodiscard]] bool is_choice_due() const;
   void add_step_tasks(RoundPlan& plan, const RunTable& runs,
                       const std::vector<PrefixInterval>& intervals, std::uint64_t max_load) const;
   void plan_step(RoundPlan& plan, const RunTable& runs,

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "base/probe.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/protocol/round_summary.h"
 #include "engine/round/step_runner.h"
-#include "search/keys/key_sorter.h"
+#include "search/keys/key_array.h"
 
 namespace neroli {
 namespace {
@@ -67,61 +68,63 @@ void drain_runs(std::vector<OwnedRun>& runs, RunRole role, const RoundInput& inp
 // The step's accepted successors get `accepted_role`.
 StepOutput run_step(const RoundInput& input, const StepTask& task, RunRole accepted_role,
                     TaskResult& result) {
-  return run_step_task(input, task, [&](StepOutput& output) {
-    drain_runs(output.next_candidates, kCandidateRole, input, result);
-    drain_runs(output.next_accepted, accepted_role, input, result);
+  return run_step_task(input, task, [&](RunRole role, std::vector<OwnedRun>& runs) {
+    drain_runs(runs, role == kAcceptedRole ? accepted_role : role, input, result);
   });
 }
 
+void write_runs(std::vector<OwnedRun> runs, RunRole role, const RoundInput& input,
+                TaskResult& result) {
+  for (OwnedRun& owned : runs) {
+    record_written_run(owned.run, role, result);
+    route_run(std::move(owned), role, input, result);
+  }
+}
+
 void record_output(const RoundInput& input, StepOutput output, TaskResult& result) {
-  SumList& counters = *result.summary.mutable_counters();
+  wire::RoundSummary& summary = result.summary;
+  SumList& counters = *summary.mutable_counters();
   add_sum(counters, kGoalCounter, output.goal_count);
   add_sum(counters, kSuccessorCounter, output.successor_count);
-  add_sum(counters, kExpandedCounter, output.expanded_count);
-  if (input.samples_neighbors) sample_neighbors(*input.context->space, output, counters);
-  SumList& read_digests = *result.summary.mutable_read_digests();
-  add_digest(read_digests, kCandidateRole, output.candidate_digest);
-  add_digest(read_digests, kAcceptedRole, output.accepted_digest);
-  add_digest(read_digests, kPreviousRole, output.previous_digest);
-  add_digest(read_digests, kOlderRole, output.older_digest);
-  if (const std::optional<Key>& key = output.smallest_goal) {
-    result.summary.mutable_selected_keys()->Add(key->begin(), key->end());
+  add_sum(counters, kExpandedRecordCounter, output.expanded_record_count);
+  add_sum(counters, kPendingRecordCounter, output.pending_record_count);
+  for (std::size_t index = 0; index < output.position_counts.size(); ++index) {
+    add_depth_count(summary, output.first_counted_depth + index, output.position_counts[index]);
+    add_sum(counters, kExpandedCounter, output.position_counts[index]);
   }
-  const auto route_runs = [&](std::vector<OwnedRun>& runs, RunRole role) {
-    for (OwnedRun& owned : runs) {
-      record_written_run(owned.run, role, result);
-      route_run(std::move(owned), role, input, result);
-    }
-  };
-  route_runs(output.next_candidates, kCandidateRole);
-  route_runs(output.next_accepted, kAcceptedRole);
-  route_runs(output.admitted, kPreviousRole);
-  route_runs(output.goals, kGoalRole);
+  summary.set_unfinished_depth_count(
+      std::max(summary.unfinished_depth_count(), output.unfinished_depth_count));
+  count_neighbors(*input.context->space, output.sample_keys, counters);
+  if (const std::optional<Key>& key = output.smallest_goal) {
+    summary.mutable_selected_keys()->Add(key->begin(), key->end());
+  }
+  for (const RunRole role : kRunRoles) {
+    add_digest(*summary.mutable_read_digests(), role, output.read_digests[role]);
+    write_runs(std::move(output.runs[role]), role, input, result);
+  }
 }
 
 void route_to_owners(const RoundInput& input, const RunList& runs, RunRole role,
                      TaskResult& result) {
-  const std::size_t key_word_count = input.context->space->get_key_word_count();
   for (const auto& run : runs) {
-    for (OwnedRun& part : split_run(*run->load_run(), *input.output_map, key_word_count)) {
+    for (OwnedRun& part :
+         input.get_representation().split_run(*run->load_run(), *input.output_map)) {
       route_run(std::move(part), role, input, result);
     }
   }
 }
 
-// Removes `removed_runs` from the accepted runs of `lookahead`, and appends the rest to `output`.
-void subtract_from_accepted(const RoundInput& input, const std::vector<OwnedRun>& removed_runs,
-                            TaskResult& lookahead, std::vector<OwnedRun>& output) {
-  const std::size_t key_word_count = input.context->space->get_key_word_count();
-  std::vector<KeyWord> keys;
-  for (const auto& [owner, run] : removed_runs) {
-    decode_slice({run.chunks, run.payload}, key_word_count, keys);
-  }
-  const std::span<const KeyWord> removed_keys = sort_unique_keys(keys, key_word_count);
-  for (const auto& run : std::exchange(lookahead.local_runs[kAcceptedRole], {})) {
-    std::ranges::move(split_run(*run->load_run(), *input.output_map, key_word_count, removed_keys),
-                      std::back_inserter(output));
-  }
+// Returns the accepted runs of `lookahead`, which loses them, without `removed_runs`.
+std::vector<OwnedRun> subtract_from_accepted(const RoundInput& input,
+                                             const std::vector<OwnedRun>& removed_runs,
+                                             TaskResult& lookahead) {
+  const RunList runs = std::exchange(lookahead.local_runs[kAcceptedRole], {});
+  const auto visit_runs = [&](const RunFilter& filter, const RunVisitor& visitor) {
+    for (const auto& run : runs) {
+      if (filter(run->get_bounds())) visitor(*run->load_run());
+    }
+  };
+  return input.get_representation().subtract_runs(visit_runs, removed_runs, *input.output_map);
 }
 
 void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
@@ -138,17 +141,18 @@ void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) 
     record_probe("engine.complete_lookahead");
     // The lookahead can have found the same successors, so the next round must check them.
     StepOutput output = run_step(input, task.step, kCandidateRole, result);
-    std::ranges::move(std::exchange(output.next_accepted, {}),
-                      std::back_inserter(output.next_candidates));
+    std::ranges::move(std::exchange(output.runs[kAcceptedRole], {}),
+                      std::back_inserter(output.runs[kCandidateRole]));
     // The lookahead has reported these depths.
-    output.older_digest = {};
-    output.previous_digest = {};
+    output.read_digests[kOlderRole] = {};
+    output.read_digests[kPreviousRole] = {};
     // Without parity, a late position can be a neighbor of the same depth that the lookahead
     // accepted.
-    if (!input.has_parity && !output.admitted.empty()) {
+    if (!input.has_parity && !output.runs[kPreviousRole].empty()) {
       record_probe("engine.correct_lookahead");
       clear_digest(*result.summary.mutable_written_digests(), kAcceptedRole);
-      subtract_from_accepted(input, output.admitted, task.lookahead, output.next_accepted);
+      output.runs[kAcceptedRole] =
+          subtract_from_accepted(input, output.runs[kPreviousRole], task.lookahead);
     }
     record_output(input, std::move(output), result);
   }
@@ -166,12 +170,35 @@ void execute(const RoundInput& input, const MigrationTask& task, TaskResult& res
 }
 
 void execute(const RoundInput& input, const SelectionTask& task, TaskResult& result) {
-  const PositionSpace& space = *input.context->space;
-  std::vector<KeyWord> keys;
-  decode_slice(task.run->load_slice({}).slice, space.get_key_word_count(), keys);
   add_digest(*result.summary.mutable_read_digests(), kOlderRole, task.run->get_digest());
-  const Key smallest = space.find_smallest_position(keys);
+  const Key smallest =
+      input.get_representation().find_smallest_key(*task.run->load_run(), input.depth - 1);
   result.summary.mutable_selected_keys()->Add(smallest.begin(), smallest.end());
+}
+
+void execute(const RoundInput& input, const StartTask& /*task*/, TaskResult& result) {
+  PreparedPuzzle& puzzle = *input.context->prepared;
+  const RepresentationChoice choice = puzzle.catalog.choose_first(
+      static_cast<RepresentationKind>(input.context->invite.representation_kind()));
+  result.summary.set_representation_id(choice.encode_id());
+  write_runs(puzzle.catalog.get_representation(choice).encode_keys(
+                 kCandidateRole, puzzle.space->get_start_key(), *input.output_map),
+             kCandidateRole, input, result);
+}
+
+void execute(const RoundInput& input, const ChoiceTask& task, TaskResult& result) {
+  result.summary.set_representation_id(
+      input.context->prepared->catalog.choose_next(task.histogram).encode_id());
+}
+
+void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) {
+  const std::shared_ptr<StoredRun> run = std::move(task.run);
+  std::vector<KeyWord> keys;
+  decode_slice(run->load_slice({}).slice, input.context->space->get_key_word_count(), keys);
+  add_digest(*result.summary.mutable_read_digests(), task.role,
+             compute_digest(keys, input.context->space->get_key_word_count()));
+  write_runs(input.get_representation().encode_keys(task.role, keys, *input.output_map), task.role,
+             input, result);
 }
 
 void execute(const RoundInput& input, const LoadTask& task, TaskResult& result) {
@@ -195,7 +222,7 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
     tasks.push_back({std::move(intervals), {}, shared_candidates});
   }
   // The bounds of a candidate run cover most tasks, but its chunks touch few of them.
-  for (const RunRole role : {kOlderRole, kPreviousRole, kAcceptedRole, kCandidateRole}) {
+  for (const RunRole role : kStepInputRoles) {
     for (const auto& run : runs[role]) {
       auto last_prefix = std::ranges::lower_bound(last_prefixes, run->get_bounds().first);
       // Most other runs lie inside one task, and reading their indices would miss the cache.
@@ -222,7 +249,11 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
 
 TaskResult execute_task(const RoundInput& input, RoundTask& task) {
   TaskResult result;
-  std::visit([&](auto& alternative) { execute(input, alternative, result); }, task);
+  try {
+    std::visit([&](auto& alternative) { execute(input, alternative, result); }, task);
+  } catch (const RepresentationError& error) {
+    result.summary.set_representation_error(error.what());
+  }
   return result;
 }
 

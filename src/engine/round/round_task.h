@@ -22,6 +22,8 @@ struct RoundInput {
   std::shared_ptr<const AttemptContext> context;
   std::shared_ptr<StepperPool> steppers;
   Slot slot = 0;
+  std::uint64_t depth = 0;
+  std::uint64_t representation_id = 0;
   std::shared_ptr<const PartitionMap> output_map;
   bool has_parity = false;  // See StepInput.
   bool finds_smallest_goal = false;
@@ -29,6 +31,11 @@ struct RoundInput {
   bool samples_neighbors = false;
   bool can_spill = true;
   bool is_lookahead = false;  // All output stays local, because its owners are not yet known.
+
+  // Can take long. Throws RepresentationError.
+  [[nodiscard]] const Representation& get_representation() const {
+    return context->prepared->get_representation(representation_id);
+  }
 };
 
 // Sends the keys of `runs` to their owners, who read them in `role`.
@@ -38,8 +45,8 @@ struct MigrationTask {
 };
 
 struct TaskResult {
-  RunTable local_runs;                  // Input of the next round.
-  RunList admitted_runs;                // Those of local_runs that hold StepOutput::admitted.
+  RunTable local_runs;    // Input of the next round.
+  RunList admitted_runs;  // Those of local_runs that a step has written in kPreviousRole.
   std::map<Slot, std::string> parcels;  // By destination.
   // The output that did not fit in `parcels`. The caller must run these tasks in the same round.
   std::vector<MigrationTask> deferred_tasks;
@@ -67,14 +74,26 @@ struct SelectionTask {
 struct LoadTask {
   std::shared_ptr<const Shard> shard;
 };
-using RoundTask = std::variant<StepTask, CompletionTask, MigrationTask, SelectionTask, LoadTask>;
+// Chooses the first representation, and writes the start position as its only candidate.
+struct StartTask {};
+// Chooses the representation that follows single positions.
+struct ChoiceTask {
+  std::vector<std::uint64_t> histogram;
+};
+// Encodes a run of single positions in the round's representation.
+struct ConversionTask {
+  RunRole role = kOlderRole;
+  std::shared_ptr<StoredRun> run;
+};
+using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask,
+                               MigrationTask, SelectionTask, LoadTask>;
 
 // Returns one task per list of intervals. Precondition: the lists are ascending and disjoint.
 std::vector<StepTask> create_step_tasks(const RunTable& runs,
                                         std::vector<std::vector<PrefixInterval>> interval_lists);
 
 // Releases the runs of a StepTask. Thread-safe and blocking. Throws CorruptDataError or
-// StorageError.
+// StorageError; a RepresentationError is reported in the summary.
 TaskResult execute_task(const RoundInput& input, RoundTask& task);
 
 }  // namespace neroli

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include <span>
+#include <vector>
 #include "search/keys/key.h"
 
 namespace neroli {
@@ -20,5 +22,11 @@ struct PrefixInterval {
 inline KeyWord find_aligned_prefix(KeyWord low, KeyWord high) {
   return high & ~(std::bit_floor(low ^ high) - 1);
 }
+
+// Returns the prefixes that are in both ascending lists, or only in the first.
+std::vector<PrefixInterval> intersect_intervals(std::span<const PrefixInterval> left,
+                                                std::span<const PrefixInterval> right);
+std::vector<PrefixInterval> subtract_intervals(std::span<const PrefixInterval> left,
+                                               std::span<const PrefixInterval> right);
 
 }  // namespace neroli

@@ -15,8 +15,8 @@ struct Sample {
 // Returns the samples in ascending order, or none if the input fits in one block.
 std::vector<Sample> collect_samples(const StepInput& input, std::size_t target_key_count) {
   const auto visit_chunks = [&](const auto& visit_chunk) {
-    for (const auto* slices : {&input.older, &input.previous, &input.accepted, &input.candidates}) {
-      for (const RunSlice& slice : *slices) std::ranges::for_each(slice.chunks, visit_chunk);
+    for (const std::vector<RunSlice>& slices : input.slices) {
+      for (const RunSlice& slice : slices) std::ranges::for_each(slice.chunks, visit_chunk);
     }
   };
   std::size_t key_count = 0;

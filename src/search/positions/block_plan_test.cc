@@ -13,7 +13,7 @@ std::vector<PrefixInterval> plan_blocks_for_keys(std::span<const KeyWord> keys,
   const Run run = encode_run(keys, key_word_count);
   StepInput input;
   input.intervals = std::move(intervals);
-  input.accepted = {{run.chunks, run.payload}};
+  input.slices[kAcceptedRole] = {{run.chunks, run.payload}};
   return plan_blocks(input, 5000);
 }
 

@@ -5,6 +5,8 @@
 #include <iterator>
 #include <utility>
 
+#include <fmt/core.h>
+#include "base/errors.h"
 #include "search/keys/duplicate_filter.h"
 #include "search/keys/key_array.h"
 #include "search/keys/key_buffer.h"
@@ -12,6 +14,7 @@
 #include "search/keys/key_segments.h"
 #include "search/keys/key_sorter.h"
 #include "search/positions/block_plan.h"
+#include "search/positions/run_merge.h"
 #include "search/runs/run_writer.h"
 #include "search/runs/slice_reader.h"
 
@@ -34,6 +37,8 @@ constexpr std::size_t kRemoteWordLimit = 128 << 10;
 constexpr std::size_t kScratchBytesPerWord = 128;
 // The same per successor word of a batch, mostly in the generator.
 constexpr std::size_t kScratchBytesPerSuccessorWord = 64;
+// Above this many successors per position, a step writes many candidate runs that overlap.
+constexpr std::uint64_t kMaxUnmergedSuccessorCount = 64;
 
 std::size_t choose_batch_key_count(const PositionSpace& space, const MoveGenerator& generator,
                                    std::size_t scratch_byte_limit) {
@@ -63,10 +68,10 @@ class BlockStepper final : public DepthStepper {
 
   StepOutput run_step(const StepInput& input) override {
     Task task(input, key_word_count_);
-    older_reader_.open_slices(input.older);
-    previous_reader_.open_slices(input.previous);
-    accepted_reader_.open_slices(input.accepted);
-    candidate_reader_.open_slices(input.candidates);
+    older_reader_.open_slices(input.slices[kOlderRole]);
+    previous_reader_.open_slices(input.slices[kPreviousRole]);
+    accepted_reader_.open_slices(input.slices[kAcceptedRole]);
+    candidate_reader_.open_slices(input.slices[kCandidateRole]);
     remote_keys_.clear();
     generator_->set_previous_depth(nullptr);
     for (const PrefixInterval& block : plan_blocks(input, block_key_count_)) {
@@ -78,6 +83,9 @@ class BlockStepper final : public DepthStepper {
     task.admitted_writer.finish_runs();
     task.accepted_writer.finish_runs();
     task.goal_writer.finish_runs();
+    merge_dense_candidates(task);
+    count_positions(task);
+    if (input.collect_sample) sample_successors(task.output);
     return std::move(task.output);
   }
 
@@ -86,11 +94,11 @@ class BlockStepper final : public DepthStepper {
   struct Task {
     Task(const StepInput& step_input, std::size_t key_word_count)
         : input(step_input),
-          admitted_writer(create_writer(key_word_count, output.admitted)),
-          accepted_writer(create_writer(key_word_count, output.next_accepted)),
-          candidate_writer(create_writer(key_word_count, output.next_candidates,
+          admitted_writer(create_writer(key_word_count, output.runs[kPreviousRole])),
+          accepted_writer(create_writer(key_word_count, output.runs[kAcceptedRole])),
+          candidate_writer(create_writer(key_word_count, output.runs[kCandidateRole],
                                          compute_width(input.intervals))),
-          goal_writer(create_writer(key_word_count, output.goals)) {}
+          goal_writer(create_writer(key_word_count, output.runs[kGoalRole])) {}
 
     RunWriter create_writer(std::size_t key_word_count, std::vector<OwnedRun>& runs,
                             KeyWord prefix_gap_limit = kMaxPrefix) const {
@@ -114,15 +122,15 @@ class BlockStepper final : public DepthStepper {
   // Reads the block. Leaves its positions of depth d in current_segments_, and in known_segments_
   // every known position that can be one of their successors.
   void complete_block(PrefixInterval block, Task& task) {
-    task.output.candidate_digest += candidate_reader_.read_keys(block, candidates_);
+    task.output.read_digests[kCandidateRole] += candidate_reader_.read_keys(block, candidates_);
     std::span<KeyWord> keys = candidates_.buffer.get_words();
     if (candidates_.segments.size() > 1) keys = sorter_.sort_unique_keys(keys);
     // Depth d - 2 borrows the memory of depth d - 1, which is then already in the cache.
-    task.output.older_digest += older_reader_.read_keys(block, previous_);
+    task.output.read_digests[kOlderRole] += older_reader_.read_keys(block, previous_);
     keys = subtractor_.subtract_keys(keys, previous_.segments);
-    task.output.accepted_digest += accepted_reader_.read_keys(block, accepted_);
+    task.output.read_digests[kAcceptedRole] += accepted_reader_.read_keys(block, accepted_);
     keys = subtractor_.subtract_keys(keys, accepted_.segments);
-    task.output.previous_digest += previous_reader_.read_keys(block, previous_);
+    task.output.read_digests[kPreviousRole] += previous_reader_.read_keys(block, previous_);
     // Parity keeps candidates out of depth d - 1, and successors out of depth d.
     if (!task.input.has_parity) keys = subtractor_.subtract_keys(keys, previous_.segments);
     task.admitted_writer.append_keys(keys);
@@ -183,7 +191,7 @@ class BlockStepper final : public DepthStepper {
   void reset_filter(DuplicateFilter& filter, const KeySegments& segments,
                     const StepInput& input) const {
     std::size_t key_count = 1;
-    for (const auto* slices : {&input.accepted, &input.candidates}) {
+    for (const auto* slices : {&input.slices[kAcceptedRole], &input.slices[kCandidateRole]}) {
       for (const RunSlice& slice : *slices) {
         for (const Chunk& chunk : slice.chunks) key_count += chunk.key_count;
       }
@@ -204,7 +212,7 @@ class BlockStepper final : public DepthStepper {
 
   void expand_batch(PrefixInterval block, Task& task) {
     const auto [successors, goal_keys] = generator_->expand_keys(batch_keys_.get_words());
-    task.output.expanded_count += batch_keys_.get_size() / key_word_count_;
+    task.output.expanded_record_count += batch_keys_.get_size() / key_word_count_;
     batch_keys_.clear();
     task.output.successor_count += successors.size() / key_word_count_;
     goal_keys_.append_words(goal_keys);
@@ -234,22 +242,61 @@ class BlockStepper final : public DepthStepper {
                                      known_segments_);
   }
 
-  static void write_candidates(std::span<const KeyWord> keys, Task& task) {
+  void write_candidates(std::span<const KeyWord> keys, Task& task) const {
     task.candidate_writer.append_keys(keys);
     task.candidate_writer.finish_runs();
     drain_if_full(task);
   }
 
-  static void drain_if_full(Task& task) {
+  // Every task of the next round would otherwise read a chunk of each run.
+  void merge_dense_candidates(Task& task) const {
+    StepOutput& output = task.output;
+    if (output.successor_count <= kMaxUnmergedSuccessorCount * output.expanded_record_count) return;
+    merge_owned_runs(output.runs[kCandidateRole], *task.input.partition_map, key_word_count_);
+  }
+
+  static void count_positions(Task& task) {
+    StepOutput& output = task.output;
+    std::uint64_t position_count = output.read_digests[kAcceptedRole].count;
+    for (const OwnedRun& owned : output.runs[kPreviousRole])
+      position_count += owned.run.digest.count;
+    if (position_count != output.expanded_record_count) {
+      throw CorruptDataError(fmt::format("depth={}: expanded {} of {} positions", task.input.depth,
+                                         output.expanded_record_count, position_count));
+    }
+    output.first_counted_depth = task.input.depth;
+    output.position_counts = {position_count};
+  }
+
+  void sample_successors(StepOutput& output) const {
+    const auto& runs =
+        output.runs[output.runs[kAcceptedRole].empty() ? kCandidateRole : kAcceptedRole];
+    if (runs.empty()) return;
+    const Run& run = runs[runs.size() / 2].run;
+    const Chunk& chunk = run.chunks[run.chunks.size() / 2];
+    std::vector<KeyWord> keys;
+    decode_slice(get_chunk_slice(run, chunk), key_word_count_, keys);
+    const std::size_t sample_size = std::min<std::size_t>(kMaxSampleKeyCount, chunk.key_count);
+    for (std::size_t index = 0; index < sample_size; ++index) {
+      const std::size_t offset = index * chunk.key_count / sample_size * key_word_count_;
+      std::ranges::copy(std::span(keys).subspan(offset, key_word_count_),
+                        std::back_inserter(output.sample_keys));
+    }
+  }
+
+  void drain_if_full(Task& task) const {
     const auto count_new_runs = [&](const std::vector<OwnedRun>& runs, std::size_t& run_count) {
       for (; run_count < runs.size(); ++run_count) {
         task.successor_byte_count += runs[run_count].run.get_byte_count();
       }
     };
-    count_new_runs(task.output.next_accepted, task.accepted_run_count);
-    count_new_runs(task.output.next_candidates, task.candidate_run_count);
-    if (task.successor_byte_count <= task.input.successor_byte_limit) return;
-    task.input.drain_successors(task.output);
+    count_new_runs(task.output.runs[kAcceptedRole], task.accepted_run_count);
+    count_new_runs(task.output.runs[kCandidateRole], task.candidate_run_count);
+    if (task.successor_byte_count <= task.input.output_byte_limit) return;
+    merge_dense_candidates(task);
+    for (const RunRole role : {kCandidateRole, kAcceptedRole}) {
+      task.input.drain_runs(role, task.output.runs[role]);
+    }
     task.successor_byte_count = task.accepted_run_count = task.candidate_run_count = 0;
   }
 

@@ -1,5 +1,8 @@
 #include "search/positions/run_merge.h"
 
+#include <iterator>
+#include <map>
+#include <utility>
 #include "search/keys/key_sorter.h"
 #include "search/positions/block_plan.h"
 #include "search/runs/chunk_codec.h"
@@ -12,7 +15,7 @@ MergedRuns merge_candidates(const StepInput& input, std::size_t key_word_count) 
   constexpr std::size_t kBlockWordCount = 16 << 10;
   MergedRuns merged;
   SliceReader reader(key_word_count);
-  reader.open_slices(input.candidates);
+  reader.open_slices(input.slices[kCandidateRole]);
   KeySorter sorter(key_word_count);
   RunWriter writer(key_word_count, {kRunPayloadSizeLimit}, *input.partition_map, merged.runs);
   DecodedKeys keys;
@@ -22,6 +25,18 @@ MergedRuns merge_candidates(const StepInput& input, std::size_t key_word_count) 
   }
   writer.finish_runs();
   return merged;
+}
+
+void merge_owned_runs(std::vector<OwnedRun>& runs, const PartitionMap& partition_map,
+                      std::size_t key_word_count) {
+  std::map<std::uint32_t, std::vector<Run>> runs_by_owner;
+  for (auto& [owner, run] : std::exchange(runs, {})) runs_by_owner[owner].push_back(std::move(run));
+  for (const auto& [owner, owned_runs] : runs_by_owner) {
+    StepInput input{.intervals = {PrefixInterval{}}, .partition_map = &partition_map};
+    for (const Run& run : owned_runs)
+      input.slices[kCandidateRole].push_back({run.chunks, run.payload});
+    std::ranges::move(merge_candidates(input, key_word_count).runs, std::back_inserter(runs));
+  }
 }
 
 std::size_t get_slice_scratch_size(std::size_t key_word_count) {

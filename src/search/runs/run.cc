@@ -7,6 +7,7 @@
 #include <array>
 #include <limits>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "search/keys/key_array.h"
 #include "search/keys/key_difference.h"
@@ -21,6 +22,7 @@ using google::protobuf::io::CodedOutputStream;
 
 constexpr std::size_t kMaxVarintSize = 10;
 constexpr std::size_t kMinIndexEntrySize = 4;
+constexpr std::size_t kMaxIndexValue = std::numeric_limits<std::uint32_t>::max();
 
 void append_varint(std::uint64_t value, std::string& output) {
   std::array<std::uint8_t, kMaxVarintSize> bytes{};
@@ -46,6 +48,24 @@ std::uint64_t read_varint(CodedInputStream& stream, std::string_view name, std::
 }
 
 }  // namespace
+
+void Run::append_chunk(PrefixInterval bounds, std::string_view chunk_payload,
+                       KeyDigest chunk_digest) {
+  CHECK(payload.size() + chunk_payload.size() <= kMaxIndexValue,
+        "payload size {} exceeds the range of payload_offset", payload.size());
+  chunks.push_back({.first_prefix = bounds.first,
+                    .last_prefix = bounds.last,
+                    .payload_offset = static_cast<std::uint32_t>(payload.size()),
+                    .payload_size = static_cast<std::uint32_t>(chunk_payload.size()),
+                    .key_count = static_cast<std::uint32_t>(chunk_digest.count),
+                    .key_offset = static_cast<std::uint32_t>(digest.count)});
+  payload += chunk_payload;
+  digest += chunk_digest;
+}
+
+std::uint32_t PartitionMap::find_owner(KeyWord prefix) const {
+  return owners[std::ranges::upper_bound(first_prefixes, prefix) - first_prefixes.begin() - 1];
+}
 
 Run encode_run(std::span<const KeyWord> keys, std::size_t key_word_count) {
   Run run;
@@ -97,10 +117,8 @@ std::vector<OwnedRun> split_run(const Run& run, const PartitionMap& partition_ma
         append_chunks(words, key_word_count, kMaxPrefix, part);
         continue;
       }
-      part.chunks.emplace_back(chunk).payload_offset =
-          static_cast<std::uint32_t>(part.payload.size());
-      part.payload.append(run.payload, chunk.payload_offset, chunk.payload_size);
-      part.digest += chunk_digest;
+      part.append_chunk({chunk.first_prefix, chunk.last_prefix},
+                        get_chunk_slice(run, chunk).payload, chunk_digest);
     }
   }
   // The parts have new digests, which must not hide a corrupt payload.
@@ -147,10 +165,11 @@ Run parse_run(std::string_view& input) {
     chunk.first_prefix = prefix += read_varint(stream, "prefix_gap", 0, kMaxPrefix - prefix);
     chunk.last_prefix = prefix += read_varint(stream, "prefix_span", 0, kMaxPrefix - prefix);
     chunk.key_count =
-        static_cast<std::uint16_t>(read_varint(stream, "key_count", 1, kMaxChunkKeyCount));
+        static_cast<std::uint32_t>(read_varint(stream, "key_count", 1, kMaxIndexValue));
     chunk.payload_size =
-        static_cast<std::uint16_t>(read_varint(stream, "payload_size", 0, kChunkBufferSize));
+        static_cast<std::uint32_t>(read_varint(stream, "payload_size", 0, kMaxIndexValue));
     chunk.payload_offset = static_cast<std::uint32_t>(payload_size);
+    chunk.key_offset = static_cast<std::uint32_t>(run.digest.count);
     payload_size += chunk.payload_size;
     run.digest.count += chunk.key_count;
   }

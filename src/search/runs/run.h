@@ -8,18 +8,21 @@
 #include <vector>
 
 #include "search/keys/key.h"
+#include "search/keys/prefix_interval.h"
 
 namespace neroli {
 
-// Index entry of a few hundred consecutive keys that decode independently of all others.
+// Index entry of a few hundred consecutive keys, or of one record (record_run.h), that decodes
+// independently of all others.
 struct Chunk {
   KeyWord first_prefix = 0;
   KeyWord last_prefix = 0;
   std::uint32_t payload_offset = 0;
-  std::uint16_t payload_size = 0;
-  std::uint16_t key_count = 0;
+  std::uint32_t payload_size = 0;
+  std::uint32_t key_count = 0;
+  std::uint32_t key_offset = 0;  // The sum of the earlier chunks' key counts.
 };
-static_assert(sizeof(Chunk) == 24);
+static_assert(sizeof(Chunk) == 32);
 
 // A nonempty set of keys, ascending and gap-coded. The same bytes serve as table, queue, message,
 // spill file and checkpoint. The chunks' payloads are contiguous and in order.
@@ -27,6 +30,9 @@ struct Run {
   KeyDigest digest;
   std::vector<Chunk> chunks;
   std::string payload;
+
+  // Appends a chunk with `chunk_digest.count` keys. Precondition: `bounds` follows the last chunk.
+  void append_chunk(PrefixInterval bounds, std::string_view chunk_payload, KeyDigest chunk_digest);
 
   [[nodiscard]] std::size_t get_byte_count() const {
     return payload.size() + (chunks.size() * sizeof(Chunk));
@@ -37,6 +43,11 @@ struct Run {
 struct RunSlice {
   std::span<const Chunk> chunks;
   std::string_view payload;
+
+  // Precondition: `chunk` is an element of `chunks`.
+  [[nodiscard]] std::string_view get_payload(const Chunk& chunk) const {
+    return payload.substr(chunk.payload_offset - chunks.front().payload_offset, chunk.payload_size);
+  }
 };
 
 // Assigns every prefix to an owner. Range i is [first_prefixes[i], first_prefixes[i + 1]), the last
@@ -44,6 +55,8 @@ struct RunSlice {
 struct PartitionMap {
   std::vector<KeyWord> first_prefixes{0};
   std::vector<std::uint32_t> owners{0};
+
+  [[nodiscard]] std::uint32_t find_owner(KeyWord prefix) const;
   bool operator==(const PartitionMap&) const = default;
 };
 

@@ -259,7 +259,7 @@ TEST_P(KeyPropertyTest, MergeGivesEachOwnerItsDistinctKeysOfTheInterval) {
     std::array<neroli::Run, inputs.size()> runs;
     for (std::size_t input = 0; input < inputs.size(); ++input) {
       runs[input] = encode_run(inputs[input], key_word_count);
-      step.candidates.push_back({runs[input].chunks, runs[input].payload});
+      step.slices[kCandidateRole].push_back({runs[input].chunks, runs[input].payload});
     }
 
     const MergedRuns merged = merge_candidates(step, key_word_count);

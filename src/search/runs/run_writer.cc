@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 
-#include "base/check.h"
 #include "search/keys/key_array.h"
 #include "search/runs/chunk_codec.h"
 
@@ -34,13 +32,9 @@ void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count,
     const auto chunk_keys = cut_at_large_gap(keys.first(std::min(keys.size(), chunk_word_count)),
                                              key_word_count, prefix_gap_limit);
     keys = keys.subspan(chunk_keys.size());
-    CHECK(run.payload.size() + kChunkBufferSize <= std::numeric_limits<std::uint32_t>::max(),
-          "payload size {} exceeds the range of payload_offset", run.payload.size());
-    Chunk chunk = encode_chunk(chunk_keys, key_word_count, buffer);
-    chunk.payload_offset = static_cast<std::uint32_t>(run.payload.size());
-    run.chunks.push_back(chunk);
-    run.payload.append(buffer.data(), chunk.payload_size);
-    run.digest += compute_digest(chunk_keys, key_word_count);
+    const Chunk chunk = encode_chunk(chunk_keys, key_word_count, buffer);
+    run.append_chunk({chunk.first_prefix, chunk.last_prefix}, {buffer.data(), chunk.payload_size},
+                     compute_digest(chunk_keys, key_word_count));
   }
 }
 
@@ -82,12 +76,15 @@ void RunWriter::append_owned_keys(std::uint32_t owner, std::span<const KeyWord> 
 
 void RunWriter::write_chunk(std::uint32_t owner, std::span<const KeyWord> keys, Run& run) {
   append_chunks(keys, key_word_count_, limits_.prefix_gap, run);
-  if (run.payload.size() < limits_.payload_size) return;
-  // The copy has no spare capacity, and `run` keeps its capacity for the owner's next run.
-  output_.push_back({.owner = owner, .run = run});
+  if (run.payload.size() >= limits_.payload_size) output_.push_back({owner, take_run(run)});
+}
+
+Run take_run(Run& run) {
+  Run copy = run;
   run.digest = {};
   run.chunks.clear();
   run.payload.clear();
+  return copy;
 }
 
 }  // namespace neroli

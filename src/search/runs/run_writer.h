@@ -28,6 +28,9 @@ struct RunLimits {
 void append_chunks(std::span<const KeyWord> keys, std::size_t key_word_count,
                    KeyWord prefix_gap_limit, Run& run);
 
+// Returns a copy of `run` without spare capacity, and empties `run`, which keeps its capacity.
+Run take_run(Run& run);
+
 // Calls visit(owner, range_keys) for each range of `partition_map` that has some of the ascending
 // `keys`.
 void visit_owned_keys(std::span<const KeyWord> keys, std::size_t key_word_count,

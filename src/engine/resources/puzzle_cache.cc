@@ -1,0 +1,22 @@
+#include "engine/resources/puzzle_cache.h"
+#include "puzzle/canonical_form.h"
+
+namespace neroli {
+
+PreparedPuzzle::PreparedPuzzle(const std::string& canonical_puzzle,
+                               const MemoryAccountant& accountant)
+    : puzzle(deserialize_puzzle(canonical_puzzle)),
+      space(create_position_space(puzzle)),
+      catalog(puzzle, space, accountant) {}
+
+std::shared_ptr<PreparedPuzzle> PuzzleCache::prepare_puzzle(const std::string& canonical_puzzle,
+                                                            const MemoryAccountant& accountant) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(puzzles_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<PreparedPuzzle>& entry = puzzles_[canonical_puzzle];
+  std::shared_ptr<PreparedPuzzle> prepared = entry.lock();
+  if (!prepared) entry = prepared = std::make_shared<PreparedPuzzle>(canonical_puzzle, accountant);
+  return prepared;
+}
+
+}  // namespace neroli

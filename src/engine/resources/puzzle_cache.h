@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include "search/representation_catalog.h"
+
+namespace neroli {
+
+// What a node derives from one puzzle. Thread-safe.
+struct PreparedPuzzle {
+  // Throws InputError if `canonical_puzzle` is invalid.
+  PreparedPuzzle(const std::string& canonical_puzzle, const MemoryAccountant& accountant);
+
+  // Can take long. Throws RepresentationError.
+  const Representation& get_representation(std::uint64_t representation_id) {
+    return catalog.get_representation(RepresentationChoice::decode_id(representation_id));
+  }
+
+  const Puzzle puzzle;
+  const std::shared_ptr<const PositionSpace> space;
+  RepresentationCatalog catalog;
+};
+
+// Lets all users of one puzzle on a node share its representations' tables. Thread-safe.
+class PuzzleCache {
+ public:
+  // Throws InputError if `canonical_puzzle` is invalid.
+  std::shared_ptr<PreparedPuzzle> prepare_puzzle(const std::string& canonical_puzzle,
+                                                 const MemoryAccountant& accountant);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<PreparedPuzzle>> puzzles_;
+};
+
+}  // namespace neroli

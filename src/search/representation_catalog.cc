@@ -1,0 +1,37 @@
+#include "search/representation_catalog.h"
+#include <fmt/core.h>
+#include <utility>
+#include "base/errors.h"
+#include "search/positions/position_representation.h"
+
+namespace neroli {
+
+RepresentationCatalog::RepresentationCatalog(Puzzle puzzle,
+                                             std::shared_ptr<const PositionSpace> space,
+                                             MemoryAccountant accountant)
+    : puzzle_(std::move(puzzle)), space_(std::move(space)), accountant_(std::move(accountant)) {}
+
+RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requested_kind) {
+  if (requested_kind <= RepresentationKind::kPositions) return {};
+  throw RepresentationError(
+      fmt::format("representation={} is not available", get_representation_name(requested_kind)));
+}
+
+bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> /*histogram*/,
+                                          std::uint64_t /*position_count*/) const {
+  return false;
+}
+
+RepresentationChoice RepresentationCatalog::choose_next(
+    std::span<const std::uint64_t> /*histogram*/) {
+  return {};
+}
+
+const Representation& RepresentationCatalog::get_representation(RepresentationChoice choice) {
+  const std::scoped_lock lock(mutex_);
+  std::shared_ptr<const Representation>& representation = representations_[choice];
+  if (!representation) representation = create_position_representation(space_);
+  return *representation;
+}
+
+}  // namespace neroli

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include "base/memory_accountant.h"
+#include "puzzle/representation_kind.h"
+#include "search/moves/position_space.h"
+#include "search/step/representation.h"
+
+namespace neroli {
+
+// Identifies a representation of one puzzle.
+struct RepresentationChoice {
+  RepresentationKind kind = RepresentationKind::kPositions;
+  std::uint32_t parameters = 0;  // Defined by the kind, such as the board's orientation.
+
+  // The ID of the default is 0.
+  [[nodiscard]] std::uint64_t encode_id() const {
+    return (std::uint64_t{parameters} << 8) | (static_cast<std::uint64_t>(kind) - 1);
+  }
+  static RepresentationChoice decode_id(std::uint64_t id) {
+    return {static_cast<RepresentationKind>((id & 0xFF) + 1), static_cast<std::uint32_t>(id >> 8)};
+  }
+  auto operator<=>(const RepresentationChoice&) const = default;
+};
+
+// Chooses and creates the representations of one puzzle. A choice is a pure function of the puzzle
+// and the arguments: it depends on neither the processor nor the cluster. Only the constructor is
+// quick. Thread-safe.
+class RepresentationCatalog {
+ public:
+  RepresentationCatalog(Puzzle puzzle, std::shared_ptr<const PositionSpace> space,
+                        MemoryAccountant accountant);
+
+  // Returns the representation of depth 0. Throws RepresentationError if `requested_kind` cannot
+  // hold the puzzle.
+  RepresentationChoice choose_first(RepresentationKind requested_kind);
+
+  // Returns true if a search of single positions must call choose_next after these depths.
+  [[nodiscard]] bool is_choice_due(std::span<const std::uint64_t> histogram,
+                                   std::uint64_t position_count) const;
+  // Returns the representation that such a search continues with, which can be the same.
+  RepresentationChoice choose_next(std::span<const std::uint64_t> histogram);
+
+  // The result lives as long as the catalog. Throws RepresentationError.
+  const Representation& get_representation(RepresentationChoice choice);
+
+ private:
+  Puzzle puzzle_;
+  std::shared_ptr<const PositionSpace> space_;
+  MemoryAccountant accountant_;  // For tables.
+  std::mutex mutex_;
+  std::map<RepresentationChoice, std::shared_ptr<const Representation>> representations_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,62 @@
+#include "search/runs/record_run.h"
+#include <algorithm>
+#include <utility>
+#include "search/runs/run_writer.h"
+
+namespace neroli {
+
+namespace {
+
+KeyDigest compute_record_digest(KeyWord prefix, std::size_t payload_size) {
+  constexpr std::uint64_t kMultiplier = 0x9E3779B97F4A7C15;
+  const std::uint64_t hash = ((prefix * kMultiplier) + payload_size + 1) * kMultiplier;
+  return {1 + (payload_size / kRecordBytesPerKey), hash ^ (hash >> 32)};
+}
+
+}  // namespace
+
+KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixInterval> intervals,
+                       std::vector<RecordView>& records) {
+  records.clear();
+  KeyDigest digest;
+  for (const RunSlice& slice : slices) {
+    auto interval = intervals.begin();
+    for (const Chunk& chunk : slice.chunks) {
+      while (interval != intervals.end() && interval->last < chunk.first_prefix) ++interval;
+      if (interval == intervals.end()) break;
+      if (chunk.first_prefix < interval->first) continue;
+      records.push_back({chunk.first_prefix, slice.get_payload(chunk)});
+      digest += compute_record_digest(chunk.first_prefix, chunk.payload_size);
+    }
+  }
+  if (!std::ranges::is_sorted(records, {}, &RecordView::prefix)) {
+    std::ranges::stable_sort(records, {}, &RecordView::prefix);
+  }
+  return digest;
+}
+
+std::vector<OwnedRun> split_record_run(const Run& run, const PartitionMap& partition_map) {
+  std::vector<OwnedRun> runs;
+  RecordWriter writer(partition_map, runs);
+  for (const Chunk& chunk : run.chunks) {
+    writer.append_record(chunk.first_prefix, get_chunk_slice(run, chunk).payload);
+  }
+  writer.finish_runs();
+  return runs;
+}
+
+void RecordWriter::append_record(KeyWord prefix, std::string_view payload) {
+  const std::uint32_t owner = partition_map_.find_owner(prefix);
+  Run& run = open_runs_[owner];
+  run.append_chunk({prefix, prefix}, payload, compute_record_digest(prefix, payload.size()));
+  if (run.payload.size() >= kRunPayloadSizeLimit) output_.push_back({owner, take_run(run)});
+}
+
+void RecordWriter::finish_runs() {
+  for (auto& [owner, run] : open_runs_) {
+    if (!run.chunks.empty()) output_.push_back({owner, take_run(run)});
+  }
+  open_runs_.clear();
+}
+
+}  // namespace neroli

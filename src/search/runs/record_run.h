@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+#include "search/runs/run.h"
+
+namespace neroli {
+
+// The runs of the representations that store sets of positions. Each chunk is one record: a prefix,
+// and a payload that only its representation can decode. Several records can have one prefix.
+//
+// A record's `key_count` is its weight, which the engine takes for as many keys when it sizes
+// tasks, chooses the width and balances the members. A digest covers each record's prefix and size;
+// the files and connections that carry a payload have their own checksums.
+
+inline constexpr std::size_t kRecordBytesPerKey = 16;
+
+struct RecordView {
+  KeyWord prefix = 0;
+  std::string_view payload;
+};
+
+// Replaces `records` with those of `slices` that are inside the ascending `intervals`, in ascending
+// order of their prefixes, and returns their digest.
+KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixInterval> intervals,
+                       std::vector<RecordView>& records);
+
+// Returns the records of `run` as runs that each have one owner.
+std::vector<OwnedRun> split_record_run(const Run& run, const PartitionMap& partition_map);
+
+// Collects an ascending stream of records in runs that each have one owner and no spare capacity.
+class RecordWriter {
+ public:
+  // `partition_map` and `output` must outlive the writer.
+  RecordWriter(const PartitionMap& partition_map, std::vector<OwnedRun>& output)
+      : partition_map_(partition_map), output_(output) {}
+
+  // Precondition: `prefix` is not below any prefix since the last finish_runs.
+  void append_record(KeyWord prefix, std::string_view payload);
+  // Moves the open runs to the output.
+  void finish_runs();
+
+ private:
+  const PartitionMap& partition_map_;
+  std::vector<OwnedRun>& output_;
+  std::map<std::uint32_t, Run> open_runs_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <stop_token>
+#include <vector>
+#include "search/runs/run.h"
+#include "search/runs/run_role.h"
+
+namespace neroli {
+
+// Everything that is known about some prefix intervals before step `depth`.
+struct StepInput {
+  std::uint64_t depth = 0;
+  std::vector<PrefixInterval> intervals = {};  // Ascending and disjoint.
+  // Slices may overlap each other, and may contain records outside the intervals, which are
+  // ignored.
+  RoleArray<std::vector<RunSlice>> slices = {};
+  const PartitionMap* partition_map = nullptr;  // The owners of the output.
+  bool has_parity = false;  // True only if no move connects two positions of one depth.
+  bool find_smallest_goal = false;
+  bool collect_goals = false;   // Write the goal positions in kGoalRole.
+  bool collect_sample = false;  // Fill StepOutput::sample_keys.
+  // A step whose output exceeds the limit passes lists of it to the function, which empties them.
+  std::uint64_t output_byte_limit = std::numeric_limits<std::uint64_t>::max();
+  std::function<void(RunRole, std::vector<OwnedRun>&)> drain_runs = nullptr;
+  std::stop_token stop_token = {};  // After a stop request, the caller discards the output.
+};
+
+struct StepOutput {
+  // By the role that they have in the next step, which also receives the input runs that have a
+  // get_next_role.
+  RoleArray<std::vector<OwnedRun>> runs;
+  RoleArray<KeyDigest> read_digests;  // Of the input that was inside the intervals.
+
+  // Element i counts positions of depth first_counted_depth + i. All steps together count each
+  // position once, and each goal position once in `goal_count`.
+  std::uint64_t first_counted_depth = 0;
+  std::vector<std::uint64_t> position_counts;
+  std::uint64_t goal_count = 0;
+  // Later steps can still count positions of this many depths, up to the step's own.
+  std::uint64_t unfinished_depth_count = 0;
+
+  std::uint64_t expanded_record_count = 0;
+  // Records that a later step must expand or count. The search ends with the first depth that has
+  // neither expanded nor pending records.
+  std::uint64_t pending_record_count = 0;
+  std::uint64_t successor_count = 0;
+
+  // Keys of the PositionSpace: the smallest goal position of exactly the step's depth, and a few
+  // positions near that depth.
+  std::optional<Key> smallest_goal;
+  std::vector<KeyWord> sample_keys;
+};
+
+inline constexpr std::size_t kMaxSampleKeyCount = 16;
+
+// Completes one depth of the transposition table, and expands it. Owns scratch memory, so only one
+// thread may use it at a time, but keeps nothing of a search between two steps.
+class DepthStepper {
+ public:
+  virtual ~DepthStepper() = default;
+
+  // However the prefixes are divided into steps, and whatever the order and repetition of the
+  // candidates, the next step's kPreviousRole has the same digest. Throws CorruptDataError or
+  // RepresentationError.
+  virtual StepOutput run_step(const StepInput& input) = 0;
+};
+
+}  // namespace neroli

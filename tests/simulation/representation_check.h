@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include "puzzle/puzzle.h"
+#include "puzzle/representation_kind.h"
+
+namespace neroli::simulation {
+
+struct RepresentationCheck {
+  std::string error;       // Of a failed job, such as one whose representation cannot hold it.
+  std::string difference;  // The first field that differs from the reference.
+};
+
+// Solves `puzzle` and its hardest start on a simulated cluster without faults. The seed draws the
+// node count, the task sizes, the balancing and the spilling.
+RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKind kind,
+                                         std::uint64_t seed);
+
+}  // namespace neroli::simulation
