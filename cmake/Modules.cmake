@@ -58,7 +58,7 @@ function(neroli_add_module name)
   set_source_files_properties(${module_GENERATED_SOURCES} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
   # The tests of these modules compute little, and -O0 halves their compile time with a sanitizer.
-  if(name MATCHES "^(api|net|node|render|storage|web)$")
+  if(name MATCHES "^(api|http|net|node|render|storage|web)$")
     add_compile_options($<$<CONFIG:Sanitize>:-O0>)
   endif()
   add_library(neroli_${name} STATIC ${sources} ${module_GENERATED_SOURCES})

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
@@ -34,6 +35,12 @@ ApiError::ApiError(Diagnostic diagnostic)
     : runtime_error(format_diagnostic(diagnostic)),
       code_(ErrorCode::kInvalidPuzzle),
       diagnostic_(std::move(diagnostic)) {}
+
+ApiError::ApiError(const HttpError& error)
+    : runtime_error(error.what()),
+      code_(static_cast<ErrorCode>(
+          std::ranges::find(kErrorKinds, error.get_status(), &ErrorKind::status) -
+          kErrorKinds.begin())) {}
 
 unsigned ApiError::get_status() const { return get_kind(code_).status; }
 

@@ -5,7 +5,7 @@
 #include <stdexcept>
 #include <string>
 
-#include "api/http_message.h"
+#include "http/http_message.h"
 #include "puzzle/diagnostic.h"
 
 namespace neroli {
@@ -29,6 +29,7 @@ class ApiError : public std::runtime_error {
  public:
   ApiError(ErrorCode code, const std::string& message) : runtime_error(message), code_(code) {}
   explicit ApiError(Diagnostic diagnostic);
+  explicit ApiError(const HttpError& error);
 
   [[nodiscard]] unsigned get_status() const;
   // Returns {"code", "message"}, and the fields of a Diagnostic where they apply.

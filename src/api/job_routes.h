@@ -4,8 +4,8 @@
 #include <string>
 
 #include "api/api_error.h"
-#include "api/http_message.h"
 #include "api/reply_budget.h"
+#include "http/http_message.h"
 #include "jobs/job_service.h"
 
 namespace neroli {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "api/http_message.h"
+#include "http/http_message.h"
 
 namespace neroli {
 

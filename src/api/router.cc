@@ -1,13 +1,10 @@
 #include "api/router.h"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 
 #include "api/job_routes.h"
-#include "api/node_status.h"
 #include "api/request_parser.h"
 #include "web/assets.h"
 
@@ -28,6 +25,7 @@ struct Route {
   std::vector<std::string_view> parameters{};
   std::size_t max_body_size = 0;
   bool needs_majority = true;
+  bool is_monitoring = false;
 };
 
 // Returns `path` with its job ID replaced by "{id}", and that ID.
@@ -67,45 +65,41 @@ std::vector<Route> list_job_routes() {
   };
 }
 
+void check_parameter_names(const Route& route, const HttpRequest& request) {
+  for (const auto& [name, value] : request.query) {
+    if (std::ranges::find(route.parameters, name) != route.parameters.end()) continue;
+    throw ApiError(ErrorCode::kInvalidRequest,
+                   fmt::format("unknown query parameter {}; {} {} takes [{}]", quote_text(name),
+                               route.method, route.path, fmt::join(route.parameters, ", ")));
+  }
+}
+
 class Router final : public HttpHandler {
  public:
-  Router(Node& node, Executor& executor, Executor& bulk_executor, const HttpCounters& http_counters,
-         std::string token)
-      : node_(node),
-        executor_(executor),
-        bulk_executor_(bulk_executor),
-        reply_budget_(std::clamp<std::uint64_t>(node.get_options().memory_limit_bytes / 16, 4 << 20,
-                                                256 << 20)),
-        token_(std::move(token)),
+  explicit Router(RouterContext context)
+      : context_(std::move(context)),
+        reply_budget_(context_.memory_accountant.get_headroom_bytes() / 2),
         routes_(list_job_routes()),
-        startup_deadline_(node.get_clock().get_time() + kStartupPeriod) {
-    add_status_route("/v1/cluster", [&node] { return create_cluster_response(node); });
-    add_status_route("/metrics", [&] { return create_metrics_response(node, http_counters); });
+        startup_deadline_(context_.clock.get_time() + kStartupPeriod) {
+    add_status_route("/v1/cluster", &RouterHost::create_cluster_response);
+    add_status_route("/metrics", &RouterHost::create_metrics_response);
   }
 
-  std::size_t admit_request(const HttpRequest& request) override {
-    if (is_public(request)) return 0;
-    if (!has_token(request.authorization)) {
-      throw ApiError(ErrorCode::kUnauthorized,
-                     "send the cluster's token in the header `Authorization: Bearer TOKEN`");
+  AdmissionResult admit_request(const HttpRequest& request) override {
+    if (is_public(request)) return RequestAdmission{.is_monitoring = true};
+    try {
+      std::string client_name = context_.host.authorize_request(request);
+      const Route* const route = find_route(request);
+      if (route == nullptr) return RequestAdmission{kMaxPuzzleBytes};
+      check_parameter_names(*route, request);
+      return RequestAdmission{route->max_body_size, route->is_monitoring, std::move(client_name)};
+    } catch (const ApiError& error) {
+      return error.create_response();
     }
-    const std::string cluster_id = format_cluster_id(node_.get_options().config.cluster_id);
-    if (!request.cluster_id.empty() && request.cluster_id != cluster_id) {
-      throw ApiError(ErrorCode::kWrongCluster,
-                     fmt::format("this node belongs to cluster {}, but the client's cluster.toml "
-                                 "describes cluster {}; {}",
-                                 cluster_id, quote_text(request.cluster_id), kResizeAdvice));
-    }
-    const Route* const route = find_route(request);
-    if (route == nullptr) return kMaxPuzzleBytes;
-    for (const auto& [name, value] : request.query) {
-      if (std::ranges::find(route->parameters, name) == route->parameters.end()) {
-        throw ApiError(ErrorCode::kInvalidRequest,
-                       fmt::format("unknown query parameter {}; {} {} takes [{}]", quote_text(name),
-                                   route->method, route->path, fmt::join(route->parameters, ", ")));
-      }
-    }
-    return route->max_body_size;
+  }
+
+  [[nodiscard]] HttpResponse create_error_response(const HttpError& error) const override {
+    return ApiError(error).create_response();
   }
 
   void handle_request(HttpRequest request, Responder respond) override {
@@ -121,9 +115,9 @@ class Router final : public HttpHandler {
     std::string job_id = extract_job_id(request.path).second;
     const bool is_large_batch =
         route->max_body_size == kMaxBatchBodySize && request.body.size() > kMaxSmallBodySize;
-    Executor& executor = is_large_batch ? bulk_executor_ : executor_;
+    Executor& executor = is_large_batch ? context_.bulk_executor : context_.executor;
     const auto call = std::make_shared<const ApiCall>(
-        ApiCall{node_.get_job_service(), executor, bulk_executor_, reply_budget_,
+        ApiCall{context_.service, executor, context_.bulk_executor, reply_budget_,
                 std::move(request), std::move(job_id), std::move(respond)});
     if (route->needs_majority && is_starting()) {
       delayed_calls_.emplace_back(route, call);
@@ -134,11 +128,14 @@ class Router final : public HttpHandler {
   }
 
  private:
-  void add_status_route(std::string_view path, const std::function<HttpResponse()>& create) {
-    routes_.push_back({.method = "GET",
-                       .path = path,
-                       .serve = [create](const ApiCallPointer& call) { call->respond(create()); },
-                       .needs_majority = false});
+  void add_status_route(std::string_view path, HttpResponse (RouterHost::*create)() const) {
+    routes_.push_back(
+        {.method = "GET",
+         .path = path,
+         .serve = [this, create](
+                      const ApiCallPointer& call) { call->respond((context_.host.*create)()); },
+         .needs_majority = false,
+         .is_monitoring = true});
   }
 
   static bool is_public(const HttpRequest& request) {
@@ -152,18 +149,10 @@ class Router final : public HttpHandler {
       response.body = asset->body;
       response.headers["Content-Security-Policy"] = kWebContentSecurityPolicy;
     } else {
-      response = create_health_response(node_);
+      response = context_.host.create_health_response();
     }
     response.is_public = true;
     return response;
-  }
-
-  // The time of the comparison reveals only the token's length.
-  [[nodiscard]] bool has_token(std::string_view authorization) const {
-    constexpr std::string_view kScheme = "Bearer ";
-    return authorization.size() == kScheme.size() + token_.size() &&
-           boost::istarts_with(authorization, kScheme) &&
-           CRYPTO_memcmp(&authorization[kScheme.size()], token_.data(), token_.size()) == 0;
   }
 
   [[nodiscard]] const Route* find_route(const HttpRequest& request) const {
@@ -201,24 +190,19 @@ class Router final : public HttpHandler {
   }
 
   [[nodiscard]] bool is_starting() const {
-    return node_.get_clock().get_time() < startup_deadline_ &&
-           !node_.get_job_service().is_healthy();
+    return context_.clock.get_time() < startup_deadline_ && !context_.service.is_healthy();
   }
 
   void poll_startup() {
     if (is_starting()) {
-      startup_timer_ =
-          node_.get_clock().start_timer(kStartupPollInterval, [this] { poll_startup(); });
+      startup_timer_ = context_.clock.start_timer(kStartupPollInterval, [this] { poll_startup(); });
       return;
     }
     for (const auto& [route, call] : std::exchange(delayed_calls_, {})) serve_call(*route, call);
   }
 
-  Node& node_;
-  Executor& executor_;
-  Executor& bulk_executor_;
+  RouterContext context_;
   ReplyBudget reply_budget_;
-  std::string token_;
   std::vector<Route> routes_;
   TimePoint startup_deadline_;
   std::unique_ptr<Timer> startup_timer_;
@@ -227,10 +211,8 @@ class Router final : public HttpHandler {
 
 }  // namespace
 
-std::unique_ptr<HttpHandler> create_router(Node& node, Executor& executor, Executor& bulk_executor,
-                                           const HttpCounters& http_counters,
-                                           const std::string& token) {
-  return std::make_unique<Router>(node, executor, bulk_executor, http_counters, token);
+std::unique_ptr<HttpHandler> create_router(RouterContext context) {
+  return std::make_unique<Router>(std::move(context));
 }
 
 }  // namespace neroli

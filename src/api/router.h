@@ -3,16 +3,34 @@
 #include <memory>
 #include <string>
 
-#include "api/http_message.h"
-#include "api/http_server.h"
-#include "node/node.h"
+#include "http/http_message.h"
+#include "jobs/job_service.h"
+#include "runtime/environment.h"
 
 namespace neroli {
 
-// Returns the handler that checks `token` and serves the routes of docs/openapi.yaml and the page.
+// What the router needs from its node, other than jobs. It is called on the event thread.
+class RouterHost {
+ public:
+  virtual ~RouterHost() = default;
+  // Returns the name of the request's token. Throws ApiError if the request must not be served.
+  [[nodiscard]] virtual std::string authorize_request(const HttpRequest& request) const = 0;
+  [[nodiscard]] virtual HttpResponse create_health_response() const = 0;
+  [[nodiscard]] virtual HttpResponse create_cluster_response() const = 0;
+  [[nodiscard]] virtual HttpResponse create_metrics_response() const = 0;
+};
+
 // The references must stay valid while the event loop runs.
-std::unique_ptr<HttpHandler> create_router(Node& node, Executor& executor, Executor& bulk_executor,
-                                           const HttpCounters& http_counters,
-                                           const std::string& token);
+struct RouterContext {
+  const RouterHost& host;
+  JobService& service;
+  Clock& clock;
+  Executor& executor;
+  Executor& bulk_executor;  // Separate, so that requests for one job do not wait for batches.
+  MemoryAccountant memory_accountant;
+};
+
+// Returns the handler that serves the routes of docs/openapi.yaml and the page.
+std::unique_ptr<HttpHandler> create_router(RouterContext context);
 
 }  // namespace neroli

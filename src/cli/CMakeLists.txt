@@ -1,7 +1,7 @@
-neroli_add_module(cli DEPENDS neroli_api neroli_client neroli_node neroli_puzzle neroli_reference
+neroli_add_module(cli DEPENDS neroli_client neroli_node neroli_puzzle neroli_reference
                   neroli_render CLI11::CLI11)
-set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS
+set_source_files_properties(commands/command_line.cc PROPERTIES COMPILE_DEFINITIONS
                                                        NEROLI_VERSION="${PROJECT_VERSION}")
 
-add_executable(neroli main.cc)
+add_executable(neroli commands/main.cc)
 target_link_libraries(neroli PRIVATE neroli_cli)

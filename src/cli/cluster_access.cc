@@ -4,7 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/launch/process.h"
+#include <algorithm>
+#include <numeric>
+#include "base/errors.h"
+#include "cli/process.h"
 #include "net/frame.h"
 
 namespace neroli::cli {
@@ -18,6 +21,7 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
     const client::Response response =
         client::HttpConnection(endpoint, token)
             .send_request({client::Method::kGet, "/v1/cluster", ""}, kProbeTimeout);
+    status.has_responded = true;
     const auto body = client::Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
     // Nodes before release 0.4.0 ignore the request's cluster ID.
     status.has_other_cluster_id =
@@ -28,7 +32,10 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
       return status;
     }
     if (response.status != 200 || !body.contains("node_id") || body.at("node_id") != node_id) {
-      status.detail = fmt::format("another server has this port (HTTP status {})", response.status);
+      status.detail =
+          response.status == 401
+              ? "it refuses the token: run `cluster reload`, or check the address"
+              : fmt::format("another server has this port (HTTP status {})", response.status);
       return status;
     }
     status.state = body.at("is_healthy") == true ? NodeState::kHealthy : NodeState::kUnhealthy;
@@ -65,6 +72,29 @@ std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const
     statuses[index] = probe_node(access.endpoints[node_id], access.bearer_token, node_id);
   });
   return statuses;
+}
+
+std::vector<NodeStatus> probe_all_nodes(const ClusterConfig& config) {
+  std::vector<NodeId> node_ids(config.nodes.size());
+  std::iota(node_ids.begin(), node_ids.end(), 0);
+  return probe_nodes(config, node_ids);
+}
+
+bool has_incompatible_node(const ClusterConfig& config) {
+  const std::vector<NodeStatus> statuses = probe_all_nodes(config);
+  if (const auto status = std::ranges::find_if(statuses, &NodeStatus::has_other_cluster_id);
+      status != statuses.end()) {
+    throw InputError(
+        fmt::format("node {}: {}; {}", status - statuses.begin(), status->detail, kResizeAdvice));
+  }
+  return std::ranges::any_of(statuses, &NodeStatus::has_other_wire_protocol);
+}
+
+void require_compatible_nodes(const ClusterConfig& config) {
+  if (!has_incompatible_node(config)) return;
+  throw InputError(
+      "running nodes use another wire protocol version than this program: upgrade them all with "
+      "`cluster restart`, without --id");
 }
 
 }  // namespace neroli::cli

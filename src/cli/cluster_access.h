@@ -24,6 +24,7 @@ struct NodeStatus {
   NodeState state = NodeState::kUnreachable;
   std::string detail;  // Why the node is not healthy.
   std::string version;
+  bool has_responded = false;            // With any HTTP status.
   bool has_other_wire_protocol = false;  // It cannot connect to a node that this program runs.
   bool has_other_cluster_id = false;     // It accepts the token, but has another cluster.toml.
   std::optional<NodeId> coordinator_id;
@@ -31,5 +32,13 @@ struct NodeStatus {
 
 // Asks each of `node_ids` about itself, in parallel. The result has the order of `node_ids`.
 std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const NodeId> node_ids);
+std::vector<NodeStatus> probe_all_nodes(const ClusterConfig& config);
+
+// Returns true if a running node cannot connect to the nodes that this program would start.
+// Throws InputError if the cause is a changed cluster ID, which no restart corrects.
+bool has_incompatible_node(const ClusterConfig& config);
+
+// Throws InputError if has_incompatible_node holds.
+void require_compatible_nodes(const ClusterConfig& config);
 
 }  // namespace neroli::cli

@@ -7,7 +7,7 @@
 #include <system_error>
 
 #include "base/errors.h"
-#include "cli/launch/process.h"
+#include "cli/process.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli::cli {

@@ -5,8 +5,9 @@
 #include <string>
 #include <vector>
 
+#include <set>
 #include "cli/job_table.h"
-#include "cli/launch/node_resources.h"
+#include "cli/node_resources.h"
 #include "puzzle/formats/puzzle_file.h"
 
 namespace neroli::cli {
@@ -21,6 +22,8 @@ struct ClusterOptions {
   std::string remote_directory;
   std::vector<NodeId> node_ids;  // Empty: all nodes.
   std::size_t restart_batch_size = 1;
+  std::set<std::string> rotated_credentials;
+  std::string token_name;
   // The nodes run on this machine, and the command does not wait for the rest of the cluster.
   bool is_this_host = false;
 };

@@ -1,2 +1,1 @@
-neroli_add_module(client DEPENDS neroli_base neroli_net Boost::headers OpenSSL::SSL Threads::Threads
-                  nlohmann_json::nlohmann_json)
+neroli_add_module(client DEPENDS neroli_http nlohmann_json::nlohmann_json)

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "client/http_connection.h"
+#include "http/http_connection.h"
 
 namespace neroli::client {
 

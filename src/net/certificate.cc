@@ -13,6 +13,7 @@ namespace neroli {
 namespace {
 
 constexpr long kSecondsPerDay = 24L * 60 * 60;
+constexpr long kValidityDays = 820;  // Apple's systems refuse more than 825 in total.
 
 void add_extension(X509* certificate, int extension_id, const std::string& value) {
   X509V3_CTX context{};
@@ -50,7 +51,7 @@ CertificateFiles create_self_signed_certificate(const std::set<std::string>& hos
                 X509_set_issuer_name(certificate, name) == 1 &&
                 X509_set_pubkey(certificate, key.get()) == 1 &&
                 X509_gmtime_adj(X509_getm_notBefore(certificate), -kSecondsPerDay) &&
-                X509_gmtime_adj(X509_getm_notAfter(certificate), 3650 * kSecondsPerDay));
+                X509_gmtime_adj(X509_getm_notAfter(certificate), kValidityDays * kSecondsPerDay));
 
   std::vector<std::string> alternative_names;
   alternative_names.reserve(hosts.size());

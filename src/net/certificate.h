@@ -10,7 +10,7 @@ struct CertificateFiles {
   std::string private_key_pem;
 };
 
-// Returns a self-signed P-256 server certificate for `hosts` that is valid for ten years. It cannot
+// Returns a self-signed P-256 server certificate for `hosts` that is valid for 820 days. It cannot
 // sign other certificates. Precondition: `hosts` is not empty, and is_valid_host holds for each.
 CertificateFiles create_self_signed_certificate(const std::set<std::string>& hosts);
 

@@ -3,8 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-
-#include "base/errors.h"
+#include <stdexcept>
 
 namespace neroli {
 namespace {
@@ -37,8 +36,8 @@ Listener::Listener(boost::asio::io_context& io_context, const NetworkAddress& ad
       acceptor_ = ip::tcp::acceptor(io_context, endpoint, /*reuse_addr=*/true);
     }
   } catch (const boost::system::system_error& error) {
-    throw InputError(fmt::format("cannot listen on {}: {}", format_network_address(address),
-                                 error.code().message()));
+    throw std::runtime_error(fmt::format("cannot listen on {}: {}", format_network_address(address),
+                                         error.code().message()));
   }
 }
 

@@ -17,7 +17,7 @@ class Listener {
  public:
   // Takes over the listening socket `descriptor`, or else binds `address`. A DNS name other than
   // localhost binds every interface, because a machine can resolve its own name to a loopback
-  // address. Throws InputError.
+  // address. Throws std::runtime_error, not InputError, because the cause can be transient.
   Listener(boost::asio::io_context& io_context, const NetworkAddress& address,
            std::optional<int> descriptor);
 

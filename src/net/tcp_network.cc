@@ -102,6 +102,8 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     disconnect_handlers_.push_back(std::move(handler));
   }
 
+  void set_secret(std::string_view secret) override { tls_context_.set_secret(secret); }
+
   [[nodiscard]] const NetworkCounters& get_counters() const override { return counters_; }
 
  private:

@@ -48,9 +48,11 @@ struct NetworkCounters {
 class TcpNetwork : public Network {
  public:
   [[nodiscard]] virtual const NetworkCounters& get_counters() const = 0;
+  // Applies to later handshakes; open connections stay.
+  virtual void set_secret(std::string_view secret) = 0;
 };
 
-// Binds the node's address; throws InputError if that fails. One thread runs `io_context`. Destroy
+// Binds the node's address; throws like Listener. One thread runs `io_context`. Destroy
 // the network after `io_context` has stopped for good, and before it is destroyed.
 std::unique_ptr<TcpNetwork> create_tcp_network(boost::asio::io_context& io_context,
                                                TcpNetworkOptions options);

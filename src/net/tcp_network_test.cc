@@ -309,7 +309,7 @@ TEST_F(TcpNetworkTest, FullSendQueueFailsTheConnectionAfterTheCall) {
 
 TEST_F(TcpNetworkTest, ReportsAPortInUse) {
   start_node(0);
-  EXPECT_THROW(TestNode{create_options(0)}, InputError);
+  EXPECT_THROW(TestNode{create_options(0)}, std::runtime_error);
 }
 
 }  // namespace

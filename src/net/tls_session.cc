@@ -14,7 +14,7 @@ constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
 }  // namespace
 
 TlsContext::TlsContext(std::string_view secret) : context_(SSL_CTX_new(TLS_method())) {
-  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), key_.data());
+  set_secret(secret);
   SSL_CTX* const context = context_.get();
   CHECK_OPENSSL(context && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                 SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
@@ -39,6 +39,10 @@ TlsContext::TlsContext(std::string_view secret) : context_(SSL_CTX_new(TLS_metho
         *session = offered == kPskIdentity ? create_psk_session(ssl) : nullptr;
         return 1;
       });
+}
+
+void TlsContext::set_secret(std::string_view secret) {
+  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), key_.data());
 }
 
 SSL_SESSION* TlsContext::create_psk_session(SSL* ssl) {

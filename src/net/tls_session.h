@@ -21,6 +21,8 @@ class TlsContext {
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext() = default;
 
+  void set_secret(std::string_view secret);
+
  private:
   friend class TlsSession;
   static SSL_SESSION* create_psk_session(SSL* ssl);

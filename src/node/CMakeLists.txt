@@ -1,2 +1,4 @@
-neroli_add_module(node DEPENDS neroli_cluster neroli_engine neroli_net neroli_puzzle
+neroli_add_module(node DEPENDS neroli_api neroli_cluster neroli_engine neroli_puzzle
                                neroli_storage tomlplusplus::tomlplusplus)
+set_source_files_properties(node_status.cc PROPERTIES COMPILE_DEFINITIONS
+                                                      NEROLI_VERSION="${PROJECT_VERSION}")

@@ -106,15 +106,14 @@ ClusterConfig parse_config(const toml::table& root, const std::filesystem::path&
 }
 
 std::string read_credential(const std::filesystem::path& path) {
-  constexpr std::size_t kMinSize = 16;
   constexpr std::size_t kMaxSize = 1024;
   std::string text = read_input_file(path, kMaxSize);
   text.erase(text.find_last_not_of(" \r\n") + 1);
-  if (text.size() < kMinSize ||
+  if (text.size() < kMinCredentialSize ||
       !std::ranges::all_of(text, [](unsigned char byte) { return std::isgraph(byte) != 0; })) {
     throw InputError(
         fmt::format("{} must be one line of at least {} printable ASCII characters without spaces",
-                    path.string(), kMinSize));
+                    path.string(), kMinCredentialSize));
   }
   return text;
 }

@@ -18,6 +18,8 @@ inline constexpr const char* kSecretFileName = "secret";
 inline constexpr const char* kTokenFileName = "token";
 inline constexpr const char* kCertificateFileName = "http.crt";
 inline constexpr const char* kPrivateKeyFileName = "http.key";
+inline constexpr unsigned kSecretFileMode = 0600;
+inline constexpr std::size_t kMinCredentialSize = 16;
 
 // Ends each error about a changed set of nodes.
 inline constexpr const char* kResizeAdvice =

@@ -16,7 +16,6 @@
 namespace neroli {
 namespace {
 
-constexpr mode_t kSecretMode = 0600;
 constexpr mode_t kPublicMode = 0644;
 
 std::string format_key_value(std::string_view key, const std::string& value) {
@@ -71,6 +70,24 @@ std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>&
   return nodes;
 }
 
+std::string generate_credential() { return generate_random_hex(32); }
+
+void write_credential(const std::filesystem::path& path, const std::string& credential) {
+  write_file_durably(path, credential + "\n", kSecretFileMode);
+}
+
+void write_new_certificate(const std::filesystem::path& directory,
+                           const std::vector<NodeConfig>& nodes) {
+  std::set<std::string> https_hosts;
+  for (const NodeConfig& node : nodes) {
+    if (uses_https(node)) https_hosts.insert(node.http_address.host);
+  }
+  if (https_hosts.empty()) return;
+  const CertificateFiles files = create_self_signed_certificate(https_hosts);
+  write_file_durably(directory / kPrivateKeyFileName, files.private_key_pem, kSecretFileMode);
+  write_file_durably(directory / kCertificateFileName, files.certificate_pem, kPublicMode);
+}
+
 ClusterConfig initialize_cluster_directory(const std::filesystem::path& directory,
                                            const std::vector<NodeConfig>& nodes) {
   validate_node_configs(nodes);
@@ -82,20 +99,12 @@ ClusterConfig initialize_cluster_directory(const std::filesystem::path& director
     }
   }
   create_private_directory(directory);
-  write_file_durably(directory / kSecretFileName, generate_random_hex(32) + "\n", kSecretMode);
-  write_file_durably(directory / kTokenFileName, generate_random_hex(32) + "\n", kSecretMode);
-
-  std::set<std::string> https_hosts;
-  for (const NodeConfig& node : nodes) {
-    if (uses_https(node)) https_hosts.insert(node.http_address.host);
-  }
+  write_credential(directory / kSecretFileName, generate_credential());
+  write_credential(directory / kTokenFileName, generate_credential());
   // An operator's own certificate and key stay.
-  const bool has_certificate = std::filesystem::exists(directory / kCertificateFileName) ||
-                               std::filesystem::exists(directory / kPrivateKeyFileName);
-  if (!https_hosts.empty() && !has_certificate) {
-    const CertificateFiles files = create_self_signed_certificate(https_hosts);
-    write_file_durably(directory / kPrivateKeyFileName, files.private_key_pem, kSecretMode);
-    write_file_durably(directory / kCertificateFileName, files.certificate_pem, kPublicMode);
+  if (!std::filesystem::exists(directory / kCertificateFileName) &&
+      !std::filesystem::exists(directory / kPrivateKeyFileName)) {
+    write_new_certificate(directory, nodes);
   }
   write_file_durably(config_file, format_config(nodes), kPublicMode);
   return load_cluster_config(config_file);

@@ -21,6 +21,17 @@ std::vector<NodeConfig> create_local_node_configs(std::size_t node_count, std::u
 std::vector<NodeConfig> create_host_node_configs(const std::vector<std::string>& hosts,
                                                  std::uint16_t base_port);
 
+// Returns a random token or secret.
+std::string generate_credential();
+
+// Replaces `path` by a file of mode 0600. Throws StorageError.
+void write_credential(const std::filesystem::path& path, const std::string& credential);
+
+// Replaces `http.crt` and `http.key` by a self-signed pair for the nodes that use HTTPS, if there
+// are any. Throws StorageError.
+void write_new_certificate(const std::filesystem::path& directory,
+                           const std::vector<NodeConfig>& nodes);
+
 // Creates `directory` if it is absent and writes `cluster.toml`, `secret` and `token`, and also
 // `http.crt` and `http.key` if some node uses HTTPS. Secrets have mode 0600. Paths inside
 // cluster.toml are relative, so the directory can be copied. Throws InputError if `nodes` is

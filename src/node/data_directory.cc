@@ -12,7 +12,7 @@ DataDirectory::DataDirectory(std::filesystem::path path, std::uint64_t cluster_i
     : path_(std::move(path)) {
   create_private_directory(path_);
   if (!lock_.emplace(path_, O_RDONLY | O_DIRECTORY).try_lock()) {
-    throw InputError(fmt::format("data directory {} is in use by another node", path_.string()));
+    throw StorageError(fmt::format("data directory {} is in use by another node", path_.string()));
   }
   const std::filesystem::path identity_file = path_ / "identity";
   const std::string expected_identity = fmt::format("cluster {:016x} node {}", cluster_id, node_id);

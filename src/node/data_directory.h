@@ -13,7 +13,8 @@ namespace neroli {
 // use. Otherwise one disk could count as two members of a majority.
 class DataDirectory {
  public:
-  // Throws InputError if the directory is locked or bound to another node, and StorageError.
+  // Throws InputError if the directory is bound to another node, and StorageError if it is locked
+  // or not accessible.
   DataDirectory(std::filesystem::path path, std::uint64_t cluster_id, NodeId node_id);
 
   [[nodiscard]] std::filesystem::path get_record_store_path() const { return path_ / "jobs.db"; }

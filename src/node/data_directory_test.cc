@@ -19,7 +19,7 @@ TEST(DataDirectoryTest, IsLockedWhileInUseAndBoundToItsNode) {
   };
   {
     const DataDirectory directory(path, 7, 1);
-    EXPECT_THAT(open_directory(7, 1), ThrowsMessage<InputError>(HasSubstr("in use")));
+    EXPECT_THAT(open_directory(7, 1), ThrowsMessage<StorageError>(HasSubstr("in use")));
   }
   EXPECT_THAT(open_directory(7, 2), ThrowsMessage<InputError>(HasSubstr("belongs to")));
   EXPECT_THAT(open_directory(8, 1), ThrowsMessage<InputError>(HasSubstr("belongs to")));

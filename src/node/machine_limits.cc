@@ -7,6 +7,7 @@
 #include <fstream>
 #include <string>
 #include <thread>
+#include "puzzle/text.h"
 
 namespace neroli {
 namespace {
@@ -39,6 +40,18 @@ void apply_directory_limits(MachineLimits& limits, const std::filesystem::path& 
                   read_limit(std::ifstream(directory / "cpu.cfs_period_us")));
 }
 
+// The name of a version 1 mount lists its controllers in any order.
+std::filesystem::path find_controller_mount(const std::filesystem::path& cgroup_root,
+                                            const std::string& controllers) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(cgroup_root, error)) {
+    const std::string name = entry.path().filename();
+    if (std::ranges::is_permutation(split_fields(name, ","), split_fields(controllers, ",")))
+      return entry.path();
+  }
+  return cgroup_root / controllers;
+}
+
 }  // namespace
 
 MachineLimits detect_machine_limits() {
@@ -63,7 +76,7 @@ MachineLimits apply_cgroup_limits(MachineLimits limits,
   std::string path;
   while (std::getline(membership, hierarchy, ':') && std::getline(membership, controllers, ':') &&
          std::getline(membership, path)) {
-    std::filesystem::path directory = cgroup_root / controllers;
+    std::filesystem::path directory = find_controller_mount(cgroup_root, controllers);
     apply_directory_limits(limits, directory);
     for (const std::filesystem::path& component : std::filesystem::path(path).relative_path()) {
       directory /= component;

@@ -25,8 +25,14 @@ class Node {
   // Call this once, on the event thread, before get_job_service.
   void start_protocols();
 
+  // New peer connections use the current contents of the secret's file. Throws InputError.
+  void reload_secret() { network_->set_secret(read_peer_secret(options_.config)); }
+
   [[nodiscard]] const NodeOptions& get_options() const { return options_; }
   [[nodiscard]] Clock& get_clock() const { return *clock_; }
+  [[nodiscard]] MemoryAccountant get_memory_accountant() const {
+    return environment_.memory_accountant;
+  }
   [[nodiscard]] JobService& get_job_service() const { return *job_service_; }
   [[nodiscard]] const NetworkCounters& get_network_counters() const {
     return network_->get_counters();

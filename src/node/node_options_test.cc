@@ -32,8 +32,8 @@ TEST(MachineLimitsTest, TakesTheLowestLimitOfAVersion2Hierarchy) {
             (MachineLimits{3, 500}));
 }
 
-TEST(MachineLimitsTest, ReadsVersion1Controllers) {
-  EXPECT_EQ(apply_files({{"membership", "4:memory:/a\n1:cpu,cpuacct:/a\n"},
+TEST(MachineLimitsTest, ReadsVersion1ControllersInAnyOrder) {
+  EXPECT_EQ(apply_files({{"membership", "4:memory:/a\n1:cpuacct,cpu:/a\n"},
                          {"memory/memory.limit_in_bytes", "9223372036854771712\n"},
                          {"memory/a/memory.limit_in_bytes", "700\n"},
                          {"cpu,cpuacct/cpu.cfs_quota_us", "-1\n"},

@@ -73,6 +73,8 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+std::uint64_t get_descriptor_limit() { return static_cast<std::uint64_t>(sysconf(_SC_OPEN_MAX)); }
+
 void configure_process() {
   static std::once_flag once_flag;
   std::call_once(once_flag, [] {

@@ -7,6 +7,7 @@ namespace neroli {
 
 // Raises the soft limit on open descriptors to the hard limit.
 void raise_descriptor_limit();
+std::uint64_t get_descriptor_limit();
 
 // Returns the lower of RLIMIT_AS and RLIMIT_DATA, or std::nullopt if both are unlimited.
 std::optional<std::uint64_t> get_address_space_limit();

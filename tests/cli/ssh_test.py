@@ -1,4 +1,4 @@
-"""`neroli cluster up --hosts`, against an sshd that the test starts on loopback."""
+"""`neroli cluster up --hosts`, against an sshd on loopback whose shell is tcsh."""
 
 import os
 import socket
@@ -30,6 +30,7 @@ class SshTest(CommandTest):
             Port {port}
             HostKeyAlias test
             IdentitiesOnly yes
+            RemoteCommand true
             IdentityAgent none
             UserKnownHostsFile {self.directory}/known_hosts
             Host {REFUSING_HOST}
@@ -38,7 +39,7 @@ class SshTest(CommandTest):
               IdentityFile {self.directory}/user_key
             """,
         )
-        self.remote_directory = self.directory / "remote's $directory"
+        self.remote_directory = self.directory / "remote's $directory!x"
 
     def start_sshd(self, port):
         config = self.write_file(
@@ -52,6 +53,7 @@ class SshTest(CommandTest):
             AuthorizedKeysFile {self.directory}/user_key.pub
             AuthenticationMethods publickey
             StrictModes no
+            ForceCommand exec tcsh -fc "$SSH_ORIGINAL_COMMAND"
             SetEnv HOME={self.directory}
             """,
         )
@@ -92,6 +94,8 @@ class SshTest(CommandTest):
         self.assertEqual(len(process_ids), 3)
         self.assertEqual((self.remote_directory / "127.0.0.2/secret").stat().st_mode & 0o077, 0)
 
+        self.run_cluster("rotate", "token", "secret")
+        self.assert_cluster_solves()
         self.run_cluster("restart")
         self.assertFalse(process_ids & set(find_processes(self.remote_directory)))
         self.assert_cluster_solves()

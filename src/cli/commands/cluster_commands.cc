@@ -8,12 +8,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "api/node_server.h"
 #include "base/errors.h"
 #include "cli/cluster_access.h"
 #include "cli/commands/commands.h"
 #include "cli/launch/cluster_setup.h"
 #include "cli/terminal.h"
+#include "node/node_server.h"
 
 namespace neroli::cli {
 namespace {
@@ -22,16 +22,6 @@ using client::Json;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kHealthTimeout{120};
-
-std::unique_ptr<NodeLauncher> create_launcher(const ManagedCluster& cluster) {
-  return cluster.settings.uses_ssh ? create_ssh_launcher(cluster) : create_local_launcher(cluster);
-}
-
-// Returns true if there is no failure.
-bool report_failures(const std::vector<LaunchFailure>& failures) {
-  for (const LaunchFailure& failure : failures) print_error(failure);
-  return failures.empty();
-}
 
 // Throws UnavailableError after kHealthTimeout.
 void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids) {
@@ -65,25 +55,6 @@ std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeI
   std::erase_if(node_ids, [&](NodeId id) { return std::ranges::count(excluded_ids, id) > 0; });
   return std::ranges::count_if(probe_nodes(config, node_ids),
                                [&](const NodeStatus& status) { return status.state >= state; });
-}
-
-// Returns true if a running node cannot connect to the nodes that this program would start.
-// Throws InputError if the cause is a changed cluster ID, which no restart corrects.
-bool has_incompatible_node(const ClusterConfig& config) {
-  const std::vector<NodeStatus> statuses = probe_nodes(config, select_nodes(config, {}));
-  if (const auto status = std::ranges::find_if(statuses, &NodeStatus::has_other_cluster_id);
-      status != statuses.end()) {
-    throw InputError(
-        fmt::format("node {}: {}; {}", status - statuses.begin(), status->detail, kResizeAdvice));
-  }
-  return std::ranges::any_of(statuses, &NodeStatus::has_other_wire_protocol);
-}
-
-void require_compatible_nodes(const ClusterConfig& config) {
-  if (!has_incompatible_node(config)) return;
-  throw InputError(
-      "running nodes use another wire protocol version than this program: upgrade them all with "
-      "`cluster restart`, without --id");
 }
 
 // Returns false, and prints the causes, if a node does not stop or start.
@@ -212,6 +183,10 @@ ExitStatus run_cluster_restart(const Options& options) {
     return restart_nodes(*launcher, cluster.config, node_ids) ? ExitStatus::kSuccess
                                                               : ExitStatus::kUnavailable;
   }
+  // A node that starts with a new secret or token must find the others with the same.
+  for (const LaunchFailure& failure : launcher->reload_nodes(select_nodes(cluster.config, {}))) {
+    print_warning(failure);
+  }
   for (std::size_t first = 0; first < node_ids.size(); first += batch_size) {
     const auto batch =
         std::span(node_ids).subspan(first, std::min(batch_size, node_ids.size() - first));
@@ -229,7 +204,7 @@ ExitStatus run_cluster_restart(const Options& options) {
 
 ExitStatus run_cluster_status(const Options& options) {
   const ClusterConfig config = open_managed_cluster(options).config;
-  const std::vector<NodeStatus> statuses = probe_nodes(config, select_nodes(config, {}));
+  const std::vector<NodeStatus> statuses = probe_all_nodes(config);
   Json cluster = {{"coordinator_id", nullptr}, {"healthy_count", 0}, {"nodes", Json::array()}};
   std::size_t healthy_count = 0;
   for (const NodeConfig& node : config.nodes) {

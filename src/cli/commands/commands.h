@@ -37,4 +37,10 @@ ExitStatus run_cluster_down(const Options& options);
 ExitStatus run_cluster_restart(const Options& options);
 ExitStatus run_cluster_status(const Options& options);
 
+// credential_commands.cc
+ExitStatus run_cluster_reload(const Options& options);
+ExitStatus run_cluster_rotate(const Options& options);
+ExitStatus run_cluster_add_token(const Options& options);
+ExitStatus run_cluster_revoke_token(const Options& options);
+
 }  // namespace neroli::cli

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "cli/launch/node_resources.h"
+#include "cli/node_resources.h"
 
 namespace neroli::cli {
 

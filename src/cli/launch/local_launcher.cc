@@ -10,7 +10,7 @@
 
 #include "cli/cluster_access.h"
 #include "cli/launch/node_launcher.h"
-#include "cli/launch/process.h"
+#include "cli/process.h"
 
 namespace neroli::cli {
 namespace {
@@ -66,6 +66,22 @@ class LocalLauncher final : public NodeLauncher {
       } else {
         std::filesystem::remove(get_path(node_id, ".pid"));
       }
+    }
+    return failures;
+  }
+
+  std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) override {
+    for (const NodeId node_id : node_ids) {
+      if (const std::optional<pid_t> process_id = find_process(node_id)) kill(*process_id, SIGHUP);
+    }
+    // The probe also waits for each event thread, which has the signal in its queue.
+    const std::vector<NodeStatus> statuses = probe_nodes(cluster_.config, node_ids);
+    std::vector<LaunchFailure> failures;
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      if (!statuses[index].has_responded || find_process(node_ids[index])) continue;
+      failures.push_back(
+          fmt::format("`cluster up` did not start node {}: give it the files and send it SIGHUP",
+                      node_ids[index]));
     }
     return failures;
   }

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "cli/launch/process.h"
+#include "cli/process.h"
 
 namespace neroli::cli {
 

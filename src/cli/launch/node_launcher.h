@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/launch/launch_settings.h"
+#include "cli/terminal.h"
 #include "node/cluster_config.h"
 
 namespace neroli::cli {
@@ -14,7 +15,7 @@ namespace neroli::cli {
 // An error message that names a node or a host.
 using LaunchFailure = std::string;
 
-// Starts and stops the node processes of a cluster directory. Both operations are idempotent.
+// Starts and stops the node processes of a cluster directory. Each operation is idempotent.
 class NodeLauncher {
  public:
   virtual ~NodeLauncher() = default;
@@ -22,6 +23,9 @@ class NodeLauncher {
   virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each process has ended or could not be reached. The data directories stay.
   virtual std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) = 0;
+  // Sends SIGHUP to each running node, once its host has the directory's credentials. A launcher
+  // reads those only once.
+  virtual std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) = 0;
 };
 
 struct ManagedCluster {
@@ -37,5 +41,15 @@ std::unique_ptr<NodeLauncher> create_local_launcher(ManagedCluster cluster);
 // Copies this program and the configuration to each node's host with ssh, and runs the local
 // launcher there. A host that fails does not affect the others.
 std::unique_ptr<NodeLauncher> create_ssh_launcher(ManagedCluster cluster);
+
+inline std::unique_ptr<NodeLauncher> create_launcher(const ManagedCluster& cluster) {
+  return cluster.settings.uses_ssh ? create_ssh_launcher(cluster) : create_local_launcher(cluster);
+}
+
+// Prints each failure. Returns true if there is none.
+inline bool report_failures(const std::vector<LaunchFailure>& failures) {
+  for (const LaunchFailure& failure : failures) print_error(failure);
+  return failures.empty();
+}
 
 }  // namespace neroli::cli

@@ -7,7 +7,8 @@
 #include <optional>
 
 #include "cli/launch/node_launcher.h"
-#include "cli/launch/process.h"
+#include "cli/process.h"
+#include "node/api_tokens.h"
 #include "puzzle/text.h"
 
 namespace neroli::cli {
@@ -34,13 +35,13 @@ class SshLauncher final : public NodeLauncher {
   explicit SshLauncher(ManagedCluster cluster) : cluster_(std::move(cluster)) {}
 
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
-    if (!archive_) create_archive();
     std::vector<std::string> arguments = {"up"};
     append_resource_arguments(cluster_.settings.resources, arguments);
-    // tar unlinks a file before it extracts it, so a running program is replaced safely.
-    return run_on_hosts(node_ids, arguments, get_archive_path(), [](const std::string& directory) {
-      return fmt::format("umask 077 && mkdir -p -- {0} && cd -- {0} && tar -xzof -", directory);
-    });
+    return copy_files_and_run(node_ids, arguments);
+  }
+
+  std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) override {
+    return copy_files_and_run(node_ids, {"reload"});
   }
 
   std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) override {
@@ -50,6 +51,16 @@ class SshLauncher final : public NodeLauncher {
   }
 
  private:
+  std::vector<LaunchFailure> copy_files_and_run(std::span<const NodeId> node_ids,
+                                                const std::vector<std::string>& cluster_arguments) {
+    if (!archive_) create_archive();
+    // tar unlinks a file before it extracts it, so a running program is replaced safely.
+    return run_on_hosts(
+        node_ids, cluster_arguments, get_archive_path(), [](const std::string& directory) {
+          return fmt::format("umask 077 && mkdir -p -- {0} && cd -- {0} && tar -xzof -", directory);
+        });
+  }
+
   [[nodiscard]] std::filesystem::path get_archive_path() const {
     return fmt::format("/proc/{}/fd/{}", getpid(), archive_->get());
   }
@@ -66,8 +77,8 @@ class SshLauncher final : public NodeLauncher {
     arguments.insert(arguments.end(), {"-C", cluster_.directory, kClusterConfigFileName});
     const ClusterConfig& config = cluster_.config;
     for (const std::filesystem::path& path :
-         {config.secret_file, config.token_file, config.http_certificate_file, config.http_key_file,
-          config.http_ca_file}) {
+         {config.secret_file, config.token_file, get_client_tokens_path(config),
+          config.http_certificate_file, config.http_key_file, config.http_ca_file}) {
       const std::filesystem::path relative_path = path.lexically_relative(cluster_.directory);
       if (std::filesystem::exists(path) && *relative_path.begin() != "..") {
         arguments.push_back("./" + relative_path.string());
@@ -87,8 +98,13 @@ class SshLauncher final : public NodeLauncher {
   }
 
   [[nodiscard]] std::vector<std::string> create_ssh_arguments(const std::string& host) const {
-    std::vector<std::string> arguments = {"ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=10",
-                                          "-oServerAliveInterval=10"};
+    std::vector<std::string> arguments = {"ssh",
+                                          "-T",
+                                          "-oBatchMode=yes",
+                                          "-oConnectTimeout=10",
+                                          "-oServerAliveInterval=10",
+                                          "-oRemoteCommand=none",
+                                          "-oClearAllForwardings=yes"};
     const LaunchSettings& settings = cluster_.settings;
     if (!settings.ssh_config_file.empty()) arguments.push_back("-F" + settings.ssh_config_file);
     if (settings.ssh_users.contains(host)) arguments.push_back("-l" + settings.ssh_users.at(host));
@@ -110,11 +126,13 @@ class SshLauncher final : public NodeLauncher {
     run_in_parallel(ids_by_host.size(), [&](std::size_t index) {
       const auto& [host, host_node_ids] = *std::next(ids_by_host.begin(), index);
       std::vector<std::string> arguments = create_ssh_arguments(host);
-      arguments.push_back(
+      const std::string script =
           fmt::format("{} && LD_LIBRARY_PATH=\"$PWD\" {} cluster {} --this-host --dir . --id {}",
                       create_prelude(quote_for_shell(get_remote_directory(host))),
                       quote_for_shell("./" + get_program_name()), fmt::join(cluster_arguments, " "),
-                      fmt::join(host_node_ids, ",")));
+                      fmt::join(host_node_ids, ","));
+      // The login shell need not be a POSIX shell.
+      arguments.push_back("sh -c " + quote_for_shell(script));
       const ProcessResult result = run_process(arguments, input_file);
       if (result.has_succeeded) return;
       failures[index] = fmt::format("host {} failed: {}", host,

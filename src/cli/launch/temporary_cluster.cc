@@ -11,12 +11,12 @@
 #include <map>
 #include <vector>
 
-#include "api/node_server.h"
 #include "cli/exit_status.h"
 #include "cli/launch/loopback_ports.h"
-#include "cli/launch/process.h"
+#include "cli/process.h"
 #include "cli/terminal.h"
 #include "node/cluster_directory.h"
+#include "node/node_server.h"
 
 namespace neroli::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "cli/launch/node_resources.h"
+#include "cli/node_resources.h"
 #include "node/cluster_config.h"
 
 namespace neroli::cli {

@@ -43,7 +43,7 @@ std::string describe_wait_status(int wait_status);
 
 std::filesystem::path get_executable_path();
 
-// Returns `text` as one word of a POSIX shell command.
+// Returns `text` as one word of a POSIX shell or csh command.
 std::string quote_for_shell(std::string_view text);
 
 // Calls `task` with each index below `task_count`, on several threads, and rethrows one of its

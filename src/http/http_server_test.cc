@@ -1,4 +1,4 @@
-#include "api/http_server.h"
+#include "http/http_server.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -9,8 +9,9 @@
 #include <deque>
 #include <future>
 
-#include "api/api_error.h"
+#include "base/errors.h"
 #include "net/certificate.h"
+#include "net/openssl_support.h"
 #include "tests/support/loopback.h"
 #include "tests/support/test_directory.h"
 
@@ -34,10 +35,14 @@ class HttpServerTest : public ::testing::Test, public HttpHandler {
     options_.transfer_timeout = std::chrono::minutes(5);
   }
 
-  std::size_t admit_request(const HttpRequest& request) override {
-    if (request.path == "/refused") throw ApiError(ErrorCode::kUnauthorized, "refused");
+  AdmissionResult admit_request(const HttpRequest& request) override {
+    if (request.path == "/refused") return HttpResponse{.status = 401};
     ++admitted_count_;
-    return kBodyLimit;
+    return RequestAdmission{kBodyLimit, /*is_monitoring=*/request.path == "/health"};
+  }
+
+  [[nodiscard]] HttpResponse create_error_response(const HttpError& error) const override {
+    return {.status = error.get_status(), .body = std::string(error.what())};
   }
 
   void handle_request(HttpRequest request, Responder respond) override {
@@ -127,7 +132,7 @@ TEST_F(HttpServerTest, RejectsOversizedRequests) {
       "POST / HTTP/1.1\r\nContent-Length: 18446744073709551615\r\n\r\n" + filler,
       chunked + chunk + chunk, chunked + "ffffffffffffffff\r\n", "GET / HTTP/1.1\r\nA: " + filler};
   for (const std::string& request : requests) {
-    EXPECT_THAT(exchange_bytes(request), AllOf(StartsWith("HTTP/1.1 413"), HasSubstr("too_large")));
+    EXPECT_THAT(exchange_bytes(request), AllOf(StartsWith("HTTP/1.1 413"), HasSubstr("exceeds")));
   }
   EXPECT_THAT(exchange_bytes(chunked + "1;" + filler), StartsWith("HTTP/1.1 400"));
   EXPECT_THAT(exchange_bytes(chunked + "0\r\nTrailer: " + filler), StartsWith("HTTP/1.1 400"));
@@ -141,6 +146,34 @@ TEST_F(HttpServerTest, RejectsMalformedRequests) {
         "POST / HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n"}) {
     EXPECT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 400")) << request;
   }
+}
+
+TEST_F(HttpServerTest, NeverReadsABodyWithAnUnsupportedEncodingAsARequest) {
+  start_server();
+  for (const char* encoding : {"gzip", "gzip, chunked", "gzip\r\nTransfer-Encoding: chunked"}) {
+    EXPECT_THAT(exchange_bytes(fmt::format("POST / HTTP/1.1\r\nTransfer-Encoding: {}\r\n\r\n{}",
+                                           encoding, kLastRequest)),
+                AllOf(StartsWith("HTTP/1.1 400"), EndsWith("must be chunked")));
+  }
+}
+
+TEST_F(HttpServerTest, AcceptsAnAbsoluteTarget) {
+  start_server();
+  EXPECT_THAT(exchange_bytes("GET http://localhost:1/a?q=b HTTP/1.0\r\n\r\n"),
+              EndsWith("</a|b||>"));
+  EXPECT_THAT(exchange_bytes("GET http://localhost HTTP/1.0\r\n\r\n"), EndsWith("</|||>"));
+}
+
+TEST_F(HttpServerTest, KeepsConnectionsForMonitoringFreeOfLongPolls) {
+  options_.max_connection_count = 4;
+  start_server();
+  std::deque<RawClient> waiting_clients;
+  while (waiting_clients.size() < 3) {
+    waiting_clients.emplace_back(port_).send_bytes("GET /delayed HTTP/1.1\r\n\r\n");
+  }
+  ASSERT_TRUE(wait_until([&] { return delayed_responders_.size() == 3; }));
+  EXPECT_THAT(exchange_bytes("GET /delayed HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 503"));
+  EXPECT_THAT(exchange_bytes("GET /health HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, ClosesRequestsThatTrickleIn) {
@@ -181,8 +214,7 @@ TEST_F(HttpServerTest, BoundsTheTotalSizeOfBodiesUntilTheirConnectionsClose) {
     RawClient slow_client(port_);
     slow_client.send_bytes("POST / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n");
     ASSERT_TRUE(wait_until([&] { return admitted_count_ == 1; }));
-    EXPECT_THAT(exchange_bytes(request),
-                AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("Retry-After")));
+    EXPECT_THAT(exchange_bytes(request), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("memory")));
   }
   ASSERT_TRUE(wait_until([&] { return server_->get_counters().open_connection_count == 0; }));
   EXPECT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 200"));
@@ -197,8 +229,17 @@ TEST_F(HttpServerTest, ServesTlsWithTheGeneratedCertificate) {
   directory.write_file("certificate", files.certificate_pem);
   directory.write_file("key", create_self_signed_certificate({"other.test"}).private_key_pem);
   EXPECT_THROW(start_server(), InputError);
+  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
+  PEM_write_bio_PrivateKey(
+      OpenSslPointer<BIO, BIO_free>(BIO_new_file(options_.private_key_file.c_str(), "w")).get(),
+      key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  EXPECT_THROW(start_server(), InputError) << "the key's type is not the certificate's";
   directory.write_file("key", files.private_key_pem);
   start_server();
+  EXPECT_EQ(std::chrono::round<std::chrono::days>(server_->get_certificate_expiry().value() -
+                                                  std::chrono::system_clock::now())
+                .count(),
+            820);
   EXPECT_THAT(exchange_bytes(kLastRequest), ::testing::Not(HasSubstr("HTTP/1.1")));
 
   const auto fetch_response = [&](const std::string& expected_host) {

@@ -10,9 +10,9 @@ namespace neroli {
 class NodeServer {
  public:
   // Locks the data directory and binds both ports, so that clients can connect as soon as this
-  // returns; their requests are served once the node runs. Throws InputError for an invalid option,
-  // a port or data directory that is in use, or a data directory of another cluster or node, and
-  // StorageError.
+  // returns; their requests are served once the node runs. Throws InputError for an invalid option
+  // or a data directory of another cluster or node, and std::runtime_error for a cause that can be
+  // transient, such as a port or data directory that is in use.
   explicit NodeServer(NodeOptions options);
   // Joins the node's threads. Precondition: run_in_foreground is not running.
   ~NodeServer();
@@ -20,6 +20,7 @@ class NodeServer {
   NodeServer& operator=(const NodeServer&) = delete;
 
   // Runs the node on the calling thread until SIGTERM, SIGINT or request_stop. Call it once.
+  // SIGHUP reloads the tokens, the secret and the certificate.
   void run_in_foreground();
 
   // Thread-safe; returns at once.

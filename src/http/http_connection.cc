@@ -1,4 +1,4 @@
-#include "client/http_connection.h"
+#include "http/http_connection.h"
 
 #include <fmt/core.h>
 #include <openssl/x509_vfy.h>

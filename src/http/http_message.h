@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -18,7 +19,8 @@ struct HttpRequest {
   std::string authorization;
   std::string media_type;  // Lowercase and without parameters.
   std::optional<std::string> idempotency_key;
-  std::string cluster_id;  // The cluster that the client expects. Empty: any.
+  std::string cluster_id;   // The cluster that the client expects. Empty: any.
+  std::string client_name;  // From its RequestAdmission.
   std::string body;
 };
 
@@ -38,18 +40,42 @@ struct HttpResponse {
   std::shared_ptr<const void> reservation{};  // Held until `body` is sent or discarded.
 };
 
+// A request that the server itself refuses.
+class HttpError : public std::runtime_error {
+ public:
+  HttpError(unsigned status, const std::string& message)
+      : runtime_error(message), status_(status) {}
+  [[nodiscard]] unsigned get_status() const { return status_; }
+
+ private:
+  unsigned status_;
+};
+
+struct RequestAdmission {
+  std::size_t max_body_size = 0;
+  // It is answered at once, and may use the connections that other requests must leave free.
+  bool is_monitoring = false;
+  std::string client_name{};
+};
+using AdmissionResult = std::variant<RequestAdmission, HttpResponse>;
+
 // Its methods are called on the event thread.
 class HttpHandler {
  public:
   virtual ~HttpHandler() = default;
-  // Sees a request before its body is read, and returns the most bytes that the body may have.
-  // Refuses the request by throwing ApiError.
-  virtual std::size_t admit_request(const HttpRequest& request) = 0;
+  // Sees a request before its body is read. A response refuses the request.
+  virtual AdmissionResult admit_request(const HttpRequest& request) = 0;
   // Calls `respond` once, at once or later.
   virtual void handle_request(HttpRequest request, Responder respond) = 0;
+  // The status of `error` is 400, 413 or 503.
+  [[nodiscard]] virtual HttpResponse create_error_response(const HttpError& error) const = 0;
 };
 
-// Sets request.path and request.query. Throws ApiError for a malformed target or a repeated name.
+// Sets request.path and request.query from a path or an absolute URL. Throws HttpError for a
+// malformed target or a repeated name.
 void parse_request_target(std::string_view target, HttpRequest& request);
+
+// Percent-encodes the value of a query parameter.
+std::string encode_query_value(std::string_view value);
 
 }  // namespace neroli

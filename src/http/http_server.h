@@ -8,7 +8,8 @@
 #include <memory>
 #include <optional>
 
-#include "api/http_message.h"
+#include "base/memory_accountant.h"
+#include "http/http_message.h"
 #include "net/network_address.h"
 
 namespace boost::asio {
@@ -23,8 +24,11 @@ struct HttpServerOptions {
   std::filesystem::path certificate_file;  // Empty: plain HTTP.
   std::filesystem::path private_key_file;
   // At this count, a new connection replaces the one that has waited longest for a request.
+  // Requests other than those for monitoring get 503 once they occupy seven eighths of it.
   std::size_t max_connection_count = 1024;
-  // Over all requests in progress; beyond it, a request gets 503.
+  // Grants the request bodies, which together take at most max_total_body_size. Otherwise a
+  // request gets 503.
+  MemoryAccountant memory_accountant = MemoryAccountant();
   std::size_t max_total_body_size = std::size_t{16} << 20;
   // Limits the time for a whole header, with the idle time before it; for a body; for a response,
   // or for each of its parts.
@@ -43,9 +47,14 @@ class HttpServer {
   // `handler` must stay valid while `io_context` runs.
   virtual void start_serving(HttpHandler& handler) = 0;
   [[nodiscard]] virtual const HttpCounters& get_counters() const = 0;
+  // New connections use the current contents of the files. Throws InputError and changes nothing
+  // if they are invalid.
+  virtual void reload_certificate() = 0;
+  // Returns std::nullopt for plain HTTP.
+  [[nodiscard]] virtual std::optional<std::chrono::sys_seconds> get_certificate_expiry() const = 0;
 };
 
-// Binds the address and loads the certificate. Throws InputError.
+// Binds the address and loads the certificate. Throws InputError, and like Listener.
 std::unique_ptr<HttpServer> create_http_server(boost::asio::io_context& io_context,
                                                HttpServerOptions options);
 

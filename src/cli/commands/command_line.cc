@@ -1,6 +1,6 @@
 // The only file that includes CLI11.
 
-#include "cli/command_line.h"
+#include "cli/commands/command_line.h"
 
 #include <fmt/core.h>
 
@@ -242,6 +242,21 @@ class CommandLineParser {
         ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
   }
 
+  void add_credential_commands(CLI::App& parent) {
+    add_command(parent, "rotate", run_cluster_rotate, "Replace credentials without a restart")
+        .add_option("CREDENTIAL", options_.cluster.rotated_credentials,
+                    "The credentials to replace")
+        ->check(CLI::IsMember({"token", "secret", "certificate"}))
+        ->required();
+    CLI::App& add = add_command(parent, "add-token", run_cluster_add_token,
+                                "Print a further token, which can be revoked");
+    CLI::App& revoke = add_command(parent, "revoke-token", run_cluster_revoke_token,
+                                   "Revoke a token of add-token");
+    for (CLI::App* app : {&add, &revoke}) {
+      app->add_option("NAME", options_.cluster.token_name, "The token's name")->required();
+    }
+  }
+
   void add_cluster_commands() {
     ClusterOptions& cluster = options_.cluster;
     CLI::App& parent = *app_.add_subcommand("cluster", "Create, start and stop a cluster");
@@ -254,7 +269,10 @@ class CommandLineParser {
     CLI::App& restart =
         add_command(parent, "restart", run_cluster_restart, "Restart the nodes one after another");
     CLI::App& status = add_command(parent, "status", run_cluster_status, "Show every node");
-    for (CLI::App* app : {&init, &up, &down, &restart, &status}) {
+    CLI::App& reload = add_command(parent, "reload", run_cluster_reload,
+                                   "Apply the directory's tokens, secret and certificate");
+    add_credential_commands(parent);
+    for (CLI::App* app : parent.get_subcommands(/*filter=*/nullptr)) {
       app->add_option("--dir", cluster.directory, "The cluster directory")->required();
     }
     for (CLI::App* app : {&init, &up}) {
@@ -270,7 +288,7 @@ class CommandLineParser {
                       "The directory on each host (default: neroli-CLUSTER_ID in the home)");
     }
     for (CLI::App* app : {&init, &up, &restart}) add_resource_options(*app);
-    for (CLI::App* app : {&up, &down, &restart}) {
+    for (CLI::App* app : {&up, &down, &restart, &reload}) {
       CLI::Option* id_option = app->add_option("--id", cluster.node_ids, "Only these nodes");
       id_option->delimiter(',')->check(CLI::Range(std::size_t{0}, kMaxNodeCount - 1));
       app->add_flag("--this-host", cluster.is_this_host, "The nodes of --id run here: use no ssh")

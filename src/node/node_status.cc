@@ -1,4 +1,4 @@
-#include "api/node_status.h"
+#include "node/node_status.h"
 
 #include <fmt/core.h>
 
@@ -13,6 +13,17 @@ namespace neroli {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+// Returns why the node is not healthy, or nullptr.
+const char* find_health_fault(const Node& node, const HttpServer& http_server) {
+  const auto expiry = http_server.get_certificate_expiry();
+  if (expiry &&
+      *expiry < std::chrono::floor<std::chrono::seconds>(node.get_clock().get_wall_time())) {
+    return "this node's certificate has expired";
+  }
+  return node.get_job_service().is_healthy() ? nullptr
+                                             : "this node has not caught up or reaches no majority";
+}
 
 // Writes the Prometheus text format.
 struct MetricsWriter {
@@ -32,8 +43,6 @@ struct MetricsWriter {
 
 void write_cluster_metrics(const Node& node, MetricsWriter& writer) {
   const ClusterStatus status = node.get_job_service().get_cluster_status();
-  writer.write_metric("neroli_healthy", "1 if this node has caught up and reaches a majority.",
-                      node.get_job_service().is_healthy());
   writer.write_metric("neroli_coordinator", "1 if this node is the coordinator.",
                       status.coordinator_id == node.get_options().node_id);
   writer.write_metric("neroli_election_term", "The term of the coordinator.", status.term);
@@ -92,7 +101,13 @@ void write_network_metrics(const NetworkCounters& counters, MetricsWriter& write
                       counters.rejected_connection_count);
 }
 
-void write_http_metrics(const HttpCounters& counters, MetricsWriter& writer) {
+void write_http_metrics(const HttpServer& http_server, MetricsWriter& writer) {
+  if (const auto expiry = http_server.get_certificate_expiry()) {
+    writer.write_metric("neroli_certificate_expiry_timestamp_seconds",
+                        "Unix time at which the HTTPS certificate expires.",
+                        expiry->time_since_epoch().count());
+  }
+  const HttpCounters& counters = http_server.get_counters();
   writer.write_metric("neroli_http_connections", "Open HTTP connections.",
                       counters.open_connection_count);
   writer.write_header("neroli_http_responses_total", "HTTP responses by status code.");
@@ -114,13 +129,13 @@ void write_process_metrics(const NodeOptions& options, MetricsWriter& writer) {
 
 }  // namespace
 
-HttpResponse create_health_response(const Node& node) {
-  if (node.get_job_service().is_healthy()) return create_json_response(200, {{"status", "ok"}});
-  return ApiError(ErrorCode::kUnavailable, "this node has not caught up or reaches no majority")
-      .create_response();
+HttpResponse create_health_response(const Node& node, const HttpServer& http_server) {
+  const char* const fault = find_health_fault(node, http_server);
+  return fault == nullptr ? create_json_response(200, {{"status", "ok"}})
+                          : ApiError(ErrorCode::kUnavailable, fault).create_response();
 }
 
-HttpResponse create_cluster_response(const Node& node) {
+HttpResponse create_cluster_response(const Node& node, const HttpServer& http_server) {
   const NodeOptions& options = node.get_options();
   const ClusterStatus status = node.get_job_service().get_cluster_status();
   Json nodes = Json::array();
@@ -133,21 +148,23 @@ HttpResponse create_cluster_response(const Node& node) {
                      {"is_ready", status.nodes.at(config.id).is_ready}});
   }
   return create_json_response(
-      200, {{"cluster_id", fmt::format("{:016x}", options.config.cluster_id)},
+      200, {{"cluster_id", format_cluster_id(options.config.cluster_id)},
             {"node_id", options.node_id},
             {"coordinator_id", status.coordinator_id ? Json(*status.coordinator_id) : Json()},
-            {"is_healthy", node.get_job_service().is_healthy()},
+            {"is_healthy", find_health_fault(node, http_server) == nullptr},
             {"version", NEROLI_VERSION},
             {"wire_protocol_version", kProtocolVersion},
             {"nodes", std::move(nodes)}});
 }
 
-HttpResponse create_metrics_response(const Node& node, const HttpCounters& http_counters) {
+HttpResponse create_metrics_response(const Node& node, const HttpServer& http_server) {
   MetricsWriter writer;
+  writer.write_metric("neroli_healthy", "1 if /healthz returns 200.",
+                      find_health_fault(node, http_server) == nullptr);
   write_cluster_metrics(node, writer);
   write_job_metrics(node.get_job_service().get_metrics(), writer);
   write_network_metrics(node.get_network_counters(), writer);
-  write_http_metrics(http_counters, writer);
+  write_http_metrics(http_server, writer);
   write_process_metrics(node.get_options(), writer);
   return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
           .body = std::move(writer.text)};

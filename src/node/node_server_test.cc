@@ -1,6 +1,6 @@
 // Runs whole nodes in this process, so that the sanitizers see every thread and the shutdown.
 
-#include "api/node_server.h"
+#include "node/node_server.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -117,9 +117,9 @@ TEST_F(NodeServerTest, StopsDuringASearchAndALongPoll) {
 
 TEST_F(NodeServerTest, RefusesASecondInstance) {
   NodeOptions options = create_options(0);
-  EXPECT_THROW(NodeServer{options}, InputError);
+  EXPECT_THROW(NodeServer{options}, StorageError);
   options.data_directory += "-other";
-  EXPECT_THROW(NodeServer{options}, InputError);
+  EXPECT_THROW(NodeServer{options}, std::runtime_error);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "api/http_server.h"
+#include "http/http_server.h"
 
 #include <fmt/core.h>
 
@@ -8,8 +8,10 @@
 #include <boost/beast/http.hpp>
 #include <list>
 
-#include "api/api_error.h"
-#include "api/http_stream.h"
+#include <ctime>
+#include "base/errors.h"
+#include "http/http_stream.h"
+#include "net/openssl_support.h"
 
 namespace neroli {
 namespace {
@@ -90,8 +92,10 @@ class Session : public std::enable_shared_from_this<Session> {
     });
   }
 
+  // Precondition: reserve_body has succeeded, or `size` is 0.
   void set_reserved_body_size(std::size_t size) {
-    server_.reserved_body_size += size - std::exchange(reserved_body_size_, size);
+    server_.reserved_body_size += size - body_reservation_.get_byte_count();
+    body_reservation_.set_byte_count(size);
   }
 
   void read_header() {
@@ -123,26 +127,56 @@ class Session : public std::enable_shared_from_this<Session> {
     const std::uint64_t size =
         parser_->is_done() ? 0 : parser_->content_length().value_or(max_body_size_);
     if (size > max_body_size_) throw create_body_size_error();
-    if (server_.reserved_body_size + size > server_.options.max_total_body_size) {
-      throw ApiError(ErrorCode::kUnavailable, "this node is receiving too many large requests");
+    std::optional<MemoryReservation> reservation =
+        size == 0
+            ? MemoryReservation()
+            : server_.options.memory_accountant.try_reserve_bytes(size, MemoryClass::kTransient);
+    if (!reservation || server_.reserved_body_size + size > server_.options.max_total_body_size) {
+      throw HttpError(503, "this node has no memory for another request body");
     }
-    set_reserved_body_size(size);
+    body_reservation_ = std::move(*reservation);
+    server_.reserved_body_size += size;
     parser_->body_limit(max_body_size_);
   }
 
-  [[nodiscard]] ApiError create_body_size_error() const {
-    return {ErrorCode::kTooLarge,
-            fmt::format("the request body exceeds the limit of {} bytes", max_body_size_)};
+  [[nodiscard]] HttpError create_body_size_error() const {
+    return {413, fmt::format("the request body exceeds the limit of {} bytes", max_body_size_)};
+  }
+
+  // Beast takes a body with any other coding for the next request.
+  [[nodiscard]] bool has_supported_encoding() const {
+    const auto& header = parser_->get();
+    const std::size_t field_count = header.count(http::field::transfer_encoding);
+    return field_count == 0 ||
+           (field_count == 1 && boost::iequals(header[http::field::transfer_encoding], "chunked"));
+  }
+
+  void require_free_connections() const {
+    const std::size_t busy_count =
+        server_.counters.open_connection_count - server_.evictable_sessions.size();
+    if (busy_count >= server_.options.max_connection_count * 7 / 8) {
+      throw HttpError(503, fmt::format("this node is serving {} requests, its limit", busy_count));
+    }
+  }
+
+  void send_error(const HttpError& error) {
+    send_response(server_.handler->create_error_response(error));
   }
 
   void admit_request() {
     try {
+      if (!has_supported_encoding()) throw HttpError(400, "Transfer-Encoding must be chunked");
       copy_header();
-      max_body_size_ = server_.handler->admit_request(request_);
+      AdmissionResult result = server_.handler->admit_request(request_);
+      if (auto* refusal = std::get_if<HttpResponse>(&result))
+        return send_response(std::move(*refusal));
+      const auto& admission = std::get<RequestAdmission>(result);
+      if (!admission.is_monitoring) require_free_connections();
+      max_body_size_ = admission.max_body_size;
+      request_.client_name = admission.client_name;
       reserve_body();
-    } catch (const ApiError& error) {
-      send_response(error.create_response());
-      return;
+    } catch (const HttpError& error) {
+      return send_error(error);
     }
     set_evictable(false);
     if (parser_->is_done()) {
@@ -159,7 +193,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void read_body() {
     // Beast reads no more at a time than the buffer's capacity.
-    buffer_.reserve(std::min(reserved_body_size_, kMaxBufferSize));
+    buffer_.reserve(std::min(body_reservation_.get_byte_count(), kMaxBufferSize));
     http::async_read(stream_, buffer_, *parser_, bind_step(&Session::dispatch_request));
   }
 
@@ -180,13 +214,11 @@ class Session : public std::enable_shared_from_this<Session> {
     if (!is_malformed) {
       close_session();
     } else if (error == http::error::body_limit) {
-      send_response(create_body_size_error().create_response());
+      send_error(create_body_size_error());
     } else if (error == http::error::header_limit) {
-      const std::string message = fmt::format("the header exceeds {} bytes", kMaxHeaderSize);
-      send_response(ApiError(ErrorCode::kTooLarge, message).create_response());
+      send_error({413, fmt::format("the header exceeds {} bytes", kMaxHeaderSize)});
     } else {
-      const std::string message = "malformed HTTP request: " + error.message();
-      send_response(ApiError(ErrorCode::kInvalidRequest, message).create_response());
+      send_error({400, "malformed HTTP request: " + error.message()});
     }
   }
 
@@ -209,7 +241,8 @@ class Session : public std::enable_shared_from_this<Session> {
     } else {
       message_.content_length(get_body(response).size());
     }
-    message_.keep_alive(parser_->is_done() && parser_->keep_alive() && has_same_version);
+    message_.keep_alive(parser_->is_done() && parser_->keep_alive() && has_same_version &&
+                        has_supported_encoding());
     serializer_.emplace(message_);
     send_part(std::move(response));
   }
@@ -277,7 +310,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;
   std::size_t max_body_size_ = 0;
-  std::size_t reserved_body_size_ = 0;
+  MemoryReservation body_reservation_;
   HttpResponse response_;
   http::response<http::buffer_body> message_;  // Views the body of response_.
   std::optional<http::response_serializer<http::buffer_body>> serializer_;
@@ -288,7 +321,6 @@ ssl::context load_tls_context(const HttpServerOptions& options) {
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
   try {
-    // In this order, OpenSSL checks that the key matches the certificate.
     context.use_certificate_chain_file(options.certificate_file);
     context.use_private_key_file(options.private_key_file, ssl::context::pem);
   } catch (const boost::system::system_error& error) {
@@ -298,7 +330,18 @@ ssl::context load_tls_context(const HttpServerOptions& options) {
                     format_network_address(options.address), options.certificate_file.string(),
                     options.private_key_file.string(), error.code().message()));
   }
+  if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
+    throw InputError(fmt::format("the key {} does not match the certificate {}: {}",
+                                 options.private_key_file.string(),
+                                 options.certificate_file.string(), take_openssl_error()));
+  }
   return context;
+}
+
+std::chrono::sys_seconds read_certificate_expiry(ssl::context& context) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context.native_handle())), &time);
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&time)));
 }
 
 class BeastServer final : public HttpServer {
@@ -306,9 +349,18 @@ class BeastServer final : public HttpServer {
   BeastServer(boost::asio::io_context& io_context, HttpServerOptions options)
       : state_{.options = std::move(options)},
         listener_(io_context, state_.options.address, state_.options.listener_descriptor) {
-    if (!state_.options.certificate_file.empty()) {
-      state_.tls_context = load_tls_context(state_.options);
-    }
+    reload_certificate();
+  }
+
+  void reload_certificate() override {
+    if (state_.options.certificate_file.empty()) return;
+    // Each open connection holds a reference to the previous SSL_CTX.
+    state_.tls_context = load_tls_context(state_.options);
+    certificate_expiry_ = read_certificate_expiry(*state_.tls_context);
+  }
+
+  [[nodiscard]] std::optional<std::chrono::sys_seconds> get_certificate_expiry() const override {
+    return certificate_expiry_;
   }
 
   void start_serving(HttpHandler& handler) override {
@@ -327,6 +379,7 @@ class BeastServer final : public HttpServer {
  private:
   ServerState state_;
   Listener listener_;
+  std::optional<std::chrono::sys_seconds> certificate_expiry_;
 };
 
 }  // namespace

@@ -2,8 +2,8 @@
 #include <exception>
 
 #include "base/errors.h"
-#include "cli/command_line.h"
-#include "cli/launch/process.h"
+#include "cli/commands/command_line.h"
+#include "cli/process.h"
 #include "cli/terminal.h"
 #include "node/process.h"
 

@@ -1,4 +1,4 @@
-#include "cli/launch/process.h"
+#include "cli/process.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -90,7 +90,9 @@ std::filesystem::path get_executable_path() {
 }
 
 std::string quote_for_shell(std::string_view text) {
-  return fmt::format("'{}'", boost::replace_all_copy(std::string(text), "'", R"('\'')"));
+  std::string word = boost::replace_all_copy(std::string(text), "'", R"('\'')");
+  boost::replace_all(word, "!", R"('\!')");  // csh expands it even between single quotes.
+  return fmt::format("'{}'", word);
 }
 
 void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task) {

@@ -1,0 +1,141 @@
+#include "node/node_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include "api/request_parser.h"
+#include "api/router.h"
+#include "http/http_server.h"
+#include "node/api_tokens.h"
+#include "node/node.h"
+#include "node/node_status.h"
+#include "node/process.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kApiThreadCount = 2;
+
+// One per MiB of memory, but at most half of the descriptors that the peers leave.
+std::size_t compute_max_connection_count(const NodeOptions& options) {
+  const std::uint64_t descriptor_limit = get_descriptor_limit();
+  const std::uint64_t free_count =
+      descriptor_limit - std::min(descriptor_limit, options.config.nodes.size());
+  return std::min(std::clamp<std::uint64_t>(options.memory_limit_bytes >> 20, 128, 4096),
+                  std::max<std::uint64_t>(free_count / 2, 16));
+}
+
+HttpServerOptions create_http_options(const NodeOptions& node_options,
+                                      const MemoryAccountant& accountant) {
+  const NodeConfig& node = node_options.config.nodes[node_options.node_id];
+  HttpServerOptions options;
+  options.address = node.http_address;
+  options.listener_descriptor = node_options.http_listener_descriptor;
+  if (uses_https(node)) {
+    options.certificate_file = node_options.config.http_certificate_file;
+    options.private_key_file = node_options.config.http_key_file;
+  }
+  options.max_connection_count = compute_max_connection_count(node_options);
+  options.memory_accountant = accountant;
+  options.max_total_body_size =
+      std::max(accountant.get_headroom_bytes() / 4, 2 * kMaxBatchBodySize);
+  return options;
+}
+
+}  // namespace
+
+// The members are destroyed in reverse order, after the event loop has stopped.
+struct NodeServer::Parts final : RouterHost {
+  explicit Parts(NodeOptions options)
+      : node(io_context, std::move(options)),
+        http_server(create_http_server(
+            io_context, create_http_options(node.get_options(), node.get_memory_accountant()))),
+        api_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-api"),
+        bulk_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-bulk"),
+        tokens(read_all_tokens(node.get_options().config)) {}
+
+  [[nodiscard]] std::string authorize_request(const HttpRequest& request) const override {
+    std::optional<std::string> token_name = find_token_name(tokens, request.authorization);
+    if (!token_name) {
+      throw ApiError(ErrorCode::kUnauthorized,
+                     "send the cluster's token in the header `Authorization: Bearer TOKEN`");
+    }
+    const std::string cluster_id = format_cluster_id(node.get_options().config.cluster_id);
+    if (!request.cluster_id.empty() && request.cluster_id != cluster_id) {
+      throw ApiError(ErrorCode::kWrongCluster,
+                     fmt::format("this node belongs to cluster {}, but the client's cluster.toml "
+                                 "describes cluster {}; {}",
+                                 cluster_id, quote_text(request.cluster_id), kResizeAdvice));
+    }
+    return std::move(*token_name);
+  }
+
+  [[nodiscard]] HttpResponse create_health_response() const override {
+    return neroli::create_health_response(node, *http_server);
+  }
+  [[nodiscard]] HttpResponse create_cluster_response() const override {
+    return neroli::create_cluster_response(node, *http_server);
+  }
+  [[nodiscard]] HttpResponse create_metrics_response() const override {
+    return neroli::create_metrics_response(node, *http_server);
+  }
+
+  // One invalid file does not keep the others from being reloaded.
+  static void reload_credential(std::string_view name, const std::function<void()>& reload) {
+    try {
+      reload();
+      spdlog::info("SIGHUP: reloaded the {}", name);
+    } catch (const std::runtime_error& error) {
+      spdlog::error("SIGHUP: keeping the previous {}: {}", name, error.what());
+    }
+  }
+
+  void await_reload_signal() {
+    reload_signal.async_wait([this](boost::system::error_code error, int /*signal*/) {
+      if (error) return;
+      reload_credential("tokens", [this] { tokens = read_all_tokens(node.get_options().config); });
+      reload_credential("secret", [this] { node.reload_secret(); });
+      if (http_server->get_certificate_expiry()) {
+        reload_credential("certificate", [this] { http_server->reload_certificate(); });
+      }
+      await_reload_signal();
+    });
+  }
+
+  boost::asio::io_context io_context{1};
+  // Precedes `node`, so that SIGHUP does not end a process that is still opening its store.
+  boost::asio::signal_set reload_signal{io_context, SIGHUP};
+  Node node;
+  std::unique_ptr<HttpServer> http_server;
+  ThreadPool api_executor;
+  ThreadPool bulk_executor;
+  ApiTokens tokens;
+  std::unique_ptr<HttpHandler> router;
+};
+
+NodeServer::NodeServer(NodeOptions options) : parts_(std::make_unique<Parts>(std::move(options))) {}
+
+NodeServer::~NodeServer() = default;
+
+void NodeServer::run_in_foreground() {
+  boost::asio::signal_set signals(parts_->io_context, SIGTERM, SIGINT);
+  signals.async_wait(
+      [this](boost::system::error_code /*error*/, int /*signal*/) { request_stop(); });
+  request_low_thread_latency();
+  Node& node = parts_->node;
+  node.start_protocols();
+  parts_->await_reload_signal();
+  parts_->router =
+      create_router({*parts_, node.get_job_service(), node.get_clock(), parts_->api_executor,
+                     parts_->bulk_executor, node.get_memory_accountant()});
+  parts_->http_server->start_serving(*parts_->router);
+  parts_->io_context.run();
+  spdlog::info("node {} stops", parts_->node.get_options().node_id);
+}
+
+void NodeServer::request_stop() { parts_->io_context.stop(); }
+
+}  // namespace neroli
