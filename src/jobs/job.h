@@ -14,7 +14,11 @@ struct JobOptions {
   std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
   bool find_hardest_start = false;
   bool force = false;  // Search even if a stored result exists.
-  RepresentationKind representation = RepresentationKind::kAuto;  // Any other implies `force`.
+  RepresentationKind representation = RepresentationKind::kAuto;
+
+  [[nodiscard]] bool needs_search() const {
+    return force || representation != RepresentationKind::kAuto;
+  }
   bool operator==(const JobOptions&) const = default;
 };
 

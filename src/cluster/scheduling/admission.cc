@@ -90,7 +90,7 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
                                            batch->submissions.resize(stored_results.size());
                                            for (std::size_t index = 0;
                                                 index < stored_results.size(); ++index) {
-                                             if (batch->submissions[index].options.force)
+                                             if (batch->submissions[index].options.needs_search())
                                                stored_results[index] = nullptr;
                                            }
                                            batch->stored_results = std::move(stored_results);
