@@ -9,7 +9,8 @@
 
 #include "cluster/job_waiters.h"
 #include "cluster/replication/anti_entropy.h"
-#include "cluster/replication/record_exchange.h"
+#include "cluster/replication/catch_up.h"
+#include "cluster/replication/record_server.h"
 #include "cluster/scheduling/admission.h"
 
 namespace neroli {
@@ -69,14 +70,13 @@ class ReplicatedJobService final : public JobService {
         context_{environment, *gatherer_, timers_, replica_, metrics_},
         membership_(environment, *gatherer_, metrics_,
                     {[this] { return replica_.is_ready(); }, [this] { handle_view_update(); }}),
-        survey_(environment, *gatherer_),
+        record_server_(context_, membership_),
+        catch_up_(context_, membership_),
         anti_entropy_(context_, membership_),
         replicator_(context_),
         assignments_(context_, membership_, replicator_),
         scheduler_(context_, membership_, replicator_, assignments_, create_search),
-        admission_(context_, membership_, replicator_, assignments_, scheduler_, validator) {
-    serve_record_requests(*gatherer_, replica_, survey_);
-  }
+        admission_(context_, membership_, replicator_, assignments_, scheduler_, validator) {}
 
   void submit_jobs(std::vector<JobSubmission> submissions,
                    ServiceCallback<std::vector<Job>> callback) override {
@@ -245,12 +245,12 @@ class ReplicatedJobService final : public JobService {
 
   void handle_readiness_change() {
     membership_.announce_readiness();
-    anti_entropy_.attempt_catch_up();
+    catch_up_.update_attempt();
     assignments_.reassign_orphaned_jobs();
   }
 
   void handle_view_update() {
-    anti_entropy_.attempt_catch_up();
+    catch_up_.update_attempt();
     scheduler_.handle_view_update();
   }
 
@@ -291,7 +291,7 @@ class ReplicatedJobService final : public JobService {
   [[nodiscard]] std::size_t estimate_job_bytes(const JobId& id) const {
     constexpr std::size_t kFixedBytes = 2048;
     const bool has_result = replica_.get_stored_version(id).state == RecordState::kComplete;
-    return kFixedBytes + replica_.get_stored_size(id) * (has_result ? 16 : 8);
+    return kFixedBytes + replica_.get_index().get_record_size(id) * (has_result ? 16 : 8);
   }
 
   // Returns how many of the first `max_count` keys fit into `max_bytes`; one key always fits.
@@ -344,7 +344,8 @@ class ReplicatedJobService final : public JobService {
   Replica replica_;
   RecordContext context_;
   Membership membership_;
-  ReplicaSurvey survey_;
+  RecordServer record_server_;
+  CatchUp catch_up_;
   AntiEntropy anti_entropy_;
   Replicator replicator_;
   Assignments assignments_;

@@ -63,6 +63,22 @@ class RecordStore {
   virtual std::vector<std::pair<JobId, RecordVersion>> list_versions() = 0;
   // Returns the `max_count` greatest keys that are less than `bound`, in descending order.
   virtual std::vector<ListKey> list_keys_before(const ListKey& bound, std::size_t max_count) = 0;
+  // Deletes the record, if there is one, and syncs the deletion.
+  virtual void erase_record(const JobId& id) = 0;
+
+  // The replica state is one opaque value beside the records. Returns std::nullopt if none was ever
+  // written, as in a store of release 0.3.0.
+  virtual std::optional<std::string> read_replica_state() = 0;
+  // Replaces the replica state. `bytes` are synced when the call returns.
+  virtual void write_replica_state(const std::string& bytes) = 0;
+
+  // Throws CorruptDataError if another program has modified, replaced or deleted the store's files
+  // since they were opened. Reads no data.
+  virtual void verify_files() = 0;
+  // Discards all cached data and opens the files again.
+  virtual void reopen_files() = 0;
+  // Replaces the store by an empty one.
+  virtual void discard_files() = 0;
 };
 
 }  // namespace neroli

@@ -33,6 +33,9 @@ constexpr std::array kMigrations = {R"sql(
   ) STRICT;
   CREATE INDEX jobs_by_time ON jobs (submitted_at_us, id, state, generation, digest);
   CREATE INDEX complete_jobs_by_puzzle ON jobs (puzzle_hash) WHERE state = 4;
+)sql",
+                                    R"sql(
+  CREATE TABLE replica_state (id INTEGER PRIMARY KEY CHECK (id = 1), state BLOB NOT NULL) STRICT;
 )sql"};
 static_assert(static_cast<int>(RecordState::kComplete) == 4);
 constexpr std::int64_t kFormatVersion = std::ssize(kMigrations);

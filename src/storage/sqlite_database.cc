@@ -2,13 +2,26 @@
 
 #include <fmt/core.h>
 
+#include <cerrno>
+
 #include "base/errors.h"
 
 namespace neroli::sqlite {
+namespace {
+
+bool has_failed_read(sqlite3* database) {
+  int error_number = 0;
+  sqlite3_file_control(database, "main", SQLITE_FCNTL_LAST_ERRNO, &error_number);
+  return error_number == EIO;
+}
+
+}  // namespace
 
 int check_result(sqlite3* database, int code) {
   if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) return code;
   const std::string message = fmt::format("SQLite: {}", sqlite3_errmsg(database));
+  // SQLite reports a read that fails with EIO as corruption, although the file can be intact.
+  if (code == SQLITE_CORRUPT && has_failed_read(database)) throw StorageError("SQLite: read error");
   // This program's statements are valid, so SQLITE_ERROR means a damaged header or schema.
   if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
       code == SQLITE_TOOBIG) {

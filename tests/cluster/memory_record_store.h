@@ -14,6 +14,10 @@ class MemoryRecordStore final : public RecordStore {
  public:
   // Every write to a faulty store throws StorageError.
   void set_faulty(bool is_faulty) { is_faulty_ = is_faulty; }
+  // Every access by a node throws StorageError. The data stays intact.
+  void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
+  // Every access by a node throws CorruptDataError until discard_files.
+  void corrupt_store() { is_corrupt_ = true; }
 
   // Flips one bit, which `selector` chooses, of the bytes of one record, if there is any.
   void corrupt_record(std::uint64_t selector) {
@@ -25,7 +29,7 @@ class MemoryRecordStore final : public RecordStore {
   }
 
   void write_records(const std::vector<StoredRecord>& records) override {
-    if (is_faulty_) throw StorageError("the simulated job store is faulty");
+    require_writable();
     for (const StoredRecord& record : records) {
       records_[record.id] = record;
       if (record.version.state == RecordState::kComplete)
@@ -41,11 +45,12 @@ class MemoryRecordStore final : public RecordStore {
   std::optional<StoredRecord> find_complete_record(std::uint64_t puzzle_hash) override {
     const auto found = solved_ids_.find(puzzle_hash);
     if (found == solved_ids_.end()) return std::nullopt;
-    const StoredRecord& record = records_.at(found->second);
-    return record.version.state == RecordState::kComplete ? std::optional(record) : std::nullopt;
+    const std::optional<StoredRecord> record = read_record(found->second);
+    return record && record->version.state == RecordState::kComplete ? record : std::nullopt;
   }
 
   std::vector<std::pair<JobId, RecordVersion>> list_versions() override {
+    verify_files();
     std::vector<std::pair<JobId, RecordVersion>> versions;
     versions.reserve(records_.size());
     for (const auto& [id, record] : records_) versions.emplace_back(id, record.version);
@@ -62,10 +67,43 @@ class MemoryRecordStore final : public RecordStore {
     return keys;
   }
 
+  void erase_record(const JobId& id) override {
+    require_writable();
+    records_.erase(id);
+  }
+
+  std::optional<std::string> read_replica_state() override { return replica_state_; }
+
+  void write_replica_state(const std::string& bytes) override {
+    require_writable();
+    replica_state_ = bytes;
+  }
+
+  void verify_files() override {
+    if (is_unreadable_) throw StorageError("the simulated job store is unreadable");
+    if (is_corrupt_) throw CorruptDataError("the simulated job store is corrupt");
+  }
+
+  void reopen_files() override {}
+
+  void discard_files() override {
+    records_.clear();
+    solved_ids_.clear();
+    replica_state_.reset();
+    is_corrupt_ = false;
+  }
+
  private:
+  void require_writable() const {
+    if (is_faulty_) throw StorageError("the simulated job store is faulty");
+  }
+
+  std::optional<std::string> replica_state_;
   std::map<JobId, StoredRecord> records_;
   std::map<std::uint64_t, JobId> solved_ids_;
   bool is_faulty_ = false;
+  bool is_unreadable_ = false;
+  bool is_corrupt_ = false;
 };
 
 }  // namespace neroli

@@ -40,8 +40,9 @@ TEST(ReplicationTest, MinorityAnswersOnlyWithCommittedResults) {
 }
 
 // Node 1 acknowledges, loses its disk and catches up from nodes without the job. Node 2's late
-// acknowledgement then completes a majority of which only two nodes hold the job.
-TEST(ReplicationTest, DoesNotCountAnAcknowledgementOfAnEarlierBoot) {
+// acknowledgement then completes a majority of which only two nodes hold the job. `probe` names the
+// branch that must reject node 1's acknowledgement.
+void expect_rejection_of_earlier_boot(bool is_new_store_writable, const std::string& probe) {
   TestCluster cluster(5);
   auto& network = cluster.simulator.get_network();
   const auto submit = [&](std::optional<std::size_t>& holder_count) {
@@ -64,18 +65,28 @@ TEST(ReplicationTest, DoesNotCountAnAcknowledgementOfAnEarlierBoot) {
   submit(holder_count);
   cluster.simulator.run_for(50ms);
   network.set_link_state(1, 0, LinkState::kSilent);
-  const auto probe_count = get_probe_counts()["records_confirmation_boot_changed"];
+  const auto probe_count = get_probe_counts()[probe];
   cluster.wipe_node(1);
-  ASSERT_TRUE(cluster.simulator.run_until(
-      [&] { return cluster.get_service(2).get_cluster_status().nodes[1].is_ready; }, 5s));
+  cluster.get_store(1).set_faulty(!is_new_store_writable);
   cluster.simulator.run_for(200ms);
+  ASSERT_EQ(cluster.get_service(1).is_healthy(), is_new_store_writable);
   network.heal_links();
   cluster.simulator.run_for(300ms);
   is_blocking = false;
 
   ASSERT_TRUE(cluster.simulator.run_until([&] { return holder_count.has_value(); }, 10s));
   EXPECT_GE(*holder_count, 3);
-  EXPECT_GT(get_probe_counts()["records_confirmation_boot_changed"], probe_count);
+  EXPECT_GT(get_probe_counts()[probe], probe_count);
+}
+
+TEST(ReplicationTest, DoesNotCountAnAcknowledgementUnderAnOutrankedBootRecord) {
+  expect_rejection_of_earlier_boot(/*is_new_store_writable=*/true, "records_reply_superseded");
+}
+
+// Node 1 cannot write a new boot record, so only the confirmation shows its restart.
+TEST(ReplicationTest, DoesNotCountAnAcknowledgementOfAnEarlierBoot) {
+  expect_rejection_of_earlier_boot(/*is_new_store_writable=*/false,
+                                   "records_confirmation_boot_changed");
 }
 
 TEST(ReplicationTest, ReadWritesTheHighestRecordBackToAMajority) {

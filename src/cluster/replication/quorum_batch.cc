@@ -22,7 +22,7 @@ constexpr Duration kRetryPeriod = milliseconds(3000);
 
 // What the ready nodes have answered to one offer.
 struct OfferTally {
-  std::size_t ready_count = 0;
+  std::vector<NodeId> ready_nodes;
   std::map<NodeId, BootId> acknowledgements;  // The nodes that have synced the whole batch.
   std::set<JobId> lacking_ids;
   std::map<JobId, std::pair<RecordVersion, NodeId>> higher_versions;
@@ -38,7 +38,8 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
         batch_(std::move(batch)),
         callback_(std::move(callback)),
         majority_size_(get_majority_size(context.environment)),
-        retry_deadline_(context.environment.clock->get_time() + kRetryPeriod) {}
+        retry_deadline_(context.environment.clock->get_time() + kRetryPeriod),
+        boot_tally_(context.replica.get_boot_table()) {}
 
   void send_offer() {
     wire::RecordRequest request;
@@ -46,7 +47,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     uncommitted_ids_.clear();
     for (const auto& [id, record] : batch_.records) {
       encode_versioned_id({id, get_version(record)}, *offer.add_versions());
-      if (record && !context_.replica.is_committed(id, record->version)) {
+      if (record && !context_.replica.get_index().is_committed(id, record->version)) {
         uncommitted_ids_.insert(id);
       }
     }
@@ -59,6 +60,8 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     }
 
     tally_ = {};
+    boot_tally_ = BootRecordTally(context_.replica.get_boot_table());
+    request.set_boot_digest(context_.replica.get_boot_digest());
     ++context_.metrics.replication_rounds;
     context_.gatherer.gather_replies(
         {.service = GatherService::kRecords,
@@ -68,8 +71,7 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
          // With this node among them, later reads find the records in the local replica.
          .is_sufficient =
              [this](const GatherReplies& replies) {
-               return tally_.ready_count >= majority_size_ &&
-                      replies.contains(context_.environment.node_id);
+               return has_ready_majority() && replies.contains(context_.environment.node_id);
              },
          .on_reply = [this](NodeId node, const GatherReply& reply) { count_reply(node, reply); }},
         [self = shared_from_this()](const GatherReplies& replies) {
@@ -80,8 +82,9 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
  private:
   void count_reply(NodeId node, const GatherReply& reply) {
     const auto message = parse_message<wire::RecordReply>(reply.payload);
+    boot_tally_.add_reply(node, message);
     if (!message.is_ready()) return;
-    ++tally_.ready_count;
+    tally_.ready_nodes.push_back(node);
     bool holds_batch = true;
     for (const auto& [id, version] : decode_versioned_ids(message.versions())) {
       const auto found = batch_.records.find(id);
@@ -94,16 +97,25 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
         holds_batch = false;
       }
     }
-    if (holds_batch) tally_.acknowledgements.emplace(node, reply.boot_id);
+    if (holds_batch) {
+      tally_.acknowledgements.emplace(node, get_replica_boot_id(reply.boot_id, message));
+    }
+  }
+
+  bool has_ready_majority() {
+    return has_current_majority(context_, tally_.ready_nodes, boot_tally_);
   }
 
   void finish_offer(std::size_t reply_count) {
-    if (tally_.ready_count < majority_size_) {
+    context_.replica.merge_boot_table(boot_tally_.get_merged_table(), [](bool /*is_synced*/) {});
+    if (!has_ready_majority()) {
       // Nodes that reply without being ready are catching up, which is usually quick, and a reset
       // connection can succeed at the next attempt.
       const bool may_succeed = reply_count >= majority_size_ || retry_count_ < kMinRetryCount;
       return may_succeed ? retry_offer() : callback_(std::nullopt);
     }
+    std::erase_if(tally_.acknowledgements,
+                  [this](const auto& entry) { return boot_tally_.is_superseded(entry.first); });
     for (const JobId& id : tally_.lacking_ids) batch_.new_records.push_back(batch_.records[id]);
     // One read suffices: a record that appears later is concurrent with this batch.
     if (!has_read_ && !tally_.higher_versions.empty()) return fetch_higher_records();
@@ -157,9 +169,11 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
              [this](const GatherReplies&) { return confirmation_count_ >= majority_size_; },
          .on_reply =
              [this](NodeId node, const GatherReply& reply) {
-               if (reply.boot_id != tally_.acknowledgements.at(node)) {
+               const auto message = parse_message<wire::RecordReply>(reply.payload);
+               const BootId boot_id = get_replica_boot_id(reply.boot_id, message);
+               if (boot_id != tally_.acknowledgements.at(node)) {
                  record_probe("records_confirmation_boot_changed");
-               } else if (parse_message<wire::RecordReply>(reply.payload).is_ready()) {
+               } else if (message.is_ready()) {
                  ++confirmation_count_;
                }
              }},
@@ -192,10 +206,21 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
   bool has_read_ = false;
   std::set<JobId> uncommitted_ids_;
   OfferTally tally_;
+  BootRecordTally boot_tally_;
   std::size_t confirmation_count_ = 0;
 };
 
 }  // namespace
+
+bool has_current_majority(RecordContext context, const std::vector<NodeId>& senders,
+                          BootRecordTally& tally) {
+  const std::size_t majority_size = get_majority_size(context.environment);
+  if (senders.size() < majority_size) return false;
+  tally.merge_table(context.replica.get_boot_table());
+  const std::size_t current_count = tally.count_current(senders);
+  if (current_count < senders.size()) record_probe("records_reply_superseded");
+  return current_count >= majority_size;
+}
 
 void commit_batch(RecordContext context, QuorumBatch batch,
                   std::function<void(std::optional<std::map<JobId, Record>>)> callback) {

@@ -4,21 +4,9 @@
 #include <map>
 #include <vector>
 
-#include "cluster/protocol/timer_set.h"
-#include "cluster/replication/replica.h"
-#include "runtime/environment.h"
-#include "runtime/gather/gatherer.h"
+#include "cluster/replication/record_context.h"
 
 namespace neroli {
-
-// What the record protocols of one node share.
-struct RecordContext {
-  Environment& environment;
-  Gatherer& gatherer;
-  TimerSet& timers;
-  Replica& replica;
-  JobMetrics& metrics;
-};
 
 struct QuorumBatch {
   // The highest record of each job that this node knows; null if it knows none.
@@ -26,6 +14,11 @@ struct QuorumBatch {
   // The records that other nodes are expected to lack.
   std::vector<Record> new_records;
 };
+
+// Returns true if the `senders` that neither `tally` nor the local replica shows to be superseded
+// are a majority. In that case, `tally` then includes the local boot records.
+bool has_current_majority(RecordContext context, const std::vector<NodeId>& senders,
+                          BootRecordTally& tally);
 
 // Reads and writes `batch` on a majority. On success, each record that `callback` receives is at
 // least as high as the batch's and as any that was committed before the call, and is committed:

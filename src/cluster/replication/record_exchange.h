@@ -4,10 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/protocol/messaging.h"
-#include "cluster/replication/replica.h"
-#include "cluster/replication/replica_survey.h"
-#include "runtime/gather/gatherer.h"
+#include "cluster/replication/record_context.h"
 
 namespace neroli {
 
@@ -16,11 +13,8 @@ namespace neroli {
 // Upper bound on the record bytes in one message, unless a single record is larger.
 inline constexpr std::size_t kMaxRecordBytesPerMessage = std::size_t{1} << 20;
 
-// Answers the record requests of all nodes from `replica` and `survey`.
-void serve_record_requests(Gatherer& gatherer, Replica& replica, ReplicaSurvey& survey);
-
 struct PeerReply {
-  BootId boot_id = 0;
+  BootId boot_id = 0;  // Of the replica.
   wire::RecordReply message;
 };
 
@@ -32,5 +26,9 @@ void send_record_request(Gatherer& gatherer, NodeId peer, const wire::RecordRequ
 // Precondition: `entries` is not empty.
 void fetch_records(Gatherer& gatherer, NodeId peer, std::vector<VersionedId> entries,
                    RecordsCallback callback);
+
+// Passes true once every record that `peer` held at the call is merged and synced. Fails unless its
+// replica still has `boot_id`.
+void pull_records(RecordContext context, NodeId peer, BootId boot_id, const SyncCallback& callback);
 
 }  // namespace neroli

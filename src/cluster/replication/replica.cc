@@ -2,10 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <utility>
 
-#include "base/errors.h"
 #include "base/probe.h"
 
 namespace neroli {
@@ -13,113 +11,89 @@ namespace {
 
 constexpr Duration kStoreRetryDelay = std::chrono::seconds(1);
 
-std::size_t get_bucket(const JobId& id) {
-  static_assert(Replica::kBucketCount == 1 << 10);
-  return std::size_t{id[0]} << 2 | id[1] >> 6;
-}
-
-// Returns null unless the row is exactly what its bytes encode.
-Record verify_row(const std::optional<StoredRecord>& row) {
-  if (!row || compute_record_digest(row->bytes) != row->version.digest) return nullptr;
-  Record record = decode_record(row->bytes);
-  return *record == *row ? record : nullptr;
-}
-
-// The candidates for one job in a transaction.
-struct Merge {
-  Record record;
-  RecordVersion stored_version;
-};
-
-std::vector<StoredRecord> write_merges(RecordStore& store, const std::map<JobId, Merge>& merges) {
-  std::vector<StoredRecord> rows;
-  for (const auto& [id, merge] : merges) {
-    Record record = merge.record;
-    if (merge.stored_version.state == RecordState::kComplete) {
-      record = merge_record_pair(record, verify_row(store.read_record(id)));
-    }
-    if (record->version > merge.stored_version) rows.push_back(*record);
-  }
-  // Jobs end in about the order of their submission, so their later writes then share pages.
-  std::ranges::sort(rows, {}, &StoredRecord::submitted_at_us);
-  if (!rows.empty()) store.write_records(rows);
-  return rows;
-}
-
 }  // namespace
 
 Replica::Replica(Environment& environment, RecordStore& store, JobMetrics& metrics,
                  Listener listener)
-    : environment_(environment), store_(store), metrics_(metrics), listener_(std::move(listener)) {
-  load_index();
+    : environment_(environment),
+      metrics_(metrics),
+      listener_(std::move(listener)),
+      store_queue_(environment, store, metrics,
+                   {[this] { handle_damage(); }, [this] { handle_hang(); }}),
+      state_{false, BootTable(environment.get_node_count())},
+      synced_state_(state_) {
+  start_load(/*is_reload=*/false);
 }
 
-template <typename Work, typename Completion>
-void Replica::access_store(Work work, Completion completion) {
-  const auto result = std::make_shared<std::optional<decltype(work(store_))>>();
-  environment_.record_executor->submit_work(
-      [&store = store_, work = std::move(work), result] {
-        try {
-          *result = work(store);
-        } catch (const StorageError& error) {
-          spdlog::error("job store failed: {}", error.what());
-        } catch (const CorruptDataError& error) {
-          spdlog::error("job store is corrupt; restart the node to rebuild it: {}", error.what());
-        }
+void Replica::start_load(bool is_reload) {
+  store_queue_.submit_work(
+      StoreAccess::kLoad,
+      [is_reload, node_count = environment_.get_node_count()](RecordStore& store) {
+        if (is_reload) store.reopen_files();
+        return load_store(store, node_count);
       },
-      [this, completion = std::move(completion), result] {
-        if (!*result) ++metrics_.store_errors;
-        completion(std::move(*result));
+      [this](std::optional<StoreContents> contents) {
+        if (contents) finish_load(std::move(*contents));
       });
 }
 
-void Replica::load_index() {
-  struct Contents {
-    std::vector<std::pair<JobId, RecordVersion>> versions;
-    std::vector<std::size_t> record_sizes;  // Parallel to `versions`.
-    std::vector<Record> unfinished_records;
-  };
-  const auto read_contents = [](RecordStore& store) {
-    Contents contents{store.list_versions(), {}, {}};
-    std::ranges::sort(contents.versions);
-    for (auto& [id, version] : contents.versions) {
-      // The index must not vouch for a record that the store cannot supply.
-      Record record = verify_row(store.read_record(id));
-      contents.record_sizes.push_back(record ? record->bytes.size() : 0);
-      if (get_version(record) != version) {
-        record_probe("records_corrupt_row");
-        spdlog::error("the stored record of job {} is corrupt and is ignored", format_job_id(id));
-        version = {};
-      } else if (version.state == RecordState::kSubmitted) {
-        contents.unfinished_records.push_back(std::move(record));
-      }
-    }
-    return contents;
-  };
-  access_store(read_contents, [this](const std::optional<Contents>& contents) {
-    is_faulty_ = !contents;
-    const auto actions = std::exchange(actions_after_load_, {});
-    if (!contents) {
-      retry_timer_ = environment_.clock->start_timer(kStoreRetryDelay, [this] { load_index(); });
-      return;
-    }
-    for (std::size_t index = 0; index < contents->versions.size(); ++index) {
-      const auto& [id, version] = contents->versions[index];
-      set_stored_version(id, version, contents->record_sizes[index]);
-    }
-    is_loaded_ = true;
-    for (const Record& record : contents->unfinished_records) listener_.on_record_received(record);
-    for (const auto& action : actions) action();
-    listener_.on_readiness_changed();
-  });
+void Replica::finish_load(StoreContents contents) {
+  BootTable expected_table = synced_state_.boot_table;
+  expected_table.merge_table(contents.state.boot_table);
+  const bool has_lost_data = !contents.corrupt_ids.empty() ||
+                             !contents.index.contains_versions(index_) ||
+                             contents.state.boot_table != expected_table;
+  if (has_lost_data) {
+    record_probe("records_store_lost_data");
+    spdlog::error("job store has lost records; fetching them from the other nodes");
+  }
+  // An old copy of the store must not restore a mark that this process has cleared.
+  const bool was_unmarked = !state_.is_marked && !is_empty();
+  state_.is_marked = contents.state.is_marked && !has_lost_data && !was_unmarked;
+  state_.boot_table.merge_table(expected_table);
+  set_synced_state(std::move(contents.state));
+  is_state_stored_ = contents.is_state_stored;
+  index_ = std::move(contents.index);
+  corrupt_ids_ = std::move(contents.corrupt_ids);
+  update_metrics();
+  is_loaded_ = true;
+  is_hung_ = false;
+  sync_state([](bool /*is_synced*/) {});
+  for (const Record& record : contents.unfinished_records) listener_.on_record_received(record);
+  run_deferred_actions();
+  listener_.on_readiness_changed();
 }
 
-void Replica::run_when_loaded(std::function<void()> action) {
-  if (is_loaded_) {
-    action();
-  } else if (!is_faulty_) {
-    actions_after_load_.push_back(std::move(action));
-  }
+void Replica::run_after_first_load(std::function<void()> action) {
+  if (is_loaded_ || is_hung_ || reset_count_ > 0) return action();
+  deferred_actions_.push_back(std::move(action));
+}
+
+void Replica::run_deferred_actions() {
+  for (const auto& action : std::exchange(deferred_actions_, {})) action();
+}
+
+void Replica::handle_damage() {
+  record_probe("records_store_damaged");
+  is_loaded_ = false;
+  reload_timer_ =
+      environment_.clock->start_timer(kStoreRetryDelay, [this] { start_load(/*is_reload=*/true); });
+  reset_boot_id();
+  run_deferred_actions();
+}
+
+void Replica::handle_hang() {
+  is_hung_ = true;
+  // The hang ends with the next successful write or load.
+  if (is_loaded_) schedule_write_retry({});
+  run_deferred_actions();
+  listener_.on_readiness_changed();
+}
+
+void Replica::reset_boot_id() {
+  ++reset_count_;
+  is_caught_up_ = false;
+  listener_.on_readiness_changed();
 }
 
 void Replica::mark_caught_up() {
@@ -127,71 +101,62 @@ void Replica::mark_caught_up() {
   listener_.on_readiness_changed();
 }
 
-RecordVersion Replica::get_stored_version(const JobId& id) const {
-  const auto found = index_.find(id);
-  return found == index_.end() ? RecordVersion{} : found->second.version;
+bool Replica::is_empty() const {
+  return index_.get_record_count() == 0 && state_.boot_table.is_empty();
 }
 
-std::size_t Replica::get_stored_size(const JobId& id) const {
-  const auto found = index_.find(id);
-  return found == index_.end() ? 0 : found->second.record_size;
+void Replica::write_mark(SyncCallback callback) {
+  state_.is_marked = true;
+  sync_state(std::move(callback));
+}
+
+void Replica::write_boot_record(bool is_founder, SyncCallback callback) {
+  if (is_founder) state_.is_marked = true;
+  const NodeId self = environment_.node_id;
+  state_.boot_table.set_record(
+      self,
+      create_boot_record(state_.boot_table.get_record(self), state_.is_marked,
+                         environment_.clock->get_wall_time(), environment_.generate_random()));
+  is_superseded_ = false;
+  sync_state([this, boot_id = get_boot_id(), callback = std::move(callback)](bool is_synced) {
+    if (is_synced) recorded_boot_id_ = boot_id;
+    callback(is_synced);
+  });
+}
+
+void Replica::merge_boot_table(const BootTable& table, SyncCallback callback) {
+  if (!is_loaded_) return callback(false);
+  const NodeId self = environment_.node_id;
+  const bool is_outranked = table.get_record(self) > state_.boot_table.get_record(self);
+  state_.boot_table.merge_table(table);
+  if (is_outranked) {
+    // Without a record of its own, the process has only found that of its predecessor.
+    is_superseded_ = recorded_boot_id_.has_value();
+    if (is_superseded_) {
+      record_probe("records_process_superseded");
+      spdlog::error("another process has used node ID {}; this one must catch up again", self);
+    }
+    state_.is_marked = false;
+    reset_boot_id();
+  }
+  sync_state(std::move(callback));
+}
+
+void Replica::sync_state(SyncCallback callback) {
+  if (state_ == synced_state_) return callback(true);
+  merge_records({}, std::move(callback));
+}
+
+void Replica::set_synced_state(ReplicaState state) {
+  synced_state_ = std::move(state);
+  boot_digest_ = synced_state_.boot_table.compute_digest();
 }
 
 bool Replica::is_job_ended(const JobId& id) const {
   return get_stored_version(id).state > RecordState::kSubmitted || unsynced_ended_ids_.contains(id);
 }
 
-void Replica::mark_committed(const JobId& id, const RecordVersion& version) {
-  const auto found = index_.find(id);
-  if (found != index_.end() && found->second.version == version) found->second.is_committed = true;
-}
-
-bool Replica::is_committed(const JobId& id, const RecordVersion& version) const {
-  const auto found = index_.find(id);
-  return found != index_.end() && found->second.version == version && found->second.is_committed;
-}
-
-std::vector<VersionedId> Replica::list_bucket(std::size_t bucket) const {
-  const JobId first_id{static_cast<std::uint8_t>(bucket >> 2),
-                       static_cast<std::uint8_t>(bucket << 6)};
-  std::vector<VersionedId> entries;
-  for (auto entry = index_.lower_bound(first_id);
-       entry != index_.end() && get_bucket(entry->first) == bucket; ++entry) {
-    entries.push_back({entry->first, entry->second.version});
-  }
-  return entries;
-}
-
-std::vector<ListKey> Replica::list_ids_before(const ListKey& bound, std::size_t max_count) const {
-  std::vector<ListKey> keys;
-  if (bound.submitted_at_us < 0) return keys;
-  auto entry = bound.submitted_at_us > 0 ? index_.end() : index_.lower_bound(bound.id);
-  while (entry != index_.begin() && keys.size() < max_count) keys.push_back({0, (--entry)->first});
-  return keys;
-}
-
-void Replica::set_stored_version(const JobId& id, const RecordVersion& version,
-                                 std::size_t record_size) {
-  RecordVersion previous;
-  if (version.state == RecordState::kAbsent) {
-    previous = get_stored_version(id);
-    index_.erase(id);
-  } else {
-    previous =
-        std::exchange(index_[id], {version, static_cast<std::uint32_t>(record_size)}).version;
-  }
-  bucket_digests_[get_bucket(id)] ^= previous.digest ^ version.digest;
-  root_digest_ ^= previous.digest ^ version.digest;
-  metrics_.record_count = index_.size();
-  if (previous.state == RecordState::kQuarantined) --metrics_.quarantined_job_count;
-  if (version.state == RecordState::kQuarantined) {
-    ++metrics_.quarantined_job_count;
-    spdlog::critical("job {} is quarantined: two searches returned different results",
-                     format_job_id(id));
-  }
-}
-
-void Replica::merge_records(std::vector<Record> records, std::function<void(bool)> callback) {
+void Replica::merge_records(std::vector<Record> records, SyncCallback callback) {
   for (Record& record : records) {
     if (record->version > get_stored_version(record->id)) {
       if (record->version.state > RecordState::kSubmitted) unsynced_ended_ids_.insert(record->id);
@@ -206,7 +171,10 @@ void Replica::merge_records(std::vector<Record> records, std::function<void(bool
 void Replica::start_write() {
   if (is_writing_ || queued_callbacks_.empty()) return;
   is_writing_ = true;
-  std::map<JobId, Merge> merges;
+  const auto update = std::make_shared<StoreUpdate>();
+  // Records without a state would be loaded as a marked store of release 0.3.0.
+  if (state_ != synced_state_ || !is_state_stored_ || !is_writable()) update->state = state_;
+  update->erased_ids = corrupt_ids_;
   std::vector<Record> received;
   for (Record& record : std::exchange(queued_records_, {})) {
     const RecordVersion stored = get_stored_version(record->id);
@@ -214,91 +182,82 @@ void Replica::start_write() {
     const bool may_conflict =
         stored.state == RecordState::kComplete && record->version.state == RecordState::kComplete;
     if (record->version == stored || (record->version < stored && !may_conflict)) continue;
-    Merge& merge = merges[record->id];
+    StoreUpdate::Merge& merge = update->merges[record->id];
     merge = {merge_record_pair(merge.record, record), stored};
     received.push_back(std::move(record));
   }
-  access_store(
-      [merges = std::move(merges)](RecordStore& store) { return write_merges(store, merges); },
-      [this, received = std::move(received), callbacks = std::exchange(queued_callbacks_, {})](
-          const std::optional<std::vector<StoredRecord>>& written) {
-        finish_write(received, written);
+  store_queue_.submit_work(
+      StoreAccess::kWrite, [update](RecordStore& store) { return apply_update(store, *update); },
+      [this, update, received = std::move(received),
+       callbacks = std::exchange(queued_callbacks_, {})](
+          const std::optional<std::vector<StoredRecord>>& rows) {
+        const bool was_writable = is_writable();
+        rows ? finish_write(*update, *rows) : schedule_write_retry(received);
+        for (const Record& record : received) {
+          if (record->version.state > RecordState::kSubmitted) listener_.on_job_ended(record->id);
+        }
+        if (is_writable() != was_writable) listener_.on_readiness_changed();
         is_writing_ = false;
         start_write();
-        for (const auto& callback : callbacks) callback(written.has_value());
+        for (const auto& callback : callbacks) callback(rows.has_value());
       });
 }
 
-void Replica::finish_write(const std::vector<Record>& received,
-                           const std::optional<std::vector<StoredRecord>>& written) {
-  const bool was_faulty = is_faulty_;
-  if (written) {
-    for (const StoredRecord& row : *written) {
-      set_stored_version(row.id, row.version, row.bytes.size());
-      if (row.version.state > RecordState::kSubmitted) unsynced_ended_ids_.erase(row.id);
-    }
-    if (!received.empty()) is_faulty_ = false;
-  } else {
-    record_probe("records_write_failed");
-    is_faulty_ = true;
-    // No record may be dropped: unsynced_ended_ids_ would name its job for good.
-    for (const Record& record : received) {
-      unwritten_records_[record->id] = merge_record_pair(unwritten_records_[record->id], record);
-    }
-    retry_timer_ =
-        environment_.clock->start_timer(kStoreRetryDelay, [this] { retry_failed_writes(); });
+void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows) {
+  if (update.state) set_synced_state(*update.state);
+  is_state_stored_ = true;
+  corrupt_ids_.clear();
+  for (const StoredRecord& row : rows) {
+    index_.insert_record(row);
+    if (row.version.state > RecordState::kSubmitted) unsynced_ended_ids_.erase(row.id);
   }
-  for (const Record& record : received) {
-    if (record->version.state > RecordState::kSubmitted) listener_.on_job_ended(record->id);
-  }
-  if (is_faulty_ != was_faulty) listener_.on_readiness_changed();
+  update_metrics();
+  // The store keeps its data and its mark, but has missed writes.
+  if (!is_writable()) is_caught_up_ = false;
+  has_failed_write_ = false;
+  is_hung_ = false;
 }
 
-void Replica::retry_failed_writes() {
-  std::vector<Record> records;
-  for (const auto& [id, record] : std::exchange(unwritten_records_, {})) records.push_back(record);
-  merge_records(std::move(records), [](bool /*is_synced*/) {});
+void Replica::schedule_write_retry(const std::vector<Record>& records) {
+  record_probe("records_write_failed");
+  has_failed_write_ = true;
+  // No record may be dropped: unsynced_ended_ids_ would name its job for good.
+  for (const Record& record : records) {
+    unwritten_records_[record->id] = merge_record_pair(unwritten_records_[record->id], record);
+  }
+  if (write_retry_timer_) return;
+  write_retry_timer_ = environment_.clock->start_timer(kStoreRetryDelay, [this] {
+    std::vector<Record> retried_records;
+    for (const auto& [id, record] : std::exchange(unwritten_records_, {})) {
+      retried_records.push_back(record);
+    }
+    merge_records(std::move(retried_records), [](bool /*is_synced*/) {});
+    write_retry_timer_.reset();
+  });
+}
+
+void Replica::update_metrics() {
+  metrics_.record_count = index_.get_record_count();
+  metrics_.quarantined_job_count = index_.get_quarantined_count();
 }
 
 void Replica::read_records(const std::vector<JobId>& ids, RecordsCallback callback) {
   std::vector<VersionedId> entries;
   entries.reserve(ids.size());
   for (const JobId& id : ids) entries.push_back({id, get_stored_version(id)});
-  const auto read_rows = [entries](RecordStore& store) {
-    std::vector<Record> records;
-    records.reserve(entries.size());
-    for (const auto& [id, version] : entries) {
-      const bool is_stored = version.state != RecordState::kAbsent;
-      records.push_back(is_stored ? verify_row(store.read_record(id)) : nullptr);
-    }
-    return records;
-  };
-  access_store(read_rows, [this, entries, callback = std::move(callback)](
-                              std::optional<std::vector<Record>> records) {
-    bool is_intact = records.has_value();
-    for (std::size_t index = 0; records && index < entries.size(); ++index) {
-      if (get_version((*records)[index]) >= entries[index].version) continue;
-      forget_corrupt_record(entries[index].id);
-      is_intact = false;
-    }
-    callback(is_intact ? std::move(records) : std::nullopt);
-  });
-}
-
-// The node may have acknowledged the record, so it is in the same position as one with an old disk.
-void Replica::forget_corrupt_record(const JobId& id) {
-  record_probe("records_corrupt_row");
-  spdlog::error("the stored record of job {} is corrupt; catching up again", format_job_id(id));
-  ++metrics_.store_errors;
-  set_stored_version(id, {}, 0);
-  is_caught_up_ = false;
-  listener_.on_readiness_changed();
+  store_queue_.submit_work(
+      StoreAccess::kRead,
+      [entries = std::move(entries)](RecordStore& store) {
+        return read_indexed_records(store, entries);
+      },
+      std::move(callback));
 }
 
 void Replica::find_complete_records(std::vector<std::uint64_t> puzzle_hashes, std::size_t max_bytes,
                                     std::function<void(std::vector<Record>)> callback) {
   const std::size_t count = puzzle_hashes.size();
-  access_store(
+  store_queue_.submit_work(
+      StoreAccess::kRead,
       [hashes = std::move(puzzle_hashes), max_bytes](RecordStore& store) {
         std::vector<Record> records;
         records.reserve(hashes.size());
@@ -317,7 +276,8 @@ void Replica::find_complete_records(std::vector<std::uint64_t> puzzle_hashes, st
 
 void Replica::list_keys_before(const ListKey& bound, std::size_t max_count,
                                std::function<void(std::optional<std::vector<ListKey>>)> callback) {
-  access_store(
+  store_queue_.submit_work(
+      StoreAccess::kRead,
       [bound, max_count](RecordStore& store) { return store.list_keys_before(bound, max_count); },
       std::move(callback));
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -10,26 +9,32 @@
 #include <set>
 #include <vector>
 
-#include "cluster/protocol/messaging.h"
-#include "jobs/job_record.h"
+#include "cluster/replication/store_operations.h"
+#include "cluster/replication/store_queue.h"
 #include "jobs/job_service.h"
-#include "jobs/record_store.h"
 #include "runtime/environment.h"
 
 namespace neroli {
 
 // Receives one record per requested ID, or std::nullopt if the operation failed.
 using RecordsCallback = std::function<void(std::optional<std::vector<Record>>)>;
+// Receives true if a change is synced.
+using SyncCallback = std::function<void(bool)>;
 
-// This node's copy of the job records: the store, and an index in memory of what the store has
-// synced. Concurrent merges share one transaction.
+// Returns Replica::get_boot_id() of the replica that sent `reply`.
+inline BootId get_replica_boot_id(BootId process_boot_id, const wire::RecordReply& reply) {
+  return process_boot_id + reply.reset_count();
+}
+
+// This node's copy of the job records and boot records: the store, and an index in memory of what
+// the store has synced. Concurrent merges share one transaction.
+//
+// A replica is reset when its store is damaged or its process is superseded: it gets a new boot ID,
+// which voids its earlier replies, and must catch up again. A damaged store is also reloaded.
 class Replica {
  public:
-  // Records are grouped by the leading bits of their ID, with one digest per bucket.
-  static constexpr std::size_t kBucketCount = 1024;
-
   struct Listener {
-    // A record that is higher than the stored one has arrived; it is not synced yet. At the start,
+    // A record that is higher than the stored one has arrived; it is not synced yet. After a load,
     // this runs for every stored record of an unfinished job.
     std::function<void(const Record&)> on_record_received;
     std::function<void(const JobId&)> on_job_ended;
@@ -39,36 +44,51 @@ class Replica {
   // Starts loading the index.
   Replica(Environment& environment, RecordStore& store, JobMetrics& metrics, Listener listener);
 
-  // Runs `action` at once if the index is loaded, and never if the store cannot be read.
-  void run_when_loaded(std::function<void()> action);
+  // Runs `action` once the first load has ended or timed out; at once if it has.
+  void run_after_first_load(std::function<void()> action);
+  // False until the first load has succeeded, and while the store is damaged.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
-  // False after every start, and after a stored record has turned out to be corrupt.
+  [[nodiscard]] bool is_readable() const { return is_loaded_ && !is_hung_; }
+  // True if the store is readable and its last write has succeeded.
+  [[nodiscard]] bool is_writable() const { return is_readable() && !has_failed_write_; }
+  // False after every start and reset, and when a store becomes writable again.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
   void mark_caught_up();
-  // True if this node is caught up and its last write has succeeded.
-  [[nodiscard]] bool is_ready() const { return is_caught_up_ && !is_faulty_; }
+  [[nodiscard]] bool is_ready() const { return is_caught_up_ && is_writable(); }
 
-  [[nodiscard]] RecordVersion get_stored_version(const JobId& id) const;
-  // Returns the size of the stored record in bytes, or 0.
-  [[nodiscard]] std::size_t get_stored_size(const JobId& id) const;
+  [[nodiscard]] BootId get_boot_id() const { return environment_.boot_id + reset_count_; }
+  [[nodiscard]] std::uint32_t get_reset_count() const { return reset_count_; }
+  [[nodiscard]] bool is_marked() const { return state_.is_marked && synced_state_.is_marked; }
+  // True if the replica has neither job records nor boot records.
+  [[nodiscard]] bool is_empty() const;
+  // True if a boot record was synced under the current boot ID.
+  [[nodiscard]] bool has_boot_record() const { return recorded_boot_id_ == get_boot_id(); }
+  // True if another process has outranked the last boot record of this one.
+  [[nodiscard]] bool is_superseded() const { return is_superseded_; }
+  // Returns the synced boot records.
+  [[nodiscard]] const BootTable& get_boot_table() const { return synced_state_.boot_table; }
+  [[nodiscard]] std::uint64_t get_boot_digest() const { return boot_digest_; }
+
+  // The callbacks of these three methods can run inside the call.
+  void write_mark(SyncCallback callback);
+  // Raises this node's boot record. With `is_founder`, the same write marks the store.
+  void write_boot_record(bool is_founder, SyncCallback callback);
+  // Unmarks and resets the replica if `table` outranks this node's boot record.
+  void merge_boot_table(const BootTable& table, SyncCallback callback);
+
+  [[nodiscard]] const RecordIndex& get_index() const { return index_; }
+  [[nodiscard]] RecordVersion get_stored_version(const JobId& id) const {
+    return index_.get_version(id);
+  }
   // Also true for a record that has arrived but is not synced, because the disk may be full of
   // that job's files.
   [[nodiscard]] bool is_job_ended(const JobId& id) const;
-  // Remembers, until the next start or merge, that a majority holds the stored `version`.
-  void mark_committed(const JobId& id, const RecordVersion& version);
-  [[nodiscard]] bool is_committed(const JobId& id, const RecordVersion& version) const;
-
-  [[nodiscard]] std::uint64_t get_root_digest() const { return root_digest_; }
-  [[nodiscard]] const std::array<std::uint64_t, kBucketCount>& get_bucket_digests() const {
-    return bucket_digests_;
+  void mark_committed(const JobId& id, const RecordVersion& version) {
+    index_.mark_committed(id, version);
   }
-  [[nodiscard]] std::vector<VersionedId> list_bucket(std::size_t bucket) const;
-  // Returns the `max_count` greatest keys {0, id} that are less than `bound`, in descending order.
-  [[nodiscard]] std::vector<ListKey> list_ids_before(const ListKey& bound,
-                                                     std::size_t max_count) const;
 
-  // Passes true once every record, or a higher one, is synced. Precondition: is_loaded().
-  void merge_records(std::vector<Record> records, std::function<void(bool)> callback);
+  // Passes true once every record, or a higher one, is synced. Precondition: a load has succeeded.
+  void merge_records(std::vector<Record> records, SyncCallback callback);
   void read_records(const std::vector<JobId>& ids, RecordsCallback callback);
   // Passes one complete record, or null, per hash. Stops after the hash at which the records
   // exceed `max_bytes` in total.
@@ -78,43 +98,48 @@ class Replica {
                         std::function<void(std::optional<std::vector<ListKey>>)> callback);
 
  private:
-  struct IndexEntry {
-    RecordVersion version;
-    std::uint32_t record_size = 0;
-    bool is_committed = false;
-  };
+  void start_load(bool is_reload);
+  void finish_load(StoreContents contents);
+  void run_deferred_actions();
+  void handle_damage();
+  void handle_hang();
+  void reset_boot_id();
 
-  // Runs `work` on the record executor. Passes std::nullopt if it throws a storage error.
-  template <typename Work, typename Completion>
-  void access_store(Work work, Completion completion);
-  void load_index();
+  void sync_state(SyncCallback callback);
+  void set_synced_state(ReplicaState state);
   void start_write();
-  void finish_write(const std::vector<Record>& received,
-                    const std::optional<std::vector<StoredRecord>>& written);
-  void retry_failed_writes();
-  void set_stored_version(const JobId& id, const RecordVersion& version, std::size_t record_size);
-  void forget_corrupt_record(const JobId& id);
+  void finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows);
+  void schedule_write_retry(const std::vector<Record>& records);
+  void update_metrics();
 
   Environment& environment_;
-  RecordStore& store_;
   JobMetrics& metrics_;
   Listener listener_;
+  StoreQueue store_queue_;
 
   bool is_loaded_ = false;
+  bool is_hung_ = false;
+  bool has_failed_write_ = false;
   bool is_caught_up_ = false;
-  bool is_faulty_ = false;
-  std::vector<std::function<void()>> actions_after_load_;
-  std::unique_ptr<Timer> retry_timer_;
+  bool is_superseded_ = false;
+  std::uint32_t reset_count_ = 0;
+  std::optional<BootId> recorded_boot_id_;  // Under which the last boot record was written.
+  std::vector<std::function<void()>> deferred_actions_;
+  std::unique_ptr<Timer> reload_timer_;
 
-  std::map<JobId, IndexEntry> index_;
+  ReplicaState state_;  // With the changes that are not synced yet.
+  ReplicaState synced_state_;
+  bool is_state_stored_ = false;
+  std::uint64_t boot_digest_ = 0;
+  RecordIndex index_;
   std::set<JobId> unsynced_ended_ids_;
-  std::array<std::uint64_t, kBucketCount> bucket_digests_{};  // XOR of the records' digests.
-  std::uint64_t root_digest_ = 0;
 
   bool is_writing_ = false;
+  std::vector<JobId> corrupt_ids_;  // The next write erases their rows.
   std::map<JobId, Record> unwritten_records_;
   std::vector<Record> queued_records_;
-  std::vector<std::function<void(bool)>> queued_callbacks_;
+  std::vector<SyncCallback> queued_callbacks_;
+  std::unique_ptr<Timer> write_retry_timer_;
 };
 
 }  // namespace neroli

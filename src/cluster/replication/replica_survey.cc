@@ -1,58 +1,113 @@
 #include "cluster/replication/replica_survey.h"
 
-#include <map>
-#include <memory>
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
+#include "base/probe.h"
+#include "cluster/replication/catch_up_rule.h"
+
 namespace neroli {
+namespace {
 
-wire::RecordRequest create_summary_request() {
-  wire::RecordRequest request;
-  request.mutable_summary();
-  return request;
+// A relay can take kAbsentNodeTimeout, so the requests that arrive within this time share it.
+constexpr Duration kRelayBatchDelay = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void ReplicaSurvey::request_survey(NodeId requester_id, const wire::SurveyRequest& request,
+                                   std::function<void(std::string)> reply) {
+  waiting_requests_.push_back({requester_id, request, std::move(reply)});
+  if (active_requests_.empty()) start_first_round(/*is_repetition=*/false);
 }
 
-void ReplicaSurvey::request_survey(std::function<void(std::string)> reply) {
-  waiting_replies_.push_back(std::move(reply));
-  start_survey();
-}
-
-void ReplicaSurvey::start_survey() {
-  if (is_running_ || waiting_replies_.empty()) return;
-  is_running_ = true;
-  struct Survey {
-    std::map<std::pair<std::uint64_t, bool>, wire::SummaryGroup> groups;
-    std::size_t ready_count = 0;
+void ReplicaSurvey::start_first_round(bool is_repetition) {
+  std::ranges::move(std::exchange(waiting_requests_, {}), std::back_inserter(active_requests_));
+  BootTable boot_table = context_.replica.get_boot_table();
+  std::vector<NodeId> requester_ids;
+  for (const Request& request : active_requests_) {
+    boot_table.merge_table(boot_table.overlay_records(request.message.boot_records()));
+    requester_ids.push_back(request.requester_id);
+  }
+  const auto is_sufficient = [this, requester_ids](const ReplicaSummaries& summaries,
+                                                   const GatherReplies& replies) {
+    const auto has_replied = [&](NodeId node) { return replies.contains(node); };
+    return replies.size() >= get_majority_size(context_.environment) &&
+           std::ranges::all_of(requester_ids, has_replied) &&
+           (has_ready_quorum(summaries) ||
+            std::ranges::all_of(membership_.list_nodes(NodeState::kLive), has_replied));
   };
-  const auto survey = std::make_shared<Survey>();
-  gatherer_.gather_replies(
-      {.service = GatherService::kRecords,
-       .targets = list_all_nodes(environment_),
-       .payload = create_summary_request().SerializeAsString(),
-       .timeout = kMaxSurveyDuration / 2,
-       .is_sufficient =
-           [this, survey](const GatherReplies&) {
-             return survey->ready_count >= get_catch_up_quorum_size(environment_);
-           },
-       .on_reply =
-           [survey](NodeId node, const GatherReply& reply) {
-             const auto summary = parse_message<wire::RecordReply>(reply.payload);
-             wire::SummaryGroup& group =
-                 survey->groups[{summary.root_digest(), summary.is_ready()}];
-             group.set_root_digest(summary.root_digest());
-             group.set_is_ready(summary.is_ready());
-             group.add_node_ids(node);
-             group.add_boot_ids(reply.boot_id);
-             if (summary.is_ready()) ++survey->ready_count;
-           }},
-      [this, survey, replies = std::exchange(waiting_replies_, {})](const GatherReplies&) {
-        wire::RecordReply message;
-        for (auto& [key, group] : survey->groups) *message.add_groups() = std::move(group);
-        const std::string payload = message.SerializeAsString();
-        for (const auto& reply : replies) reply(payload);
-        is_running_ = false;
-        start_survey();
+  gather_summaries(context_.gatherer,
+                   {.targets = list_all_nodes(context_.environment),
+                    .boot_table = std::move(boot_table),
+                    .timeout = kSurveyRoundTimeout,
+                    .is_sufficient = is_sufficient},
+                   [this, is_repetition](SummaryResult result) {
+                     std::erase_if(result.summaries,
+                                   [](const auto& entry) { return !entry.second.is_countable; });
+                     const bool is_relayed = is_relay_needed(result);
+                     if (!is_relayed || is_repetition)
+                       return start_second_round(std::move(result), is_relayed);
+                     context_.timers.run_after(
+                         kRelayBatchDelay, [this] { start_first_round(/*is_repetition=*/true); });
+                   });
+}
+
+bool ReplicaSurvey::has_ready_quorum(const ReplicaSummaries& summaries) const {
+  return count_summaries(summaries, &ReplicaSummary::is_ready) >=
+         get_catch_up_quorum_size(context_.environment.get_node_count());
+}
+
+// A relay costs each replica one dial per absent node, so it runs only if a requester can use it.
+bool ReplicaSurvey::is_relay_needed(const SummaryResult& first_round) const {
+  const Environment& environment = context_.environment;
+  const ReplicaSummaries& summaries = first_round.summaries;
+  const bool is_requested = std::ranges::any_of(
+      active_requests_, [](const Request& request) { return request.message.allows_relay(); });
+  if (!is_requested || summaries.size() == environment.get_node_count() ||
+      has_ready_quorum(summaries)) {
+    return false;
+  }
+  const std::size_t marked_count = count_summaries(summaries, &ReplicaSummary::is_marked);
+  if (!first_round.boot_table.is_empty()) {
+    return marked_count >= get_catch_up_quorum_size(environment.get_node_count());
+  }
+  return summaries.size() >= get_majority_size(environment) &&
+         marked_count < get_majority_size(environment);
+}
+
+void ReplicaSurvey::start_second_round(SummaryResult first_round, bool is_relayed) {
+  SummaryRequest request{
+      .targets = {},
+      .boot_table = std::move(first_round.boot_table),
+      .timeout = kSurveyRoundTimeout + (is_relayed ? kAbsentNodeTimeout : Duration::zero())};
+  for (const NodeId node : list_all_nodes(context_.environment)) {
+    if (first_round.summaries.contains(node)) {
+      request.targets.push_back(node);
+    } else if (is_relayed) {
+      request.relay_targets.push_back(node);
+    }
+  }
+  gather_summaries(
+      context_.gatherer, std::move(request),
+      [this, is_relayed, first_summaries = std::move(first_round.summaries)](SummaryResult result) {
+        std::erase_if(result.summaries, [&](const auto& entry) {
+          const auto& [node, summary] = entry;
+          return !summary.is_countable || summary.boot_id != first_summaries.at(node).boot_id;
+        });
+        // A replica that has answered only the first round was neither merged nor a relay target.
+        const bool is_complete = result.summaries.size() == first_summaries.size();
+        if (!is_complete) record_probe("survey_source_dropped");
+        finish_survey(result, is_relayed && is_complete);
       });
+}
+
+void ReplicaSurvey::finish_survey(const SummaryResult& result, bool has_tried_absent_nodes) {
+  wire::RecordReply message = encode_summary_result(result);
+  message.set_has_tried_absent_nodes(has_tried_absent_nodes);
+  const std::string payload = message.SerializeAsString();
+  for (const Request& request : std::exchange(active_requests_, {})) request.reply(payload);
+  if (!waiting_requests_.empty()) start_first_round(/*is_repetition=*/false);
 }
 
 }  // namespace neroli

@@ -6,40 +6,49 @@
 #include <string>
 #include <vector>
 
-#include "cluster/protocol/messaging.h"
-#include "runtime/environment.h"
-#include "runtime/gather/gatherer.h"
+#include "cluster/membership/membership.h"
+#include "cluster/replication/replica_summary.h"
 
 namespace neroli {
 
-// A request waits for the survey in progress and then for its own.
-inline constexpr Duration kMaxSurveyDuration = std::chrono::seconds(4);
+// The timeout of one round of a survey, without a relay.
+inline constexpr Duration kSurveyRoundTimeout = std::chrono::seconds(2);
+// How long absent nodes are tried before a node catches up from marked stores or founds a cluster.
+inline constexpr Duration kAbsentNodeTimeout = std::chrono::seconds(3);
 
-// So many other nodes include a member of every majority that this node has belonged to.
-inline std::size_t get_catch_up_quorum_size(const Environment& environment) {
-  return (environment.get_node_count() + 1) / 2;
-}
-
-wire::RecordRequest create_summary_request();
-
-// Collects the root digests of all replicas for the nodes that catch up. If each asked for itself,
-// the start of a cluster would cost a number of messages that is quadratic in its size.
+// Collects the summaries of all replicas for the nodes that catch up. If each asked for itself, the
+// start of a cluster would cost a number of messages that is quadratic in its size.
+//
+// A survey has two rounds. In the first, the replicas sync the requesters' boot records. Its result
+// is the second round's summaries of the replicas that answered both under one boot ID, so there
+// was an instant at which all of them held those boot records.
 class ReplicaSurvey {
  public:
-  ReplicaSurvey(Environment& environment, Gatherer& gatherer)
-      : environment_(environment), gatherer_(gatherer) {}
+  ReplicaSurvey(RecordContext context, const Membership& membership)
+      : context_(context), membership_(membership) {}
 
   // Passes a serialized wire::RecordReply from a survey that starts after this call: an earlier one
   // could miss a record that the requester acknowledged before it lost its disk.
-  void request_survey(std::function<void(std::string)> reply);
+  void request_survey(NodeId requester_id, const wire::SurveyRequest& request,
+                      std::function<void(std::string)> reply);
 
  private:
-  void start_survey();
+  struct Request {
+    NodeId requester_id = 0;
+    wire::SurveyRequest message;
+    std::function<void(std::string)> reply;
+  };
 
-  Environment& environment_;
-  Gatherer& gatherer_;
-  bool is_running_ = false;
-  std::vector<std::function<void(std::string)>> waiting_replies_;
+  void start_first_round(bool is_repetition);
+  [[nodiscard]] bool has_ready_quorum(const ReplicaSummaries& summaries) const;
+  [[nodiscard]] bool is_relay_needed(const SummaryResult& first_round) const;
+  void start_second_round(SummaryResult first_round, bool is_relayed);
+  void finish_survey(const SummaryResult& result, bool has_tried_absent_nodes);
+
+  RecordContext context_;
+  const Membership& membership_;
+  std::vector<Request> active_requests_;  // Of the survey in progress.
+  std::vector<Request> waiting_requests_;
 };
 
 }  // namespace neroli

@@ -56,7 +56,7 @@ void Replicator::write_records(const std::vector<Record>& records, Duration max_
 bool Replicator::is_final(const Proposal& proposal) const {
   const RecordVersion stored = context_.replica.get_stored_version(proposal.id);
   return stored.state >= RecordState::kComplete &&
-         context_.replica.is_committed(proposal.id, stored) &&
+         context_.replica.get_index().is_committed(proposal.id, stored) &&
          get_version(proposal.record).state < RecordState::kComplete;
 }
 
@@ -175,28 +175,32 @@ void Replicator::list_keys_before(
     KeyOrder order, const ListKey& bound, std::size_t max_count,
     std::function<void(std::optional<std::vector<ListKey>>)> callback) {
   struct Listing {
-    std::map<std::string, bool> readiness_by_payload;  // Most nodes send the same bytes.
-    std::set<ListKey> keys;
-    std::size_t ready_count = 0;
+    BootRecordTally boot_tally;
+    std::map<std::string, wire::RecordReply> replies_by_payload{};  // Most payloads are equal.
+    std::set<ListKey> keys{};
+    std::vector<NodeId> ready_nodes{};
   };
-  const auto listing = std::make_shared<Listing>();
-  const auto add_reply = [listing](NodeId /*node*/, const GatherReply& reply) {
-    const auto [entry, is_new] = listing->readiness_by_payload.try_emplace(reply.payload);
+  const auto listing =
+      std::make_shared<Listing>(Listing{BootRecordTally(context_.replica.get_boot_table())});
+  const auto add_reply = [listing](NodeId node, const GatherReply& reply) {
+    const auto [entry, is_new] = listing->replies_by_payload.try_emplace(reply.payload);
+    wire::RecordReply& message = entry->second;
     if (is_new) {
-      const auto message = parse_message<wire::RecordReply>(reply.payload);
-      entry->second = message.is_ready();
+      message = parse_message<wire::RecordReply>(reply.payload);
       for (const wire::ListKey& key : message.keys()) {
         if (key.id().size() != sizeof(JobId)) continue;
         listing->keys.insert({key.submitted_at_us(), decode_job_id(key.id())});
       }
     }
-    if (entry->second) ++listing->ready_count;
+    listing->boot_tally.add_reply(node, message);
+    if (message.is_ready()) listing->ready_nodes.push_back(node);
   };
   const auto has_majority = [this, listing](const GatherReplies&) {
-    return listing->ready_count >= get_majority_size(context_.environment);
+    return has_current_majority(context_, listing->ready_nodes, listing->boot_tally);
   };
 
   wire::RecordRequest request;
+  request.set_boot_digest(context_.replica.get_boot_digest());
   wire::ListKeys& body =
       order == KeyOrder::kById ? *request.mutable_list_ids() : *request.mutable_list_keys();
   encode_list_key(bound, *body.mutable_bound());

@@ -1,0 +1,183 @@
+#include "cluster/replication/catch_up.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "cluster/replication/replica_survey.h"
+
+namespace neroli {
+namespace {
+
+constexpr Duration kMinCatchUpRetryDelay = std::chrono::milliseconds(2);
+constexpr Duration kMaxCatchUpRetryDelay = std::chrono::milliseconds(250);
+// Spreads the survey requests of a large cluster that starts at once.
+constexpr Duration kCatchUpSpreadPerNode = std::chrono::microseconds(500);
+
+}  // namespace
+
+template <typename Action>
+auto CatchUp::bind_attempt(Action action) {
+  return [attempt = std::weak_ptr(attempt_), action = std::move(action)](auto&&... arguments) {
+    if (!attempt.expired()) action(std::forward<decltype(arguments)>(arguments)...);
+  };
+}
+
+NodeId CatchUp::get_surveyor_id() const {
+  return membership_.get_coordinator_id().value_or(context_.environment.node_id);
+}
+
+bool CatchUp::has_ready_quorum_in_view() const {
+  return membership_.list_nodes(NodeState::kReady).size() >=
+         get_catch_up_quorum_size(context_.environment.get_node_count());
+}
+
+bool CatchUp::has_waited_for_absent_nodes() const {
+  return majority_time_ &&
+         context_.environment.clock->get_time() - *majority_time_ >= kAbsentNodeTimeout;
+}
+
+void CatchUp::update_attempt() {
+  Environment& environment = context_.environment;
+  const Replica& replica = context_.replica;
+  if (attempt_ && attempt_->boot_id != replica.get_boot_id()) attempt_.reset();
+  if (attempt_ && attempt_->surveyor_id && attempt_->surveyor_id != get_surveyor_id()) {
+    attempt_.reset();
+  }
+  if (replica.is_caught_up() || !replica.is_writable()) return majority_time_.reset();
+  const std::size_t live_count = membership_.list_nodes(NodeState::kLive).size();
+  if (live_count < get_majority_size(environment)) return majority_time_.reset();
+  if (!majority_time_) {
+    majority_time_ = environment.clock->get_time();
+    absent_node_timer_ =
+        environment.clock->start_timer(kAbsentNodeTimeout, [this] { update_attempt(); });
+  }
+  const bool can_succeed = live_count == environment.get_node_count() ||
+                           has_waited_for_absent_nodes() || has_ready_quorum_in_view();
+  if (attempt_ || !can_succeed) return;
+  Duration delay{};
+  if (!is_full_mesh(environment)) {
+    delay = kCatchUpSpreadPerNode *
+            static_cast<int>(environment.generate_random() % environment.get_node_count());
+  }
+  attempt_ = std::make_shared<Attempt>();
+  attempt_->boot_id = replica.get_boot_id();
+  attempt_->timer = environment.clock->start_timer(delay, [this] { start_attempt(); });
+}
+
+void CatchUp::start_attempt() {
+  Replica& replica = context_.replica;
+  // Two processes with one node ID would otherwise supersede each other in turn. The one that the
+  // coordinator does not reach stays fenced.
+  const bool is_fenced = replica.is_superseded() && surveyed_boot_id_ != replica.get_boot_id();
+  if (replica.has_boot_record() || replica.is_empty() || is_fenced) return request_survey();
+  replica.write_boot_record(/*is_founder=*/false, bind_attempt([this](bool is_synced) {
+                              is_synced ? request_survey() : schedule_retry();
+                            }));
+}
+
+void CatchUp::request_survey() {
+  const NodeId self = context_.environment.node_id;
+  const std::size_t node_count = context_.environment.get_node_count();
+  const bool allows_relay = has_waited_for_absent_nodes();
+  BootTable own_record(node_count);
+  own_record.set_record(self, context_.replica.get_boot_table().get_record(self));
+  wire::RecordRequest request;
+  request.mutable_survey()->set_allows_relay(allows_relay);
+  *request.mutable_survey()->mutable_boot_records() =
+      own_record.encode_differences(BootTable(node_count));
+  // The request waits for the survey in progress and then for its own.
+  const Duration timeout = 3 * kSurveyRoundTimeout +
+                           (has_ready_quorum_in_view() ? Duration::zero() : 2 * kAbsentNodeTimeout);
+  attempt_->surveyor_id = get_surveyor_id();
+  context_.gatherer.gather_replies(
+      {GatherService::kRecords, {get_surveyor_id()}, request.SerializeAsString(), timeout},
+      bind_attempt([this, node_count, allows_relay](const GatherReplies& replies) {
+        attempt_->surveyor_id.reset();
+        if (replies.empty()) return schedule_retry();
+        const auto reply = parse_message<wire::RecordReply>(replies.begin()->second.payload);
+        merge_survey(decode_summary_result(reply, node_count),
+                     allows_relay && reply.has_tried_absent_nodes());
+      }));
+}
+
+void CatchUp::merge_survey(const SummaryResult& survey, bool has_tried_absent_nodes) {
+  const NodeId self = context_.environment.node_id;
+  const auto own_summary = survey.summaries.find(self);
+  if (own_summary == survey.summaries.end()) {
+    // A survey omits a replica that has yet to learn that its boot record is outranked.
+    return context_.replica.merge_boot_table(
+        survey.boot_table, bind_attempt([this](bool /*is_synced*/) { schedule_retry(); }));
+  }
+  const BootId boot_id = own_summary->second.boot_id;
+  const bool has_changed = std::exchange(surveyed_boot_id_, boot_id) != boot_id;
+  if (boot_id != attempt_->boot_id) {
+    record_probe("catch_up_fenced");
+    if (has_changed) spdlog::error("another process answers as node {}; this one is fenced", self);
+    return schedule_retry();
+  }
+  const auto count_sources = [=, this](ReplicaSummaries sources) {
+    const Replica& replica = context_.replica;
+    const bool is_merge_complete = sources.size() == survey.summaries.size();
+    std::erase_if(sources, [&](const auto& source) {
+      const NodeId node = source.first;
+      return node == self ||
+             survey.boot_table.get_record(node) < replica.get_boot_table().get_record(node);
+    });
+    apply_rule({.node_count = context_.environment.get_node_count(),
+                .source_count = sources.size(),
+                .ready_source_count = count_summaries(sources, &ReplicaSummary::is_ready),
+                .marked_source_count = count_summaries(sources, &ReplicaSummary::is_marked),
+                .has_tried_absent_nodes = has_tried_absent_nodes && is_merge_complete,
+                .has_offered_boot_record = replica.has_boot_record(),
+                .is_marked = replica.is_marked(),
+                .is_empty = replica.is_empty()});
+  };
+  merge_replicas(context_, survey, bind_attempt(count_sources));
+}
+
+void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
+  Replica& replica = context_.replica;
+  const auto start_next_attempt = bind_attempt([this](bool /*is_synced*/) { end_attempt(); });
+  switch (choose_catch_up_action(evidence)) {
+    case CatchUpAction::kRetry:
+      return schedule_retry();
+    case CatchUpAction::kWriteFounderMark:
+      return replica.write_mark(start_next_attempt);
+    case CatchUpAction::kWriteFounderBootRecord:
+      record_probe("catch_up_founded_cluster");
+      return replica.write_boot_record(/*is_founder=*/true, start_next_attempt);
+    case CatchUpAction::kFinishFromReadyNodes:
+      record_probe("catch_up_from_ready_nodes");
+      break;
+    case CatchUpAction::kFinishFromAllNodes:
+      record_probe("catch_up_from_all_nodes");
+      break;
+    case CatchUpAction::kFinishFromMarkedStores:
+      record_probe("catch_up_from_marked_stores");
+      break;
+  }
+  replica.write_mark(bind_attempt([this, store_count = evidence.source_count + 1](bool is_synced) {
+    if (!is_synced) return schedule_retry();
+    spdlog::info("caught up from {} nodes with {} job records", store_count,
+                 context_.metrics.record_count);
+    attempt_.reset();
+    retry_delay_ = {};
+    context_.replica.mark_caught_up();
+  }));
+}
+
+void CatchUp::schedule_retry() {
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinCatchUpRetryDelay, kMaxCatchUpRetryDelay);
+  attempt_->timer =
+      context_.environment.clock->start_timer(retry_delay_, [this] { end_attempt(); });
+}
+
+void CatchUp::end_attempt() {
+  attempt_.reset();
+  update_attempt();
+}
+
+}  // namespace neroli

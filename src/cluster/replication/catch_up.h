@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "cluster/membership/membership.h"
+#include "cluster/replication/catch_up_rule.h"
+#include "cluster/replication/replica_summary.h"
+
+namespace neroli {
+
+// Makes this node's replica ready after a start or a reset. Each attempt writes a boot record if
+// one is due, requests a survey, merges its replicas and applies choose_catch_up_action.
+class CatchUp {
+ public:
+  CatchUp(RecordContext context, const Membership& membership)
+      : context_(context), membership_(membership) {}
+
+  // Abandons an obsolete attempt, and starts one if it is needed and can succeed in the current
+  // view. Call it whenever the view or the replica's readiness changes.
+  void update_attempt();
+
+ private:
+  struct Attempt {
+    BootId boot_id = 0;                 // Of the replica.
+    std::optional<NodeId> surveyor_id;  // Set while the survey is awaited.
+    std::unique_ptr<Timer> timer;
+  };
+
+  // Returns a callback that runs `action` unless the current attempt has ended by then.
+  template <typename Action>
+  auto bind_attempt(Action action);
+
+  [[nodiscard]] NodeId get_surveyor_id() const;
+  [[nodiscard]] bool has_ready_quorum_in_view() const;
+  [[nodiscard]] bool has_waited_for_absent_nodes() const;
+  void start_attempt();
+  void request_survey();
+  void merge_survey(const SummaryResult& survey, bool has_tried_absent_nodes);
+  void apply_rule(const CatchUpEvidence& evidence);
+  void schedule_retry();
+  void end_attempt();
+
+  RecordContext context_;
+  const Membership& membership_;
+  std::shared_ptr<Attempt> attempt_;
+  std::optional<TimePoint> majority_time_;  // Since when a majority is live during the catch-up.
+  std::unique_ptr<Timer> absent_node_timer_;
+  std::optional<BootId> surveyed_boot_id_;  // Of the replica that last answered for this node ID.
+  Duration retry_delay_{};
+};
+
+}  // namespace neroli

@@ -1,0 +1,30 @@
+#include "cluster/replication/catch_up_rule.h"
+
+namespace neroli {
+
+CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
+  const std::size_t majority_size = evidence.node_count / 2 + 1;
+  const std::size_t quorum_size = get_catch_up_quorum_size(evidence.node_count);
+  const std::size_t store_count = evidence.source_count + 1;
+  const std::size_t marked_count = evidence.marked_source_count + (evidence.is_marked ? 1 : 0);
+  const bool has_all_nodes = store_count == evidence.node_count;
+
+  if (evidence.has_offered_boot_record) {
+    if (evidence.ready_source_count >= quorum_size) return CatchUpAction::kFinishFromReadyNodes;
+    if (has_all_nodes) return CatchUpAction::kFinishFromAllNodes;
+    if (evidence.has_tried_absent_nodes && marked_count >= quorum_size) {
+      return CatchUpAction::kFinishFromMarkedStores;
+    }
+  }
+  if (!evidence.is_empty) return CatchUpAction::kRetry;
+  const bool may_found =
+      has_all_nodes || (evidence.has_tried_absent_nodes && store_count >= majority_size);
+  if (!evidence.is_marked && !may_found) return CatchUpAction::kRetry;
+  // A boot record ends the founding on every store that it reaches, so a majority is marked first.
+  if (evidence.marked_source_count + 1 >= majority_size) {
+    return CatchUpAction::kWriteFounderBootRecord;
+  }
+  return evidence.is_marked ? CatchUpAction::kRetry : CatchUpAction::kWriteFounderMark;
+}
+
+}  // namespace neroli

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace neroli {
+
+// So many nodes include a member of every majority.
+constexpr std::size_t get_catch_up_quorum_size(std::size_t node_count) {
+  return (node_count + 1) / 2;
+}
+
+// What a node knows after it has merged a survey. A source is another node that answered both
+// rounds under one boot ID, is not superseded, and whose records are merged.
+struct CatchUpEvidence {
+  std::size_t node_count = 0;
+  std::size_t source_count = 0;
+  std::size_t ready_source_count = 0;
+  std::size_t marked_source_count = 0;
+  // This node and every source have tried the absent nodes, and all answers are merged.
+  bool has_tried_absent_nodes = false;
+  bool has_offered_boot_record = false;
+  bool is_marked = false;
+  bool is_empty = false;  // The store has neither job records nor boot records.
+};
+
+enum class CatchUpAction : std::uint8_t {
+  kRetry,
+  // The node marks its store and becomes ready.
+  kFinishFromReadyNodes,
+  kFinishFromAllNodes,
+  kFinishFromMarkedStores,
+  // The two steps that found a cluster. The node stays unready.
+  kWriteFounderMark,
+  kWriteFounderBootRecord,  // With the mark, if the store lacks it.
+};
+
+// The catch-up rule of docs/job-records.md. Performs no I/O.
+CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence);
+
+}  // namespace neroli

@@ -1,0 +1,181 @@
+#include "cluster/replication/record_server.h"
+
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/probe.h"
+#include "cluster/replication/record_exchange.h"
+
+namespace neroli {
+namespace {
+
+constexpr int kMaxInventorySize = 4096;
+
+using SendReply = std::function<void(wire::RecordReply)>;
+
+void answer_offer(Replica& replica, const wire::Offer& offer, const SendReply& send_reply) {
+  // After a failed write the replica is not ready, so its reply acknowledges nothing.
+  auto send_differences = [&replica, entries = decode_versioned_ids(offer.versions()),
+                           send_reply](bool /*is_synced*/) {
+    wire::RecordReply reply;
+    for (const auto& [id, version] : entries) {
+      const RecordVersion stored = replica.get_stored_version(id);
+      if (stored != version) encode_versioned_id({id, stored}, *reply.add_versions());
+    }
+    send_reply(std::move(reply));
+  };
+  std::vector<Record> records;
+  for (const std::string& bytes : offer.records()) records.push_back(decode_record(bytes));
+  if (records.empty()) {
+    send_differences(true);
+  } else {
+    replica.merge_records(std::move(records), std::move(send_differences));
+  }
+}
+
+void answer_fetch(Replica& replica, const wire::Fetch& fetch, const SendReply& send_reply) {
+  std::vector<JobId> ids;
+  for (const std::string& id : fetch.ids()) ids.push_back(decode_job_id(id));
+  replica.read_records(ids, [send_reply](std::optional<std::vector<Record>> records) {
+    wire::RecordReply reply;
+    std::size_t byte_count = 0;
+    for (const Record& record : std::move(records).value_or(std::vector<Record>{})) {
+      if (!record || byte_count >= kMaxRecordBytesPerMessage) break;
+      byte_count += record->bytes.size();
+      reply.add_records(record->bytes);
+    }
+    send_reply(std::move(reply));
+  });
+}
+
+wire::RecordReply list_inventory(const RecordIndex& index, const wire::Inventory& inventory) {
+  if (inventory.bucket_digests_size() != RecordIndex::kBucketCount) {
+    throw CorruptDataError("inventory request has the wrong number of buckets");
+  }
+  wire::RecordReply reply;
+  std::uint32_t bucket = inventory.first_bucket();
+  for (; bucket < RecordIndex::kBucketCount && reply.versions_size() < kMaxInventorySize;
+       ++bucket) {
+    if (inventory.bucket_digests(bucket) == index.get_bucket_digests()[bucket]) continue;
+    for (const VersionedId& entry : index.list_bucket(bucket)) {
+      encode_versioned_id(entry, *reply.add_versions());
+    }
+  }
+  reply.set_next_bucket(bucket);
+  return reply;
+}
+
+ListKey decode_bound(const wire::ListKeys& request) {
+  return {request.bound().submitted_at_us(), decode_job_id(request.bound().id())};
+}
+
+wire::RecordReply encode_keys(const std::vector<ListKey>& keys) {
+  wire::RecordReply reply;
+  for (const ListKey& key : keys) encode_list_key(key, *reply.add_keys());
+  return reply;
+}
+
+void answer_list(Replica& replica, const wire::ListKeys& request, const SendReply& send_reply) {
+  replica.list_keys_before(decode_bound(request), request.max_count(),
+                           [send_reply](const std::optional<std::vector<ListKey>>& keys) {
+                             if (keys) send_reply(encode_keys(*keys));
+                           });
+}
+
+}  // namespace
+
+RecordServer::RecordServer(RecordContext context, const Membership& membership)
+    : context_(context), survey_(context, membership) {
+  context.gatherer.set_handler(
+      GatherService::kRecords,
+      [this](NodeId origin, const std::string& payload, std::function<void(std::string)> reply) {
+        auto request = parse_message<wire::RecordRequest>(payload);
+        if (request.has_survey()) {
+          return survey_.request_survey(origin, request.survey(), std::move(reply));
+        }
+        context_.replica.run_after_first_load(
+            [this, request = std::move(request), reply = std::move(reply)] {
+              answer_request(request, reply);
+            });
+      });
+}
+
+void RecordServer::answer_request(const wire::RecordRequest& request,
+                                  const std::function<void(std::string)>& reply) {
+  Replica& replica = context_.replica;
+  // A node with a hung store still receives offers: they stop the searches that it no longer
+  // drives.
+  if (!(request.has_offer() ? replica.is_loaded() : replica.is_readable())) return reply({});
+  const SendReply send_reply =
+      [&replica, reply, was_caught_up = replica.is_caught_up(), boot_id = replica.get_boot_id(),
+       boot_digest = request.has_boot_digest() ? std::optional(request.boot_digest())
+                                               : std::nullopt](wire::RecordReply message) {
+        if (boot_id != replica.get_boot_id()) return reply({});
+        // A reply that was computed before the catch-up had finished must not count as ready.
+        message.set_is_ready(was_caught_up && replica.is_ready());
+        message.set_reset_count(replica.get_reset_count());
+        if (boot_digest && boot_digest != replica.get_boot_digest()) {
+          *message.mutable_boot_records() = replica.get_boot_table().encode_records();
+        }
+        reply(message.SerializeAsString());
+      };
+  const RecordIndex& index = replica.get_index();
+  try {
+    if (request.has_offer()) answer_offer(replica, request.offer(), send_reply);
+    if (request.has_fetch()) answer_fetch(replica, request.fetch(), send_reply);
+    if (request.has_inventory()) send_reply(list_inventory(index, request.inventory()));
+    if (request.has_list_keys()) answer_list(replica, request.list_keys(), send_reply);
+    if (request.has_list_ids()) {
+      const wire::ListKeys& body = request.list_ids();
+      send_reply(encode_keys(index.list_ids_before(decode_bound(body), body.max_count())));
+    }
+    if (request.has_summary()) answer_summary(request.summary(), send_reply);
+  } catch (const CorruptDataError&) {
+    reply({});
+  }
+}
+
+void RecordServer::answer_summary(const wire::SummaryRequest& request,
+                                  const SendReply& send_reply) {
+  Replica& replica = context_.replica;
+  const std::size_t node_count = context_.environment.get_node_count();
+  const BootTable request_table = replica.get_boot_table().overlay_records(request.boot_records());
+  const auto send_summary = [&replica, request_table, send_reply](bool has_succeeded) {
+    wire::RecordReply reply;
+    reply.mutable_summary()->set_root_digest(replica.get_index().get_root_digest());
+    reply.mutable_summary()->set_is_marked(replica.is_marked());
+    reply.mutable_summary()->set_has_succeeded(has_succeeded && replica.is_writable());
+    *reply.mutable_boot_records() = replica.get_boot_table().encode_differences(request_table);
+    send_reply(std::move(reply));
+  };
+  std::vector<NodeId> targets(request.relay_targets().begin(), request.relay_targets().end());
+  std::erase_if(targets, [node_count](NodeId node) { return node >= node_count; });
+  replica.merge_boot_table(request_table, [this, targets, send_summary](bool is_synced) {
+    if (!is_synced || targets.empty()) return send_summary(is_synced);
+    relay_summary_request(targets, send_summary);
+  });
+}
+
+void RecordServer::relay_summary_request(std::vector<NodeId> targets,
+                                         const SyncCallback& callback) {
+  const auto merge_answers = [this, callback](const SummaryResult& result) {
+    if (result.summaries.empty()) return callback(true);
+    // A long transfer outlasts its survey, and the next surveys must not repeat it.
+    if (std::exchange(is_merging_relay_, true)) return callback(false);
+    record_probe("survey_relay_answered");
+    merge_replicas(
+        context_, result,
+        [this, callback, answer_count = result.summaries.size()](const ReplicaSummaries& merged) {
+          is_merging_relay_ = false;
+          callback(merged.size() == answer_count);
+        });
+  };
+  gather_summaries(context_.gatherer,
+                   {.targets = std::move(targets),
+                    .boot_table = context_.replica.get_boot_table(),
+                    .timeout = kAbsentNodeTimeout},
+                   merge_answers);
+}
+
+}  // namespace neroli

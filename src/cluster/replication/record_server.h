@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "cluster/replication/replica_survey.h"
+
+namespace neroli {
+
+// Answers the record requests of all nodes from this node's replica.
+class RecordServer {
+ public:
+  // Registers the handler of GatherService::kRecords.
+  RecordServer(RecordContext context, const Membership& membership);
+
+ private:
+  void answer_request(const wire::RecordRequest& request,
+                      const std::function<void(std::string)>& reply);
+  void answer_summary(const wire::SummaryRequest& request,
+                      const std::function<void(wire::RecordReply)>& send_reply);
+  // Passes this node's boot records to `targets`, and merges the replicas that answer.
+  void relay_summary_request(std::vector<NodeId> targets, const SyncCallback& callback);
+
+  RecordContext context_;
+  ReplicaSurvey survey_;
+  bool is_merging_relay_ = false;
+};
+
+}  // namespace neroli

@@ -1,0 +1,116 @@
+#include "cluster/replication/store_operations.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/errors.h"
+#include "base/probe.h"
+
+namespace neroli {
+namespace {
+
+std::uint64_t compute_state_checksum(wire::ReplicaState message) {
+  message.clear_checksum();
+  return compute_record_digest(message.SerializeAsString());
+}
+
+std::string encode_replica_state(const ReplicaState& state) {
+  wire::ReplicaState message;
+  message.set_is_marked(state.is_marked);
+  *message.mutable_boot_records() = state.boot_table.encode_records();
+  message.set_checksum(compute_state_checksum(message));
+  return message.SerializeAsString();
+}
+
+// Returns an unmarked state without boot records if `bytes` are corrupt.
+ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_count) {
+  auto message = parse_message<wire::ReplicaState>(bytes);
+  if (message.checksum() != compute_state_checksum(message)) {
+    spdlog::error("the stored replica state is corrupt and is ignored");
+    message.Clear();
+  }
+  return {message.is_marked(), BootTable(node_count).overlay_records(message.boot_records())};
+}
+
+StoreContents read_contents(RecordStore& store, std::size_t node_count) {
+  auto versions = store.list_versions();
+  std::ranges::sort(versions);
+  StoreContents contents{.state = {!versions.empty(), BootTable(node_count)}};
+  if (const std::optional<std::string> bytes = store.read_replica_state()) {
+    contents.state = decode_replica_state(*bytes, node_count);
+    contents.is_state_stored = true;
+  }
+  for (const auto& [id, version] : versions) {
+    const Record record = verify_row(store.read_record(id));
+    if (!record || record->version != version) {
+      record_probe("records_corrupt_row");
+      spdlog::error("the stored record of job {} is corrupt and is dropped", format_job_id(id));
+      contents.corrupt_ids.push_back(id);
+      continue;
+    }
+    contents.index.insert_record(*record);
+    if (version.state == RecordState::kSubmitted) contents.unfinished_records.push_back(record);
+  }
+  return contents;
+}
+
+}  // namespace
+
+StoreContents load_store(RecordStore& store, std::size_t node_count) {
+  try {
+    return read_contents(store, node_count);
+  } catch (const CorruptDataError& error) {
+    spdlog::error("job store is corrupt and is rebuilt: {}", error.what());
+    store.discard_files();
+    return read_contents(store, node_count);
+  }
+}
+
+Record verify_row(const std::optional<StoredRecord>& row) {
+  if (!row || compute_record_digest(row->bytes) != row->version.digest) return nullptr;
+  try {
+    Record record = decode_record(row->bytes);
+    return *record == *row ? record : nullptr;
+  } catch (const CorruptDataError&) {
+    return nullptr;
+  }
+}
+
+std::vector<Record> read_indexed_records(RecordStore& store,
+                                         const std::vector<VersionedId>& entries) {
+  std::vector<Record> records;
+  records.reserve(entries.size());
+  for (const auto& [id, version] : entries) {
+    const bool is_stored = version.state != RecordState::kAbsent;
+    records.push_back(is_stored ? verify_row(store.read_record(id)) : nullptr);
+    if (get_version(records.back()) < version) {
+      throw CorruptDataError(
+          fmt::format("the record of job {} is corrupt, outdated or missing", format_job_id(id)));
+    }
+  }
+  return records;
+}
+
+std::vector<StoredRecord> apply_update(RecordStore& store, const StoreUpdate& update) {
+  if (update.state) store.write_replica_state(encode_replica_state(*update.state));
+  for (const JobId& id : update.erased_ids) store.erase_record(id);
+  std::vector<StoredRecord> rows;
+  for (const auto& [id, merge] : update.merges) {
+    Record record = merge.record;
+    if (merge.stored_version.state == RecordState::kComplete) {
+      record = merge_record_pair(record,
+                                 read_indexed_records(store, {{id, merge.stored_version}}).front());
+    }
+    if (record->version > merge.stored_version) rows.push_back(*record);
+  }
+  // Jobs end in about the order of their submission, so their later writes then share pages.
+  std::ranges::sort(rows, {}, &StoredRecord::submitted_at_us);
+  if (!rows.empty()) store.write_records(rows);
+  return rows;
+}
+
+}  // namespace neroli
