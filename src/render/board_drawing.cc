@@ -1,148 +1,237 @@
 #include "render/board_drawing.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <array>
-
-#include "render/svg_document.h"
+#include <span>
 
 namespace neroli {
 namespace {
 
-constexpr int kPieceInset = 7;
-constexpr std::string_view kGoalPieceColor = "#f0836f";
-constexpr std::array<std::string_view, 8> kClassColors = {
-    "#a9cbe8", "#f3d58b", "#b4d9ae", "#cfbfe6", "#9fd8d3", "#d9c7b0", "#d6dd9a", "#c3c9d4"};
+constexpr double kFrameWidth = 5;
+constexpr double kPieceRadius = 13;  // From a cell's center to the path that a wide stroke rounds.
+constexpr Color kWallColor = 0x4b463e;
+constexpr Color kFloorColor = 0xfaf8f3;
+constexpr Color kGridColor = 0xe2dccd;
+constexpr Color kGateColor = 0xd5cdb8;
+constexpr Color kGoalColor = 0xd6400a;
 
-std::string_view get_class_color(const Puzzle& puzzle, std::size_t class_index) {
-  // If the goal names every class, as in a tile puzzle, one color would distinguish nothing.
-  const bool is_goal_class = std::ranges::any_of(puzzle.goals, [&](const Goal& goal) {
-    return 2 * goal.placements.size() <= puzzle.classes.size() &&
-           std::ranges::count(goal.placements, class_index, &GoalPlacement::class_index) > 0;
-  });
-  return is_goal_class ? kGoalPieceColor : kClassColors[class_index % kClassColors.size()];
+// Both are indexed by Edge.
+constexpr std::string_view kEdgeLetters = "RLUD";
+constexpr std::array<CellOffset, 4> kEdgeSteps = {{{0, 1}, {0, -1}, {-1, 0}, {1, 0}}};
+
+CellOffset get_letter_step(char letter) { return kEdgeSteps.at(kEdgeLetters.find(letter)); }
+
+// Returns `point` moved `forward` times `step`, and `sideways` at a right angle to it.
+Point shift_point(Point point, CellOffset step, double forward, double sideways = 0) {
+  return {point.x + forward * step.column - sideways * step.row,
+          point.y + forward * step.row + sideways * step.column};
 }
 
-// Returns path data that covers `shape`: an inset rectangle for each 1x1, 1x2, 2x1 and 2x2 block.
-std::string trace_shape(const std::vector<CellOffset>& shape) {
+// Returns the box that extends `radius` beyond its top left and bottom right points.
+Polyline trace_span(Point first, Point last, double radius) {
+  return trace_box({first.x - radius, first.y - radius, last.x - first.x + 2 * radius,
+                    last.y - first.y + 2 * radius});
+}
+
+Polyline trace_arrowhead(Point tip, CellOffset step, double length) {
+  return {tip, shift_point(tip, step, -length, 0.8 * length),
+          shift_point(tip, step, -length, -0.8 * length)};
+}
+
+// Returns boxes that cover `shape`: one for each 1x1, 1x2, 2x1 and 2x2 block.
+std::vector<Polyline> trace_blocks(const std::vector<CellOffset>& shape, Point anchor_center) {
   const auto contains_cell = [&](int row, int column) {
     return std::ranges::binary_search(shape, CellOffset{row, column});
   };
-  std::string path;
-  for (const auto& [row, column] : shape) {
-    for (const int height : {1, 2}) {
-      for (const int width : {1, 2}) {
-        const int last_row = row + height - 1;
-        const int last_column = column + width - 1;
-        if (!contains_cell(row, last_column) || !contains_cell(last_row, column) ||
-            !contains_cell(last_row, last_column)) {
-          continue;
+  std::vector<Polyline> boxes;
+  for (const CellOffset first : shape) {
+    for (const int row : {first.row, first.row + 1}) {
+      for (const int column : {first.column, first.column + 1}) {
+        if (contains_cell(first.row, column) && contains_cell(row, first.column) &&
+            contains_cell(row, column)) {
+          boxes.push_back(trace_span(shift_point(anchor_center, first, kCellSize),
+                                     shift_point(anchor_center, {row, column}, kCellSize),
+                                     kPieceRadius));
         }
-        path += fmt::format("M{0} {1}h{2}v{3}h-{2}z", column * kCellSize + kPieceInset,
-                            row * kCellSize + kPieceInset, width * kCellSize - 2 * kPieceInset,
-                            height * kCellSize - 2 * kPieceInset);
       }
     }
   }
-  return path;
-}
-
-std::string draw_terrain(const Puzzle& puzzle) {
-  std::string markup = R"(<g id="terrain" stroke="#ddd">)";
-  for (int cell = 0; cell < puzzle.row_count * puzzle.column_count; ++cell) {
-    const Terrain terrain = puzzle.terrain[cell];
-    markup += fmt::format(R"(<rect x="{0}" y="{1}" width="{2}" height="{2}" fill="{3}"/>)",
-                          cell % puzzle.column_count * kCellSize,
-                          cell / puzzle.column_count * kCellSize, kCellSize,
-                          terrain == Terrain::kWall   ? "#444"
-                          : terrain == Terrain::kGate ? "url(#gate)"
-                                                      : "#fafafa");
-  }
-  return markup +
-         fmt::format(
-             R"(<rect width="{}" height="{}" fill="none" stroke="#444" stroke-width="2"/></g>)",
-             puzzle.column_count * kCellSize, puzzle.row_count * kCellSize);
+  return boxes;
 }
 
 // Returns arrowheads for a class that is restricted to an axis that its shape does not imply.
-std::string draw_axis_marks(const Puzzle& puzzle, const PieceClass& piece_class) {
-  const bool is_implied = puzzle.kind == PuzzleKind::kParking && piece_class.shape.size() > 1;
-  if (is_implied || piece_class.moves_horizontally == piece_class.moves_vertically) return "";
-  return fmt::format(R"svg(<path d="M-12 -3l-3 3l3 3M12 -3l3 3l-3 3" fill="none" stroke="#222" )svg"
-                     R"svg(transform="translate({0} {0}) rotate({1})"/>)svg",
-                     kCellSize / 2, piece_class.moves_horizontally ? 0 : 90);
+std::vector<Polyline> trace_axis_marks(PuzzleKind kind, const PieceClass& piece_class,
+                                       Point center) {
+  const bool is_implied = kind == PuzzleKind::kParking && piece_class.shape.size() > 1;
+  if (is_implied || piece_class.moves_horizontally == piece_class.moves_vertically) return {};
+  std::vector<Polyline> marks;
+  for (const char letter : std::string_view(piece_class.moves_horizontally ? "LR" : "UD")) {
+    const CellOffset step = get_letter_step(letter);
+    marks.push_back(trace_arrowhead(shift_point(center, step, 16), step, 4));
+  }
+  return marks;
 }
 
-struct DrawnPiece {
-  std::string_view label;
-  std::size_t class_index = 0;
-  CellIndex anchor = 0;
-  bool is_highlighted = false;
-};
-
-std::string draw_piece(const Puzzle& puzzle, const DrawnPiece& piece) {
-  const int x = piece.anchor % puzzle.column_count * kCellSize;
-  const int y = piece.anchor / puzzle.column_count * kCellSize;
-  // The outline is the same shape with a wider stroke, under the body.
-  return fmt::format(
-      R"(<use href="#shape{0}" x="{1}" y="{2}" stroke="{3}" stroke-width="{4}"/>)"
-      R"(<use href="#body{0}" x="{1}" y="{2}"/>)"
-      R"(<text x="{5}" y="{6}" text-anchor="middle" font-size="{7}" font-weight="{8}">{9}</text>)",
-      piece.class_index, x, y, piece.is_highlighted ? "#000" : "#777",
-      piece.is_highlighted ? 14 : 9, x + kCellSize / 2, y + kCellSize / 2 + 5,
-      piece.label.size() <= 2 ? 16 : 11, piece.is_highlighted ? "bold" : "normal",
-      escape_xml(piece.label));
+// Returns the mean center of the cells of `shape` that are foremost in the direction `step`.
+Point find_front_center(const std::vector<CellOffset>& shape, Point anchor_center,
+                        CellOffset step) {
+  const auto project_cell = [&](CellOffset cell) {
+    return cell.row * step.row + cell.column * step.column;
+  };
+  const int front = project_cell(std::ranges::max(shape, {}, project_cell));
+  CellOffset sum;
+  int cell_count = 0;
+  for (const CellOffset cell : shape) {
+    if (project_cell(cell) != front) continue;
+    sum = {sum.row + cell.row, sum.column + cell.column};
+    ++cell_count;
+  }
+  return shift_point(anchor_center, sum, kCellSize / cell_count);
 }
 
 }  // namespace
 
-std::string draw_definitions(const Puzzle& puzzle) {
-  std::string markup =
-      R"(<defs><pattern id="gate" width="8" height="8" patternUnits="userSpaceOnUse">)"
-      R"(<path d="M0 8L8 0" stroke="#999"/></pattern>)" +
-      draw_terrain(puzzle);
-  for (std::size_t class_index = 0; class_index < puzzle.classes.size(); ++class_index) {
-    markup += fmt::format(
-        R"(<path id="shape{0}" d="{1}" stroke-linejoin="round"/>)"
-        R"(<g id="body{0}"><use href="#shape{0}" fill="{2}" stroke="{2}" stroke-width="7"/>{3}</g>)",
-        class_index, trace_shape(puzzle.classes[class_index].shape),
-        get_class_color(puzzle, class_index), draw_axis_marks(puzzle, puzzle.classes[class_index]));
+BoardDrawing::BoardDrawing(Canvas& canvas, const Puzzle& puzzle)
+    : canvas_(canvas),
+      puzzle_(puzzle),
+      pieces_(list_pieces(puzzle)),
+      class_colors_(choose_class_colors(puzzle)),
+      exits_(find_board_exits(puzzle)) {}
+
+void BoardDrawing::draw_position(const PieceAnchors& anchors) const {
+  draw_terrain();
+  for (std::size_t index = 0; index < pieces_.size(); ++index) {
+    draw_piece(pieces_[index].class_index, pieces_[index].piece->label, anchors[index]);
   }
-  return markup + "</defs>\n";
 }
 
-std::string draw_position(const Puzzle& puzzle, const PieceAnchors& anchors,
-                          std::string_view highlighted_label) {
-  std::string markup = R"(<use href="#terrain"/>)";
-  const std::vector<PieceView> pieces = list_pieces(puzzle);
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    const std::string& label = pieces[index].piece->label;
-    markup += draw_piece(puzzle, {.label = label,
-                                  .class_index = pieces[index].class_index,
-                                  .anchor = anchors[index],
-                                  .is_highlighted = label == highlighted_label});
+void BoardDrawing::draw_target_destination() const {
+  if (!exits_.empty() || !has_single_placement_goal(puzzle_)) return;
+  const GoalPlacement& placement = puzzle_.goals[0].placements[0];
+  for (const CellIndex anchor : placement.anchors) {
+    draw_destination(puzzle_.classes[placement.class_index], anchor);
   }
-  return markup;
 }
 
-std::string draw_goal(const Puzzle& puzzle, const Goal& goal) {
-  std::string markup = R"(<use href="#terrain"/>)";
-  for (const GoalPlacement& placement : goal.placements) {
-    if (placement.anchors.empty()) continue;
-    // Any member of a class satisfies its placements, so only a sole member is named.
-    const std::vector<Piece>& members = puzzle.classes[placement.class_index].pieces;
-    const std::string label = members.size() == 1 ? members.front().label : "";
-    markup += draw_piece(puzzle, {.label = label,
-                                  .class_index = placement.class_index,
-                                  .anchor = placement.anchors.front()});
+void BoardDrawing::draw_move_arrow(const PieceAnchors& anchors, const Move& move) const {
+  constexpr double kHeadLength = 14;
+  constexpr double kLabelClearance = 13;
+  const auto piece = std::ranges::find_if(
+      pieces_, [&](const PieceView& view) { return view.piece->label == move.piece; });
+  CellOffset step = get_letter_step(move.path.front());
+  Point point = find_front_center(piece->piece_class->shape,
+                                  get_cell_center(anchors[piece - pieces_.begin()]), step);
+  Polyline shaft = {shift_point(point, step, kLabelClearance)};
+  for (const char letter : move.path) {
+    step = get_letter_step(letter);
+    point = shift_point(point, step, kCellSize);
+    shaft.push_back(point);
   }
+  canvas_.draw_path({shaft}, {.stroke = kTextColor, .stroke_width = 6});
+  canvas_.draw_path({trace_arrowhead(shift_point(point, step, kHeadLength - 2), step, kHeadLength)},
+                    {.fill = kTextColor});
+}
+
+void BoardDrawing::draw_goal(const Goal& goal) const {
+  draw_terrain();
+  std::vector<std::size_t> placed_counts(puzzle_.classes.size());
+  for (const auto& [class_index, anchors] : goal.placements) {
+    if (anchors.empty()) continue;
+    const PieceClass& piece_class = puzzle_.classes[class_index];
+    const std::size_t member_index = placed_counts[class_index]++ % piece_class.pieces.size();
+    draw_piece(class_index, piece_class.pieces[member_index].label, anchors.front());
+    for (const CellIndex anchor : std::span(anchors).subspan(1)) {
+      draw_destination(piece_class, anchor);
+    }
+  }
+  std::vector<Polyline> crosses;
   for (const CellIndex cell : goal.empty_cells) {
-    markup += fmt::format(R"(<path d="M{} {}m-7 -7l14 14m0 -14l-14 14" stroke="#777"/>)",
-                          cell % puzzle.column_count * kCellSize + kCellSize / 2,
-                          cell / puzzle.column_count * kCellSize + kCellSize / 2);
+    for (const CellOffset diagonal : {CellOffset{1, 1}, CellOffset{1, -1}}) {
+      const Point center = get_cell_center(cell);
+      crosses.push_back({shift_point(center, diagonal, -7), shift_point(center, diagonal, 7)});
+    }
   }
-  return markup;
+  canvas_.draw_path(crosses, {.stroke = kMutedTextColor, .stroke_width = 2});
+}
+
+Point BoardDrawing::get_cell_center(CellIndex cell) const {
+  return shift_point({kCellSize / 2, kCellSize / 2},
+                     {cell / puzzle_.column_count, cell % puzzle_.column_count}, kCellSize);
+}
+
+void BoardDrawing::draw_terrain() const {
+  const Point corner{puzzle_.column_count * kCellSize, puzzle_.row_count * kCellSize};
+  canvas_.draw_path({trace_span({}, corner, kFrameWidth)}, {.fill = kWallColor});
+  canvas_.draw_path({trace_span({}, corner, 0)}, {.fill = kFloorColor});
+  std::vector<Polyline> lines;
+  for (int row = 1; row < puzzle_.row_count; ++row) {
+    lines.push_back({{0, row * kCellSize}, {corner.x, row * kCellSize}});
+  }
+  for (int column = 1; column < puzzle_.column_count; ++column) {
+    lines.push_back({{column * kCellSize, 0}, {column * kCellSize, corner.y}});
+  }
+  canvas_.draw_path(lines, {.stroke = kGridColor});
+  for (const auto& [terrain, color] :
+       {std::pair(Terrain::kGate, kGateColor), std::pair(Terrain::kWall, kWallColor)}) {
+    std::vector<Polyline> squares;
+    for (std::size_t cell = 0; cell < puzzle_.terrain.size(); ++cell) {
+      if (puzzle_.terrain[cell] != terrain) continue;
+      const Point center = get_cell_center(static_cast<CellIndex>(cell));
+      squares.push_back(trace_span(center, center, kCellSize / 2));
+    }
+    canvas_.draw_path(squares, {.fill = color, .stroke = color});
+  }
+  for (const BoardExit& exit : exits_) draw_exit(exit);
+}
+
+void BoardDrawing::draw_exit(const BoardExit& exit) const {
+  constexpr double kHalfWidth = kCellSize / 2 - 2;
+  const CellOffset step = kEdgeSteps.at(static_cast<std::size_t>(exit.edge));
+  const Point center = shift_point(get_cell_center(exit.cell), step, kCellSize / 2);
+  const Polyline opening = {shift_point(center, step, -1, -kHalfWidth),
+                            shift_point(center, step, kFrameWidth + 1, -kHalfWidth),
+                            shift_point(center, step, kFrameWidth + 1, kHalfWidth),
+                            shift_point(center, step, -1, kHalfWidth)};
+  canvas_.draw_path({opening}, {.fill = kFloorColor});
+  canvas_.draw_path(
+      {trace_arrowhead(shift_point(center, step, kBoardMargin), step, kBoardMargin - 1)},
+      {.fill = kGoalColor});
+}
+
+void BoardDrawing::draw_piece(std::size_t class_index, const std::string& label,
+                              CellIndex anchor) const {
+  const PieceClass& piece_class = puzzle_.classes[class_index];
+  const ShapeExtent extent = measure_shape_extent(piece_class.shape);
+  const bool is_rectangle = extent.uncovered_cell_count == 0;
+  const CellOffset diagonal{extent.row_count - 1, extent.column_count - 1};
+  const Point first = get_cell_center(anchor);
+  const std::vector<Polyline> body =
+      is_rectangle ? std::vector<Polyline>{trace_span(
+                         first, shift_point(first, diagonal, kCellSize), kPieceRadius)}
+                   : trace_blocks(piece_class.shape, first);
+  // The outline is the same shape with a wider stroke, under the body.
+  const Color color = class_colors_[class_index];
+  canvas_.draw_path(body, {.fill = color, .stroke = kMutedTextColor, .stroke_width = 10});
+  canvas_.draw_path(body, {.fill = color, .stroke = color, .stroke_width = 8});
+
+  canvas_.draw_path(trace_axis_marks(puzzle_.kind, piece_class, first), {.fill = kTextColor});
+  const double size = std::min(20.0, 36 / static_cast<double>(label.size()));
+  canvas_.draw_text({first.x, first.y + 0.35 * size}, label,
+                    {.size = size, .anchor = TextAnchor::kMiddle});
+}
+
+void BoardDrawing::draw_destination(const PieceClass& piece_class, CellIndex anchor) const {
+  std::vector<Polyline> edges;
+  for (const CellOffset cell : piece_class.shape) {
+    const Point center = shift_point(get_cell_center(anchor), cell, kCellSize);
+    for (const CellOffset step : kEdgeSteps) {
+      const CellOffset neighbor{cell.row + step.row, cell.column + step.column};
+      if (std::ranges::binary_search(piece_class.shape, neighbor)) continue;
+      edges.push_back({shift_point(center, step, kCellSize / 2, -kCellSize / 2),
+                       shift_point(center, step, kCellSize / 2, kCellSize / 2)});
+    }
+  }
+  canvas_.draw_path(edges, {.stroke = kGoalColor, .stroke_width = 3, .dash_length = 8});
 }
 
 }  // namespace neroli

@@ -1,24 +1,48 @@
 #pragma once
 
-#include <string>
-#include <string_view>
+#include <vector>
 
 #include "puzzle/position.h"
 #include "puzzle/puzzle.h"
+#include "render/board_style.h"
+#include "render/canvas.h"
 
-// SVG fragments of a board whose top left corner is the origin.
 namespace neroli {
 
-inline constexpr int kCellSize = 40;
+inline constexpr double kCellSize = 40;
+// The frame and the exits extend this far beyond the cells.
+inline constexpr double kBoardMargin = 15;
 
-// Returns the <defs> element that the other fragments refer to. A document needs it once.
-[[nodiscard]] std::string draw_definitions(const Puzzle& puzzle);
+// Draws the boards of one puzzle. The top left corner of the first cell is the origin.
+// `canvas` and `puzzle` must outlive the object.
+class BoardDrawing {
+ public:
+  BoardDrawing(Canvas& canvas, const Puzzle& puzzle);
 
-// The piece named `highlighted_label` gets a heavy outline.
-[[nodiscard]] std::string draw_position(const Puzzle& puzzle, const PieceAnchors& anchors,
-                                        std::string_view highlighted_label = "");
+  void draw_position(const PieceAnchors& anchors) const;
 
-// Draws each placement of `goal` on its first anchor, and a cross on each cell that must be empty.
-[[nodiscard]] std::string draw_goal(const Puzzle& puzzle, const Goal& goal);
+  // Outlines the goal, if has_single_placement_goal and no exit shows it.
+  void draw_target_destination() const;
+
+  // Draws an arrow along `move`. Precondition: `move` is legal from `anchors`.
+  void draw_move_arrow(const PieceAnchors& anchors, const Move& move) const;
+
+  // Draws each placement of `goal` on its first anchor with outlines on the others, and a cross on
+  // each cell that must be empty.
+  void draw_goal(const Goal& goal) const;
+
+ private:
+  [[nodiscard]] Point get_cell_center(CellIndex cell) const;
+  void draw_terrain() const;
+  void draw_exit(const BoardExit& exit) const;
+  void draw_piece(std::size_t class_index, const std::string& label, CellIndex anchor) const;
+  void draw_destination(const PieceClass& piece_class, CellIndex anchor) const;
+
+  Canvas& canvas_;
+  const Puzzle& puzzle_;
+  std::vector<PieceView> pieces_;
+  std::vector<Color> class_colors_;
+  std::vector<BoardExit> exits_;
+};
 
 }  // namespace neroli

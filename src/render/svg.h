@@ -6,15 +6,18 @@
 #include "puzzle/puzzle.h"
 #include "puzzle/result.h"
 
-// Images for print. Each function returns a complete SVG document in which the puzzle's name and
-// labels are escaped text.
+// Images for print. Each function returns a complete SVG document that fits the width of A4 and
+// Letter paper, and in which the puzzle's name and labels are escaped text.
 namespace neroli {
 
-// Draws the start position, with the puzzle's first goal beside it if it has one.
+// Draws the start position and the goals, at most 23 of them.
 [[nodiscard]] std::string render_start_svg(const Puzzle& puzzle);
 
-// Draws the start and the position after each move, captioned with the move.
-// Throws InputError if a move is illegal, or if the sheet would show more than 500,000 pieces.
+// Returns the approximate size of render_solution_svg's document, at the cost of drawing one board.
+[[nodiscard]] std::size_t estimate_solution_svg_bytes(const Puzzle& puzzle, std::size_t move_count);
+
+// Draws each move as an arrow on the position before it, on one page if the boards stay legible.
+// Throws InputError if a move is illegal, or if the document would exceed 150 MB.
 [[nodiscard]] std::string render_solution_svg(const Puzzle& puzzle,
                                               const std::vector<Move>& solution);
 

@@ -64,8 +64,22 @@ std::vector<std::string> list_label_coordinates(const std::string& svg, std::str
 TEST(StartSvgTest, DrawsStartAndGoal) {
   const std::string svg = render_start_svg(make_puzzle());
   EXPECT_THAT(list_texts(svg), IsSupersetOf({"Corner", "Start", "Goal"}));
-  EXPECT_THAT(list_label_coordinates(svg, "A"), ElementsAre("20,25", "60,65"));
-  EXPECT_THAT(list_label_coordinates(svg, "B"), ElementsAre("60,25"));
+  EXPECT_THAT(list_label_coordinates(svg, "A"), ElementsAre("20,27", "60,67"));
+  EXPECT_THAT(list_label_coordinates(svg, "B"), ElementsAre("60,27"));
+}
+
+TEST(StartSvgTest, DrawsEveryAlternativeGoal) {
+  const std::string svg =
+      render_start_svg(parse_toml_puzzle("start = '.A.'\ngoal = ['A..', '..A']").puzzle);
+  EXPECT_THAT(list_texts(svg), IsSupersetOf({"Goal 1 of 2", "Goal 2 of 2"}));
+  EXPECT_THAT(list_label_coordinates(svg, "A"), ElementsAre("60,27", "20,27", "100,27"));
+}
+
+TEST(StartSvgTest, SharesNoNamesWithOtherInlinedDocuments) {
+  const std::string svg = render_start_svg(parse_toml_puzzle("start = 'A-#'\ngoal = '.A.'").puzzle);
+  for (const char* markup : {" id=", "href=", "url(", "<style"}) {
+    EXPECT_THAT(svg, Not(HasSubstr(markup)));
+  }
 }
 
 TEST(StartSvgTest, OmitsAbsentGoal) {
@@ -75,28 +89,30 @@ TEST(StartSvgTest, OmitsAbsentGoal) {
 
 TEST(StartSvgTest, MarksAxisOfRestrictedPiece) {
   const Puzzle puzzle = parse_toml_puzzle("start = 'A.'\nvertical = ['A']").puzzle;
-  EXPECT_THAT(render_start_svg(puzzle), HasSubstr("rotate(90)"));
-  EXPECT_THAT(render_start_svg(make_puzzle()), Not(HasSubstr("rotate")));
+  const std::string upward_arrowhead = "M20 4 23.2 8 16.8 8z";
+  EXPECT_THAT(render_start_svg(puzzle), HasSubstr(upward_arrowhead));
+  EXPECT_THAT(render_start_svg(make_puzzle()), Not(HasSubstr(upward_arrowhead)));
 }
 
 TEST(StartSvgTest, EscapesName) {
   Puzzle puzzle = make_puzzle();
-  puzzle.name = "</text><script>&amp;{}\x1b";
+  puzzle.name = "</text><script>&amp;{}\x1b\uFFFE\uFFFF";
   const std::string svg = render_start_svg(puzzle);
-  EXPECT_THAT(list_texts(svg), Contains("</text><script>&amp;{} "));
+  EXPECT_THAT(list_texts(svg), Contains("</text><script>&amp;{}   "));
   EXPECT_THAT(svg, Not(HasSubstr("<script")));
 }
 
 TEST(SolutionSvgTest, DrawsOnePanelPerMove) {
   const std::string svg = render_solution_svg(make_puzzle(), {{"A", "D"}, {"B", "L"}, {"A", "RU"}});
-  EXPECT_THAT(list_texts(svg), IsSupersetOf({"Start", "1. AD1", "2. BL1", "3. AR1U1"}));
-  EXPECT_THAT(list_label_coordinates(svg, "A"), ElementsAre("20,25", "20,65", "20,65", "60,25"));
-  EXPECT_THAT(list_label_coordinates(svg, "B"), ElementsAre("60,25", "60,25", "20,25", "20,25"));
+  EXPECT_THAT(list_texts(svg), IsSupersetOf({"1. AD1", "2. BL1", "3. AR1U1", "Solved"}));
+  EXPECT_THAT(svg, HasSubstr(R"(d="M33 60 60 60 60 20")")) << "the arrow of move 3";
+  EXPECT_THAT(list_label_coordinates(svg, "A"), ElementsAre("20,27", "20,67", "20,67", "60,27"));
+  EXPECT_THAT(list_label_coordinates(svg, "B"), ElementsAre("60,27", "60,27", "20,27", "20,27"));
 }
 
 TEST(SolutionSvgTest, DrawsOnlyStartForEmptySolution) {
   EXPECT_THAT(list_label_coordinates(render_solution_svg(make_puzzle(), {}), "A"),
-              ElementsAre("20,25"));
+              ElementsAre("20,27"));
 }
 
 TEST(SolutionSvgTest, RejectsIllegalMove) {
@@ -110,8 +126,8 @@ TEST(HistogramSvgTest, ScalesBarsAndMarksOptimalDepth) {
   result.optimal_moves = 1;
   const std::string svg = render_histogram_svg(make_puzzle(), result);
   EXPECT_THAT(list_texts(svg), IsSupersetOf({"40,000,000,000", "optimal: 1"}));
-  EXPECT_THAT(svg, HasSubstr("v-80.0h"));
-  EXPECT_THAT(svg, HasSubstr("v-320.0h"));
+  EXPECT_THAT(svg, HasSubstr(" 260 "));
+  EXPECT_THAT(svg, HasSubstr(" 20 601.25 20 "));
 }
 
 TEST(HistogramSvgTest, RejectsEmptyHistogram) {

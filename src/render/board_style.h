@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "puzzle/definition.h"
+#include "puzzle/puzzle.h"
+#include "render/canvas.h"
+
+// The decisions about a board's appearance that images, booklets and the page share.
+namespace neroli {
+
+// The bounding box of a shape, in cells.
+struct ShapeExtent {
+  int row_count = 0;
+  int column_count = 0;
+  int uncovered_cell_count = 0;  // 0 for a rectangle.
+};
+
+[[nodiscard]] ShapeExtent measure_shape_extent(const std::vector<CellOffset>& shape);
+
+// Returns the color of each class. If the goals name only one class, it is red. The others are
+// colored by shape, so that a kind of piece has the same color in every puzzle of a pack.
+[[nodiscard]] std::vector<Color> choose_class_colors(const Puzzle& puzzle);
+
+// True if the puzzle's one goal is to bring one piece to its destination.
+[[nodiscard]] bool has_single_placement_goal(const Puzzle& puzzle);
+
+// An opening in the frame, at the side `edge` of `cell`.
+struct BoardExit {
+  CellIndex cell = 0;
+  Edge edge = Edge::kRight;
+  bool operator==(const BoardExit&) const = default;
+};
+
+// Returns where the target of a parking puzzle touches the frame with its front in the goal.
+[[nodiscard]] std::vector<BoardExit> find_board_exits(const Puzzle& puzzle);
+
+}  // namespace neroli

@@ -1,0 +1,101 @@
+#include "render/panels.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "puzzle/solution.h"
+#include "render/board_drawing.h"
+#include "render/text_drawing.h"
+
+namespace neroli {
+namespace {
+
+// Lengths before scaling.
+constexpr double kCaptionSize = 23;
+constexpr double kCaptionHeight = 24;
+constexpr int kMinPanelColumnCount = 3;  // Leaves room for the caption.
+
+double get_caption_width(const Puzzle& puzzle) {
+  return std::max(puzzle.column_count, kMinPanelColumnCount) * kCellSize;
+}
+
+void draw_panel_board(const BoardDrawing& drawing, const Panel& panel) {
+  if (const auto* anchors = std::get_if<PieceAnchors>(&panel.board)) {
+    drawing.draw_position(*anchors);
+    if (panel.next_move) {
+      drawing.draw_move_arrow(*anchors, *panel.next_move);
+    } else {
+      drawing.draw_target_destination();
+    }
+  } else {
+    drawing.draw_goal(std::get<Goal>(panel.board));
+  }
+}
+
+}  // namespace
+
+std::vector<Panel> list_start_panels(const Puzzle& puzzle, std::size_t max_goal_count) {
+  std::vector<Panel> panels = {{"Start", get_start_position(puzzle)}};
+  const std::size_t goal_count = puzzle.goals.size();
+  for (std::size_t index = 0; index < std::min(goal_count, max_goal_count); ++index) {
+    panels.push_back(
+        {goal_count == 1 ? "Goal" : fmt::format("Goal {} of {}", index + 1, goal_count),
+         puzzle.goals[index]});
+  }
+  return panels;
+}
+
+std::vector<Panel> list_solution_panels(const Puzzle& puzzle, std::span<const Move> solution) {
+  std::vector<PieceAnchors> positions = replay_moves(puzzle, solution);
+  std::vector<Panel> panels;
+  panels.reserve(positions.size());
+  for (std::size_t index = 0; index < solution.size(); ++index) {
+    panels.push_back({fmt::format("{}. {}", index + 1, format_card_move(solution[index])),
+                      std::move(positions[index]), solution[index]});
+  }
+  panels.push_back({"Solved", std::move(positions.back())});
+  return panels;
+}
+
+double PanelLayout::get_height(std::size_t panel_count) const {
+  const std::size_t row_count = (panel_count + column_count - 1) / column_count;
+  return static_cast<double>(row_count) * panel_height;
+}
+
+PanelLayout plan_panel_layout(const Puzzle& puzzle, std::size_t panel_count,
+                              const PanelConstraints& constraints) {
+  const double width = get_caption_width(puzzle) + 2 * kBoardMargin;
+  const double height = puzzle.row_count * kCellSize + kCaptionHeight + 2 * kBoardMargin;
+  const double min_scale = constraints.min_cell_size / kCellSize;
+  PanelLayout best{.scale = 0};
+  for (std::size_t column_count = 1; column_count <= panel_count; ++column_count) {
+    const double width_scale = constraints.width / (static_cast<double>(column_count) * width);
+    const PanelLayout unscaled{.panel_height = height, .column_count = column_count};
+    const double height_scale = constraints.height / unscaled.get_height(panel_count);
+    const double scale = std::min(
+        {width_scale, std::max(height_scale, min_scale), constraints.max_cell_size / kCellSize});
+    if (scale >= best.scale) best = {scale, scale * width, scale * height, column_count};
+  }
+  return best;
+}
+
+void draw_panels(Canvas& canvas, const Puzzle& puzzle, std::span<const Panel> panels,
+                 const PanelLayout& layout, Point origin) {
+  const BoardDrawing drawing(canvas, puzzle);
+  const Point first_board{origin.x + layout.scale * kBoardMargin,
+                          origin.y + layout.scale * (kCaptionHeight + kBoardMargin)};
+  for (std::size_t index = 0; index < panels.size(); ++index) {
+    const std::size_t row = index / layout.column_count;
+    const std::size_t column = index % layout.column_count;
+    canvas.push_transform({first_board.x + static_cast<double>(column) * layout.panel_width,
+                           first_board.y + static_cast<double>(row) * layout.panel_height},
+                          layout.scale);
+    draw_scaled_text(canvas, {0, -kBoardMargin}, panels[index].caption, {.size = kCaptionSize},
+                     get_caption_width(puzzle));
+    draw_panel_board(drawing, panels[index]);
+    canvas.pop_transform();
+  }
+}
+
+}  // namespace neroli
