@@ -457,7 +457,7 @@ components:
     ResolvedPuzzle:
       type: object
       description: Cells are row-major indices.
-      required: [name, kind, metric, row_count, column_count, walls, gates, pieces, goals,
+      required: [name, kind, metric, row_count, column_count, walls, gates, pieces, goals, exits,
                  canonical_form]
       properties:
         name: {type: string}
@@ -471,13 +471,27 @@ components:
           type: array
           items:
             type: object
-            required: [label, class, cells, moves_horizontally, moves_vertically]
+            required: [label, class, cells, moves_horizontally, moves_vertically, closed_cells, color]
             properties:
               label: {type: string}
               class: {type: integer, description: Pieces of one class are identical.}
               cells: {type: array, items: {type: integer}}
               moves_horizontally: {type: boolean}
               moves_vertically: {type: boolean}
+              closed_cells:
+                type: array
+                description: The cells, other than walls, that the piece cannot cover.
+                items: {type: integer}
+              color: {type: string, description: "As in the images: `#rrggbb`."}
+        exits:
+          type: array
+          description: Where a parking puzzle's target touches the frame in the goal.
+          items:
+            type: object
+            required: [cell, edge]
+            properties:
+              cell: {type: integer}
+              edge: {type: string, enum: [right, left, top, bottom]}
         goals:
           type: array
           description: Any one suffices.

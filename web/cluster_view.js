@@ -1,63 +1,74 @@
-// The cluster's health: a summary in the header and a table of the nodes.
+// The cluster's health: a summary in the header, a table of the nodes, and links to other nodes
+// while the serving one is unavailable.
 
-import { poll, requestJson } from "./api.js";
+import { poll, requestJson } from "./common/api.js";
 import {
   createBadge,
   createElement,
+  createTableRow,
   getElement,
   updateChildren,
   updateDefinitions,
   updateText,
-} from "./dom.js";
+} from "./common/dom.js";
 
-function showSummary(text, health) {
-  updateText(getElement("cluster-summary"), `Cluster: ${text}`);
+const STATUS_TIMEOUT_MS = 4000;
+const MAX_SUGGESTED_NODE_COUNT = 5;
+
+let lastCluster = { nodes: [] }; // The latest reply from /v1/cluster.
+
+const createNodeLink = ({ http_address: address }) =>
+  createElement("a", { href: `${location.protocol}//${address}/${location.hash}` }, address);
+
+// `problem` is "" if the serving node is available.
+function showHealth(health, summary, problem) {
+  updateText(getElement("cluster-summary"), `Cluster: ${summary}`);
   getElement("cluster-summary").dataset.health = health;
+  const links = lastCluster.nodes
+    .filter((node) => node.id !== lastCluster.node_id)
+    .sort((left, right) => (right.state === "up") - (left.state === "up"))
+    .slice(0, MAX_SUGGESTED_NODE_COUNT)
+    .flatMap((node, index) => [index === 0 ? " Try another node: " : ", ", createNodeLink(node)]);
+  updateChildren(getElement("cluster-error"), problem ? [problem, ...links] : []);
 }
 
-function createNodeRow(node, cluster) {
-  const role = node.id === cluster.coordinator_id ? " (coordinator)" : "";
-  const values = [
-    `${node.id}${role}`,
-    createBadge(node.state),
-    node.machine,
-    node.peer_address,
-    node.http_address,
-  ];
-  const cells = values.map((value) => createElement("td", {}, value));
-  return createElement("tr", {}, cells);
+function showNodes({ nodes, coordinator_id: coordinatorId }) {
+  const createRow = (node) =>
+    createTableRow([
+      node.id === coordinatorId ? `${node.id} (coordinator)` : node.id,
+      createBadge(node.state),
+      node.machine,
+      node.peer_address,
+      createNodeLink(node),
+    ]);
+  updateChildren(getElement("node-rows"), nodes.map(createRow));
 }
 
 function showCluster(cluster) {
+  lastCluster = cluster;
   const upCount = cluster.nodes.filter((node) => node.state === "up").length;
   const nodeRatio = `${upCount} of ${cluster.nodes.length}`;
   const availableHealth = upCount === cluster.nodes.length ? "healthy" : "degraded";
   const health = cluster.is_healthy ? availableHealth : "unavailable";
-  showSummary(`${health}, ${nodeRatio} up`, health);
-  updateText(
-    getElement("cluster-error"),
-    cluster.is_healthy ? "" : "This node has not caught up or does not reach a majority.",
-  );
+  const problem = "This node has not caught up or does not reach a majority.";
+  showHealth(health, `${health}, ${nodeRatio} up`, cluster.is_healthy ? "" : problem);
   updateDefinitions(getElement("cluster-figures"), [
     ["Nodes up", nodeRatio],
     ["Coordinator", cluster.coordinator_id ?? "none"],
     ["As seen by node", cluster.node_id],
     ["Version", cluster.version],
   ]);
-  updateChildren(
-    getElement("node-rows"),
-    cluster.nodes.map((node) => createNodeRow(node, cluster)),
-  );
+  showNodes(cluster);
 }
 
 function showError(error) {
-  showSummary("unknown", "unavailable");
-  updateText(getElement("cluster-error"), error.message);
+  showHealth("unavailable", "unknown", error.message);
   getElement("cluster-figures").replaceChildren();
-  getElement("node-rows").replaceChildren();
+  showNodes({ nodes: lastCluster.nodes.map((node) => ({ ...node, state: "unknown" })) });
 }
 
 export function watchCluster(signal) {
-  const update = async () => showCluster(await requestJson("v1/cluster", { signal }));
+  const options = { signal, timeoutMs: STATUS_TIMEOUT_MS };
+  const update = async () => showCluster(await requestJson("v1/cluster", options));
   poll({ signal, intervalMs: 2000, update, showError });
 }

@@ -1,11 +1,20 @@
-// Token entry and routing. The URL fragment selects the view: #/, #/jobs/ID or #/cluster.
+// Token entry and routing. The URL fragment selects the view; docs/page.md lists them.
 
-import { forgetToken, getToken, storeToken } from "./api.js";
 import { watchCluster } from "./cluster_view.js";
-import { getElement } from "./dom.js";
-import { checkPuzzle } from "./editor.js";
-import { watchJobList } from "./job_list.js";
-import { watchJob } from "./job_view.js";
+import { forgetToken, getToken, storeToken } from "./common/api.js";
+import { getElement, handleClicks } from "./common/dom.js";
+import { watchDesign } from "./editor/editor.js";
+import { watchJobList } from "./jobs/job_list.js";
+import { watchJobTable } from "./jobs/job_table.js";
+import { watchJob } from "./jobs/job_view.js";
+
+// `watch(signal, argument)` updates the view until `signal` aborts. `argument` is the pattern's group.
+const ROUTES = [
+  { pattern: /^#\/jobs\/([\w-]+)$/, viewId: "job-view", watch: watchJob },
+  { pattern: /^#\/table\??(.*)$/, viewId: "table-view", watch: watchJobTable },
+  { pattern: /^#\/cluster$/, viewId: "cluster-view" },
+  { pattern: /^/, viewId: "editor-view", watch: watchDesign },
+];
 
 let sessionController = new AbortController();
 let viewController = new AbortController();
@@ -15,16 +24,12 @@ function showRoute() {
   viewController = new AbortController();
   if (getToken() === null) return;
 
-  const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
-  const viewId = jobId
-    ? "job-view"
-    : location.hash === "#/cluster"
-      ? "cluster-view"
-      : "editor-view";
+  const { pattern, viewId, watch } = ROUTES.find((route) => route.pattern.test(location.hash));
   for (const view of document.querySelectorAll(".view")) view.hidden = view.id !== viewId;
+  getElement("play-dialog").close();
   document.title = "neroli";
-  if (jobId) watchJob(jobId, viewController.signal);
-  if (viewId === "editor-view") checkPuzzle();
+  scrollTo(0, 0);
+  watch?.(viewController.signal, location.hash.match(pattern)[1]);
   watchJobList(viewController.signal);
 }
 
@@ -52,7 +57,8 @@ getElement("token-form").addEventListener("submit", (event) => {
   storeToken(token, getElement("remember-token").checked);
   restartSession();
 });
-getElement("forget-token").addEventListener("click", () => {
+handleClicks("show-job-list", () => getElement("jobs-heading").scrollIntoView());
+handleClicks("forget-token", () => {
   forgetToken();
   location.reload();
 });

@@ -12,6 +12,7 @@
 #include "puzzle/position.h"
 #include "puzzle/result_json.h"
 #include "puzzle/solution.h"
+#include "render/board_style.h"
 
 namespace neroli {
 namespace {
@@ -83,6 +84,17 @@ std::vector<std::size_t> list_terrain_cells(const Puzzle& puzzle, Terrain terrai
   return cells;
 }
 
+// Returns the cells, other than walls, that pieces of `piece_class` cannot cover.
+std::vector<std::size_t> list_closed_cells(const Puzzle& puzzle, const PieceClass& piece_class) {
+  std::vector<std::size_t> cells;
+  for (std::size_t cell = 0; cell < puzzle.terrain.size(); ++cell) {
+    if (!piece_class.is_cell_allowed[cell] && puzzle.terrain[cell] != Terrain::kWall) {
+      cells.push_back(cell);
+    }
+  }
+  return cells;
+}
+
 Json encode_goal(const Puzzle& puzzle, const Goal& goal) {
   Json placements = Json::array();
   for (const GoalPlacement& placement : goal.placements) {
@@ -133,6 +145,7 @@ Json encode_job(const Job& job, JobDetail detail) {
 }
 
 Json encode_resolved_puzzle(const Puzzle& puzzle) {
+  const std::vector<Color> class_colors = choose_class_colors(puzzle);
   Json pieces = Json::array();
   for (const PieceView& view : list_pieces(puzzle)) {
     pieces.push_back(
@@ -140,7 +153,13 @@ Json encode_resolved_puzzle(const Puzzle& puzzle) {
          {"class", view.class_index},
          {"cells", get_covered_cells(puzzle, *view.piece_class, view.piece->start_anchor)},
          {"moves_horizontally", view.piece_class->moves_horizontally},
-         {"moves_vertically", view.piece_class->moves_vertically}});
+         {"moves_vertically", view.piece_class->moves_vertically},
+         {"closed_cells", list_closed_cells(puzzle, *view.piece_class)},
+         {"color", fmt::format("#{:06x}", class_colors[view.class_index])}});
+  }
+  Json exits = Json::array();
+  for (const BoardExit& exit : find_board_exits(puzzle)) {
+    exits.push_back({{"cell", exit.cell}, {"edge", get_edge_name(exit.edge)}});
   }
   Json goals = Json::array();
   for (const Goal& goal : puzzle.goals) goals.push_back(encode_goal(puzzle, goal));
@@ -153,6 +172,7 @@ Json encode_resolved_puzzle(const Puzzle& puzzle) {
           {"gates", list_terrain_cells(puzzle, Terrain::kGate)},
           {"pieces", pieces},
           {"goals", goals},
+          {"exits", exits},
           {"canonical_form", serialize_puzzle(puzzle)}};
 }
 

@@ -10,10 +10,13 @@ namespace neroli {
 namespace {
 
 TEST(WebAssetsTest, EmbedsEveryPageFileUnchanged) {
-  for (const auto& entry : std::filesystem::directory_iterator(NEROLI_SOURCE_DIRECTORY "/web")) {
+  const std::filesystem::path page_directory = NEROLI_SOURCE_DIRECTORY "/web";
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(page_directory)) {
+    if (entry.is_directory()) continue;
     std::ifstream file(entry.path(), std::ios::binary);
     const std::string expected_body(std::istreambuf_iterator<char>(file), {});
-    const auto asset = find_web_asset(("/" / entry.path().filename()).string());
+    const auto asset =
+        find_web_asset(("/" / entry.path().lexically_relative(page_directory)).string());
     ASSERT_TRUE(asset) << entry.path();
     EXPECT_EQ(asset->body, expected_body) << entry.path();
   }

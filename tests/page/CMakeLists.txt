@@ -1,5 +1,6 @@
-neroli_add_python_test(page page_test.py)
-set_tests_properties(
-  page PROPERTIES PROCESSORS 2 ENVIRONMENT_MODIFICATION
-                  PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tests/cli)
-set_tests_properties(page PROPERTIES RESOURCE_LOCK loopback_ports)
+foreach(topic access drawing job phone reuse table text tls)
+  neroli_add_python_test(page_${topic} ${topic}_test.py)
+  set_tests_properties(
+    page_${topic} PROPERTIES PROCESSORS 2 RESOURCE_LOCK loopback_ports
+    ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tests/cli)
+endforeach()

@@ -1,4 +1,4 @@
-"""Headless Chromium, with waits that tolerate the page's asynchronous updates."""
+"""A headless browser, with waits that tolerate the page's asynchronous updates."""
 
 import os
 import shutil
@@ -6,12 +6,15 @@ from pathlib import Path
 
 from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
-from selenium.webdriver.chrome.service import Service
+from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver.chrome.service import Service as ChromiumService
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.utils import is_connectable
+from selenium.webdriver.firefox.service import Service as FirefoxService
 from selenium.webdriver.support.ui import WebDriverWait
 
 TIMEOUT_SECONDS = 60
+IS_FIREFOX = os.environ.get("NEROLI_BROWSER") == "firefox"
 CHROMIUM_FLAGS = [
     "--headless",
     "--disable-gpu",
@@ -26,32 +29,50 @@ CHROMIUM_FLAGS = [
 ]
 
 
-class LoopbackService(Service):
-    """Reaches ChromeDriver by address: a root file system from debootstrap has no /etc/hosts."""
+def create_loopback_service(service_class, program, **options):
+    """Reaches the driver by address: a root file system from debootstrap has no /etc/hosts."""
 
-    @property
-    def service_url(self):
-        return f"http://127.0.0.1:{self.port}"
+    class LoopbackService(service_class):
+        @property
+        def service_url(self):
+            return f"http://127.0.0.1:{self.port}"
 
-    def is_connectable(self):
-        return is_connectable(self.port, "127.0.0.1")
+        def is_connectable(self):
+            return is_connectable(self.port, "127.0.0.1")
+
+    return LoopbackService(shutil.which(program), **options)
+
+
+def start_chromium(download_directory):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    options.accept_insecure_certs = True
+    for flag in CHROMIUM_FLAGS:
+        options.add_argument(flag)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")  # Chromium's sandbox refuses to run as root.
+    options.add_experimental_option("prefs", {"download.default_directory": download_directory})
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    service = create_loopback_service(ChromiumService, "chromedriver")
+    return webdriver.Chrome(service=service, options=options)
+
+
+def start_firefox(download_directory):
+    options = webdriver.FirefoxOptions()
+    options.binary_location = shutil.which("firefox-esr")
+    for flag in ("--headless", "--width=1280", "--height=1000"):
+        options.add_argument(flag)
+    options.set_preference("browser.download.folderList", 2)  # Use browser.download.dir.
+    options.set_preference("browser.download.dir", download_directory)
+    service = create_loopback_service(FirefoxService, "geckodriver", log_path=os.devnull)
+    return webdriver.Firefox(service=service, options=options)
 
 
 class Browser:
+    """Chromium, or Firefox if NEROLI_BROWSER=firefox."""
+
     def __init__(self, download_directory: Path, screenshot_directory: Path):
-        options = webdriver.ChromeOptions()
-        options.binary_location = shutil.which("chromium")
-        for flag in CHROMIUM_FLAGS:
-            options.add_argument(flag)
-        if os.geteuid() == 0:
-            options.add_argument("--no-sandbox")  # Chromium's sandbox refuses to run as root.
-        options.add_experimental_option(
-            "prefs", {"download.default_directory": str(download_directory)}
-        )
-        options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-        self.driver = webdriver.Chrome(
-            service=LoopbackService(shutil.which("chromedriver")), options=options
-        )
+        self.driver = (start_firefox if IS_FIREFOX else start_chromium)(str(download_directory))
         self.screenshot_directory = screenshot_directory
         screenshot_directory.mkdir(exist_ok=True)
 
@@ -78,8 +99,38 @@ class Browser:
             lambda: expected_text in self.get_text(selector), f"{expected_text!r} in {selector}"
         )
 
+    def wait_for_value(self, get_value, expected_value):
+        self.wait_until(lambda: get_value() == expected_value, repr(expected_value))
+
+    def get_value(self, selector):
+        return self.find_visible(selector).get_property("value")
+
+    def run_script(self, script, *arguments):
+        return self.driver.execute_script(script, *arguments)
+
     def click_element(self, selector):
-        self.find_visible(f"{selector}:not(:disabled)").click()
+        element = self.find_visible(f"{selector}:not(:disabled, [aria-busy=true])")
+        # Unlike WebDriver, scrollIntoView also clears the sticky bars.
+        self.run_script("arguments[0].scrollIntoView({ block: 'nearest' })", element)
+        element.click()
+
+    def select_option(self, selector, value):
+        def find_option():
+            options = self.find_all(f"{selector} option")
+            return next((found for found in options if found.get_property("value") == value), None)
+
+        self.wait_until(find_option, f"option {value!r} of {selector}").click()
+
+    def type_text(self, selector, text):
+        """Replaces the control's value with the keyboard."""
+        self.find_visible(selector).send_keys(Keys.CONTROL, "a", Keys.NULL, text)
+
+    def drag_through(self, first_element, *other_elements):
+        """Jumps from element to element, as a fast pointer does."""
+        drag = ActionChains(self.driver, duration=0).click_and_hold(first_element)
+        for element in other_elements:
+            drag.move_to_element(element)
+        drag.release().perform()
 
     def paste_text(self, selector, text):
         self.driver.execute_script(
@@ -89,7 +140,9 @@ class Browser:
         )
 
     def take_script_errors(self):
-        """Returns and clears the console's errors, except HTTP failures."""
+        """Returns and clears the console's errors, except HTTP failures. Firefox has no log."""
+        if IS_FIREFOX:
+            return []
         return [entry for entry in self.driver.get_log("browser") if entry["source"] != "network"]
 
     def save_screenshot(self, name):

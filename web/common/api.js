@@ -1,6 +1,10 @@
 // The HTTP API of the node that served the page. The token is sent only as a request header.
 
+import { parseExactJson } from "./exact_json.js";
+
 const TOKEN_KEY = "neroli-token";
+const DEFAULT_TIMEOUT_MS = 10_000;
+export const BULK_TIMEOUT_MS = 60_000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? localStorage.getItem(TOKEN_KEY);
 
@@ -26,32 +30,45 @@ export class ApiError extends Error {
   }
 }
 
-// Returns a successful Response, or throws ApiError. Status 401 also dispatches the window event
-// "unauthorized". Query parameters with a falsy value are omitted.
-export async function sendRequest(path, { query = {}, headers = {}, ...options } = {}) {
+// Appends the parameters of `query` that have a truthy value.
+export function formatUrl(path, query = {}) {
   const parameters = Object.entries(query)
     .filter(([, value]) => value)
     .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
-  let response;
+  return parameters.length > 0 ? `${path}?${parameters.join("&")}` : path;
+}
+
+// The timeout also covers the body, which a node that pauses never finishes.
+async function fetchWithTimeout(path, { query, headers, signal, timeoutMs, ...options }) {
+  const timeoutSignal = AbortSignal.timeout(timeoutMs ?? DEFAULT_TIMEOUT_MS);
   try {
-    response = await fetch(parameters.length > 0 ? `${path}?${parameters.join("&")}` : path, {
+    const response = await fetch(formatUrl(path, query), {
       ...options,
       cache: "no-store",
       headers: { ...headers, Authorization: `Bearer ${getToken()}` },
+      signal: signal ? AbortSignal.any([signal, timeoutSignal]) : timeoutSignal,
     });
+    return { response, text: await response.text() };
   } catch {
-    options.signal?.throwIfAborted();
+    signal?.throwIfAborted();
     throw new ApiError(0, { message: "This node does not respond." });
   }
-  if (response.ok) return response;
-  if (response.status === 401) window.dispatchEvent(new Event("unauthorized"));
-  const body = await response.json().catch(() => null);
-  throw new ApiError(response.status, body?.error ?? { message: `HTTP ${response.status}` });
 }
 
-export const requestJson = async (path, options) => (await sendRequest(path, options)).json();
+// Returns the body of a successful response, or throws ApiError. Status 401 also dispatches the
+// window event "unauthorized". `options` are those of fetch, plus `query` and `timeoutMs`.
+export async function requestText(path, options = {}) {
+  const { response, text } = await fetchWithTimeout(path, options);
+  options.signal?.throwIfAborted();
+  if (response.ok) return text;
+  if (response.status === 401) window.dispatchEvent(new Event("unauthorized"));
+  const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
+  const details = isJson ? JSON.parse(text).error : null;
+  throw new ApiError(response.status, details ?? { message: `HTTP ${response.status}` });
+}
 
-export const getJobPath = (jobId) => `v1/jobs/${encodeURIComponent(jobId)}`;
+export const requestJson = async (path, options) =>
+  parseExactJson(await requestText(path, options));
 
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 

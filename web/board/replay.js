@@ -1,10 +1,9 @@
 // The animated replay of a solution, with its step controls.
 
+import { createElement, getElement, handleClicks } from "../common/dom.js";
 import { Board } from "./board.js";
-import { createElement, getElement } from "./dom.js";
+import { ORIGIN, Position } from "./position.js";
 
-const DIRECTIONS = { U: [-1, 0], D: [1, 0], L: [0, -1], R: [0, 1] };
-const ORIGIN = { row: 0, column: 0 };
 const PAUSE_BETWEEN_MOVES_MS = 120;
 
 let board = null;
@@ -12,20 +11,18 @@ let moves = []; // Each is {piece, offsets, caption}; offsets are those of Board
 let playedCount = 0;
 let playTimer = null;
 
-function traceMoves(solution, captions) {
-  const pieceOffsets = new Map();
-  return solution.map(({ piece, path }, index) => {
-    const offsets = [pieceOffsets.get(piece) ?? ORIGIN];
-    for (const letter of path) {
-      const { row, column } = offsets.at(-1);
-      offsets.push({ row: row + DIRECTIONS[letter][0], column: column + DIRECTIONS[letter][1] });
-    }
-    pieceOffsets.set(piece, offsets.at(-1));
-    return { piece, offsets, caption: captions[index] };
+// Plays `solution` on `position`, and returns its moves.
+function traceMoves(position, solution) {
+  return solution.map(({ piece, path }) => {
+    const offsets = [position.getOffset(piece)];
+    for (const direction of path) offsets.push(position.stepPiece(piece, direction));
+    const segments = path.replace(/(.)\1*/g, (run, direction) => direction + run.length);
+    return { piece, offsets, caption: piece + segments };
   });
 }
 
-const getDurationMs = (move) => 120 + 110 * Math.min(move.offsets.length - 1, 8);
+const scaleBySpeed = (milliseconds) => milliseconds / Number(getElement("replay-speed").value);
+const getDurationMs = (move) => scaleBySpeed(120 + 110 * Math.min(move.offsets.length - 1, 8));
 
 function updateControls() {
   const status =
@@ -40,6 +37,7 @@ function updateControls() {
   list.querySelector("[aria-current]")?.removeAttribute("aria-current");
   const item = list.children[playedCount - 1];
   item?.setAttribute("aria-current", "step");
+  if (list.matches(":hover")) return; // Scrolling would put another move under the pointer.
   list.scrollTop = item ? item.offsetTop - (list.clientHeight - item.offsetHeight) / 2 : 0;
 }
 
@@ -68,7 +66,7 @@ export function pauseReplay() {
 
 function playNextMove() {
   showPosition(playedCount + 1);
-  const delayMs = getDurationMs(moves[playedCount - 1]) + PAUSE_BETWEEN_MOVES_MS;
+  const delayMs = getDurationMs(moves[playedCount - 1]) + scaleBySpeed(PAUSE_BETWEEN_MOVES_MS);
   playTimer = setTimeout(playedCount < moves.length ? playNextMove : pauseReplay, delayMs);
 }
 
@@ -84,11 +82,14 @@ function seekPosition(count) {
   showPosition(count);
 }
 
-// Shows the start of `puzzle`. `captions` has one string per move of `solution`.
-export function loadReplay(puzzle, solution = [], captions = []) {
+// Shows the start of `puzzle`, with the goal that `solution` reaches.
+export function loadReplay(puzzle, solution) {
   pauseReplay();
   board = new Board(puzzle, "Board");
-  moves = traceMoves(solution, captions);
+  const position = new Position(puzzle);
+  moves = traceMoves(position, solution);
+  const goalIndex = position.findGoalIndex();
+  if (goalIndex >= 0) board.showGoal(goalIndex);
   playedCount = 0;
   getElement("replay-board").replaceChildren(board.element);
   getElement("replay-heading").textContent = moves.length > 0 ? "Optimal solution" : "Start";
@@ -97,20 +98,19 @@ export function loadReplay(puzzle, solution = [], captions = []) {
   getElement("move-list").replaceChildren();
   moves.forEach((move, index) => {
     // The slider is the keyboard's way to a move, so these are not tab stops.
-    const button = createElement("button", { type: "button", tabindex: -1 }, move.caption);
+    const content = [createElement("small", {}, `${index + 1}. `), move.caption];
+    const button = createElement("button", { type: "button", tabindex: -1 }, content);
     button.addEventListener("click", () => seekPosition(index + 1));
     getElement("move-list").append(createElement("li", {}, button));
   });
   updateControls();
 }
 
-getElement("first-move").addEventListener("click", () => seekPosition(0));
-getElement("previous-move").addEventListener("click", () => seekPosition(playedCount - 1));
-getElement("next-move").addEventListener("click", () => seekPosition(playedCount + 1));
-getElement("last-move").addEventListener("click", () => seekPosition(moves.length));
+handleClicks("first-move", () => seekPosition(0));
+handleClicks("previous-move", () => seekPosition(playedCount - 1));
+handleClicks("next-move", () => seekPosition(playedCount + 1));
+handleClicks("last-move", () => seekPosition(moves.length));
 getElement("move-slider").addEventListener("input", (event) =>
   seekPosition(event.target.valueAsNumber),
 );
-getElement("play-moves").addEventListener("click", () =>
-  playTimer === null ? startReplay() : pauseReplay(),
-);
+handleClicks("play-moves", () => (playTimer === null ? startReplay() : pauseReplay()));

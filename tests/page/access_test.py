@@ -1,0 +1,64 @@
+"""The token, links between nodes, and the page while nodes fail."""
+
+import os
+import signal
+
+from page_case import PageTest
+from support import run_tests
+
+
+class AccessTest(PageTest):
+    node_count = 3
+
+    def signal_node(self, node_id, signal_number):
+        os.kill(int(self.config_path.with_name(f"node-{node_id}.pid").read_text()), signal_number)
+
+    def test_wrong_token_is_rejected(self):
+        self.browser.click_element("#forget-token")
+        self.enter_token("wrong")
+        self.browser.wait_for_text("#token-error", "rejected")
+        self.assertEqual(self.browser.get_text("#workspace"), "")
+        self.browser.save_screenshot("token")
+
+    def test_link_has_no_token_and_opens_on_another_node(self):
+        self.submit_text('name = "Shared"\nstart = "A..."')
+        link = self.browser.find_visible("#job-link").get_property("href")
+        self.assertNotIn(self.token, link + self.browser.driver.current_url)
+        self.browser.driver.get(link.replace(self.urls[0], self.urls[1]))
+        self.enter_token(self.token)
+        self.browser.wait_for_text("#job-name", "Shared")
+        self.assertEqual(self.get_figures()["Optimal moves"], "no goal")
+
+    def test_unknown_job_is_reported(self):
+        self.browser.driver.get(f"{self.urls[0]}/#/jobs/unknown")
+        self.browser.find_visible("#job-request-error")
+        self.assertEqual(self.browser.get_text("#job-panels"), "")
+
+    def test_cluster_view_shows_stopped_node(self):
+        self.browser.wait_for_text("#cluster-summary", "healthy, 3 of 3 up")
+        self.browser.click_element("#cluster-summary")
+        self.signal_node(2, signal.SIGKILL)
+        self.browser.wait_for_text("#cluster-summary", "degraded, 2 of 3 up")
+        self.assertIn("down", self.browser.get_text("#node-rows tr:nth-child(3)"))
+        self.browser.save_screenshot("cluster")
+
+    def test_paused_node_is_reported_with_links_to_other_nodes(self):
+        browser = self.browser
+        browser.click_element("#cluster-summary")
+        browser.wait_for_text("#cluster-summary", "healthy, 3 of 3 up")
+        self.addCleanup(self.signal_node, 0, signal.SIGCONT)
+        self.signal_node(0, signal.SIGSTOP)
+        browser.wait_for_text("#cluster-summary", "unknown")
+        self.assertIn("does not respond", browser.get_text("#cluster-error"))
+        links = [link.get_property("href") for link in browser.find_all("#cluster-error a")]
+        self.assertEqual(links, [f"{url}/#/cluster" for url in self.urls[1:]])
+        self.assertEqual(browser.get_text("#node-rows .badge").split(), ["unknown"] * 3)
+        browser.save_screenshot("paused")
+
+        self.signal_node(0, signal.SIGCONT)
+        browser.wait_for_text("#cluster-summary", "healthy, 3 of 3 up")
+        self.assertEqual(browser.get_text("#cluster-error"), "")
+
+
+if __name__ == "__main__":
+    run_tests()

@@ -1,0 +1,125 @@
+"""The drawing tools, undo, and the stored design."""
+
+from page_case import PageTest
+from selenium.webdriver import Keys
+from support import run_tests
+
+LOT_ROWS = ["BB...C", "D..E.C", "DAAE.C", "D..E..", "F...GG", "F.HHH."]
+
+
+class DrawingTest(PageTest):
+    def draw_stroke(self, *cells):
+        self.browser.drag_through(*(self.find_cell("start", *cell) for cell in cells))
+
+    def test_drawn_puzzle_is_solved(self):
+        browser = self.browser
+        self.start_drawing(5, 4)
+        self.draw_stroke((0, 0), (0, 1))
+        browser.wait_for_text("#preview-summary", "1 piece,")
+        keys = [Keys.ARROW_DOWN] * 4 + ["#"]
+        self.find_cell("start", 0, 0).send_keys(*keys)
+
+        browser.select_option("#goal-tool", "A")
+        self.find_cell("goal", 4, 0).click()
+        browser.wait_for_text("#preview-error", "wall")
+        self.assertEqual(browser.find_all(".invalid"), [self.find_cell("goal", 4, 0)])
+        browser.save_screenshot("drawing")
+
+        self.find_cell("goal", 4, 2).click()
+        self.solve_design()
+        # A domino has 5 x 3 placements, and the wall blocks one.
+        self.assertEqual(self.get_figures()["Reachable positions"], "14")
+        self.assertEqual(self.get_figures()["Optimal moves"], "1")
+
+    def test_user_chooses_the_target_of_a_parking_lot(self):
+        browser = self.browser
+        self.start_drawing(6, 6)
+        browser.select_option("#drawing-kind", "parking")
+        cells = "".join(LOT_ROWS)
+        for label in dict.fromkeys(cells.replace(".", "")):
+            self.draw_stroke(divmod(cells.index(label), 6), divmod(cells.rindex(label), 6))
+        browser.wait_for_text("#preview-error", "Choose the target")
+        self.assertFalse(browser.find_visible("#submit-puzzle").is_enabled())
+
+        browser.click_element("#edit-as-text")
+        browser.wait_for_text("#preview-error", 'target: piece ""')
+        browser.click_element("#undo-change")
+
+        browser.select_option("#drawing-target", self.find_cell("start", 2, 1).text)
+        browser.wait_for_text("#preview-summary", "8 pieces")
+        browser.save_screenshot("parking")
+        self.solve_design()
+        self.assertEqual(self.get_figures()["Optimal moves"], "8")
+
+    def test_new_piece_inherits_nothing_from_an_erased_one(self):
+        browser = self.browser
+        self.start_drawing(2, 4)
+        browser.select_option("#drawing-kind", "parking")
+        self.draw_stroke((0, 0), (0, 1))
+        self.draw_stroke((1, 0), (1, 1))
+        browser.select_option("#drawing-target", "A")
+        browser.select_option("#goal-tool", "A")
+        self.find_cell("goal", 0, 2).click()
+        self.assertEqual(self.get_grid("goal"), "..AA/....")
+        browser.select_option("#start-tool", ".")
+        self.draw_stroke((0, 0), (0, 1))
+        browser.select_option("#start-tool", "piece")
+        self.draw_stroke((1, 2), (1, 3))
+        self.assertEqual([self.get_grid(), self.get_grid("goal")], ["..../BBAA", "..../...."])
+        self.assertEqual(browser.get_value("#goal-tool"), "")
+        browser.wait_for_text("#preview-error", "Choose the target")
+
+    def test_goal_tool_is_explained_and_kept(self):
+        self.start_drawing(2, 2)
+        self.browser.select_option("#goal-tool", "_")
+        self.draw_stroke((0, 0))
+        self.assertEqual(self.browser.get_value("#goal-tool"), "_")
+        self.assertIn("must be empty", self.browser.get_text("#goal-hint"))
+
+    def test_stroke_skips_no_cell_and_overwrites_no_piece(self):
+        self.start_drawing(3, 6)
+        self.draw_stroke((0, 4), (2, 4), (1, 4))
+        self.draw_stroke((0, 0), (0, 5))
+        self.assertEqual(self.get_grid(), "BBBBA./....A./......")
+        self.browser.select_option("#start-tool", "move")
+        self.draw_stroke((0, 0), (2, 0), (2, 5))
+        self.assertEqual(self.get_grid(), "....A./....A./..BBBB")
+
+    def test_each_change_is_undone_also_after_a_reload(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", 'start = "Z."')
+        self.start_drawing(2, 3)
+        self.draw_stroke((1, 0), (1, 2))
+        browser.type_text("#row-count", 1)
+        self.assertEqual(self.get_grid(), "...")
+        browser.type_text("#row-count", 2)
+        self.assertEqual(self.get_grid(), ".../AAA")
+        for button in ("#clear-drawing", "#edit-as-text", "#load-example"):
+            browser.click_element(button)
+        browser.driver.refresh()
+        self.assertIn("Huarong Dao", browser.get_value("#puzzle-text"))
+        for _ in range(3):
+            browser.click_element("#undo-change")
+        self.assertEqual(self.get_grid(), ".../AAA")
+
+        self.draw_stroke((0, 0), (0, 1), (0, 2))
+        self.find_cell("start", 0, 0).send_keys(Keys.CONTROL, "z")
+        self.assertEqual(self.get_grid(), ".../AAA")
+        browser.click_element("#redo-change")
+        self.assertEqual(self.get_grid(), "BBB/AAA")
+        browser.click_element("#input-mode label")
+        self.assertEqual(browser.get_value("#puzzle-text"), 'start = "Z."')
+
+    def test_size_is_validated_and_applies_to_the_next_click(self):
+        self.start_drawing(1, 2)
+        self.draw_stroke((0, 0))
+        for text in ("0", "33", "1.5"):
+            self.browser.type_text("#column-count", text)
+            self.browser.wait_for_text("#preview-error", "Columns must be an integer from 1 to 32")
+        self.browser.type_text("#column-count", 7)
+        self.solve_design()
+        self.assertEqual(self.get_figures()["Reachable positions"], "7")
+
+
+if __name__ == "__main__":
+    run_tests()

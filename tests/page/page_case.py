@@ -1,0 +1,88 @@
+"""The base of the tests that drive the page of a real cluster."""
+
+import tomllib
+
+from browser import Browser
+from selenium.webdriver import Keys
+from support import BINARY, REPOSITORY, CommandTest
+
+LOTS = REPOSITORY / "examples" / "lots.txt"
+
+
+class PageTest(CommandTest):
+    node_count = 1
+    url_scheme = "http"
+
+    def setUp(self):
+        super().setUp()
+        self.config_path = self.start_cluster("cluster", self.node_count)
+        nodes = tomllib.loads(self.config_path.read_text())["nodes"]
+        self.urls = [f"{self.url_scheme}://{node['http_address']}" for node in nodes]
+        self.token = self.config_path.with_name("token").read_text().strip()
+        self.browser = Browser(self.directory, BINARY.parent / "screenshots")
+        self.addCleanup(self.browser.driver.quit)
+        self.browser.driver.get(self.urls[0])
+        self.enter_token(self.token)
+
+    def tearDown(self):
+        self.assertEqual(self.browser.take_script_errors(), [])
+
+    def enter_token(self, token):
+        self.browser.find_visible("#token").send_keys(token, Keys.ENTER)
+
+    def solve_design(self, expected_state="complete"):
+        self.browser.click_element("#submit-puzzle")
+        self.browser.wait_for_text("#job-state", expected_state)
+
+    def submit_text(self, text, expected_state="complete"):
+        self.browser.paste_text("#puzzle-text", text)
+        self.solve_design(expected_state)
+
+    def open_editor(self):
+        self.browser.click_element("nav [href='#/']")
+
+    def get_figures(self, selector="#job-figures"):
+        lines = self.browser.get_text(f"{selector} :is(dt, dd)").splitlines()
+        return dict(zip(lines[::2], lines[1::2], strict=True))
+
+    def get_piece_transform(self, label, board="#replay-board"):
+        [piece] = self.browser.find_all(f"{board} [data-label='{label}']")
+        return self.browser.run_script("return arguments[0].style.transform", piece)
+
+    def start_drawing(self, row_count, column_count):
+        self.browser.click_element("#input-mode label:last-child")
+        self.browser.type_text("#row-count", row_count)
+        self.browser.type_text("#column-count", column_count)
+
+    def find_cell(self, grid, row, column):
+        return self.browser.find_visible(f"#{grid}-grid [data-row='{row}'][data-column='{column}']")
+
+    def get_grid(self, grid="start"):
+        """Returns the drawn rows, separated by "/"."""
+        return self.browser.run_script(
+            "const getRow = (row) => [...row.children].map((cell) => cell.textContent || '.');"
+            "return [...arguments[0].children].map((row) => getRow(row).join('')).join('/')",
+            self.browser.find_visible(f"#{grid}-grid"),
+        )
+
+    def download_file(self, button, expected_name):
+        self.browser.click_element(button)
+        path = self.directory / expected_name
+        return self.browser.wait_until(lambda: path.exists() and path.read_text(), expected_name)
+
+    def rewrite_replies(self, url_pattern, text_pattern, replacement, status=200):
+        """Until the next call or reload, edits the replies whose URL matches `url_pattern`."""
+        self.browser.run_script(
+            """const [urlPattern, textPattern, replacement, status] = arguments;
+            window.originalFetch ??= window.fetch;
+            window.fetch = async (url, options) => {
+              const response = await window.originalFetch(url, options);
+              if (!url.match(urlPattern)) return response;
+              const text = (await response.text()).replace(RegExp(textPattern, "s"), replacement);
+              return new Response(text, { status });
+            };""",
+            url_pattern,
+            text_pattern,
+            replacement,
+            status,
+        )

@@ -1,0 +1,84 @@
+"""Pasted puzzles and packs."""
+
+from page_case import LOTS, PageTest
+from selenium.webdriver import Keys
+from support import PARKING, run_tests
+
+
+class TextTest(PageTest):
+    def test_car_list_is_solved_with_a_board_size(self):
+        self.browser.paste_text("#puzzle-text", "car,orientation,col,row,length\nX,H,1,1,2\n")
+        self.browser.wait_for_text("#preview-error", "--board-size")
+        self.browser.find_visible("[name=board_size]").send_keys("5")
+        self.solve_design()
+        self.assertEqual(self.get_figures()["Reachable positions"], "4")
+
+    def test_error_is_marked_in_the_text(self):
+        browser = self.browser
+        texts_with_locations = [
+            'start = """\nAB.\n.|?.\n"""',
+            '# start = "ZZ"\nname = "😀"\nstart = "AB."\ngoal = ["..A", ".|Z."]',
+            '{"name": "😀", "start": "AB.\\n...", "goal": "...\\n|Q.."}',
+            'start = """\nCD|\nAB.\n..E\n"""',
+        ]
+        for text in texts_with_locations:
+            prefix, suffix = text.split("|")
+            browser.paste_text("#puzzle-text", prefix + suffix)
+            browser.click_element("#preview-board[aria-busy=false] button")
+            self.assertEqual(browser.get_text("#preview-board mark").strip(), suffix[0].strip())
+            script = "return arguments[0].value.slice(0, arguments[0].selectionStart)"
+            self.assertEqual(
+                browser.run_script(script, browser.find_visible("#puzzle-text")), prefix
+            )
+        browser.save_screenshot("error")
+
+    def test_target_is_chosen_from_the_candidates(self):
+        self.browser.paste_text("#puzzle-text", "AA....\n...B..\nRR.B..\n......\n......\n......")
+        self.browser.select_option("[name=kind]", "parking")
+        self.browser.wait_for_text("#option-candidates", "Use target R")
+        self.browser.click_element("#option-candidates button")
+        self.solve_design()
+        self.assertEqual(self.get_figures()["Optimal moves"], "2")
+
+    def test_selected_puzzle_of_a_pack_stays_selected(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", LOTS.read_text())
+        browser.select_option("#pack-entry", "4")
+        browser.select_option("#metric", "step")
+        browser.wait_for_text("#preview-summary", "step metric")
+        self.assertEqual(browser.get_value("#pack-entry"), "4")
+        browser.find_visible("#puzzle-text").send_keys(Keys.CONTROL, Keys.HOME, Keys.NULL, "# A\n")
+        browser.wait_for_value(lambda: browser.get_value("#pack-entry"), "5")
+        self.solve_design()
+        expected_result = self.run_json("solve", LOTS, "--metric", "step")[2]["result"]
+        self.assertEqual(self.get_figures()["Optimal moves"], str(expected_result["optimal_moves"]))
+        self.open_editor()
+        self.assertEqual(browser.get_value("#pack-entry"), "5")
+
+    def test_read_options_apply_to_edits_but_not_to_the_next_file(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", 'kind = "parking"\nstart = "BB.."')
+        browser.type_text("[name=target]", "B")
+        browser.type_text("[name=textName]", "Lane")
+        self.submit_text('kind = "parking"\nstart = "BB..."')
+        self.assertEqual(browser.get_text("#job-name"), "Lane")
+        self.open_editor()
+        self.submit_text(PARKING.read_text())
+        self.assertNotEqual(browser.get_text("#job-name"), "Lane")
+        self.assertEqual(self.get_figures()["Optimal moves"], "25")
+
+    def test_file_is_opened(self):
+        self.browser.find_visible("#open-file")
+        self.browser.find_all("#puzzle-file")[0].send_keys(str(LOTS))
+        self.browser.wait_for_text("#submit-pack", "Solve all 3")
+
+    def test_format_list_equals_that_of_the_command_line(self):
+        message = self.run_neroli("check", PARKING, "--format", "?", expected_status=2).stderr
+        names = [
+            option.get_property("value") for option in self.browser.find_all("[name=format] *")
+        ]
+        self.assertIn(f"one of auto{', '.join(names)} (see", message)
+
+
+if __name__ == "__main__":
+    run_tests()

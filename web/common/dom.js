@@ -1,0 +1,97 @@
+// DOM construction. Strings always become text nodes or attribute values, never markup.
+
+export const getElement = (id) => document.getElementById(id);
+
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  for (const child of [children].flat()) element.append(child);
+  return element;
+}
+
+export function createElement(tag, attributes = {}, children = []) {
+  return populateElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, children = []) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  return populateElement(element, attributes, children);
+}
+
+// Keeps each old child that equals the new one, so that polling preserves focus and selection.
+// A child is a node or a string.
+export function updateChildren(parent, children) {
+  const oldNodes = [...parent.childNodes];
+  for (const node of oldNodes.slice(children.length)) node.remove();
+  children.forEach((child, index) => {
+    const node = child instanceof Node ? child : new Text(child);
+    if (index >= oldNodes.length) parent.append(node);
+    else if (!node.isEqualNode(oldNodes[index])) oldNodes[index].replaceWith(node);
+  });
+}
+
+// Fills a <select> from [value, text] pairs. Selects `selectedValue`, or else the first option.
+export function updateOptions(select, pairs, selectedValue) {
+  updateChildren(
+    select,
+    pairs.map(([value, text]) => createElement("option", { value }, text)),
+  );
+  select.selectedIndex = Math.max(
+    0,
+    pairs.findIndex(([value]) => value === selectedValue),
+  );
+}
+
+// Leaves equal text alone, so that polling does not make a live region announce it again.
+export function updateText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+// Fills a <dl> from [term, value] pairs, without those whose value is undefined.
+export function updateDefinitions(list, pairs) {
+  const items = pairs
+    .filter(([, value]) => value !== undefined)
+    .map(([term, value]) =>
+      createElement("div", {}, [createElement("dt", {}, term), createElement("dd", {}, value)]),
+    );
+  updateChildren(list, items);
+}
+
+export const createBadge = (state) => createElement("span", { class: `badge ${state}` }, state);
+
+export const createTableRow = (values) =>
+  createElement(
+    "tr",
+    {},
+    values.map((value) => createElement("td", {}, value)),
+  );
+
+export function handleClicks(id, listener) {
+  getElement(id).addEventListener("click", listener);
+}
+
+// Runs the asynchronous `action` on each click of the button `buttonId`, one at a time. Its error
+// stays in the element `errorId` until the next action that reports there.
+export function bindAction(buttonId, errorId, action) {
+  const [button, errorElement] = [getElement(buttonId), getElement(errorId)];
+  handleClicks(buttonId, async () => {
+    if (button.ariaBusy) return;
+    button.ariaBusy = "true";
+    errorElement.textContent = "";
+    try {
+      await action();
+    } catch (error) {
+      errorElement.textContent = error.message;
+      errorElement.scrollIntoView({ block: "nearest" });
+    } finally {
+      button.ariaBusy = null;
+    }
+  });
+}
+
+// Downloads `text` as a file that is named by the words of `name`, followed by `suffix`.
+export function downloadText(name, suffix, text) {
+  const words = name.slice(0, 60).match(/[\p{L}\p{M}\p{N}]+/gu) ?? ["puzzle"];
+  const url = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
+  createElement("a", { href: url, download: words.join("-") + suffix }).click();
+  URL.revokeObjectURL(url);
+}

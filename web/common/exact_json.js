@@ -1,0 +1,17 @@
+// JSON whose integers can exceed 2^53.
+
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const DIGITS_KEY = "$digits";
+
+const isUnsafeInteger = (token) => /^\d+$/.test(token) && !Number.isSafeInteger(Number(token));
+
+// Like JSON.parse, but returns a BigInt for each integer that a Number might round.
+export function parseExactJson(text) {
+  if (!/\d{16}/.test(text)) return JSON.parse(text);
+  const taggedText = text.replace(STRING_OR_NUMBER, (token) =>
+    isUnsafeInteger(token) ? JSON.stringify({ [DIGITS_KEY]: token }) : token,
+  );
+  return JSON.parse(taggedText, (_, value) =>
+    value?.[DIGITS_KEY] ? BigInt(value[DIGITS_KEY]) : value,
+  );
+}

@@ -1,0 +1,141 @@
+// The drawing of a design, as pure functions. A grid is an array of rows, each an array of tokens.
+
+import { formatGrid } from "../board/native_puzzle.js";
+import { addCoordinates, subtractCoordinates } from "../board/position.js";
+
+const MAX_SIDE = 32;
+// X, x, o and 0 are omitted because other formats give them a special meaning.
+const NEW_PIECE_LABELS = [..."ABCDEFGHIJKLMNOPQRSTUVWYZabcdefghijklmnpqrstuvwyz123456789"];
+const DRAWABLE_KEYS = ["name", "kind", "metric", "start", "goal", "target", "exit"];
+
+export const isLabel = (token) => /^[A-Za-z0-9]$/.test(token);
+export const listLabels = (grid) => [...new Set(grid.flat().filter(isLabel))].sort();
+
+const getToken = (grid, { row, column }) => grid[row]?.[column];
+const isValidSide = (text) => /^\d+$/.test(text) && text >= 1 && text <= MAX_SIDE;
+
+const listCells = (grid, token) =>
+  grid
+    .flatMap((tokens, row) => tokens.map((_, column) => ({ row, column })))
+    .filter((cell) => getToken(grid, cell) === token);
+
+// Returns the {start, goal} grids of `design`. While a size is invalid, the stored one applies.
+export function getGrids({ rowCount, columnCount, startRows, goalRows }) {
+  const height = isValidSide(rowCount) ? rowCount : startRows.length || 1;
+  const width = isValidSide(columnCount) ? columnCount : (startRows[0]?.length ?? 1);
+  const cropRows = (rows) =>
+    Array.from({ length: height }, (_, row) =>
+      Array.from({ length: width }, (_, column) => rows[row]?.[column] ?? "."),
+    );
+  return { start: cropRows(startRows), goal: cropRows(goalRows) };
+}
+
+// Returns the changes of `design` that store the grids. An erased piece also leaves the goal and
+// stops being the target, so that the next piece with its label inherits nothing.
+export function createGridChanges(design, { start, goal }) {
+  const labels = listLabels(start);
+  const erasedLabels = listLabels(getGrids(design).start).filter(
+    (label) => !labels.includes(label),
+  );
+  const erasedGoalCells = erasedLabels.flatMap((label) => listCells(goal, label));
+  const joinRows = (grid) => grid.map((tokens) => tokens.join(""));
+  return {
+    startRows: joinRows(start),
+    goalRows: joinRows(fillCells(goal, erasedGoalCells, ".")),
+    drawingTarget: labels.includes(design.drawingTarget) ? design.drawingTarget : "",
+  };
+}
+
+export function fillCells(grid, cells, token) {
+  const filledGrid = structuredClone(grid);
+  for (const { row, column } of cells) filledGrid[row][column] = token;
+  return filledGrid;
+}
+
+// Extends the piece at the first cell of `path`, or adds one whose label is not in
+// `reservedLabels`. Stops at the first obstacle.
+export function drawPiece(grid, path, reservedLabels) {
+  const usedLabels = [...listLabels(grid), ...reservedLabels];
+  const firstToken = getToken(grid, path[0]);
+  const label = isLabel(firstToken)
+    ? firstToken
+    : NEW_PIECE_LABELS.find((candidate) => !usedLabels.includes(candidate));
+  if (!label) return grid;
+  const obstacleIndex = path.findIndex((cell) => ![".", label].includes(getToken(grid, cell)));
+  return fillCells(grid, obstacleIndex < 0 ? path : path.slice(0, obstacleIndex), label);
+}
+
+// Moves the piece `label`, shaped like `cells`, so that `handle` is on the last cell of `path` at
+// which the piece fits.
+function placePiece(grid, path, { label, cells, handle }) {
+  const isFree = (cell) => [".", label].includes(getToken(grid, cell));
+  const placedCells = path
+    .map((destination) => subtractCoordinates(destination, handle))
+    .map((shift) => cells.map((cell) => addCoordinates(cell, shift)))
+    .findLast((candidate) => candidate.every(isFree));
+  if (!placedCells) return grid;
+  return fillCells(fillCells(grid, listCells(grid, label), "."), placedCells, label);
+}
+
+export function movePiece(grid, path) {
+  const label = getToken(grid, path[0]);
+  if (!isLabel(label)) return grid;
+  return placePiece(grid, path, { label, cells: listCells(grid, label), handle: path[0] });
+}
+
+// Returns the goal with the first cell of the start's piece `label` at the end of `path`.
+export function placeGoalPiece({ start, goal }, path, label) {
+  const cells = listCells(start, label);
+  return placePiece(goal, path, { label, cells, handle: cells[0] });
+}
+
+const isBlankGrid = (grid) => grid.flat().every((token) => token === ".");
+
+export const needsTarget = (design) =>
+  design.drawingKind === "parking" && isBlankGrid(getGrids(design).goal);
+
+// Returns what the user must correct before the node can check the drawing, or undefined.
+export function findDrawingProblem(design) {
+  for (const [name, text] of Object.entries({
+    Rows: design.rowCount,
+    Columns: design.columnCount,
+  })) {
+    if (!isValidSide(text)) return `${name} must be an integer from 1 to ${MAX_SIDE}.`;
+  }
+  const labels = listLabels(getGrids(design).start);
+  if (needsTarget(design) && labels.length > 0 && !labels.includes(design.drawingTarget)) {
+    return "Choose the target: the car that must reach the exit.";
+  }
+  return undefined;
+}
+
+// Returns the drawing as a native JSON object.
+export function exportDrawing(design) {
+  const { start, goal } = getGrids(design);
+  const native = { name: design.drawingName, kind: design.drawingKind, start: formatGrid(start) };
+  if (needsTarget(design))
+    return { ...native, target: design.drawingTarget, exit: design.drawingExit };
+  return isBlankGrid(goal) ? native : { ...native, goal: formatGrid(goal) };
+}
+
+// Returns the changes of a design that draw `native`, or null if the tools cannot express it.
+export function importDrawing(native) {
+  const { start, goal = "" } = native;
+  const hasDrawableKeys = Object.keys(native).every((key) => DRAWABLE_KEYS.includes(key));
+  if (!hasDrawableKeys || start.includes(" ") || Array.isArray(goal) || /^[.#\n]+$/.test(goal)) {
+    return null;
+  }
+  const startRows = start.trim().split("\n");
+  return {
+    mode: "draw",
+    metric: native.metric,
+    drawingName: native.name ?? "",
+    drawingKind: native.kind,
+    drawingTarget: native.target ?? "",
+    drawingExit: native.exit ?? "right",
+    rowCount: String(startRows.length),
+    columnCount: String(startRows[0].length),
+    startRows,
+    goalRows: goal.replaceAll("#", ".").trim().split("\n"),
+  };
+}

@@ -1,0 +1,63 @@
+// Shows how the node read the design: the selected puzzle's board, or the error with its location.
+
+import { Board } from "../board/board.js";
+import { createElement, getElement, updateOptions, updateText } from "../common/dom.js";
+import { formatCount, formatQuantity } from "../common/format.js";
+import { getDesign, updateDesign } from "./design.js";
+import { markDrawingError } from "./drawing_panel.js";
+import { createErrorExcerpt } from "./error_excerpt.js";
+
+function summarizePuzzle(puzzle) {
+  return [
+    `${puzzle.row_count} × ${puzzle.column_count} ${puzzle.kind} puzzle`,
+    formatQuantity(puzzle.pieces.length, "piece"),
+    `${puzzle.metric} metric`,
+    puzzle.goals.length > 0 ? formatQuantity(puzzle.goals.length, "goal") : "no goal",
+  ].join(", ");
+}
+
+// Returns a button for each value of the read option that would settle the error.
+function createCandidateButtons({ option, candidates = [] }) {
+  return candidates.map((value) => {
+    const button = createElement(
+      "button",
+      { type: "button" },
+      `Use ${option.replace("_", " ")} ${value}`,
+    );
+    button.addEventListener("click", () => updateDesign({ [option]: String(value) }));
+    return button;
+  });
+}
+
+function showEntry({ puzzle, error, warnings = [] }) {
+  const isDrawing = getDesign().mode === "draw";
+  const placeholder = error ? "" : "Paste or draw a puzzle.";
+  updateText(getElement("preview-summary"), puzzle ? summarizePuzzle(puzzle) : placeholder);
+  updateText(getElement("preview-error"), error?.message ?? "");
+  getElement("option-candidates").replaceChildren(
+    ...(error && !isDrawing ? createCandidateButtons(error) : []),
+  );
+  getElement("preview-warnings").replaceChildren(
+    ...warnings.map((warning) => createElement("p", { class: "notice" }, warning)),
+  );
+  markDrawingError(isDrawing ? error : undefined);
+  const excerpt = error && !isDrawing ? createErrorExcerpt(getDesign().text, error) : null;
+  const board = puzzle ? new Board(puzzle, "Start").element : excerpt;
+  getElement("preview-board").replaceChildren(board ?? "");
+}
+
+// `entries` are those of a reply from /v1/check. `selectedEntry` is undefined if there are none.
+export function showPreview(entries, selectedEntry) {
+  const options = entries.map(({ line, puzzle }) => [
+    line,
+    `line ${line}: ${puzzle?.name ?? "error"}`,
+  ]);
+  updateOptions(getElement("pack-entry"), options, selectedEntry?.line);
+  for (const id of ["pack-row", "submit-pack"]) getElement(id).hidden = entries.length <= 1;
+  updateText(getElement("submit-pack"), `Solve all ${formatCount(entries.length)}`);
+  showEntry(selectedEntry ?? {});
+}
+
+getElement("pack-entry").addEventListener("change", (event) =>
+  updateDesign({ selectedLine: Number(event.target.value) }, "selectedLine"),
+);

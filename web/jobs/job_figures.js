@@ -1,0 +1,104 @@
+// What the page says about a job (Job in docs/openapi.yaml).
+
+import { formatUrl } from "../common/api.js";
+import { createElement } from "../common/dom.js";
+import {
+  formatCount,
+  formatDuration,
+  formatEstimate,
+  formatMebibytes,
+  formatQuantity,
+  formatTime,
+} from "../common/format.js";
+
+// Returns `format(value)`, or undefined if `value` is absent or null.
+const formatOptional = (value, format) => ((value ?? null) === null ? undefined : format(value));
+
+export const formatLabels = (labels) => labels.join(" ") || "none";
+
+export const isActiveJob = (job) => job.state === "queued" || job.state === "running";
+
+// Returns {optimal_moves, solution} once they are certain, which can be before the job ends.
+export const getProvenSolution = (job) => job.result ?? job.proven_solution;
+
+// Returns `formatMoves(optimal_moves)`, the reason why there are none, or undefined until that is known.
+export function formatOptimalMoves(job, formatMoves = formatCount) {
+  if (job.result && !job.result.solvable)
+    return job.result.solvable === null ? "no goal" : "unsolvable";
+  return formatOptional(getProvenSolution(job)?.optimal_moves, formatMoves);
+}
+
+export function summarizeJob(job) {
+  const parts = [
+    formatOptimalMoves(job, (count) => formatQuantity(count, "move")),
+    formatOptional(job.result?.reachable_positions, (count) => formatQuantity(count, "position")),
+    !job.result && formatTime(job.submitted_at),
+  ];
+  return parts.filter(Boolean).join(", ");
+}
+
+// The functions below return [term, value] pairs for updateDefinitions.
+
+export function listResultFigures(job) {
+  const { result, hardest_start: hardestStart } = job;
+  return [
+    ["Optimal moves", formatOptimalMoves(job)],
+    ["Reachable positions", formatOptional(result?.reachable_positions, formatCount)],
+    ["Goal positions", formatOptional(result?.goal_positions, formatCount)],
+    [
+      "Greatest depth",
+      formatOptional(result?.depth_histogram, ({ length }) => formatCount(length - 1)),
+    ],
+    [
+      "Hardest start",
+      formatOptional(hardestStart?.optimal_moves, (count) => formatQuantity(count, "move")),
+    ],
+  ];
+}
+
+export function listProgressFigures({ state, progress }) {
+  if (!progress) return [];
+  const figures = [
+    ["Positions so far", formatCount(progress.positions_so_far)],
+    ["Depth so far", formatCount(progress.depth)],
+    ["Elapsed", formatOptional(progress.elapsed_seconds, formatDuration)],
+  ];
+  if (state !== "running") return figures;
+  return [
+    ...figures,
+    ["Positions, at most about", formatOptional(progress.estimated_positions, formatEstimate)],
+    [
+      "Time left, at most about",
+      formatOptional(progress.estimated_remaining_seconds, formatDuration),
+    ],
+    ["Nodes in use", progress.node_count],
+  ];
+}
+
+export function listJobDetails(job) {
+  const createTagLink = (tag) => createElement("a", { href: formatUrl("#/table", { tag }) }, tag);
+  const details = [
+    ["Puzzle", `${job.kind}, ${job.metric} metric`],
+    ["Submitted", formatTime(job.submitted_at)],
+    ["Tag", formatOptional(job.tag, createTagLink)],
+    ["Priority", job.priority],
+    ["Time limit", formatOptional(job.max_seconds, (seconds) => `${seconds} s`)],
+    ["Position limit", formatOptional(job.max_positions, formatCount)],
+    ["Pieces that this solution does not move", formatOptional(job.unmoved_pieces, formatLabels)],
+    [
+      "Removable pieces, each by itself",
+      formatOptional(job.analysis?.removable_pieces, formatLabels),
+    ],
+    ["Component", job.analysis?.component_id],
+  ];
+  const { statistics } = job;
+  if (!statistics || job.from_stored_result) return details;
+  return [
+    ...details,
+    ["Representation", statistics.representation],
+    ["Search time", `${statistics.elapsed_seconds.toFixed(3)} s`],
+    ["Sent between nodes", formatMebibytes(statistics.bytes_sent)],
+    ["Peak node memory", formatMebibytes(statistics.peak_node_memory_bytes)],
+    ["Recoveries", statistics.recoveries],
+  ];
+}

@@ -1,0 +1,80 @@
+// The columns of the job table. A row is {line, id, job, error, duplicatedJob}, each optional.
+
+import { createBadge, createElement } from "../common/dom.js";
+import { formatCount } from "../common/format.js";
+import { formatLabels, formatOptimalMoves, getProvenSolution } from "./job_figures.js";
+
+const createJobLink = (job) => createElement("a", { href: `#/jobs/${job.id}` }, job.name || job.id);
+
+// `getValue(row)` is the sort key, undefined or null for an empty cell. `format(value, row)` is the
+// cell's content, by default the value.
+export const COLUMNS = [
+  { title: "Line", getValue: ({ line }) => line },
+  { title: "Name", getValue: ({ job }) => job?.name, format: (_, { job }) => createJobLink(job) },
+  {
+    title: "State",
+    getValue: ({ job, error }) => job?.state ?? (error && "invalid"),
+    format: createBadge,
+  },
+  { title: "Metric", getValue: ({ job }) => job?.metric },
+  {
+    title: "Moves",
+    // A result without a solution sorts below every move count.
+    getValue: ({ job }) =>
+      job && getProvenSolution(job) && (getProvenSolution(job).optimal_moves ?? -1),
+    format: (_, { job }) => formatOptimalMoves(job),
+  },
+  {
+    title: "Positions",
+    getValue: ({ job }) => job?.result?.reachable_positions,
+    format: formatCount,
+  },
+  {
+    title: "Hardest start",
+    getValue: ({ job }) => job?.hardest_start?.optimal_moves,
+    format: formatCount,
+  },
+  {
+    title: "Removable",
+    getValue: ({ job }) => job?.analysis?.removable_pieces?.length,
+    format: (_, { job }) => formatLabels(job.analysis.removable_pieces),
+  },
+  {
+    title: "Duplicate of",
+    getValue: ({ duplicatedJob }) => duplicatedJob?.name,
+    format: (_, { duplicatedJob }) => createJobLink(duplicatedJob),
+  },
+  { title: "Error", getValue: ({ job, error }) => error ?? job?.error },
+];
+
+export const hasValue = (column, row) => (column.getValue(row) ?? null) !== null;
+
+export function formatCell(column, row) {
+  if (!hasValue(column, row)) return "";
+  return column.format?.(column.getValue(row), row) ?? column.getValue(row);
+}
+
+const compareText = new Intl.Collator(undefined, { numeric: true }).compare;
+
+// Returns `rows` ordered by `column`, with the empty cells last.
+export function sortRows(rows, { column, isDescending }) {
+  const compareRows = (...pair) => {
+    const [left, right] = (isDescending ? pair.reverse() : pair).map(column.getValue);
+    // Subtraction cannot mix a Number and a BigInt.
+    return typeof left === "string" ? compareText(left, right) : (left > right) - (left < right);
+  };
+  return [
+    ...rows.filter((row) => hasValue(column, row)).sort(compareRows),
+    ...rows.filter((row) => !hasValue(column, row)),
+  ];
+}
+
+// Sets `duplicatedJob` of each row to the first earlier job of the same component.
+export function markDuplicates(rows) {
+  const firstJobs = new Map();
+  for (const row of rows) {
+    const componentId = row.job?.analysis?.component_id;
+    row.duplicatedJob = firstJobs.get(componentId);
+    if (componentId && !row.duplicatedJob) firstJobs.set(componentId, row.job);
+  }
+}
