@@ -21,9 +21,19 @@ struct MemoryLedger {
     return capacity_bytes - (memory_class == MemoryClass::kEvictable ? headroom_bytes : 0);
   }
 
-  std::vector<std::shared_ptr<EvictorSlot>> copy_slots() {
-    const std::scoped_lock lock(slots_mutex);
-    return slots;
+  // Returns true once at most `limit_bytes` are reserved.
+  bool evict_down_to(std::uint64_t limit_bytes) {
+    if (reserved_bytes <= limit_bytes) return true;
+    std::unique_lock slots_lock(slots_mutex);
+    const std::vector<std::shared_ptr<EvictorSlot>> copied_slots = slots;
+    slots_lock.unlock();
+    for (const auto& slot : copied_slots | std::views::reverse) {
+      const std::scoped_lock lock(slot->mutex);
+      const std::uint64_t byte_count = reserved_bytes;
+      if (byte_count <= limit_bytes) return true;
+      if (slot->evictor) slot->evictor(byte_count - limit_bytes);
+    }
+    return reserved_bytes <= limit_bytes;
   }
 
   std::uint64_t capacity_bytes = 0;
@@ -96,15 +106,12 @@ std::optional<MemoryReservation> MemoryAccountant::reserve_bytes_evicting(
 
   // The charge comes first, so that no other thread takes the evicted bytes.
   MemoryReservation charge = charge_bytes(byte_count);
-  const auto slots = ledger_->copy_slots();
-  for (const auto& slot : slots | std::views::reverse) {
-    const std::scoped_lock lock(slot->mutex);
-    const std::uint64_t reserved_bytes = get_reserved_bytes();
-    if (reserved_bytes <= limit_bytes) return charge;
-    if (slot->evictor) slot->evictor(reserved_bytes - limit_bytes);
-  }
-  if (get_reserved_bytes() <= limit_bytes) return charge;
+  if (ledger_->evict_down_to(limit_bytes)) return charge;
   return std::nullopt;
+}
+
+void MemoryAccountant::restore_headroom() const {
+  ledger_->evict_down_to(get_capacity_bytes() - (get_headroom_bytes() / 2));
 }
 
 MemoryReservation MemoryAccountant::charge_bytes(std::uint64_t byte_count) const {

@@ -41,8 +41,8 @@ class MemoryReservation {
 // Grants the memory of one node. Copies share one balance. Thread-safe.
 class MemoryAccountant {
  public:
-  // Releases about `byte_count` bytes of reservations, or as many as it can. It may block, runs on
-  // the thread that needs the memory, and must not call reserve_bytes_evicting or add_evictor.
+  // Releases about `byte_count` bytes of reservations, or as many as it can. It runs on the thread
+  // that needs the memory and may block. It must not throw, evict or call add_evictor.
   using Evictor = std::function<void(std::uint64_t byte_count)>;
   // Its destruction removes the evictor, and waits for a running call of that evictor.
   using EvictorHandle = std::shared_ptr<void>;
@@ -61,10 +61,12 @@ class MemoryAccountant {
   // Returns std::nullopt if the bytes are not available. Never blocks.
   [[nodiscard]] std::optional<MemoryReservation> try_reserve_bytes(std::uint64_t byte_count,
                                                                    MemoryClass memory_class) const;
-  // The same, but calls the evictors, the newest first, before it refuses. It can block and throw
-  // what they throw: call it off the event thread, and hold no lock that an evictor takes.
+  // The same, but calls the evictors, the newest first, before it refuses. It can block: call it
+  // off the event thread, and hold no lock that an evictor takes.
   [[nodiscard]] std::optional<MemoryReservation> reserve_bytes_evicting(
       std::uint64_t byte_count, MemoryClass memory_class) const;
+  // Evicts in the same way until half of the headroom is free.
+  void restore_headroom() const;
   // Counts memory that is already allocated, even past the capacity. The caller must bound it.
   [[nodiscard]] MemoryReservation charge_bytes(std::uint64_t byte_count) const;
 

@@ -12,11 +12,13 @@ std::size_t get_queue_index(std::size_t stream) {
 
 }  // namespace
 
-void SendQueue::push_message(std::size_t stream, std::string message) {
+void SendQueue::push_message(std::size_t stream, std::string message,
+                             MemoryReservation reservation) {
   CHECK(message.size() <= kMaxMessageSize, "stream={}: message size {} exceeds {}", stream,
         message.size(), kMaxMessageSize);
   byte_count_ += sizeof(QueuedMessage) + message.size();
-  queues_[get_queue_index(stream)].push_back({.stream = stream, .payload = std::move(message)});
+  queues_[get_queue_index(stream)].push_back(
+      {.stream = stream, .payload = std::move(message), .reservation = std::move(reservation)});
 }
 
 void SendQueue::pop_frames(std::uint64_t cluster_id, std::size_t target_size, std::string& output) {

@@ -6,6 +6,7 @@
 #include <list>
 #include <string>
 
+#include "base/memory_accountant.h"
 #include "net/frame.h"
 
 namespace neroli {
@@ -14,8 +15,9 @@ namespace neroli {
 // channels share one FIFO queue, so that none of them starves.
 class SendQueue {
  public:
-  // Precondition: message.size() <= kMaxMessageSize.
-  void push_message(std::size_t stream, std::string message);
+  // Holds `reservation` until the message has left. Precondition: message.size() <=
+  // kMaxMessageSize.
+  void push_message(std::size_t stream, std::string message, MemoryReservation reservation = {});
 
   // Appends frames until `output` has at least `target_size` bytes or the queue is empty.
   // Precondition: target_size <= kMaxFramePayloadSize.
@@ -29,6 +31,7 @@ class SendQueue {
     std::size_t stream = 0;
     std::string payload;
     std::size_t sent_size = 0;
+    MemoryReservation reservation;
   };
 
   std::array<std::list<QueuedMessage>, 3> queues_;  // By descending priority.

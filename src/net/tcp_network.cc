@@ -75,13 +75,16 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     Peer& peer = get_peer(receiver);
     const bool is_open = peer.state == LinkState::kOpen;
     SendQueue& queue = is_open ? peer.connection->get_send_queue() : peer.waiting_messages;
-    if (queue.get_byte_count() > options_.max_queued_bytes) {
+    const MemoryAccountant& accountant = options_.memory_accountant;
+    if (queue.get_byte_count() > accountant.get_headroom_bytes() &&
+        message.size() > accountant.get_available_bytes(MemoryClass::kTransient)) {
       record_probe("net.send_queue_overflow");
       drop_link(receiver, "the send queue is full");
       post(context_.io_context, [this, receiver] { notify_disconnect(receiver); });
       return;
     }
-    queue.push_message(stream, std::move(message));
+    MemoryReservation reservation = accountant.charge_bytes(message.size());
+    queue.push_message(stream, std::move(message), std::move(reservation));
     if (is_open) {
       peer.connection->schedule_flush();
     } else {

@@ -24,8 +24,9 @@ struct TcpNetworkOptions {
   std::string secret;
   std::vector<NetworkAddress> addresses;  // Indexed by NodeId.
   std::optional<int> listener_descriptor;
-  // A connection fails when a message is added to a queue that already holds more than this.
-  std::size_t max_queued_bytes = kMaxMessageSize;
+  // Counts the queued messages. A connection fails when a message does not fit, and its queue
+  // already holds more than the accountant's headroom.
+  MemoryAccountant memory_accountant = MemoryAccountant();
   // For TLS and the hello. It is long, because a retry adds load to a peer that is merely slow.
   Duration handshake_timeout = std::chrono::seconds(30);
 };

@@ -295,7 +295,7 @@ TEST_F(TcpNetworkTest, BoundsUnidentifiedConnectionsAndStillAdmitsAPeer) {
 
 TEST_F(TcpNetworkTest, FullSendQueueFailsTheConnectionAfterTheCall) {
   TcpNetworkOptions options = create_options(0);
-  options.max_queued_bytes = 1000;
+  options.memory_accountant = MemoryAccountant(1000, 1000);
   const TestNode& node = start_node(options);
   start_node(1);
   expect_delivery(0, 1);

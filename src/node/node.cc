@@ -15,34 +15,24 @@
 namespace neroli {
 namespace {
 
-constexpr Duration kIdleCheckInterval = std::chrono::seconds(2);
-constexpr Duration kLowUsageCheckInterval = std::chrono::milliseconds(500);
-constexpr Duration kHighUsageCheckInterval = std::chrono::milliseconds(50);
-
 std::mt19937_64 create_random_generator() {
   const std::string entropy = generate_random_hex(32);
   std::seed_seq seed(entropy.begin(), entropy.end());
   return std::mt19937_64(seed);
 }
 
-// Each running task has a stepper, whichever job it belongs to.
-std::size_t count_compute_threads(const NodeOptions& options) {
-  const MemoryPlan plan = plan_memory(options.memory_limit_bytes, options.thread_count,
-                                      options.config.nodes.size(), {});
-  return std::min<std::size_t>(options.thread_count, plan.max_stepper_count);
-}
-
-TcpNetworkOptions create_network_options(const NodeOptions& node_options, BootId boot_id) {
+TcpNetworkOptions create_network_options(const NodeOptions& node_options,
+                                         const Environment& environment) {
   TcpNetworkOptions options;
   options.node_id = node_options.node_id;
-  options.boot_id = boot_id;
+  options.boot_id = environment.boot_id;
   options.cluster_id = node_options.config.cluster_id;
   options.secret = read_peer_secret(node_options.config);
   for (const NodeConfig& node : node_options.config.nodes) {
     options.addresses.push_back(node.peer_address);
   }
   options.listener_descriptor = node_options.peer_listener_descriptor;
-  options.max_queued_bytes = node_options.memory_limit_bytes / 2;
+  options.memory_accountant = environment.memory_accountant;
   return options;
 }
 
@@ -53,13 +43,15 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
       data_directory_(options_.data_directory, options_.config.cluster_id, options_.node_id),
       random_generator_(create_random_generator()),
       clock_(create_asio_clock(io_context)),
-      compute_executor_(io_context, count_compute_threads(options_), ThreadPriority::kLow,
-                        "neroli-compute"),
+      compute_executor_(io_context,
+                        count_workers(options_.memory_limit_bytes, options_.thread_count),
+                        ThreadPriority::kLow, "neroli-compute"),
       file_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-file"),
       record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {
   configure_process();
   environment_.boot_id = random_generator_() | 1U;
-  network_ = create_tcp_network(io_context, create_network_options(options_, environment_.boot_id));
+  environment_.memory_accountant = create_memory_accountant(options_.memory_limit_bytes);
+  network_ = create_tcp_network(io_context, create_network_options(options_, environment_));
   file_system_ = create_posix_file_system(data_directory_.get_position_directory(),
                                           {environment_.memory_accountant});
   record_store_ = open_sqlite_record_store(data_directory_.get_record_store_path());
@@ -68,7 +60,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   for (const NodeConfig& node : options_.config.nodes)
     environment_.machines.push_back(node.machine);
   environment_.memory_limit_bytes = options_.memory_limit_bytes;
-  environment_.memory_accountant = create_memory_accountant(options_.memory_limit_bytes);
+  environment_.shutdown_token = shutdown_source_.get_token();
   environment_.generate_random = [this] { return random_generator_(); };
   environment_.get_peak_memory_bytes = [this, bytes = std::uint64_t{0},
                                         expiry_time = TimePoint::min()]() mutable {
@@ -88,6 +80,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
 }
 
 Node::~Node() {
+  shutdown_source_.request_stop();
   for (ThreadPool* executor : {&compute_executor_, &file_executor_, &record_executor_}) {
     executor->stop_threads();
   }
@@ -103,32 +96,7 @@ void Node::start_protocols() {
   job_service_ = create_job_service(environment_, *record_store_, [](auto&... arguments) {
     return create_search_service(arguments...);
   });
-  release_memory_when_idle(0, /*was_busy=*/false);
-  release_memory_under_pressure();
-}
-
-// Each thread's arena keeps the pages that it has freed, which no memory budget counts.
-void Node::release_memory_under_pressure() {
-  const std::uint64_t percent =
-      100 * get_process_usage().resident_bytes / options_.memory_limit_bytes;
-  const auto schedule_check = [this, interval = percent < 50 ? kLowUsageCheckInterval
-                                                             : kHighUsageCheckInterval] {
-    pressure_timer_ = clock_->start_timer(interval, [this] { release_memory_under_pressure(); });
-  };
-  if (percent < 75) {
-    schedule_check();
-  } else {
-    file_executor_.submit_work(release_free_memory, schedule_check);
-  }
-}
-
-void Node::release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy) {
-  const std::uint64_t task_count = compute_executor_.get_submitted_count();
-  const bool is_busy = task_count != previous_task_count;
-  if (was_busy && !is_busy) file_executor_.submit_work(release_free_memory, nullptr);
-  idle_timer_ = clock_->start_timer(kIdleCheckInterval, [this, task_count, is_busy] {
-    release_memory_when_idle(task_count, is_busy);
-  });
+  memory_monitor_ = std::make_unique<MemoryMonitor>(environment_, compute_executor_);
 }
 
 }  // namespace neroli

@@ -6,6 +6,7 @@
 #include "cluster/job_service.h"
 #include "net/tcp_network.h"
 #include "node/data_directory.h"
+#include "node/memory_monitor.h"
 #include "node/node_options.h"
 #include "node/thread_pool.h"
 
@@ -39,14 +40,10 @@ class Node {
   }
 
  private:
-  // Releases free memory once after each period of searching, and schedules its next call.
-  // `previous_task_count` is the compute executor's submitted count at the previous call.
-  void release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy);
-  void release_memory_under_pressure();
-
   NodeOptions options_;
   DataDirectory data_directory_;
   std::mt19937_64 random_generator_;
+  std::stop_source shutdown_source_;
   Environment environment_;
   std::unique_ptr<Clock> clock_;
   std::unique_ptr<TcpNetwork> network_;
@@ -56,8 +53,7 @@ class Node {
   ThreadPool file_executor_;
   ThreadPool record_executor_;
   std::unique_ptr<JobService> job_service_;
-  std::unique_ptr<Timer> idle_timer_;
-  std::unique_ptr<Timer> pressure_timer_;
+  std::unique_ptr<MemoryMonitor> memory_monitor_;
 };
 
 }  // namespace neroli

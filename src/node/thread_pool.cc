@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <utility>
@@ -18,16 +19,33 @@ ThreadPool::ThreadPool(boost::asio::io_context& io_context, std::size_t thread_c
       thread_name_(std::move(thread_name)) {}
 
 void ThreadPool::submit_work(std::function<void()> work, std::function<void()> completion) {
+  submit_task({.work = std::move(work), .completion = std::move(completion)});
+}
+
+void ThreadPool::submit_short_work(std::function<void()> work, std::function<void()> completion) {
+  submit_task({.work = std::move(work), .completion = std::move(completion), .is_short = true});
+}
+
+void ThreadPool::submit_task(Task task) {
   ++submitted_count_;
+  const std::size_t max_thread_count = thread_count_ + (task.is_short ? 1 : 0);
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
-  tasks_.push_back({.work = std::move(work), .completion = std::move(completion)});
+  if (task.is_short) ++queued_short_task_count_;
+  tasks_.push_back(std::move(task));
   const std::size_t unfinished_count = tasks_.size() + running_task_count_;
+  const bool can_start = find_startable_task() != tasks_.end();
   lock.unlock();
-  if (threads_.size() < std::min(unfinished_count, thread_count_)) {
+  if (threads_.size() < std::min(unfinished_count, max_thread_count)) {
     threads_.emplace_back([this] { run_tasks(); });
   }
-  condition_.notify_one();
+  if (can_start) condition_.notify_one();
+}
+
+std::deque<ThreadPool::Task>::iterator ThreadPool::find_startable_task() {
+  if (running_task_count_ < thread_count_) return tasks_.begin();
+  if (running_short_task_count_ > 0 || queued_short_task_count_ == 0) return tasks_.end();
+  return std::ranges::find_if(tasks_, &Task::is_short);
 }
 
 void ThreadPool::stop_threads() {
@@ -47,15 +65,22 @@ void ThreadPool::run_tasks() {
   if (priority_ == ThreadPriority::kLow) lower_thread_priority();
   std::unique_lock lock(mutex_);
   while (true) {
-    condition_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    condition_.wait(lock, [this] { return is_stopping_ || find_startable_task() != tasks_.end(); });
     if (is_stopping_) return;
-    Task task = std::move(tasks_.front());
-    tasks_.pop_front();
+    const auto next_task = find_startable_task();
+    Task task = std::move(*next_task);
+    tasks_.erase(next_task);
     ++running_task_count_;
+    if (task.is_short) {
+      --queued_short_task_count_;
+      ++running_short_task_count_;
+    }
+    if (find_startable_task() != tasks_.end()) condition_.notify_one();
     lock.unlock();
     task.work();
     lock.lock();
     --running_task_count_;
+    if (task.is_short) --running_short_task_count_;
     finished_tasks_.push_back(std::move(task));
     if (finished_tasks_.size() == 1) {
       lock.unlock();

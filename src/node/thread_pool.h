@@ -32,6 +32,8 @@ class ThreadPool final : public Executor {
   ThreadPool& operator=(const ThreadPool&) = delete;
 
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
+  // While no other short work runs, it may start on one thread beyond `thread_count`.
+  void submit_short_work(std::function<void()> work, std::function<void()> completion) override;
   [[nodiscard]] std::size_t get_thread_count() const override { return thread_count_; }
 
   [[nodiscard]] std::uint64_t get_submitted_count() const { return submitted_count_; }
@@ -44,8 +46,12 @@ class ThreadPool final : public Executor {
   struct Task {
     std::function<void()> work;
     std::function<void()> completion;
+    bool is_short = false;
   };
 
+  void submit_task(Task task);
+  // Returns tasks_.end() if no task may start. Precondition: mutex_ is held.
+  std::deque<Task>::iterator find_startable_task();
   void run_tasks();
   void run_completions();
 
@@ -61,6 +67,8 @@ class ThreadPool final : public Executor {
   std::deque<Task> tasks_;
   std::vector<Task> finished_tasks_;  // If not empty, a call of run_completions is posted.
   std::size_t running_task_count_ = 0;
+  std::size_t running_short_task_count_ = 0;
+  std::size_t queued_short_task_count_ = 0;
   bool is_stopping_ = false;
 };
 

@@ -40,6 +40,20 @@ TEST_F(ThreadPoolTest, RunsAsManyTasksAtOnceAsItHasThreads) {
   EXPECT_TRUE(wait_for_completions(8));
 }
 
+TEST_F(ThreadPoolTest, RunsShortWorkBesideLongWork) {
+  std::latch latch(1);
+  ThreadPool pool(io_context_, 1, ThreadPriority::kLow, "test");
+  bool has_second_task_run = false;
+  pool.submit_work([&] { latch.wait(); }, [this] { ++completion_count_; });
+  pool.submit_work([&] { has_second_task_run = true; }, [this] { ++completion_count_; });
+  for (int index = 0; index < 3; ++index)
+    pool.submit_short_work([] {}, [this] { ++completion_count_; });
+  EXPECT_TRUE(wait_for_completions(3));
+  EXPECT_FALSE(has_second_task_run);
+  latch.count_down();
+  EXPECT_TRUE(wait_for_completions(5));
+}
+
 TEST_F(ThreadPoolTest, DestroysWorkOnTheEventThread) {
   ThreadPool pool(io_context_, 1, ThreadPriority::kNormal, "test");
   std::thread::id destroying_thread;

@@ -5,7 +5,9 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/memory_accountant.h"
@@ -75,6 +77,11 @@ class Executor {
  public:
   virtual ~Executor() = default;
   virtual void submit_work(std::function<void()> work, std::function<void()> completion) = 0;
+  // The same for work of a few milliseconds, which may start beside longer work instead of after
+  // it.
+  virtual void submit_short_work(std::function<void()> work, std::function<void()> completion) {
+    submit_work(std::move(work), std::move(completion));
+  }
   [[nodiscard]] virtual std::size_t get_thread_count() const = 0;
 };
 
@@ -85,6 +92,7 @@ struct Environment {
   std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.
   // Grants the part of that limit which the process can allocate.
   MemoryAccountant memory_accountant = MemoryAccountant();
+  std::stop_token shutdown_token;  // Tells background work that the node is stopping.
   std::function<std::uint64_t()> generate_random;
   std::function<std::uint64_t()> get_peak_memory_bytes;  // Peak resident memory of the process.
 

@@ -1,7 +1,6 @@
 """Real node processes on this machine, and the primitive faults. Each fault is recorded."""
 
 import contextlib
-import os
 import random
 import re
 import resource

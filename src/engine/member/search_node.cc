@@ -15,8 +15,11 @@ NodeResources create_resources(const Environment& environment, const SearchTunin
           .memory = memory,
           .node_id = environment.node_id,
           .node_count = environment.get_node_count(),
-          .run_store = std::make_shared<RunStore>(*environment.file_system, memory.run_bytes,
-                                                  memory.max_run_bytes),
+          .run_store = std::make_shared<RunStore>(
+              *environment.file_system, environment.memory_accountant,
+              RunStore::Limits{tuning.run_memory_bytes.value_or(memory.max_run_bytes),
+                               memory.max_run_bytes}),
+          .steppers = std::make_shared<StepperInventory>(environment.memory_accountant),
           .memory_accountant = environment.memory_accountant};
 }
 
@@ -28,6 +31,7 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, SearchHost&
       gatherer_(gatherer),
       host_(host),
       resources_(create_resources(environment, tuning)),
+      buffer_memory_(environment.memory_accountant.charge_bytes(resources_.memory.total_bytes)),
       shard_store_(environment, resources_),
       link_checker_(environment, tuning.gather_timeout / 2) {
   for (const Channel channel : {Channel::kSearchControl, Channel::kSearchData}) {

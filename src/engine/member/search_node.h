@@ -67,6 +67,7 @@ class SearchNode {
   Gatherer& gatherer_;
   SearchHost& host_;
   NodeResources resources_;
+  MemoryReservation buffer_memory_;
   ShardStore shard_store_;
   LinkChecker link_checker_;
   std::uint64_t attempt_count_ = 0;  // Those that this node has driven.

@@ -76,9 +76,9 @@ struct SearchTuning {
   // A suspected node stays out for this long, doubled with each further suspicion.
   Duration min_exclusion = std::chrono::seconds(4);
 
-  // Replaces the memory for runs that is derived from the node's limit.
+  // Runs spill beyond this, even if the accountant has more memory.
   std::optional<std::uint64_t> run_memory_bytes;
-  // Replaces the memory for the solution trace in the same way.
+  // Replaces the memory for the solution trace that is derived from the node's limit.
   std::optional<std::uint64_t> trace_memory_bytes;
 };
 

@@ -8,33 +8,37 @@ namespace neroli {
 namespace {
 
 constexpr std::uint64_t kMebibyte = std::uint64_t{1} << 20;
-// Code, connections, the job store and the HTTP server.
-constexpr std::uint64_t kProcessBytes = 40 * kMebibyte;
-// The part of that which a node can do without, to avoid failing a job.
-constexpr std::uint64_t kProcessSlackBytes = 8 * kMebibyte;
-// What a stepper takes for a position with hundreds of moves.
-constexpr std::uint64_t kStepperBytes = 16 * kMebibyte;
+// Code, stacks and the job store's cache, which the accountant does not grant.
+constexpr std::uint64_t kProcessBytes = 24 * kMebibyte;
+// The buffers are shares of the memory beyond this.
+constexpr std::uint64_t kUnsharedBytes = 40 * kMebibyte;
+// Executor::submit_short_work can add one task, whose input is small.
+constexpr std::uint64_t kMaxShortTaskBytes = 8 * kMebibyte;
 constexpr std::uint64_t kMaxTaskBytes = 32 * kMebibyte;
 
 }  // namespace
 
 MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes) {
-  const std::uint64_t capacity_bytes = memory_limit_bytes - kProcessBytes + kProcessSlackBytes;
+  const std::uint64_t capacity_bytes = memory_limit_bytes - kProcessBytes;
   return MemoryAccountant(capacity_bytes,
                           std::clamp(capacity_bytes / 8, 8 * kMebibyte, 256 * kMebibyte));
+}
+
+std::size_t count_workers(std::uint64_t memory_limit_bytes, std::size_t thread_count) {
+  return std::clamp<std::size_t>((memory_limit_bytes - kUnsharedBytes) / (12 * kMebibyte), 1,
+                                 thread_count);
 }
 
 MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_count,
                        std::size_t node_count, const SearchTuning& tuning) {
   CHECK(memory_limit_bytes >= kMinMemoryLimitBytes, "memory_limit_bytes={} is below {}",
         memory_limit_bytes, kMinMemoryLimitBytes);
-  const std::uint64_t available = memory_limit_bytes - kProcessBytes;
+  const std::uint64_t available = memory_limit_bytes - kUnsharedBytes;
   const std::uint64_t peer_count = std::min<std::uint64_t>(node_count, 64);
 
   MemoryPlan plan;
-  plan.worker_count = std::clamp<std::size_t>(available / (12 * kMebibyte), 1, thread_count);
+  plan.worker_count = count_workers(memory_limit_bytes, thread_count);
   plan.scratch_bytes = std::clamp(available / 4 / plan.worker_count, 2 * kMebibyte, 64 * kMebibyte);
-  plan.max_stepper_count = std::max<std::size_t>(available / 4 / kStepperBytes, plan.worker_count);
   plan.task_bytes = std::min(available / 6 / plan.worker_count, kMaxTaskBytes);
   plan.trace_bytes = tuning.trace_memory_bytes.value_or(std::min(available / 16, 64 * kMebibyte));
   plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);
@@ -42,13 +46,19 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   plan.hedge_bytes = 2 * plan.frame_size;
   plan.queue_bytes = std::min(available / 32, 128 * tuning.max_frame_size);
 
-  const std::uint64_t buffer_bytes =
-      plan.trace_bytes + plan.worker_count * (plan.scratch_bytes + plan.task_bytes) +
-      peer_count * (plan.link_window_bytes + 2 * plan.frame_size + plan.hedge_bytes) +
-      2 * plan.queue_bytes;
-  plan.run_bytes = tuning.run_memory_bytes.value_or((available - buffer_bytes) * 2 / 3);
-  plan.task_buffer_bytes = std::min(plan.task_bytes / 2, plan.run_bytes);
-  plan.max_run_bytes = available - buffer_bytes + kProcessSlackBytes;
+  plan.task_buffer_bytes =
+      std::min(plan.task_bytes / 2, tuning.run_memory_bytes.value_or(plan.task_bytes));
+
+  const std::uint64_t bytes_per_worker = plan.scratch_bytes + plan.task_bytes;
+  const std::uint64_t worker_bytes = plan.trace_bytes + (plan.worker_count * bytes_per_worker) +
+                                     std::min(bytes_per_worker, kMaxShortTaskBytes);
+  const std::uint64_t link_bytes =
+      node_count == 1
+          ? 0
+          : ((peer_count - 1) * (plan.link_window_bytes + 2 * plan.frame_size + plan.hedge_bytes)) +
+                (2 * plan.queue_bytes);
+  plan.total_bytes = worker_bytes + link_bytes;
+  plan.max_run_bytes = memory_limit_bytes - kProcessBytes - worker_bytes;
   return plan;
 }
 

@@ -10,21 +10,25 @@ namespace neroli {
 
 inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
 
-// How a node divides its memory limit. The sum leaves slack for the allocator.
+// The sizes of the buffers that task planning and flow control bound. A node reserves their sum
+// once, so that a search can always advance. Runs and caches compete for the rest of the memory.
 struct MemoryPlan {
   std::size_t worker_count = 1;         // Tasks of one search that run at once.
-  std::size_t max_stepper_count = 1;    // Of all searches, running or idle.
   std::size_t scratch_bytes = 0;        // Per worker.
   std::uint64_t task_bytes = 0;         // The input and the output of one task.
   std::uint64_t task_buffer_bytes = 0;  // Either of the two.
-  std::uint64_t run_bytes = 0;          // All jobs' runs; the excess spills to disk.
-  std::uint64_t max_run_bytes = 0;      // Including the sparse indices of spilled runs.
   std::uint64_t trace_bytes = 0;        // The solution trace of one search.
   std::size_t frame_size = 0;
   std::size_t hedge_bytes = 0;          // Copies of the unacknowledged frames of one link.
   std::uint64_t link_window_bytes = 0;  // Unprocessed bytes that one peer may have sent.
   std::uint64_t queue_bytes = 0;        // Bytes that wait for credit, and bytes that wait to spill.
+  std::uint64_t total_bytes = 0;        // Of all buffers above.
+  std::uint64_t max_run_bytes =
+      0;  // What the workers leave of the capacity. Received frames become runs.
 };
+
+// Returns how many of `thread_count` threads have memory for a task.
+std::size_t count_workers(std::uint64_t memory_limit_bytes, std::size_t thread_count);
 
 // Precondition of both: memory_limit_bytes >= kMinMemoryLimitBytes.
 MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes);

@@ -1,8 +1,10 @@
 #include "engine/resources/run_store.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <utility>
 
@@ -42,6 +44,22 @@ std::uint64_t get_resident_size(const Run& run) {
 }
 
 }  // namespace
+
+// What a store shares with its runs, which can outlive it.
+struct RunLedger {
+  // Precondition: `mutex` is held.
+  void replace_bytes(std::uint64_t old_byte_count, std::uint64_t new_byte_count) {
+    used_bytes += new_byte_count - old_byte_count;
+    // The addition is for the gaps that the allocator leaves between runs.
+    reservation.set_byte_count(used_bytes + (used_bytes / 8));
+  }
+
+  std::mutex mutex;  // Guards every write.
+  MemoryReservation reservation;
+  std::atomic<std::uint64_t> used_bytes = 0;
+  std::atomic<std::uint64_t> index_bytes = 0;         // The part that spilled runs use.
+  std::list<std::weak_ptr<StoredRun>> resident_runs;  // The newest is first.
+};
 
 // The bytes of a run in a spill file: its payload, then its chunks if the index is spilled too.
 struct StoredRun::SpillLocation {
@@ -87,16 +105,19 @@ struct StoredRun::SpillLocation {
   }
 };
 
-StoredRun::StoredRun(Run run, std::shared_ptr<std::atomic<std::uint64_t>> used_bytes)
+StoredRun::StoredRun(Run run, std::shared_ptr<RunLedger> ledger)
     : digest_(run.digest),
       bounds_{run.chunks.front().first_prefix, run.chunks.back().last_prefix},
-      used_bytes_(std::move(used_bytes)),
-      run_(std::make_shared<const Run>(std::move(run))) {
-  *used_bytes_ += get_resident_size(*run_);
-}
+      ledger_(std::move(ledger)),
+      run_(std::make_shared<const Run>(std::move(run))) {}
 
 StoredRun::~StoredRun() {
-  *used_bytes_ -= get_resident_size(*run_) + (spill_ ? spill_->get_resident_size() : 0);
+  const std::uint64_t byte_count =
+      get_resident_size(*run_) + (spill_ ? spill_->get_resident_size() : 0);
+  const std::scoped_lock lock(ledger_->mutex);
+  ledger_->replace_bytes(byte_count, 0);
+  if (spill_) ledger_->index_bytes -= byte_count;
+  if (resident_entry_) ledger_->resident_runs.erase(*resident_entry_);
 }
 
 std::shared_ptr<const Run> StoredRun::get_index() const {
@@ -142,38 +163,96 @@ StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) con
   return loaded;
 }
 
-RunStore::RunStore(FileSystem& file_system, std::uint64_t byte_limit, std::uint64_t hard_byte_limit)
+RunStore::RunStore(FileSystem& file_system, MemoryAccountant accountant, Limits limits)
     : file_system_(file_system),
-      byte_limit_(byte_limit),
-      hard_byte_limit_(hard_byte_limit),
-      used_bytes_(std::make_shared<std::atomic<std::uint64_t>>(0)) {}
-
-std::shared_ptr<StoredRun> RunStore::add_run(Run run) {
-  return std::make_shared<StoredRun>(std::move(run), used_bytes_);
+      accountant_(std::move(accountant)),
+      limits_(limits),
+      ledger_(std::make_shared<RunLedger>()) {
+  ledger_->reservation = accountant_.charge_bytes(0);
+  evictor_ = accountant_.add_evictor([this](std::uint64_t byte_count) { evict_runs(byte_count); });
 }
 
-bool RunStore::is_mostly_free() {
-  const std::scoped_lock lock(mutex_);
-  return spill_file_.expired() && *used_bytes_ < byte_limit_ / 2;
+std::shared_ptr<StoredRun> RunStore::add_run(Run run) {
+  const std::uint64_t byte_count = get_resident_size(run);
+  if (ledger_->used_bytes + byte_count > limits_.max_bytes) {
+    throw StorageError(fmt::format(
+        "the unspilled positions need more than the {} MiB that --memory leaves for them",
+        limits_.max_bytes >> 20));
+  }
+  auto stored = std::make_shared<StoredRun>(std::move(run), ledger_);
+  const std::scoped_lock lock(ledger_->mutex);
+  ledger_->replace_bytes(0, byte_count);
+  stored->resident_entry_ = ledger_->resident_runs.emplace(ledger_->resident_runs.begin(), stored);
+  return stored;
+}
+
+bool RunStore::is_over_limit() const {
+  return ledger_->used_bytes > limits_.spill_bytes ||
+         accountant_.get_available_bytes(MemoryClass::kEvictable) == 0;
+}
+
+bool RunStore::is_mostly_free() const {
+  return ledger_->index_bytes == 0 &&
+         ledger_->used_bytes < std::min(limits_.spill_bytes / 2,
+                                        accountant_.get_available_bytes(MemoryClass::kEvictable));
 }
 
 std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
   if (!is_over_limit()) return 0;
-  if (*used_bytes_ > hard_byte_limit_) {
+  if (ledger_->index_bytes + accountant_.get_headroom_bytes() > limits_.max_bytes) {
     throw StorageError(
         fmt::format("the sparse index of the spilled positions needs more than the {} MiB that "
                     "--memory leaves for it",
-                    hard_byte_limit_ >> 20));
+                    ledger_->index_bytes >> 20));
   }
-  const std::shared_ptr<const Run> resident = run.get_index();
-  if (resident->payload.empty()) return 0;
+  const std::uint64_t written_bytes = spill_run(run);
+  accountant_.restore_headroom();
+  return written_bytes;
+}
 
+// The newest runs are read last.
+void RunStore::evict_runs(std::uint64_t byte_count) {
+  const auto find_newest_run = [this]() -> std::shared_ptr<StoredRun> {
+    const std::scoped_lock lock(ledger_->mutex);
+    for (const std::weak_ptr<StoredRun>& entry : ledger_->resident_runs) {
+      if (std::shared_ptr<StoredRun> run = entry.lock()) return run;
+    }
+    return nullptr;
+  };
+  try {
+    for (std::uint64_t written_bytes = 0; written_bytes < byte_count;) {
+      const std::shared_ptr<StoredRun> run = find_newest_run();
+      if (!run) return;
+      written_bytes += spill_run(*run);
+    }
+  } catch (const StorageError& error) {
+    spdlog::debug("cannot evict runs: {}", error.what());
+  }
+}
+
+std::uint64_t RunStore::spill_run(StoredRun& run) {
+  std::list<std::weak_ptr<StoredRun>> claimed_entries;
+  std::unique_lock lock(ledger_->mutex);
+  const auto entry = std::exchange(run.resident_entry_, std::nullopt);
+  if (!entry) return 0;
+  claimed_entries.splice(claimed_entries.end(), ledger_->resident_runs, *entry);
+  lock.unlock();
+  try {
+    return write_run(run);
+  } catch (const StorageError&) {
+    lock.lock();
+    ledger_->resident_runs.splice(ledger_->resident_runs.begin(), claimed_entries);
+    run.resident_entry_ = entry;
+    throw;
+  }
+}
+
+std::uint64_t RunStore::write_run(StoredRun& run) {
+  const std::shared_ptr<const Run> resident = run.get_index();
   auto spill = std::make_shared<StoredRun::SpillLocation>();
   std::string_view bytes = resident->payload;
   std::string bytes_with_index;
-  // The limit leaves this run out, so that a large run does not spill its index by its own size.
-  const bool spills_index =
-      *used_bytes_ - get_resident_size(*resident) > byte_limit_ + byte_limit_ / 4;
+  const bool spills_index = ledger_->index_bytes > limits_.spill_bytes / 8;
   if (spills_index) {
     record_probe("engine.spill_index");
     spill->chunk_count = resident->chunks.size();
@@ -193,9 +272,10 @@ std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
       Run{resident->digest,
           spills_index ? create_sparse_index(resident->chunks) : resident->chunks,
           {}});
-  *used_bytes_ -=
-      get_resident_size(*resident) - get_resident_size(*index) - spill->get_resident_size();
-  const std::scoped_lock lock(run.mutex_);
+  const std::uint64_t index_bytes = get_resident_size(*index) + spill->get_resident_size();
+  const std::scoped_lock lock(ledger_->mutex, run.mutex_);
+  ledger_->replace_bytes(get_resident_size(*resident), index_bytes);
+  ledger_->index_bytes += index_bytes;
   run.run_ = std::move(index);
   run.spill_ = std::move(spill);
   return bytes.size();

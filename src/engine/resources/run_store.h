@@ -1,12 +1,14 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
+#include "base/memory_accountant.h"
 #include "runtime/file_system.h"
 #include "search/keys/prefix_interval.h"
 #include "search/runs/run.h"
@@ -15,6 +17,7 @@
 namespace neroli {
 
 class RunStore;
+struct RunLedger;
 
 // A run whose payload, and at need also its index, is in memory or in a spill file. Thread-safe.
 class StoredRun {
@@ -26,7 +29,7 @@ class StoredRun {
     std::shared_ptr<const std::string> payload;  // If the run is spilled.
   };
 
-  StoredRun(Run run, std::shared_ptr<std::atomic<std::uint64_t>> used_bytes);
+  StoredRun(Run run, std::shared_ptr<RunLedger> ledger);
   StoredRun(const StoredRun&) = delete;
   StoredRun& operator=(const StoredRun&) = delete;
   ~StoredRun();
@@ -48,7 +51,9 @@ class StoredRun {
 
   KeyDigest digest_;
   PrefixInterval bounds_;
-  std::shared_ptr<std::atomic<std::uint64_t>> used_bytes_;
+  std::shared_ptr<RunLedger> ledger_;
+  // Set while no thread spills or has spilled the run. The ledger's mutex guards it.
+  std::optional<std::list<std::weak_ptr<StoredRun>>::iterator> resident_entry_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Run> run_;
   std::shared_ptr<const SpillLocation> spill_;
@@ -57,33 +62,41 @@ class StoredRun {
 using RunList = std::vector<std::shared_ptr<StoredRun>>;
 using RunTable = RoleArray<RunList>;
 
-// Accounts for the memory of a node's runs, and spills the excess. Thread-safe.
+// Reserves the memory of a node's runs. It spills the new runs that the accountant has no memory
+// for, and older ones when the accountant evicts. Thread-safe.
 class RunStore {
  public:
-  // A spilled run keeps an index in memory, so the use can grow past `byte_limit`, up to
-  // `hard_byte_limit`. A quarter above `byte_limit`, that index is only a sparse one.
-  RunStore(FileSystem& file_system, std::uint64_t byte_limit,
-           std::uint64_t hard_byte_limit = ~std::uint64_t{0});
+  struct Limits {
+    std::uint64_t spill_bytes = ~std::uint64_t{0};  // Beyond this, runs spill in any case.
+    std::uint64_t max_bytes = ~std::uint64_t{0};    // Beyond this, add_run refuses.
+  };
 
+  RunStore(FileSystem& file_system, MemoryAccountant accountant, Limits limits);
+
+  // Throws StorageError.
   std::shared_ptr<StoredRun> add_run(Run run);
-  [[nodiscard]] bool is_over_limit() const { return *used_bytes_ > byte_limit_; }
-  // Returns true if no run is spilled, and the runs take less than half of the limit.
-  [[nodiscard]] bool is_mostly_free();
+  [[nodiscard]] bool is_over_limit() const;
+  // Returns true if no run is spilled, and the runs could grow to twice their size.
+  [[nodiscard]] bool is_mostly_free() const;
 
   // Moves the payload of `run` to disk if the store is over its limit. Returns the bytes written.
-  // Blocks, and throws StorageError, also past the hard limit. Only one thread may call it for a
-  // run.
+  // Blocks, and throws StorageError, also if the indices of the spilled runs fill the memory.
   std::uint64_t spill_if_over_limit(StoredRun& run);
 
  private:
+  // Returns 0 if another thread spills or has spilled `run`.
+  std::uint64_t spill_run(StoredRun& run);
+  std::uint64_t write_run(StoredRun& run);
+  void evict_runs(std::uint64_t byte_count);
   std::shared_ptr<File> get_spill_file();
 
   FileSystem& file_system_;
-  std::uint64_t byte_limit_;
-  std::uint64_t hard_byte_limit_;
-  std::shared_ptr<std::atomic<std::uint64_t>> used_bytes_;
+  MemoryAccountant accountant_;
+  Limits limits_;
+  std::shared_ptr<RunLedger> ledger_;
   std::mutex mutex_;
   std::weak_ptr<File> spill_file_;
+  MemoryAccountant::EvictorHandle evictor_;
 };
 
 }  // namespace neroli

@@ -44,16 +44,31 @@ TEST_F(RunStoreTest, IsNotMostlyFreeWhileRunIsSpilled) {
   EXPECT_TRUE(store.is_mostly_free());
 }
 
-TEST_F(RunStoreTest, RefusesToSpillPastHardLimit) {
-  RunStore strict_store(*test_store.file_system, 1000, 10'000);
-  const std::shared_ptr<StoredRun> large_run = strict_store.add_run(*run->load_run());
-  EXPECT_THROW(strict_store.spill_if_over_limit(*large_run), StorageError);
+TEST_F(RunStoreTest, RefusesARunPastTheHardLimit) {
+  RunStore strict_store(*test_store.file_system, MemoryAccountant(), {1000, 10'000});
+  EXPECT_THROW(strict_store.add_run(*run->load_run()), StorageError);
+}
+
+TEST_F(RunStoreTest, SpillsResidentRunsForAnotherReservation) {
+  const MemoryAccountant accountant(1'000'000);
+  RunStore shared_store(*test_store.file_system, accountant, {});
+  RunList runs;
+  while (!shared_store.is_over_limit()) runs.push_back(shared_store.add_run(*run->load_run()));
+
+  test_store.disk.set_capacity(100);
+  EXPECT_FALSE(accountant.reserve_bytes_evicting(800'000, MemoryClass::kEvictable));
+  test_store.disk.set_capacity(simulation::Disk::kUnlimitedCapacity);
+  EXPECT_TRUE(accountant.reserve_bytes_evicting(800'000, MemoryClass::kEvictable));
+  for (const auto& stored : runs) EXPECT_EQ(decode_keys(stored->load_slice({}).slice), keys);
+  runs.clear();
+  EXPECT_EQ(accountant.get_reserved_bytes(), 0);
 }
 
 TEST_F(RunStoreTest, SpillsIndicesThatWouldExceedTheHardLimit) {
   const auto source = encode_run(create_keys(5, 100'000, 1000), 1);
   const std::uint64_t index_bytes = source.chunks.size() * sizeof(Chunk);
-  RunStore strict_store(*test_store.file_system, 1000, source.payload.size() + 20 * index_bytes);
+  RunStore strict_store(*test_store.file_system, MemoryAccountant(),
+                        {1000, source.payload.size() + (20 * index_bytes)});
   const auto resident_run = store.add_run(source);
   RunList runs;
   while (runs.size() < 100) {

@@ -17,6 +17,14 @@ StepperPool::StepperPool(std::shared_ptr<StepperInventory> inventory,
 StepperPool::~StepperPool() {
   const std::scoped_lock lock(inventory_->mutex);
   std::erase_if(inventory_->idle_entries, [this](const auto& entry) { return entry.pool == this; });
+  charge_surplus_steppers();
+}
+
+void StepperPool::charge_surplus_steppers() {
+  const std::size_t stepper_count = inventory_->idle_entries.size() + inventory_->running_count;
+  const std::size_t surplus_count =
+      stepper_count - std::min(stepper_count, memory_.worker_count + 1);
+  inventory_->surplus_memory.set_byte_count(surplus_count * memory_.scratch_bytes);
 }
 
 std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
@@ -30,10 +38,14 @@ std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
     entries.erase(std::next(entry).base());
     return stepper;
   }
-  while (!entries.empty() &&
-         entries.size() + inventory_->running_count > memory_.max_stepper_count) {
+  const MemoryAccountant& accountant = inventory_->accountant;
+  const bool has_spare_memory =
+      accountant.get_available_bytes(MemoryClass::kEvictable) > accountant.get_capacity_bytes() / 2;
+  while (!has_spare_memory && !entries.empty() &&
+         entries.size() + inventory_->running_count > memory_.worker_count) {
     entries.erase(entries.begin());
   }
+  charge_surplus_steppers();
   return nullptr;
 }
 

@@ -18,13 +18,18 @@ struct StepperInventory {
     const StepperPool* pool = nullptr;
     std::unique_ptr<DepthStepper> stepper;
   };
+  explicit StepperInventory(const MemoryAccountant& accountant = MemoryAccountant())
+      : accountant(accountant) {}
+
+  MemoryAccountant accountant;
   std::mutex mutex;
+  MemoryReservation surplus_memory = accountant.charge_bytes(0);  // Beyond the MemoryPlan.
   std::vector<Entry> idle_entries;  // The least recently used is first.
   std::size_t running_count = 0;
 };
 
-// Keeps one search's steppers, and their scratch memory, between tasks. To stay within
-// MemoryPlan::max_stepper_count, a new stepper replaces idle ones of other searches. Thread-safe.
+// Keeps one search's steppers, and their scratch memory, between tasks. Unless half of the memory
+// is free, a new stepper replaces idle ones of other searches. Thread-safe.
 class StepperPool {
  public:
   StepperPool(std::shared_ptr<StepperInventory> inventory, std::shared_ptr<PreparedPuzzle> puzzle,
@@ -38,6 +43,8 @@ class StepperPool {
  private:
   // Counts a running stepper. Returns nullptr if the caller must create it.
   std::unique_ptr<DepthStepper> acquire_stepper();
+  // Precondition: the mutex of the inventory is held.
+  void charge_surplus_steppers();
 
   std::shared_ptr<StepperInventory> inventory_;
   std::shared_ptr<PreparedPuzzle> puzzle_;

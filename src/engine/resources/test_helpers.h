@@ -25,7 +25,7 @@ inline std::vector<KeyWord> decode_keys(const RunSlice& slice) {
 // A RunStore on a simulated disk. It must outlive its runs.
 struct TestRunStore {
   explicit TestRunStore(std::uint64_t byte_limit = simulation::Disk::kUnlimitedCapacity)
-      : store(*file_system, byte_limit) {}
+      : store(*file_system, MemoryAccountant(), {.spill_bytes = byte_limit}) {}
 
   std::shared_ptr<StoredRun> add_keys(const std::vector<KeyWord>& keys) {
     return store.add_run(encode_run(keys, 1));

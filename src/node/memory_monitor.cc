@@ -1,0 +1,64 @@
+#include "node/memory_monitor.h"
+
+#include <algorithm>
+
+#include "node/process.h"
+
+namespace neroli {
+namespace {
+
+constexpr Duration kIdleCheckInterval = std::chrono::seconds(2);
+constexpr Duration kLowUsageCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kHighUsageCheckInterval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+MemoryMonitor::MemoryMonitor(Environment& environment, const ThreadPool& compute_executor)
+    : environment_(environment),
+      compute_executor_(compute_executor),
+      unreserved_memory_(environment.memory_accountant.charge_bytes(0)) {
+  release_memory_when_idle(0, /*was_busy=*/false);
+  check_pressure();
+}
+
+std::uint64_t MemoryMonitor::measure_unreserved_bytes(std::uint64_t resident_bytes) const {
+  const MemoryAccountant& accountant = environment_.memory_accountant;
+  const std::uint64_t explained_bytes =
+      environment_.memory_limit_bytes - accountant.get_capacity_bytes() +
+      accountant.get_reserved_bytes() - unreserved_memory_.get_byte_count();
+  return resident_bytes - std::min(resident_bytes, explained_bytes);
+}
+
+void MemoryMonitor::check_pressure() {
+  const std::uint64_t resident_bytes = get_process_usage().resident_bytes;
+  const std::uint64_t percent = 100 * resident_bytes / environment_.memory_limit_bytes;
+  const auto schedule_check = [this, interval = percent < 50 ? kLowUsageCheckInterval
+                                                             : kHighUsageCheckInterval] {
+    pressure_timer_ = environment_.clock->start_timer(interval, [this] { check_pressure(); });
+  };
+  if (percent >= 75) {
+    environment_.file_executor->submit_work([this] { relieve_pressure(); }, schedule_check);
+    return;
+  }
+  // Free pages are still resident here, so the charge may only fall.
+  unreserved_memory_.set_byte_count(
+      std::min(unreserved_memory_.get_byte_count(), measure_unreserved_bytes(resident_bytes)));
+  schedule_check();
+}
+
+void MemoryMonitor::relieve_pressure() {
+  release_free_memory();
+  unreserved_memory_.set_byte_count(measure_unreserved_bytes(get_process_usage().resident_bytes));
+  environment_.memory_accountant.restore_headroom();
+}
+
+void MemoryMonitor::release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy) {
+  const std::uint64_t task_count = compute_executor_.get_submitted_count();
+  const bool is_busy = task_count != previous_task_count;
+  if (was_busy && !is_busy) environment_.file_executor->submit_work(release_free_memory, nullptr);
+  idle_timer_ = environment_.clock->start_timer(kIdleCheckInterval, [this, task_count, is_busy] {
+    release_memory_when_idle(task_count, is_busy);
+  });
+}
+
+}  // namespace neroli

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "node/thread_pool.h"
+#include "runtime/environment.h"
+
+namespace neroli {
+
+// Reconciles a node's accountant with its resident memory. Under pressure it returns the
+// allocator's free pages to the system, charges what no reservation explains, and evicts runs and
+// caches to make up for it. Use it on the event thread, and destroy it after the executors stop.
+class MemoryMonitor {
+ public:
+  MemoryMonitor(Environment& environment, const ThreadPool& compute_executor);
+
+ private:
+  void check_pressure();
+  // Runs on the file thread.
+  void relieve_pressure();
+  [[nodiscard]] std::uint64_t measure_unreserved_bytes(std::uint64_t resident_bytes) const;
+  // Releases free memory once after each period of searching, and schedules its next call.
+  // `previous_task_count` is the compute executor's submitted count at the previous call.
+  void release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy);
+
+  Environment& environment_;
+  const ThreadPool& compute_executor_;
+  MemoryReservation unreserved_memory_;
+  std::unique_ptr<Timer> idle_timer_;
+  std::unique_ptr<Timer> pressure_timer_;
+};
+
+}  // namespace neroli
