@@ -34,12 +34,11 @@ void measure_time(Duration& total, const std::function<void()>& action) {
 LockstepSearch::LockstepSearch(const Puzzle& puzzle, std::size_t member_count,
                                const SearchTuning& tuning, std::size_t thread_count)
     : thread_count_(thread_count), members_(member_count) {
-  NodeResources node{.tuning = tuning,
-                     .memory = plan_memory(kNodeMemoryBytes, 1, member_count, tuning),
-                     .node_count = member_count,
-                     .run_store = std::make_shared<RunStore>(*file_system_, MemoryAccountant(),
-                                                             RunStore::Limits{})};
-  node.memory.max_stepper_count = member_count;  // The members share `node`.
+  const NodeResources node{.tuning = tuning,
+                           .memory = plan_memory(kNodeMemoryBytes, 1, member_count, tuning),
+                           .node_count = member_count,
+                           .run_store = std::make_shared<RunStore>(
+                               *file_system_, MemoryAccountant(), RunStore::Limits{})};
   wire::Invite invite;
   invite.set_canonical_puzzle(serialize_puzzle(puzzle));
   context_ = std::make_shared<AttemptContext>(node, "lockstep", invite);

@@ -34,6 +34,8 @@ class FileSystem {
   // Does nothing if the file is absent.
   virtual void remove_file(const std::string& name) = 0;
   virtual std::vector<std::string> list_files() = 0;
+  // Returns how much the files may still grow.
+  virtual std::uint64_t get_free_bytes() = 0;
 };
 
 }  // namespace neroli

@@ -31,23 +31,26 @@ struct Volume {
         options(std::move(options)),
         is_in_memory(is_memory_backed(directory)) {}
 
-  // Throws DiskFullError unless a file may grow by `byte_count`.
-  void require_space(std::uint64_t byte_count) const {
-    if (is_in_memory &&
-        byte_count > options.memory_accountant.get_available_bytes(MemoryClass::kEvictable)) {
-      throw DiskFullError(
-          fmt::format("{} is on a memory-backed file system, and its files would exceed --memory",
-                      directory.string()));
-    }
-    // Some network file systems report no size, and so have no reserve.
+  [[nodiscard]] std::uint64_t get_free_bytes() const {
+    const std::uint64_t max_bytes =
+        is_in_memory ? options.memory_accountant.get_available_bytes(MemoryClass::kEvictable)
+                     : ~std::uint64_t{0};
     std::error_code error;
     const std::filesystem::space_info space = std::filesystem::space(directory, error);
-    if (error || space.capacity == 0) return;
+    // Some network file systems report no size.
+    if (error || space.capacity == 0) return max_bytes;
     const std::uint64_t min_free_bytes =
         options.min_free_bytes.value_or(std::min(space.capacity / 16, kMaxDefaultFreeBytes));
-    if (space.available >= min_free_bytes + byte_count) return;
-    throw DiskFullError(fmt::format("the disk of {} is full, apart from {} MiB for the job store",
-                                    directory.string(), space.available >> 20));
+    return std::min(max_bytes, space.available - std::min(space.available, min_free_bytes));
+  }
+
+  // Throws DiskFullError unless a file may grow by `byte_count`.
+  void require_space(std::uint64_t byte_count) const {
+    if (byte_count <= get_free_bytes()) return;
+    throw DiskFullError(
+        fmt::format("cannot write to {}: {}", directory.string(),
+                    is_in_memory ? "it is memory-backed, and full or at the limit of --memory"
+                                 : "the disk is full, apart from the job store's reserve"));
   }
 
   std::filesystem::path directory;
@@ -165,6 +168,8 @@ class PosixFileSystem final : public FileSystem {
     std::ranges::sort(names);
     return names;
   }
+
+  std::uint64_t get_free_bytes() override { return volume_->get_free_bytes(); }
 
  private:
   static void validate_name(const std::string& name) {

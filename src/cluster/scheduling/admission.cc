@@ -159,17 +159,21 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
         create_record(*batch, index, id, drivers[job_count / kJobsPerBlock % drivers.size()]));
     if (new_records.back()->version.state == RecordState::kSubmitted) {
       ++job_count;
-      byte_count += new_records.back()->bytes.size();
+      byte_count += estimate_queued_bytes(*new_records.back());
     }
   }
   const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
+  // Queued jobs cannot be evicted, and finish only if searches have memory.
+  const std::size_t max_byte_count =
+      std::min(kMaxQueuedBytes, context_.environment.memory_accountant.get_capacity_bytes() / 4);
   if (job_count > 0 &&
       (queued_count + job_count > kMaxQueuedJobCount ||
-       assignments_.get_byte_count() + claiming_byte_count_ + byte_count > kMaxQueuedBytes)) {
+
+       assignments_.get_byte_count() + claiming_byte_count_ + byte_count > max_byte_count)) {
     return batch->callback(ServiceError{
         ServiceErrorCode::kQueueFull,
         fmt::format("{} unfinished jobs and {} new ones exceed the limit of {} jobs or {} MiB",
-                    queued_count, job_count, kMaxQueuedJobCount, kMaxQueuedBytes >> 20)});
+                    queued_count, job_count, kMaxQueuedJobCount, max_byte_count >> 20)});
   }
   if (!batch->has_client_key) return commit_batch(*batch, new_records, new_records);
   claiming_job_count_ += job_count;

@@ -36,6 +36,11 @@ Record change_driver(const StoredRecord& record, const ProcessId& driver) {
   return encode_record(std::move(fields), RecordState::kSubmitted);
 }
 
+std::size_t estimate_queued_bytes(const StoredRecord& record) {
+  constexpr std::size_t kIndexEntryBytes = 512;
+  return record.bytes.size() + kIndexEntryBytes;
+}
+
 void Assignments::observe_record(const Record& record) {
   if (const auto found = assignments_.find(record->id); found != assignments_.end()) {
     const Assignment& previous = found->second;
@@ -43,7 +48,7 @@ void Assignments::observe_record(const Record& record) {
     const auto jobs = jobs_by_driver_.find(previous.driver);
     jobs->second.erase(record->id);
     if (jobs->second.empty()) jobs_by_driver_.erase(jobs);
-    byte_count_ -= previous.record->bytes.size();
+    memory_.set_byte_count(get_byte_count() - estimate_queued_bytes(*previous.record));
     assignments_.erase(found);
   }
   if (record->version.state == RecordState::kSubmitted &&
@@ -52,7 +57,7 @@ void Assignments::observe_record(const Record& record) {
     const ProcessId driver{fields.driver_id(), fields.driver_boot_id()};
     assignments_.emplace(record->id, Assignment{record, driver});
     jobs_by_driver_[driver].insert(record->id);
-    byte_count_ += record->bytes.size();
+    memory_.set_byte_count(get_byte_count() + estimate_queued_bytes(*record));
   }
   context_.metrics.unfinished_job_count = assignments_.size();
 }

@@ -23,6 +23,9 @@ struct ProcessId {
 // there is no next generation.
 Record change_driver(const StoredRecord& record, const ProcessId& driver);
 
+// Returns the memory that an unfinished job takes on each node.
+std::size_t estimate_queued_bytes(const StoredRecord& record);
+
 // The unfinished jobs of the whole cluster, each with the driver that its record names. On the
 // coordinator, it gives the jobs of a driver that is gone to other nodes.
 class Assignments {
@@ -40,7 +43,8 @@ class Assignments {
   // Returns nullptr unless the job is unfinished.
   [[nodiscard]] const Assignment* find_assignment(const JobId& id) const;
   [[nodiscard]] std::size_t get_job_count() const { return assignments_.size(); }
-  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  // Returns the sum of estimate_queued_bytes over the jobs.
+  [[nodiscard]] std::size_t get_byte_count() const { return memory_.get_byte_count(); }
 
   // Passes the drivers for `job_count` new jobs: this node, and some of its grid neighbors if the
   // jobs are many or this node cannot store records. The callback may run inside the call.
@@ -59,7 +63,7 @@ class Assignments {
   Replicator& replicator_;
   std::map<JobId, Assignment> assignments_;
   std::map<ProcessId, std::set<JobId>> jobs_by_driver_;
-  std::size_t byte_count_ = 0;
+  MemoryReservation memory_ = context_.environment.memory_accountant.charge_bytes(0);
   std::size_t next_neighbor_index_ = 0;  // Successive batches go to different neighbors.
   bool is_reassigning_ = false;
 };

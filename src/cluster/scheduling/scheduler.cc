@@ -18,6 +18,8 @@ constexpr std::size_t kMinSearchCount = 4;
 // This many large jobs, which hold a frontier in memory while they wait, leave their slots to
 // others.
 constexpr std::size_t kMaxExemptSearchCount = 64;
+// The tables and the state of a started search, apart from its runs.
+constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
 constexpr Duration kCommitRetryDelay = milliseconds(250);
 // While this node works through a backlog, an outcome waits this long for the others.
 constexpr Duration kOutcomeBatchDelay = milliseconds(500);
@@ -113,9 +115,14 @@ void Scheduler::handle_view_update() {
   assignments_.reassign_orphaned_jobs();
 }
 
+void Scheduler::record_search_count() {
+  context_.metrics.running_search_count = running_ids_.size();
+  search_memory_.set_byte_count(running_ids_.size() * kSearchBytes);
+}
+
 // The SearchService must not be called from inside a SearchHost method.
 void Scheduler::schedule_starts() {
-  context_.metrics.running_search_count = running_ids_.size();
+  record_search_count();
   if (start_timer_ || queue_.empty()) return;
   start_timer_ = context_.environment.clock->start_timer({}, [this] { start_searches(); });
 }
@@ -125,9 +132,12 @@ void Scheduler::start_searches() {
   const std::size_t slot_count =
       std::max(kMinSearchCount,
                kSearchesPerThread * context_.environment.compute_executor->get_thread_count());
+  const std::size_t max_exempt_count =
+      std::min(kMaxExemptSearchCount,
+               context_.environment.memory_accountant.get_capacity_bytes() / 8 / kSearchBytes);
   while (!queue_.empty() &&
          running_ids_.size() <
-             slot_count + std::min(cluster_lock_.get_request_count(), kMaxExemptSearchCount)) {
+             slot_count + std::min(cluster_lock_.get_request_count(), max_exempt_count)) {
     const JobId id = queue_.extract(queue_.begin()).value().id;
     const DrivenJob& job = jobs_.at(id);
     const stored::JobRecord fields = parse_fields(*job.record);
@@ -143,7 +153,7 @@ void Scheduler::start_searches() {
          .lost_driver_id = job.lost_driver_id});
   }
   has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;
-  context_.metrics.running_search_count = running_ids_.size();
+  record_search_count();
 }
 
 std::vector<NodeId> Scheduler::list_live_nodes() {

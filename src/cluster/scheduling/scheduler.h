@@ -54,6 +54,7 @@ class Scheduler final : public SearchHost {
   void handle_request(NodeId origin, const std::string& payload,
                       const std::function<void(std::string)>& reply);
   void take_over_job(const Record& record, NodeId lost_driver_id);
+  void record_search_count();
   void schedule_starts();
   void start_searches();
   void finish_search(const std::string& job_id, RecordState state,
@@ -71,6 +72,7 @@ class Scheduler final : public SearchHost {
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
   std::set<ListKey> queue_;
   std::set<JobId> running_ids_;
+  MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.
   std::unique_ptr<Timer> start_timer_;
   std::unique_ptr<SearchService> search_;

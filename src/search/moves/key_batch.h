@@ -70,6 +70,8 @@ class KeyBatch {
   std::span<const KeyWord> remove_known_successors(std::size_t count,
                                                    const DuplicateFilter& filter);
 
+  void clear_successors() { successors_.clear(); }
+
   [[nodiscard]] MoveGenerator::Expansion get_expansion() const {
     return {successors_.get_words(), goal_keys_.get_words()};
   }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -28,6 +29,12 @@ class MoveGenerator {
   // positions of depth d - 1. Unless it is null, the generator may omit successors, but expanding
   // all of depth d still returns each position of depth d + 1 at least once (docs/keys.md).
   virtual void set_previous_depth(const DuplicateFilter* /*filter*/) {}
+
+  // The span is valid during the call, and 64 readable bytes follow it.
+  using SuccessorSink = std::function<void(std::span<KeyWord> successors)>;
+  // On a large board, one position can have 100 MB of successors. Once expand_keys holds
+  // `word_limit` words of them, it may pass them to `sink` instead of returning them.
+  virtual void set_successor_sink(std::size_t /*word_limit*/, const SuccessorSink& /*sink*/) {}
 
   struct Expansion {
     // Every key that is one move from an input key, in any order: one per (input, neighbor) pair,

@@ -20,8 +20,7 @@ class Disk::MemoryFile final : public File {
   std::uint64_t append_bytes(std::string_view bytes) override {
     disk_.throw_if_faulty();
     const std::uint64_t offset = contents_.size();
-    const std::uint64_t free_bytes =
-        disk_.capacity_bytes_ - std::min(disk_.capacity_bytes_, disk_.used_bytes_);
+    const std::uint64_t free_bytes = disk_.get_free_bytes();
     contents_.append(bytes.substr(0, free_bytes));
     disk_.transferred_bytes_ += std::ssize(bytes);
     disk_.used_bytes_ += contents_.size() - offset;
@@ -111,12 +110,18 @@ class Disk::Mount final : public FileSystem {
     return names;
   }
 
+  std::uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
+
  private:
   Disk& disk_;
   std::uint64_t generation_;
 };
 
 std::unique_ptr<FileSystem> Disk::mount_file_system() { return std::make_unique<Mount>(*this); }
+
+std::uint64_t Disk::get_free_bytes() const {
+  return capacity_bytes_ - std::min(capacity_bytes_, used_bytes_);
+}
 
 DiskSnapshot Disk::take_snapshot() const {
   DiskSnapshot snapshot;

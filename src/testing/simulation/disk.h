@@ -35,6 +35,7 @@ class Disk {
   void restore_snapshot(const DiskSnapshot& snapshot);
 
   // Counts temporary files, and removed files that are still open.
+  [[nodiscard]] std::uint64_t get_free_bytes() const;
   [[nodiscard]] std::uint64_t get_used_bytes() const { return used_bytes_; }
   // Counts the bytes that were read or written.
   [[nodiscard]] std::int64_t get_transferred_bytes() const { return transferred_bytes_; }

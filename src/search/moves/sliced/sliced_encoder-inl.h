@@ -33,10 +33,13 @@ struct MovingPiece {
 // Converts the moves of one piece to keys. A row is one move in one key.
 class SlicedEncoder {
  public:
-  explicit SlicedEncoder(const BoardLayout& layout)
-      : layout_(layout), rows_(kKeyColumn + layout.key_word_count, kMaskKeyCount) {
-    for (const BoardClass& board_class : layout.classes)
+  explicit SlicedEncoder(const BoardLayout& layout) : layout_(layout), rows_(0, 0) {
+    std::size_t max_word_count = 0;
+    for (const BoardClass& board_class : layout.classes) {
       tables_.push_back(create_tables(board_class));
+      max_word_count = std::max(max_word_count, tables_.back().word_indices.size());
+    }
+    rows_ = ColumnArray(kKeyColumn + max_word_count, kMaskKeyCount);
   }
 
   // Appends one successor per required key of each move, and returns their count.

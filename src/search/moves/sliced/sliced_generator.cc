@@ -38,6 +38,11 @@ class SlicedGenerator final : public MoveGenerator {
   [[nodiscard]] bool can_omit_successors() const override { return true; }
   void set_previous_depth(const DuplicateFilter* filter) override { previous_depth_ = filter; }
 
+  void set_successor_sink(std::size_t word_limit, const SuccessorSink& sink) override {
+    successor_word_limit_ = word_limit;
+    successor_sink_ = sink;
+  }
+
   Expansion expand_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
     decoder_.decode_keys(batch_);
@@ -106,6 +111,11 @@ class SlicedGenerator final : public MoveGenerator {
   void move_piece(const MovingPiece& piece) {
     const std::span<SlicedMove> moves = move_finder_.find_moves(piece.sources);
     if (moves.empty()) return;
+    if (const auto successors = batch_.get_expansion().successors;
+        successors.size() >= successor_word_limit_) [[unlikely]] {
+      successor_sink_(successors);
+      batch_.clear_successors();
+    }
     const std::size_t row_count = encoder_.append_successors(piece, moves, batch_);
     if (previous_depth_ == nullptr || row_count == 0) return;
     const std::span<const KeyWord> back_rows =
@@ -125,6 +135,8 @@ class SlicedGenerator final : public MoveGenerator {
   KeyBatch batch_;
   SlicedEncoder encoder_;
   const DuplicateFilter* previous_depth_ = nullptr;
+  std::size_t successor_word_limit_ = ~std::size_t{0};
+  SuccessorSink successor_sink_;
 };
 
 }  // namespace
