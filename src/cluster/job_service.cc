@@ -208,7 +208,8 @@ class ReplicatedJobService final : public JobService {
   }
 
   [[nodiscard]] bool is_healthy() const override {
-    return replica_.is_ready() && membership_.get_coordinator_id() &&
+    return replica_.is_ready() && !anti_entropy_.may_be_superseded() &&
+           membership_.get_coordinator_id() &&
            membership_.get_state(environment_.node_id) != NodeState::kDead &&
            membership_.list_nodes(NodeState::kReady).size() >= get_majority_size(environment_);
   }
@@ -251,6 +252,7 @@ class ReplicatedJobService final : public JobService {
 
   void handle_view_update() {
     catch_up_.update_attempt();
+    anti_entropy_.handle_view_update();
     scheduler_.handle_view_update();
   }
 

@@ -69,6 +69,44 @@ TEST_F(SqliteRecordStoreTest, RecoversWritesFromTheLogAfterACrash) {
   EXPECT_EQ(open_sqlite_record_store(copy_path)->read_record({1}), store->read_record({1}));
 }
 
+TEST_F(SqliteRecordStoreTest, KeepsTheReplicaStateAndErasuresUntilItIsDiscarded) {
+  const auto store = open_sqlite_record_store(path_);
+  EXPECT_EQ(store->read_replica_state(), std::nullopt);
+  store->write_replica_state("first");
+  store->write_replica_state("second");
+  store->write_records({create_row(1, RecordState::kFailed), create_row(2, RecordState::kFailed)});
+  store->erase_record({1});
+  store->reopen_files();
+  EXPECT_EQ(store->read_replica_state(), "second");
+  EXPECT_EQ(store->read_record({1}), std::nullopt);
+  EXPECT_NE(store->read_record({2}), std::nullopt);
+
+  store->discard_files();
+  EXPECT_EQ(store->read_replica_state(), std::nullopt);
+  EXPECT_EQ(store->read_record({2}), std::nullopt);
+  EXPECT_TRUE(std::filesystem::exists(path_.string() + ".corrupt"));
+}
+
+TEST_F(SqliteRecordStoreTest, DetectsFilesThatAreRolledBackOrDeletedWhileOpen) {
+  const auto store = open_sqlite_record_store(path_);
+  const std::string log_path = path_.string() + "-wal";
+  store->write_records({create_row(1, RecordState::kFailed)});
+  std::filesystem::copy_file(log_path, log_path + ".old");
+  store->write_records({create_row(2, RecordState::kFailed)});
+  EXPECT_NO_THROW(store->verify_files());
+
+  std::filesystem::copy_file(log_path + ".old", log_path,
+                             std::filesystem::copy_options::overwrite_existing);
+  EXPECT_THROW(store->verify_files(), CorruptDataError);
+  store->reopen_files();
+  EXPECT_NO_THROW(store->verify_files());
+  EXPECT_NE(store->read_record({1}), std::nullopt);
+  EXPECT_EQ(store->read_record({2}), std::nullopt);
+
+  std::filesystem::remove(path_);
+  EXPECT_THROW(store->verify_files(), CorruptDataError);
+}
+
 TEST_F(SqliteRecordStoreTest, FindsOnlyCompleteRecordsByPuzzle) {
   const auto store = open_sqlite_record_store(path_);
   const StoredRecord complete = create_row(3, RecordState::kComplete);

@@ -42,6 +42,7 @@ void ScriptedSearch::complete_search(const std::string& job_id) {
 
 TestCluster::TestCluster(std::size_t node_count, std::uint64_t seed)
     : stores_(node_count),
+      record_executors_(node_count),
       search_services_(node_count),
       simulator({.seed = seed, .node_count = node_count},
                 [this](Environment& environment) { return start_service(environment); }) {
@@ -50,6 +51,9 @@ TestCluster::TestCluster(std::size_t node_count, std::uint64_t seed)
 }
 
 std::shared_ptr<JobService> TestCluster::start_service(Environment& environment) {
+  auto& executor = record_executors_[environment.node_id];
+  executor = std::make_unique<simulation::SuspendableExecutor>(*environment.record_executor);
+  environment.record_executor = executor.get();
   return create_job_service(
       environment, stores_[environment.node_id],
       [&](Environment&, Gatherer&, SearchHost& host) {
@@ -122,6 +126,10 @@ void TestCluster::wait_for_search_count(std::size_t search_count) {
   if (!wait_until([&] { return searches.size() >= search_count; }, 15s)) {
     throw std::runtime_error("too few searches have started after 15 s");
   }
+}
+
+void TestCluster::set_store_hung(NodeId node, bool is_hung) {
+  is_hung ? record_executors_.at(node)->suspend_work() : record_executors_.at(node)->resume_work();
 }
 
 void TestCluster::wipe_node(NodeId node) {

@@ -12,6 +12,7 @@
 #include "cluster/job_service.h"
 #include "testing/simulation/simulator.h"
 #include "tests/cluster/memory_record_store.h"
+#include "tests/simulation/suspendable_executor.h"
 
 namespace neroli {
 
@@ -106,6 +107,8 @@ class TestCluster {
   void wait_until_healthy();
   void wait_for_search_count(std::size_t search_count);
 
+  // While a store is hung, no new operation on it starts. A restart of the node ends the hang.
+  void set_store_hung(NodeId node, bool is_hung);
   // Restarts the node with an empty store.
   void wipe_node(NodeId node);
   [[nodiscard]] std::vector<NodeId> list_running_nodes() const;
@@ -118,6 +121,7 @@ class TestCluster {
   std::shared_ptr<JobService> start_service(Environment& environment);
 
   std::vector<MemoryRecordStore> stores_;
+  std::vector<std::unique_ptr<simulation::SuspendableExecutor>> record_executors_;
   std::vector<ScriptedSearch*> search_services_;
 
  public:

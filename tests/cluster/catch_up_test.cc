@@ -1,0 +1,206 @@
+// One test per rule of the catch-up protocol (docs/job-records.md).
+
+#include <gtest/gtest.h>
+
+#include "base/probe.h"
+#include "cluster/replication/store_operations.h"
+#include "tests/cluster/test_cluster.h"
+
+namespace neroli {
+namespace {
+
+class CatchUpTest : public testing::Test {
+ protected:
+  // Returns the ID of a job that only nodes 0 and 1 store. All nodes are then down.
+  std::string solve_without_node_2_and_stop() {
+    cluster_.simulator.crash_node(2);
+    std::string id = cluster_.solve_job(0, "small").id;
+    stop_all_nodes();
+    return id;
+  }
+
+  void stop_all_nodes() {
+    for (NodeId node = 0; node < 3; ++node) cluster_.simulator.crash_node(node);
+  }
+
+  void start_nodes(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) cluster_.simulator.start_node(node);
+  }
+
+  bool wait_for_health(NodeId node, Duration timeout) {
+    return cluster_.simulator.run_until([&] { return cluster_.get_service(node).is_healthy(); },
+                                        timeout);
+  }
+
+  ReplicaState read_state(NodeId node) { return load_store(cluster_.get_store(node), 3).state; }
+
+  // Pauses node 1, and restarts the others with the boot record of a process that has replaced it.
+  void supersede_paused_node_1() {
+    cluster_.simulator.pause_node(1);
+    for (const NodeId node : {0, 2}) {
+      cluster_.simulator.crash_node(node);
+      ReplicaState state = read_state(node);
+      state.boot_table.set_record(1, {state.boot_table.get_record(1).store_number + 1, 0});
+      apply_update(cluster_.get_store(node), {state, {}, {}});
+      cluster_.simulator.start_node(node);
+    }
+    // Node 1 must not find their survey among the messages that await its resumption.
+    cluster_.simulator.get_network().partition_nodes({1}, LinkState::kReset);
+    ASSERT_TRUE(wait_for_health(0, 15s) && wait_for_health(2, 15s));
+    cluster_.simulator.get_network().heal_links();
+  }
+
+  TestCluster cluster_{3};
+};
+
+TEST_F(CatchUpTest, EmptyStoreDoesNotCountTowardAQuorum) {
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(1) = {};
+  start_nodes({1, 2});
+  EXPECT_FALSE(wait_for_health(1, 30s));
+  EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
+
+  start_nodes({0});
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
+}
+
+TEST_F(CatchUpTest, PartlyFilledStoreStaysUnmarkedAcrossARestart) {
+  const std::string earlier_id = cluster_.solve_job(2, "earlier").id;
+  solve_without_node_2_and_stop();
+  cluster_.get_store(1) = {};
+  start_nodes({1, 2});
+  cluster_.simulator.run_for(10s);
+  ASSERT_EQ(cluster_.get_stored_state(1, earlier_id), RecordState::kComplete);
+  cluster_.simulator.restart_node(1);
+  EXPECT_FALSE(wait_for_health(1, 30s));
+}
+
+TEST_F(CatchUpTest, StoreThatDropsACorruptRecordStaysUnmarkedAcrossARestart) {
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(1).corrupt_record(0);
+  start_nodes({1, 2});
+  EXPECT_FALSE(wait_for_health(1, 15s));
+  ASSERT_EQ(cluster_.get_stored_state(1, id), RecordState::kAbsent);
+  cluster_.simulator.restart_node(1);
+  EXPECT_FALSE(wait_for_health(1, 15s));
+}
+
+TEST_F(CatchUpTest, MarkedStoresWaitForALateNode) {
+  const MemoryRecordStore old_store = cluster_.get_store(1);
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(1) = old_store;
+  start_nodes({1, 2});
+  EXPECT_FALSE(wait_for_health(1, 2900ms));
+  start_nodes({0});
+  ASSERT_TRUE(wait_for_health(1, 15s));
+  EXPECT_EQ(cluster_.get_stored_state(1, id), RecordState::kComplete);
+}
+
+// Node 0 cannot sync a boot record, so only a relay merges its records.
+TEST_F(CatchUpTest, MarkedStoresMergeANodeThatTheSurveyCannotCount) {
+  const MemoryRecordStore old_store = cluster_.get_store(1);
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(1) = old_store;
+  cluster_.get_store(0).set_faulty(true);
+  start_nodes({0, 1, 2});
+  ASSERT_TRUE(wait_for_health(1, 15s));
+  EXPECT_EQ(cluster_.get_stored_state(1, id), RecordState::kComplete);
+}
+
+TEST_F(CatchUpTest, SourcesSyncTheBootRecordBeforeANodeIsReady) {
+  const BootRecord first_boot = read_state(1).boot_table.get_record(1);
+  cluster_.simulator.restart_node(1);
+  ASSERT_TRUE(wait_for_health(1, 15s));
+  const BootRecord second_boot = read_state(0).boot_table.get_record(1);
+  EXPECT_EQ(second_boot.store_number, first_boot.store_number);
+  EXPECT_GT(second_boot.boot_number, first_boot.boot_number);
+
+  cluster_.wipe_node(1);
+  ASSERT_TRUE(wait_for_health(1, 15s));
+  EXPECT_TRUE(read_state(1).is_marked);
+  for (const NodeId source : {0, 2}) {
+    EXPECT_GT(read_state(source).boot_table.get_record(1).store_number, first_boot.store_number);
+  }
+}
+
+TEST_F(CatchUpTest, SurveyDropsASourceThatRestartsBetweenItsRounds) {
+  const NodeId source = (cluster_.get_coordinator_id() + 1) % 3;
+  const NodeId requester = (source + 1) % 3;
+  const BootTable earlier_table = read_state(source).boot_table;
+  cluster_.simulator.restart_node(requester);
+  // The requester's delayed answer keeps the first round open until the source has restarted.
+  cluster_.simulator.slow_down_node(requester, 200);
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return read_state(source).boot_table != earlier_table; }, 15s));
+  cluster_.simulator.pause_node(requester);
+  cluster_.simulator.run_for(50ms);
+  const auto dropped_count = get_probe_counts()["survey_source_dropped"];
+  cluster_.simulator.restart_node(source);
+  cluster_.simulator.run_for(50ms);
+  cluster_.simulator.slow_down_node(requester, 1);
+  cluster_.simulator.resume_node(requester);
+  ASSERT_TRUE(wait_for_health(requester, 15s));
+  EXPECT_GT(get_probe_counts()["survey_source_dropped"], dropped_count);
+}
+
+TEST_F(CatchUpTest, NewClusterStartsWithASilentMinority) {
+  for (NodeId node = 0; node < 3; ++node) {
+    cluster_.simulator.power_off_node(node);
+    cluster_.get_store(node) = {};
+  }
+  start_nodes({0});
+  cluster_.simulator.run_for(20s);
+  EXPECT_FALSE(read_state(0).is_marked);
+  start_nodes({1});
+  cluster_.wait_until_healthy();
+  const std::string id = cluster_.solve_job(0, "small").id;
+  start_nodes({2});
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.get_stored_state(2, id), RecordState::kComplete);
+}
+
+TEST_F(CatchUpTest, ClusterWithoutJobsIsNotFoundedAgain) {
+  stop_all_nodes();
+  cluster_.get_store(1) = {};
+  start_nodes({1, 2});
+  EXPECT_FALSE(wait_for_health(1, 30s));
+}
+
+TEST_F(CatchUpTest, StoresOfRelease030ReturnWithoutTheMinority) {
+  const std::string id = solve_without_node_2_and_stop();
+  const StoredRecord row = cluster_.get_store(0).read_record(parse_job_id(id).value()).value();
+  for (const NodeId node : {0, 1}) {
+    cluster_.get_store(node) = {};
+    cluster_.get_store(node).write_records({row});
+  }
+  start_nodes({0, 1});
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(get_value(cluster_.get_job(1, id)).state, JobState::kComplete);
+}
+
+TEST_F(CatchUpTest, SupersededProcessCompletesNoReadOrList) {
+  supersede_paused_node_1();
+  cluster_.simulator.crash_node(0);
+  cluster_.simulator.resume_node(1);
+  EXPECT_EQ(
+      get_error(cluster_.call_service<RecordPage>(2, &JobService::export_records, "", SIZE_MAX)),
+      ServiceErrorCode::kUnavailable);
+  for (const NodeId node : {2, 1}) {
+    EXPECT_EQ(get_error(cluster_.get_job(node, std::string(64, 'a'))),
+              ServiceErrorCode::kUnavailable);
+  }
+  EXPECT_FALSE(wait_for_health(1, 30s));
+  EXPECT_FALSE(read_state(1).is_marked);
+}
+
+TEST_F(CatchUpTest, SupersededProcessIsUnhealthyUntilItHasCaughtUpAgain) {
+  supersede_paused_node_1();
+  const BootRecord replacement = read_state(0).boot_table.get_record(1);
+  cluster_.simulator.resume_node(1);
+  ASSERT_TRUE(wait_for_health(1, 15s));
+  EXPECT_GT(read_state(1).boot_table.get_record(1).store_number, replacement.store_number);
+}
+
+}  // namespace
+}  // namespace neroli

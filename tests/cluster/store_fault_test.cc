@@ -1,0 +1,121 @@
+// How a running node reacts to faults of its job store (docs/job-records.md).
+
+#include <gtest/gtest.h>
+
+#include "cluster/replication/store_operations.h"
+#include "tests/cluster/test_cluster.h"
+
+namespace neroli {
+namespace {
+
+class StoreFaultTest : public testing::Test {
+ protected:
+  std::string solve_on_all_nodes() {
+    std::string id = cluster_.solve_job(0, "small").id;
+    cluster_.simulator.run_for(100ms);
+    return id;
+  }
+
+  bool is_marked(NodeId node) {
+    MemoryRecordStore copy = cluster_.get_store(node);
+    return load_store(copy, 3).state.is_marked;
+  }
+
+  TestCluster cluster_{3};
+};
+
+TEST_F(StoreFaultTest, RolledBackStoreIsUnmarkedUntilItHasCaughtUp) {
+  const MemoryRecordStore old_store = cluster_.get_store(0);
+  const std::string read_id = solve_on_all_nodes();
+  const std::string unread_id = cluster_.solve_job(0, "other").id;
+  cluster_.simulator.crash_node(1);
+  cluster_.get_store(0) = old_store;
+
+  EXPECT_EQ(get_error(cluster_.get_job(0, read_id)), ServiceErrorCode::kUnavailable);
+  EXPECT_FALSE(cluster_.wait_until([&] { return cluster_.get_service(0).is_healthy(); }, 20s));
+  EXPECT_FALSE(is_marked(0));
+  cluster_.simulator.start_node(1);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.get_stored_state(0, read_id), RecordState::kComplete);
+  EXPECT_EQ(cluster_.get_stored_state(0, unread_id), RecordState::kComplete);
+}
+
+TEST_F(StoreFaultTest, IdleNodesRebuildTheirCorruptStoresInTurn) {
+  const std::string id = solve_on_all_nodes();
+  for (NodeId node = 0; node < 3; ++node) {
+    cluster_.get_store(node).corrupt_store();
+    cluster_.simulator.run_for(300ms);
+    EXPECT_FALSE(cluster_.get_service(node).is_healthy());
+    cluster_.wait_until_healthy();
+    EXPECT_EQ(get_value(cluster_.get_job(node, id)).state, JobState::kComplete);
+  }
+}
+
+TEST_F(StoreFaultTest, UnreadableStoresKeepTheirDataAndMarks) {
+  const std::string id = solve_on_all_nodes();
+  cluster_.simulator.crash_node(2);
+  for (const NodeId node : {0, 1}) cluster_.get_store(node).set_unreadable(true);
+  cluster_.simulator.run_for(10s);
+  EXPECT_FALSE(cluster_.get_service(0).is_healthy());
+  for (const NodeId node : {0, 1}) cluster_.get_store(node).set_unreadable(false);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(get_value(cluster_.get_job(1, id)).state, JobState::kComplete);
+}
+
+TEST_F(StoreFaultTest, HungStoresKeepTheirDataAndMarks) {
+  const std::string id = solve_on_all_nodes();
+  cluster_.simulator.crash_node(2);
+  for (const NodeId node : {0, 1}) cluster_.set_store_hung(node, true);
+  EXPECT_EQ(get_error(cluster_.get_job(0, id)), ServiceErrorCode::kUnavailable);
+  EXPECT_FALSE(cluster_.get_service(0).is_healthy());
+  cluster_.simulator.run_for(10s);
+  for (const NodeId node : {0, 1}) cluster_.set_store_hung(node, false);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(get_value(cluster_.get_job(1, id)).state, JobState::kComplete);
+}
+
+// One of the drivers is the coordinator.
+TEST_F(StoreFaultTest, JobOfADriverWithAHungStoreCompletesOnAnotherNode) {
+  for (NodeId driver = 0; driver < 3; ++driver) {
+    cluster_.searches.clear();
+    const std::string id = cluster_.submit_job(driver, "held" + std::to_string(driver)).id;
+    cluster_.set_store_hung(driver, true);
+    cluster_.wait_for_search_count(2);
+    const NodeId successor = cluster_.searches.back().node_id;
+    EXPECT_NE(successor, driver);
+    cluster_.get_search(successor).complete_search(id);
+    EXPECT_EQ(get_value(cluster_.get_job(successor, id, 10s)).state, JobState::kComplete);
+
+    cluster_.set_store_hung(driver, false);
+    cluster_.wait_until_healthy();
+    EXPECT_EQ(cluster_.get_stored_state(driver, id), RecordState::kComplete);
+  }
+}
+
+TEST_F(StoreFaultTest, PauseDuringAWriteIsNotAHang) {
+  cluster_.set_store_hung(1, true);
+  solve_on_all_nodes();
+  cluster_.simulator.pause_node(1);
+  cluster_.simulator.run_for(20s);
+  cluster_.simulator.resume_node(1);
+  cluster_.simulator.run_for(1s);
+  cluster_.set_store_hung(1, false);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.get_service(1).get_metrics().store_errors, 0);
+}
+
+TEST_F(StoreFaultTest, CorruptReplicaStateIsLoadedAsUnmarked) {
+  solve_on_all_nodes();
+  cluster_.simulator.crash_node(0);
+  ASSERT_TRUE(is_marked(0));
+  const std::string bytes = cluster_.get_store(0).read_replica_state().value();
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    std::string damaged_bytes = bytes;
+    damaged_bytes[index] ^= 1;
+    cluster_.get_store(0).write_replica_state(damaged_bytes);
+    EXPECT_FALSE(is_marked(0)) << "index=" << index;
+  }
+}
+
+}  // namespace
+}  // namespace neroli
