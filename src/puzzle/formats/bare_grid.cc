@@ -137,6 +137,26 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
   return imported;
 }
 
+// Returns the error for a grid whose literal reading is unlikely, but which --format confirms.
+PuzzleError make_literal_grid_error(Diagnostic diagnostic) {
+  diagnostic.message += ", or pass --format grid";
+  diagnostic.option = "format";
+  diagnostic.candidates = {"grid"};
+  return PuzzleError(std::move(diagnostic));
+}
+
+// A label that recurs more often means several pieces, or several boards, than one rigid piece.
+void check_connected_pieces(const CellGrid& grid) {
+  for (const auto& [label, cells] : collect_labeled_cells(grid, kDrawingSymbols)) {
+    if (is_shape_connected(compute_shape(cells, grid.column_count))) continue;
+    throw make_literal_grid_error(locate_diagnostic(
+        grid, cells.back(),
+        fmt::format(
+            "the separate cells of {} can be several pieces or one; give each piece its own label",
+            label)));
+  }
+}
+
 ImportedPuzzle import_drawn_tray(const CellGrid& grid, const GridDrawing& drawing,
                                  const ReadOptions& options) {
   ImportedPuzzle imported{.definition = {.start = format_grid_text(grid)}};
@@ -151,6 +171,7 @@ ImportedPuzzle import_drawn_tray(const CellGrid& grid, const GridDrawing& drawin
     return imported;
   }
   if (options.kind) return imported;
+  if (options.format == PuzzleFormat::kAuto) check_connected_pieces(grid);
   for (const auto& [label, cells] : collect_labeled_cells(grid, kDrawingSymbols)) {
     if (is_vehicle(cells, grid.column_count)) continue;
     imported.warnings.push_back(locate_diagnostic(
@@ -169,27 +190,23 @@ void check_plausible_grid(const CellGrid& grid, const ReadOptions& options) {
     throw PuzzleError("start", "the grid has no piece");
   }
   if (options.format == PuzzleFormat::kGrid || options.kind) return;
-  const auto make_error = [](std::string_view cause) {
-    return PuzzleError({.key = "start",
-                        .message = fmt::format("{}, or pass --format grid", cause),
-                        .option = "format",
-                        .candidates = {"grid"}});
-  };
   constexpr int kMinFlattenedCellCount = 9;
   if (grid.row_count == 1 && grid.column_count >= kMinFlattenedCellCount) {
-    throw make_error("the line can be one row or a whole board; write one row per line");
+    throw make_literal_grid_error(
+        {.key = "start",
+         .message = "the line can be one row or a whole board; write one row per line"});
   }
   if (!has_cell(grid, ".")) {
-    throw make_error("no cell is empty; write an empty cell as \".\"");
+    throw make_literal_grid_error(
+        {.key = "start", .message = "no cell is empty; write an empty cell as \".\""});
   }
 }
 
 }  // namespace
 
+bool has_joined_rows(std::string_view line) { return std::ranges::count(line, '/') > 1; }
+
 std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) {
-  const auto has_joined_rows = [](std::string_view line) {
-    return std::ranges::count(line, '/') > 1;
-  };
   const bool has_grid_per_line = std::ranges::all_of(lines, has_joined_rows, &TextLine::text);
   std::vector<LineBlock> blocks;
   std::size_t begin = 0;

@@ -76,6 +76,8 @@ TEST(BareGridTest, RemovesTitlesSizeLinesFramesAndMarkers) {
   for (const char* rows :
        {"6 6/1/....../...B../AA.B..K/....../....../......",
         "6//....../...B../AA.B.. >/....../....../......",
+        "Card 1/....../...B../AA.B../....../....../......",
+        "Beginner/....../...B../AA.B../....../....../......",
         "6/6/....../...B../AA.B../....../....../......",
         "# Card 1 (easy)/6x6/....../...B../AA.B../....../....../......",
         "|......|/|...B..|/|AA.B..>/|......|/|......|/|......|",
@@ -127,8 +129,8 @@ TEST(BareGridTest, GivesNumberedTilesTheOrderedGoal) {
 }
 
 TEST(BareGridTest, RequiresTheFormatIfTheLayoutIsAmbiguous) {
-  for (const char* rows :
-       {"2 2/1 2/3 0", "1 2 3 4 5 6 0 7 8", "2/1 2/0 3//0 1/2 3", "ooo/AAo/ooo//ooo/oAA/ooo"}) {
+  for (const char* rows : {"2 2/1 2/3 0", "BB../AA.B/...B/....", "123456780/123456708",
+                           "1 2 3 4 5 6 0 7 8", "2/1 2/0 3//0 1/2 3", "ooo/AAo/ooo//ooo/oAA/ooo"}) {
     EXPECT_EQ(parse_diagnostic(expand_rows(rows)).option, "format") << rows;
     EXPECT_EQ(parse_error(expand_rows(rows), {.format = PuzzleFormat::kGrid}), "") << rows;
   }

@@ -39,25 +39,28 @@ BoardTable::BoardTable(std::span<const TextLine> lines)
 std::vector<const CsvRecord*> BoardTable::list_records() const {
   std::vector<const CsvRecord*> records;
   for (const CsvRecord& record : table_.get_records()) {
-    const bool is_comment = is_comment_line(record[0].text) &&
-                            (board_column_ == 0 || !is_board_row(record[board_column_].text));
-    if (!is_comment) records.push_back(&record);
+    const bool has_board = board_column_ > 0 && board_column_ < record.size() &&
+                           is_board_row(record[board_column_].text);
+    if (has_board || !is_comment_line(record[0].text)) records.push_back(&record);
   }
   return records;
 }
 
 ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions options,
                                          std::vector<TextLine>& start_rows) const {
-  table_.check_field_count(record);
+  const CsvRecord fields = table_.align_record(record, board_column_);
+  if (fields[board_column_].text.empty()) throw PuzzleError("", "the row has no board");
   const auto get_text = [&](std::optional<std::size_t> column) {
-    return column ? record[*column].text : std::string();
+    return column ? fields[*column].text : std::string();
   };
   if (!options.target && !get_text(target_column_).empty())
     options.target = get_text(target_column_);
-  const CsvField& board = record[board_column_];
-  ImportedPuzzle imported = import_board(
-      {.number = board.position.line, .text = board.text, .column = board.position.column}, options,
-      start_rows);
+  const CsvField& board = record[board_column_];  // Unlike `fields`, it outlives `start_rows`.
+  const TextLine line{
+      .number = board.position.line, .text = board.text, .column = board.position.column};
+  ImportedPuzzle imported = has_joined_rows(board.text)
+                                ? import_grid({&line, 1}, options, start_rows)
+                                : import_board(line, options, start_rows);
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
   imported.stated_moves = parse_stated_count(get_text(moves_column_));
   imported.stated_positions = parse_stated_count(get_text(positions_column_));

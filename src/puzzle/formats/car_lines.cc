@@ -93,8 +93,10 @@ PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const ReadOpt
   for (const TextLine& line : lines.subspan(heading_count)) {
     list.vehicles.push_back(parse_car_line(line, list.vehicles.size()));
   }
-  if (options.format == PuzzleFormat::kAuto)
-    infer_origin(list, get_format_name(PuzzleFormat::kCarLines));
+  if (options.format == PuzzleFormat::kAuto) {
+    infer_origin(list, PuzzleFormat::kCarLines);
+    check_axis_order(list, PuzzleFormat::kCarLines);
+  }
   PuzzleDefinition definition = define_listed_lot(list);
   const ListedVehicle* const target = find_target_vehicle(list);
   if (target != nullptr && !target->is_horizontal) definition.exit = Edge::kBottom;

@@ -101,6 +101,7 @@ std::optional<std::string> find_flagged_target(const CsvTable& table, const CarC
   std::vector<std::string> labels;
   for (const CsvRecord& record : table.get_records()) {
     constexpr std::array<std::string_view, 7> kFalseValues{"", "-", "0", "0.0", "n", "no", "false"};
+    if (*column >= record.size()) continue;
     if (std::ranges::count(kFalseValues, boost::to_lower_copy(record[*column].text)) > 0) continue;
     labels.push_back(record[columns.label].text);
   }
@@ -147,9 +148,14 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
                        kOrientationColumn);
   const CarColumns columns = find_car_columns(table);
   VehicleList list{.board_size = find_board_size(file_stem, options), .origin = 1};
+  if (table.find_column({"exit", "goal"})) {
+    throw PuzzleError("", "an exit or goal column is not supported; use those TOML keys");
+  }
+  const std::size_t last_column =
+      std::max({columns.orientation, columns.label, columns.length, columns.column, columns.row});
   for (const CsvRecord& record : table.get_records()) {
-    table.check_field_count(record);
-    list.vehicles.push_back(read_vehicle(record, columns, list.board_size));
+    list.vehicles.push_back(
+        read_vehicle(table.align_record(record, last_column), columns, list.board_size));
   }
   const std::optional<std::string> stated_target =
       options.target ? options.target : find_flagged_target(table, columns);
@@ -157,8 +163,10 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
   // The format defines col and row to count from 1, so only a 0 contradicts that.
   const bool has_xy = columns.coordinates != CoordinateColumns::kColAndRow;
   if (has_xy) orient_y_axis(list, columns.coordinates);
+  if (has_xy && options.format == PuzzleFormat::kAuto)
+    check_axis_order(list, PuzzleFormat::kCarCsv);
   if (has_zero_coordinate(list) || (has_xy && options.format == PuzzleFormat::kAuto)) {
-    infer_origin(list, get_format_name(PuzzleFormat::kCarCsv));
+    infer_origin(list, PuzzleFormat::kCarCsv);
   }
   if (!stated_target) check_conventional_target(draw_vehicles(list), list.target);
   ImportedPuzzle imported{.definition = define_listed_lot(list)};

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <charconv>
+#include <cmath>
 #include <memory>
 #include <utility>
 
@@ -12,6 +14,8 @@
 
 namespace neroli {
 namespace {
+
+constexpr std::size_t kMaxCsvColumnCount = 127;
 
 // The state of libcsv's callbacks.
 struct CsvDocument {
@@ -24,9 +28,12 @@ struct CsvDocument {
 
 void finish_csv_field(void* data, std::size_t size, void* context) {
   auto& document = *static_cast<CsvDocument*>(context);
+  const TextPosition position =
+      std::exchange(document.field_position, {}).value_or(document.position);
+  if (document.open_record.size() > kMaxCsvColumnCount) return;  // Bounds the memory of a record.
   document.open_record.push_back(
       {.text = std::string(trim_whitespace({static_cast<const char*>(data), size})),
-       .position = std::exchange(document.field_position, {}).value_or(document.position)});
+       .position = position});
 }
 
 void finish_csv_record(int /*terminator*/, void* context) {
@@ -91,9 +98,16 @@ std::optional<char> find_separator(std::string_view line, ColumnNames names) {
 }  // namespace
 
 std::optional<std::int64_t> parse_csv_integer(std::string_view text) {
-  const std::size_t point = text.find_first_of(".,");
-  if (point != std::string_view::npos && text.find_last_not_of('0') != point) return std::nullopt;
-  return parse_integer(text.substr(0, point));
+  std::string number(text);
+  std::ranges::replace(number, ',', '.');
+  const char* const end = number.data() + number.size();
+  constexpr double kMaxExactInteger = 0x1p53;
+  double value = 0;
+  const auto result = std::from_chars(number.data(), end, value);
+  const bool is_integer = result.ec == std::errc{} && result.ptr == end &&
+                          value == std::floor(value) && std::abs(value) <= kMaxExactInteger;
+  if (!is_integer) return std::nullopt;
+  return static_cast<std::int64_t>(value);
 }
 
 bool is_csv_header(std::string_view line, ColumnNames names) {
@@ -114,12 +128,10 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column) {
   records_ = std::move(document.records);
   header_ = std::move(records_.front());
   records_.erase(records_.begin());
-  const bool has_trailing_separators = std::ranges::all_of(records_, [&](const CsvRecord& record) {
-    return record.size() == header_.size() + 1 && record.back().text.empty();
-  });
-  for (CsvRecord& record : records_) {
-    if (record.size() > header_.size() && !has_trailing_separators) continue;
-    record.resize(header_.size(), {.position = record.back().position});
+  if (header_.size() > kMaxCsvColumnCount) {
+    throw add_text_position(
+        {"", fmt::format("the header has more than {} columns", kMaxCsvColumnCount)},
+        header_.back().position);
   }
 }
 
@@ -140,8 +152,16 @@ std::size_t CsvTable::get_column(ColumnNames names) const {
                           header_[0].position);
 }
 
-void CsvTable::check_field_count(const CsvRecord& record) const {
-  if (record.size() == header_.size()) return;
+CsvRecord CsvTable::align_record(CsvRecord record, std::size_t last_required_column) const {
+  // Further empty fields are harmless only if the last column cannot be the empty one.
+  while (last_required_column + 1 == header_.size() && record.size() > header_.size() &&
+         record.back().text.empty()) {
+    record.pop_back();
+  }
+  if (record.size() <= header_.size()) {
+    record.resize(header_.size(), {.position = record.back().position});
+    return record;
+  }
   throw add_text_position({"", fmt::format("the row has {} fields, the header has {}; enclose a "
                                            "value that contains the separator in quotes",
                                            record.size(), header_.size())},

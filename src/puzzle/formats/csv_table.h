@@ -21,7 +21,7 @@ using CsvRecord = std::vector<CsvField>;
 // The alternative names of one column: in lower case, without spaces, "_" and "-".
 using ColumnNames = std::initializer_list<std::string_view>;
 
-// Like parse_integer, but also accepts 3.0 and 3,00, as spreadsheets write them.
+// Like parse_integer, but also accepts 3.0, 3,00 and 3E+00, as spreadsheets write them.
 std::optional<std::int64_t> parse_csv_integer(std::string_view text);
 
 // True if `line` is a CSV record with a field that is one of `names`.
@@ -38,11 +38,12 @@ class CsvTable {
   [[nodiscard]] std::optional<std::size_t> find_column(ColumnNames names) const;
   [[nodiscard]] std::size_t get_column(ColumnNames names) const;
 
-  // Returns the records below the header that have any text, each with a field for every column.
+  // Returns the records below the header that have any text.
   [[nodiscard]] const std::vector<CsvRecord>& get_records() const { return records_; }
 
-  // Rejects a record with more fields than the header: a separator in a value shifts its columns.
-  void check_field_count(const CsvRecord& record) const;
+  // Returns `record` with one field per column. Rejects one with more fields than the header,
+  // because a separator in a value shifts the later columns.
+  [[nodiscard]] CsvRecord align_record(CsvRecord record, std::size_t last_required_column) const;
 
  private:
   CsvRecord header_;

@@ -190,8 +190,14 @@ class EntryParser {
     }
   }
 
+  static void check_json_pack(const nlohmann::json& array) {
+    check_puzzle_count(array.size());
+    if (array.empty() || std::ranges::any_of(array, &nlohmann::json::is_object)) return;
+    throw PuzzleError("", R"(the list has no puzzle object; write a grid as {"start": [...]})");
+  }
+
   void add_json_array() {
-    check_puzzle_count(parse_json_text(text_).size());
+    check_json_pack(parse_json_text(text_));
     TextPosition position;
     std::string_view rest = text_;
     for (const JsonChild& element : list_json_children(text_)) {

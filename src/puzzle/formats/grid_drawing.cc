@@ -58,25 +58,36 @@ std::vector<std::int64_t> parse_size_numbers(std::string_view line) {
 
 bool is_size_line(std::string_view line) { return !parse_size_numbers(line).empty(); }
 
-// A title has a word, and neither the length nor the token count of the last row.
+bool has_word(std::string_view line) {
+  const auto is_lower_case = [](char byte) { return byte >= 'a' && byte <= 'z'; };
+  return std::ranges::any_of(split_fields(line, " \t:,-0123456789"), [&](std::string_view field) {
+    return field.size() > 2 && std::ranges::all_of(field.substr(1), is_lower_case) &&
+           field.find_first_not_of(std::string{field[1], 'o', 'x'}, 1) != std::string_view::npos;
+  });
+}
+
+// A title has a word, and cannot be a row like the `rows` below it, or a mistyped one.
+bool is_title(std::string_view line, std::span<const TextLine> rows) {
+  if (rows.size() < 2 || !has_word(line)) return false;
+  const std::string_view last_row = trim_whitespace(rows.back().text);
+  if (has_inner_whitespace(last_row)) {
+    return split_fields(line).size() != split_fields(last_row).size() &&
+           std::ranges::none_of(rows, has_word, &TextLine::text);
+  }
+  const auto has_lower_case_label = [](std::string_view row) {
+    return row.find_first_of("abcdefghijklmnpqrstuvwyz") != std::string_view::npos;
+  };
+  const bool has_other_width = line.size() != last_row.size();
+  if (std::ranges::any_of(rows, has_lower_case_label, &TextLine::text)) {
+    return has_inner_whitespace(line) && has_other_width;
+  }
+  const bool is_capitalized = line[0] >= 'A' && line[0] <= 'Z';
+  return has_inner_whitespace(line) || (has_other_width && is_capitalized);
+}
+
 void remove_title(GridDrawing& drawing) {
   const std::string_view line = trim_whitespace(drawing.rows.front().text);
-  const std::string_view last_row = trim_whitespace(drawing.rows.back().text);
-  const auto has_word = [](std::string_view text) {
-    const auto is_word = [](std::string_view field) {
-      return field.size() > 2 && field[1] != field[2] &&
-             std::ranges::all_of(field.substr(1),
-                                 [](char byte) { return byte >= 'a' && byte <= 'z'; });
-    };
-    return std::ranges::any_of(split_fields(text, " \t:,-"), is_word);
-  };
-  const bool is_text = has_inner_whitespace(line) || line.ends_with(':');
-  const bool can_be_row =
-      has_inner_whitespace(last_row)
-          ? split_fields(line).size() == split_fields(last_row).size() ||
-                std::ranges::any_of(std::span(drawing.rows).subspan(1), has_word, &TextLine::text)
-          : line.size() == last_row.size();
-  if (drawing.rows.size() < 3 || !is_text || !has_word(line) || can_be_row) return;
+  if (!is_title(line, std::span(drawing.rows).subspan(1))) return;
   const RowCells words = split_fields(line, " \t#/:");
   drawing.title = replace_invalid_utf8({words.front().begin(), words.back().end()});
   drawing.rows.erase(drawing.rows.begin());
@@ -120,8 +131,7 @@ std::string_view remove_frame_side(std::string_view text, Edge edge, std::size_t
   const bool is_left = edge == Edge::kLeft;
   const auto remove_outer_character = [&](std::string_view set) {
     const RowCells characters = split_characters(text);
-    if (characters.size() < 2 ||
-        !is_in_set(is_left ? characters.front() : characters.back(), set)) {
+    if (characters.empty() || !is_in_set(is_left ? characters.front() : characters.back(), set)) {
       return false;
     }
     text = trim_whitespace(is_left ? text.substr(characters.front().size())

@@ -39,6 +39,8 @@ ImportedPuzzle import_board_row(const TextLine& line, const ReadOptions& options
 
 // Bare grids: bare_grid.cc.
 
+// True if `line` has a whole grid, with "/" between its rows.
+bool has_joined_rows(std::string_view line);
 // Returns the lines of each puzzle.
 std::vector<std::span<const TextLine>> split_grids(std::span<const TextLine> lines,
                                                    const ReadOptions& options);

@@ -111,6 +111,11 @@ TEST(BoardTableTest, ReadsColumnsByName) {
   EXPECT_THAT(entries[2].error.value().message, HasSubstr("6 fields, the header has 5"));
 }
 
+TEST(BoardTableTest, ReadsABoardWithSeparatedRows) {
+  EXPECT_EQ(parse_puzzle("name,board\nOne,....../...B../AA.B../....../....../......"),
+            make_two_car_lot('A'));
+}
+
 TEST(BoardTableTest, IgnoresNoColumnThatChangesThePuzzle) {
   EXPECT_EQ(parse_puzzle("board,target,exit\nAA..RR...,R,left", {.format = PuzzleFormat::kCarCsv}),
             resolve_puzzle({.kind = PuzzleKind::kParking,
@@ -195,6 +200,7 @@ TEST(FormatRecognitionTest, ReadsJsonLinesAndArraysAsPacks) {
 
 TEST(FormatRecognitionTest, NamesTheCauseForOtherFiles) {
   EXPECT_THAT(parse_error(" \n"), HasSubstr("the file is empty"));
+  EXPECT_THAT(parse_error("[[1, 2], [0, 3]]"), HasSubstr(R"(as {"start")"));
   EXPECT_THAT(parse_error(std::string("\xFF\xFE"
                                       "A\0.\0",
                                       6)),

@@ -18,6 +18,18 @@ bool are_vehicles_on_board(const VehicleList& list, int origin) {
   });
 }
 
+PuzzleError make_coordinate_error(const VehicleList& list, PuzzleFormat format,
+                                  std::string_view condition, std::string_view remedy) {
+  const std::string name(get_format_name(format));
+  return PuzzleError(
+      {.message = fmt::format(
+           "the target is in the exit row only if {}; {}, or pass --format {} if they are right",
+           condition, remedy, name),
+       .position = list.vehicles.front().position,
+       .option = "format",
+       .candidates = {name}});
+}
+
 }  // namespace
 
 int check_board_size(std::int64_t size) {
@@ -45,19 +57,25 @@ bool is_standard_lot(const VehicleList& list, int origin) {
          are_vehicles_on_board(list, origin);
 }
 
-void infer_origin(VehicleList& list, std::string_view format_name) {
+void infer_origin(VehicleList& list, PuzzleFormat format) {
   const int other_origin = 1 - list.origin;
   if (!is_standard_lot(list, other_origin)) return;
   if (are_vehicles_on_board(list, list.origin)) {
-    throw PuzzleError(
-        {.message = fmt::format("the target is in the exit row only if coordinates count from {}; "
-                                "renumber them from {}, or pass --format {} if they already do",
-                                other_origin, list.origin, format_name),
-         .position = find_target_vehicle(list)->position,
-         .option = "format",
-         .candidates = {std::string(format_name)}});
+    throw make_coordinate_error(list, format,
+                                fmt::format("coordinates count from {}", other_origin),
+                                fmt::format("renumber them from {}", list.origin));
   }
   list.origin = other_origin;
+}
+
+void check_axis_order(const VehicleList& list, PuzzleFormat format) {
+  const auto is_standard = [](const VehicleList& reading) {
+    return is_standard_lot(reading, 0) || is_standard_lot(reading, 1);
+  };
+  VehicleList transposed = list;
+  for (ListedVehicle& vehicle : transposed.vehicles) std::swap(vehicle.row, vehicle.column);
+  if (is_standard(list) || !is_standard(transposed)) return;
+  throw make_coordinate_error(list, format, "x is the row and y the column", "exchange them");
 }
 
 CellGrid draw_vehicles(const VehicleList& list) {

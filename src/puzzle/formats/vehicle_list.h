@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "puzzle/cell_grid.h"
-#include "puzzle/definition.h"
+#include "puzzle/formats/puzzle_file.h"
 
 namespace neroli {
 
@@ -39,9 +39,12 @@ const ListedVehicle* find_target_vehicle(const VehicleList& list);
 // True if, counted from `origin`, all vehicles are on the board and the target is in the exit row.
 bool is_standard_lot(const VehicleList& list, int origin);
 
-// Replaces list.origin, the convention of the format `format_name`, if only the other origin gives
+// Replaces list.origin, the convention of `format`, if only the other origin gives
 // a standard lot. If the vehicles are on the board either way, it asks for --format instead.
-void infer_origin(VehicleList& list, std::string_view format_name);
+void infer_origin(VehicleList& list, PuzzleFormat format);
+
+// Asks for --format if only exchanging the two coordinates gives a standard lot.
+void check_axis_order(const VehicleList& list, PuzzleFormat format);
 
 CellGrid draw_vehicles(const VehicleList& list);
 

@@ -44,7 +44,7 @@ TEST(CarListTest, NamesTheLineAndCauseOfEachError) {
 
 TEST(CarListTest, ReadsOneSeparatorQuotedFieldsAndOtherCoordinates) {
   for (const char* text :
-       {"car;orientation;weight;row;col;length\nB;V;2;2;4;2\nX;H;1,2;3,0;1;2",
+       {"car;orientation;weight;row;col;length\nB;V;2;2;4;2\nX;H;1,2;3,0;1E+00;2",
         "car,orientation,note,col,row,length\nB,V,a;b\tc,4,2,2,\nX,H,,1,3,2,",
         "car,orientation,col,row,length,note\nB,V,4,2,2,\nX,H,1,3,2,\"\"\"red\"\"\n\nC,H,1,1,2\"",
         "car,orientation,col,row,length\nB,V,3,1,2\nX,H,0,2,2",
@@ -61,6 +61,13 @@ TEST(CarListTest, RejectsRowsThatASeparatorOrAQuoteShifts) {
               HasSubstr("line 3: the row has 8 fields"));
   EXPECT_THAT(parse_error(header + "X,H,1,3,1,2,\"red\nB,V,2,2,4,2,", {.board_size = 6}),
               HasSubstr("line 2: a CSV field has an unmatched quote"));
+}
+
+TEST(CarListTest, RejectsUnsupportedHeaders) {
+  const std::string header = "car;orientation;col;row;length";
+  EXPECT_THAT(parse_error(header + ";exit\nX;H;4;3;2;left", {.board_size = 6}),
+              HasSubstr("an exit or goal column"));
+  EXPECT_THAT(parse_error(header + std::string(100'000, ';')), HasSubstr("more than 127 columns"));
 }
 
 TEST(CarListTest, RequiresAnOptionIfTheTargetIsOutsideTheExitRow) {
@@ -83,6 +90,7 @@ TEST(CarLinesTest, ReadsALotWhoseFirstVehicleIsTheTarget) {
   EXPECT_EQ(parse_puzzle("0 2 h 2\n3 1 v 2", {.board_size = 6}), make_two_car_lot('X', 'A'));
   EXPECT_EQ(parse_diagnostic("0 2 h 2\n3 1 v 2").option, "board_size");
   EXPECT_THAT(parse_error("6\n1 3 h 2\n4 2 v 2"), HasSubstr("count from 1"));
+  EXPECT_THAT(parse_error("6\n2 0 h 2\n1 3 v 2"), HasSubstr("x is the row"));
 }
 
 TEST(CarLinesTest, ReportsBadLotsAndKeepsTheOthers) {
