@@ -40,7 +40,7 @@ TEST(ErrorPositionTest, LocatesErrorsInJson) {
         R"({"start": "A.", "size": $3})", R"({"start": "A." $]})",
         R"({"start": "A.", "start$": "B."})", "{\"start\": \"A.\"}\n{\"start\": \"A$?\"}",
         "[{\"start\": \"A.\"},\n {\"start\": \"A.\"}, {\"start\": \"A$?\"}]",
-        R"([{"start": "A."}, $3])"}) {
+        R"([{"start": "A."}, $3])", R"([{"start": "A."}, $[]])"}) {
     expect_error_at_mark(text);
   }
 }

@@ -66,6 +66,7 @@ std::vector<JsonChild> list_json_children(std::string_view text) {
 
 ValueLocation find_value_location(const json& object, const Diagnostic& diagnostic) {
   ValueLocation location;
+  if (!object.is_object()) return location;
   const json* value = &object;
   const auto enter_child = [&](const std::string& name) {
     const json::json_pointer pointer = json::json_pointer() / name;
