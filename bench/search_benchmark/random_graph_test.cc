@@ -16,6 +16,7 @@ struct GraphShape {
   std::size_t key_word_count = 1;
   std::size_t vertex_count = 1;
   bool is_bipartite = false;
+  std::optional<KeyWord> prefix_mask = std::nullopt;
 };
 
 // A random undirected graph whose vertices have random keys. A Position is a vertex's index.
@@ -28,6 +29,7 @@ class RandomGraph final : public PositionSpace {
       const std::uint64_t bit_count = index == 0 ? 18 + (random() % 47) : 1 + (random() % 64);
       masks.push_back(~KeyWord{0} >> (64 - bit_count) << (random() % (65 - bit_count)));
     }
+    masks.back() = shape.prefix_mask.value_or(masks.back());
     Key key(shape.key_word_count, 0);
     while (keys_.size() < shape.vertex_count) {
       if (vertices_.emplace(key, keys_.size()).second) keys_.push_back(key);
@@ -167,6 +169,15 @@ TEST(RandomGraphTest, MatchesBreadthFirstSearchForEveryKeyWidth) {
     for (const std::size_t vertex_count : {1, 2, 10, 100, 300, 1000, 4000}) {
       check_random_graph({key_word_count, vertex_count, false}, ++seed);
       check_random_graph({key_word_count, vertex_count, true}, ++seed);
+    }
+  }
+}
+
+TEST(RandomGraphTest, MatchesBreadthFirstSearchWhenAPrefixExceedsABlock) {
+  std::uint64_t seed = 2000;
+  for (const KeyWord prefix_mask : {0, 1, 6}) {
+    for (const std::size_t key_word_count : {2, 16}) {
+      check_random_graph({key_word_count, 50'000, prefix_mask == 1, prefix_mask}, ++seed);
     }
   }
 }

@@ -22,6 +22,12 @@ class RepresentationError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Background work has ended early, because nobody needs its result any more.
+class TaskStoppedError : public std::runtime_error {
+ public:
+  TaskStoppedError() : std::runtime_error("the task was stopped") {}
+};
+
 // A file or database operation failed.
 class StorageError : public std::runtime_error {
  public:

@@ -105,7 +105,7 @@ void Admission::validate_stored_results(const std::shared_ptr<Batch>& batch) {
                                 std::bind_front(&Admission::propose_batch, this, batch));
   };
   if (std::ranges::all_of(batch->stored_results, std::logical_not())) return choose_drivers();
-  context_.environment.compute_executor->submit_work(
+  context_.environment.compute_executor->submit_short_work(
       [validator = validator_, batch] { clear_invalid_records(validator, batch->stored_results); },
       choose_drivers);
 }

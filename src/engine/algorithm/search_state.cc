@@ -179,7 +179,9 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   state.mutable_members()->MergeFrom(summary.added_members());
   if (!summary.solution_keys().empty()) *state.mutable_solution_keys() = summary.solution_keys();
 
-  if (!summary.representation_error().empty()) {
+  if (summary.exceeds_position_limit()) {
+    state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
+  } else if (!summary.representation_error().empty()) {
     state.set_representation_error(summary.representation_error());
     state.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
   } else if (state.action() == wire::ROUND_ACTION_LOAD) {

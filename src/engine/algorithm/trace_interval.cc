@@ -25,9 +25,11 @@ void count_neighbors(const PositionSpace& space, std::span<const KeyWord> keys, 
       {keys.size() / word_count, 1 + (kMaxNeighborCount / (space.get_max_move_count() + 1)),
        generator->get_max_batch_size()});
   add_sum(counters, kSampledPositionCounter, sample_size);
-  add_sum(
-      counters, kSampledNeighborCounter,
-      generator->expand_keys(keys.first(sample_size * word_count)).successors.size() / word_count);
+  const auto count_keys = [&](std::span<KeyWord> neighbors) {
+    add_sum(counters, kSampledNeighborCounter, neighbors.size() / word_count);
+  };
+  generator->set_successor_sink(kMaxNeighborCount, count_keys);
+  count_keys(generator->expand_keys(keys.first(sample_size * word_count)).successors);
 }
 
 void update_neighbor_count(wire::SearchState& state, const wire::RoundSummary& summary) {

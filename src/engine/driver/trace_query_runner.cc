@@ -91,7 +91,7 @@ void TraceQueryRunner::start_trace() {
 }
 
 void TraceQueryRunner::advance_trace() {
-  node_.get_environment().compute_executor->submit_work(
+  node_.get_environment().compute_executor->submit_short_work(
       [work = work_] {
         work->has_failed = capture_failure([&] { work->run_local_queries(); }).has_value();
       },

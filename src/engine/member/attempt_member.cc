@@ -47,6 +47,7 @@ void AttemptMember::resume() {
 void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (failure_) return;
   failure_ = std::make_unique<wire::Failure>(failure);
+  if (context_) context_->stopper.stop_tasks();
   if (round_) counters_->unreported = table_->get_report().counters();
   if (table_ && !is_table_in_use_) {
     counters_->late_expansion_counts[driver_id_] +=
@@ -182,7 +183,7 @@ void AttemptMember::start_single_task_rounds() {
   };
   const auto outcome = std::make_shared<Outcome>();
   is_table_in_use_ = true;
-  environment_.compute_executor->submit_work(
+  submit_work(
       [outcome, table = table_, additions = collect_node_report(), node_id = node_.node_id] {
         const auto count_expansions = [&] {
           return get_sum(table->get_state().counters(), kExpandedCounter);
@@ -194,7 +195,10 @@ void AttemptMember::start_single_task_rounds() {
       },
       [this, outcome, self = shared_from_this()] {
         if (outcome->failure) fail_attempt(*outcome->failure);
-        if (failure_) counters_->late_expansion_counts[driver_id_] += outcome->expanded_count;
+        if (failure_) {
+          counters_->late_expansion_counts[driver_id_] +=
+              outcome->expanded_count + context_->stopper.take_discarded_count();
+        }
         run_and_advance([&] {
           is_table_in_use_ = false;
           save_shards(std::move(outcome->shards));
@@ -254,11 +258,19 @@ void AttemptMember::start_lookahead_tasks() {
   }
 }
 
+void AttemptMember::submit_work(std::function<void()> work, std::function<void()> completion) {
+  if (table_->is_short_round()) {
+    environment_.compute_executor->submit_short_work(std::move(work), std::move(completion));
+  } else {
+    environment_.compute_executor->submit_work(std::move(work), std::move(completion));
+  }
+}
+
 void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTask task,
                                 std::function<void(TaskRun&)> handle_result) {
   const auto run = std::make_shared<TaskRun>();
   run->task = std::move(task);
-  environment_.compute_executor->submit_work(
+  submit_work(
       [run, input = std::move(input), node_id = node_.node_id] {
         run->failure =
             capture_failure(node_id, [&] { run->result = execute_task(*input, run->task); });
@@ -280,7 +292,8 @@ void AttemptMember::finish_task(TaskRun& run, const std::function<void(TaskRun&)
   }
   if (failure_) {
     counters_->late_expansion_counts[driver_id_] +=
-        get_sum(run.result.summary.counters(), kExpandedCounter);
+        get_sum(run.result.summary.counters(), kExpandedCounter) +
+        context_->stopper.take_discarded_count();
   }
   run_and_advance([&] { handle_result(run); });
 }

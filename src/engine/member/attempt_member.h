@@ -87,6 +87,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void read_frames();
   void start_tasks();
   void start_lookahead_tasks();
+  void submit_work(std::function<void()> work, std::function<void()> completion);
   // Runs `handle_result` unless the task or the attempt has failed.
   void submit_task(std::shared_ptr<const RoundInput> input, RoundTask task,
                    std::function<void(TaskRun&)> handle_result);

@@ -20,7 +20,8 @@ NodeResources create_resources(const Environment& environment, const SearchTunin
               RunStore::Limits{tuning.run_memory_bytes.value_or(memory.max_run_bytes),
                                memory.max_run_bytes}),
           .steppers = std::make_shared<StepperInventory>(environment.memory_accountant),
-          .memory_accountant = environment.memory_accountant};
+          .memory_accountant = environment.memory_accountant,
+          .shutdown_token = environment.shutdown_token};
 }
 
 }  // namespace
@@ -251,7 +252,7 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
     lookup->shards.push_back(std::move(shard));
   }
   // On the file thread, the lookup would wait behind every queued shard of a slow disk.
-  environment_.compute_executor->submit_work(
+  environment_.compute_executor->submit_short_work(
       [lookup, query = call.find_keys(), node = resources_] {
         for (const auto& shard : lookup->shards) {
           const auto failure = capture_failure([&] {

@@ -75,6 +75,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_unfinished_depth_count(
       std::max(summary.unfinished_depth_count(), later.unfinished_depth_count()));
   summary.set_representation_id(std::max(summary.representation_id(), later.representation_id()));
+  if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);
   if (summary.representation_error().empty() && !later.representation_error().empty()) {
     summary.set_representation_error(later.representation_error());
   }

@@ -33,6 +33,8 @@ std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function
     return create_failure(wire::FAILURE_CAUSE_DISK, node_id, node_id, error.what());
   } catch (const RepresentationError& error) {
     return create_failure(wire::FAILURE_CAUSE_STOPPED, node_id, node_id, error.what());
+  } catch (const TaskStoppedError& error) {
+    return create_failure(wire::FAILURE_CAUSE_STOPPED, node_id, node_id, error.what());
   } catch (const CorruptDataError& error) {
     return create_failure(wire::FAILURE_CAUSE_CORRUPT, node_id, node_id, error.what());
   }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "engine/protocol/engine.pb.h"
@@ -26,6 +28,25 @@ struct NodeResources {
   std::shared_ptr<StepperInventory> steppers = std::make_shared<StepperInventory>();
   MemoryAccountant memory_accountant = MemoryAccountant();
   std::shared_ptr<PuzzleCache> puzzles = std::make_shared<PuzzleCache>();
+  std::stop_token shutdown_token = {};
+};
+
+// Ends the tasks of one attempt early, on request or when the node stops. Thread-safe.
+class TaskStopper {
+ public:
+  explicit TaskStopper(const std::stop_token& shutdown_token)
+      : shutdown_callback_(shutdown_token, [this] { stop_tasks(); }) {}
+
+  void stop_tasks() { source_.request_stop(); }
+  [[nodiscard]] std::stop_token get_token() const { return source_.get_token(); }
+  // For the positions that stopped tasks had expanded.
+  void add_discarded_count(std::uint64_t position_count) { discarded_count_ += position_count; }
+  std::uint64_t take_discarded_count() { return discarded_count_.exchange(0); }
+
+ private:
+  std::stop_source source_;
+  std::stop_callback<std::function<void()>> shutdown_callback_;
+  std::atomic<std::uint64_t> discarded_count_ = 0;
 };
 
 // The constants of one attempt on one node. Background work keeps it alive.
@@ -39,12 +60,13 @@ struct AttemptContext {
   std::shared_ptr<PreparedPuzzle> prepared;
   const Puzzle& puzzle;
   std::shared_ptr<const PositionSpace> space;
+  mutable TaskStopper stopper{node.shutdown_token};
 };
 
 wire::Failure create_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id,
                              const std::string& detail);
 
-// Runs `work`, and converts a StorageError or a CorruptDataError to this node's failure.
+// Runs `work`, and converts its errors of base/errors.h, except InputError, to this node's failure.
 std::optional<wire::Failure> capture_failure(NodeId node_id, const std::function<void()>& work);
 // The same for a failure that no other node learns of, and that therefore names none.
 std::optional<wire::Failure> capture_failure(const std::function<void()>& work);

@@ -69,6 +69,16 @@ bool MemberTable::can_spill() const {
   return slot_ != 0 || !state_.is_driver_diskless() || state_.members_size() == 1;
 }
 
+bool MemberTable::is_short_round() const {
+  constexpr std::uint64_t kMaxSuccessorWordCount = 8 << 20;
+  const PositionSpace& space = *context_->space;
+  const std::uint64_t key_count = get_digest(state_.expected_digests(), kAcceptedRole).count +
+                                  get_digest(state_.expected_digests(), kCandidateRole).count;
+  return state_.representation_id() == 0 && key_count <= kMaxSuccessorWordCount /
+                                                             (space.get_max_move_count() + 1) /
+                                                             space.get_key_word_count();
+}
+
 std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   auto input = std::make_shared<RoundInput>();
   input->context = context_;
@@ -84,6 +94,11 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   input->collects_goals = counts_goals && context_->invite.find_hardest_start();
   input->samples_neighbors = !context_->puzzle.goals.empty() && is_sampling_round(state_);
   input->can_spill = can_spill();
+  if (context_->invite.max_positions() != 0 && !state_.is_measuring_distance()) {
+    input->position_limit = std::make_shared<PositionLimit>(
+        context_->invite.max_positions(), state_.progress(), context_->space->get_key_word_count(),
+        context_->node.memory_accountant);
+  }
   return input;
 }
 

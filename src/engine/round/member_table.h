@@ -35,6 +35,8 @@ class MemberTable {
 
   // Returns true if the next round is one task, on this member alone, and saves no checkpoint.
   [[nodiscard]] bool is_single_task_round() const;
+  // Returns true if the round takes only milliseconds, however many moves its positions have.
+  [[nodiscard]] bool is_short_round() const;
   // False on a driver without a disk, which holds runs only until other members take them.
   [[nodiscard]] bool can_spill() const;
 

@@ -248,11 +248,14 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
 }
 
 TaskResult execute_task(const RoundInput& input, RoundTask& task) {
+  if (input.context->stopper.get_token().stop_requested()) throw TaskStoppedError();
   TaskResult result;
   try {
     std::visit([&](auto& alternative) { execute(input, alternative, result); }, task);
   } catch (const RepresentationError& error) {
     result.summary.set_representation_error(error.what());
+  } catch (const PositionLimitError&) {
+    result.summary.set_exceeds_position_limit(true);
   }
   return result;
 }

@@ -13,14 +13,16 @@
 #include "engine/protocol/exchange_grid.h"
 #include "engine/protocol/routed_run.h"
 #include "engine/resources/attempt_context.h"
+#include "engine/resources/position_limit.h"
 #include "engine/resources/run_store.h"
 
 namespace neroli {
 
-// What the tasks of one round share. Immutable, apart from the pool.
+// What the tasks of one round share. Immutable, apart from the pool and the limit.
 struct RoundInput {
   std::shared_ptr<const AttemptContext> context;
   std::shared_ptr<StepperPool> steppers;
+  std::shared_ptr<PositionLimit> position_limit;  // Null unless the round counts toward one.
   Slot slot = 0;
   std::uint64_t depth = 0;
   std::uint64_t representation_id = 0;
@@ -92,8 +94,9 @@ using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, 
 std::vector<StepTask> create_step_tasks(const RunTable& runs,
                                         std::vector<std::vector<PrefixInterval>> interval_lists);
 
-// Releases the runs of a StepTask. Thread-safe and blocking. Throws CorruptDataError or
-// StorageError; a RepresentationError is reported in the summary.
+// Releases the runs of a StepTask. Thread-safe and blocking. Throws CorruptDataError, StorageError
+// or TaskStoppedError; a RepresentationError or an exceeded position limit is reported in the
+// summary.
 TaskResult execute_task(const RoundInput& input, RoundTask& task);
 
 }  // namespace neroli

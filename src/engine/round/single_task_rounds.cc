@@ -13,6 +13,7 @@ void run_single_task_rounds(MemberTable& table, wire::RoundSummary additions,
   const std::uint64_t pending_save_count = get_sum(additions.counters(), kPendingSaveCounter);
   std::uint64_t position_count = 0;
   std::uint64_t max_position_count = 0;
+  const bool is_short = table.is_short_round();
   do {
     MemberTable::RoundPlan plan = table.plan_round();
     max_position_count = 8 * plan.input->context->node.tuning.min_task_key_count;
@@ -26,7 +27,8 @@ void run_single_task_rounds(MemberTable& table, wire::RoundSummary additions,
     additions.Clear();
     add_sum(*additions.mutable_counters(), kPendingSaveCounter, pending_save_count);
     position_count += get_frontier_size(table.get_state()) + kRoundOverhead;
-  } while (position_count < max_position_count && table.is_single_task_round());
+  } while (position_count < max_position_count && table.is_single_task_round() &&
+           table.is_short_round() == is_short);
 }
 
 }  // namespace neroli

@@ -1,5 +1,7 @@
 #include "engine/round/step_runner.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -14,8 +16,9 @@ class StepLoader {
  public:
   StepLoader(const RoundInput& input, const StepTask& task)
       : representation_(input.get_representation()),
-        byte_limit_(input.context->node.memory.task_buffer_bytes),
+        node_(input.context->node),
         bounds_{task.intervals.front().first, task.intervals.back().last} {
+    step_.stop_token = input.context->stopper.get_token();
     step_.intervals = task.intervals;
     step_.partition_map = input.output_map.get();
     for (const auto& run : task.runs[kCandidateRole]) load_candidates(*run);
@@ -33,17 +36,34 @@ class StepLoader {
  private:
   // Returns the bytes that the slice adds to the task.
   std::size_t load_slice(const StoredRun& run, std::vector<RunSlice>& slices) {
+    step_.throw_if_stopped();
     StoredRun::LoadedSlice loaded = run.load_slice(bounds_);
     if (loaded.slice.chunks.empty()) return 0;
     slices.push_back(loaded.slice);
     const std::size_t payload_size = loaded.payload ? loaded.payload->size() : 0;
     loaded_slices_.push_back(std::move(loaded));
+    add_loaded_bytes(payload_size);
     return payload_size + representation_.get_slice_scratch_size();
+  }
+
+  // A task cannot have less than one prefix, so its input can exceed the MemoryPlan.
+  void add_loaded_bytes(std::uint64_t byte_count) {
+    loaded_bytes_ += byte_count;
+    if (loaded_bytes_ <= node_.memory.task_bytes) return;
+    // A merge, or the step's output, holds the input a second time.
+    const std::uint64_t excess_bytes = 2 * (loaded_bytes_ - node_.memory.task_bytes);
+    if (excess_bytes > node_.memory.max_run_bytes) {
+      throw StorageError(
+          fmt::format("one task needs more than the {} MiB that --memory leaves for it",
+                      node_.memory.max_run_bytes >> 20));
+    }
+    excess_memory_.set_byte_count(excess_bytes);
+    node_.memory_accountant.restore_headroom();
   }
 
   void load_candidates(const StoredRun& run) {
     candidate_bytes_ += load_slice(run, step_.slices[kCandidateRole]);
-    if (candidate_bytes_ <= byte_limit_) return;
+    if (candidate_bytes_ <= node_.memory.task_buffer_bytes) return;
     std::optional<MergedRuns> merged = representation_.merge_candidates(step_);
     if (!merged) return;
     record_probe("engine.merge_input_candidates");
@@ -52,26 +72,58 @@ class StepLoader {
     step_.slices[kCandidateRole].clear();
     loaded_slices_.clear();
     candidate_bytes_ = 0;
+    loaded_bytes_ = 0;
     for (const auto& [owner, merged_run] : merged_runs_) {
+      add_loaded_bytes(merged_run.get_byte_count());
       duplicate_digest_ -= merged_run.digest;
       step_.slices[kCandidateRole].push_back({merged_run.chunks, merged_run.payload});
     }
   }
 
   const Representation& representation_;
-  std::uint64_t byte_limit_;
+  const NodeResources& node_;
   PrefixInterval bounds_;
   StepInput step_;
   std::vector<StoredRun::LoadedSlice> loaded_slices_;
   std::vector<OwnedRun> merged_runs_;
   std::uint64_t candidate_bytes_ = 0;  // Since the last merge.
+  std::uint64_t loaded_bytes_ = 0;
+  MemoryReservation excess_memory_ = node_.memory_accountant.charge_bytes(0);
   KeyDigest duplicate_digest_;
 };
+
+void enforce_position_limit(const RoundInput& input, std::uint64_t position_count,
+                            std::span<const KeyWord> successor_keys) {
+  if (!input.position_limit) return;
+  input.position_limit->add_positions(position_count);
+  input.position_limit->add_successors(successor_keys);
+  if (!input.position_limit->is_exceeded()) return;
+  record_probe("engine.position_limit_within_depth");
+  throw PositionLimitError();
+}
+
+StepOutput run_stoppable_step(const RoundInput& input, StepInput step) {
+  std::uint64_t expanded_count = 0;
+  step.report_progress = [&](std::uint64_t position_count, std::span<const KeyWord> keys) {
+    expanded_count += position_count;
+    step.throw_if_stopped();
+    enforce_position_limit(input, position_count, keys);
+  };
+  try {
+    StepOutput output = input.steppers->run_step(step);
+    step.throw_if_stopped();
+    return output;
+  } catch (const TaskStoppedError&) {
+    input.context->stopper.add_discarded_count(expanded_count);
+    throw;
+  }
+}
 
 }  // namespace
 
 StepOutput run_step_task(const RoundInput& input, const StepTask& task,
                          const std::function<void(RunRole, std::vector<OwnedRun>&)>& drain_runs) {
+  enforce_position_limit(input, 0, {});
   StepLoader loader(input, task);
   StepInput& step = loader.get_step();
   step.depth = input.depth;
@@ -81,7 +133,7 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.collect_goals = input.collects_goals;
   step.output_byte_limit = input.context->node.memory.task_buffer_bytes;
   step.drain_runs = drain_runs;
-  StepOutput output = input.steppers->run_step(step);
+  StepOutput output = run_stoppable_step(input, std::move(step));
   output.read_digests[kCandidateRole] += loader.get_duplicate_digest();
   return output;
 }

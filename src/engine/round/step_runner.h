@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <vector>
 
@@ -7,9 +8,13 @@
 
 namespace neroli {
 
+// Ends a step once RoundInput::position_limit is exceeded.
+class PositionLimitError : public std::exception {};
+
 // Runs the depth step of `task`, and buffers about MemoryPlan::task_buffer_bytes of its candidates
 // and of its successors at most. Passes the successors beyond that to `drain_runs`, as
-// StepInput::drain_runs does. Blocks, and throws CorruptDataError or StorageError.
+// StepInput::drain_runs does. Blocks, and throws CorruptDataError or StorageError; or
+// PositionLimitError or TaskStoppedError, within milliseconds of their cause.
 StepOutput run_step_task(const RoundInput& input, const StepTask& task,
                          const std::function<void(RunRole, std::vector<OwnedRun>&)>& drain_runs);
 

@@ -1,7 +1,13 @@
 #include "search/positions/block_plan.h"
 
 #include <algorithm>
+#include <iterator>
+#include <map>
+#include <ranges>
 #include <span>
+
+#include "search/keys/key_sorter.h"
+#include "search/runs/chunk_codec.h"
 
 namespace neroli {
 namespace {
@@ -54,6 +60,39 @@ void divide_interval(PrefixInterval interval, std::span<const Sample> samples,
   blocks.push_back(interval);
 }
 
+// Calls visit_chunk(slice, chunk) for each chunk whose keys all have one prefix.
+void visit_single_prefix_chunks(const StepInput& input, const auto& visit_chunk) {
+  for (const std::vector<RunSlice>& slices : input.slices) {
+    for (const RunSlice& slice : slices) {
+      for (const Chunk& chunk : slice.chunks) {
+        if (chunk.first_prefix == chunk.last_prefix) visit_chunk(slice, chunk);
+      }
+    }
+  }
+}
+
+// Returns the first keys of the chunks of each prefix that has far more than `target_key_count`
+// keys.
+std::map<KeyWord, std::vector<KeyWord>> sample_oversized_prefixes(const StepInput& input,
+                                                                  std::size_t target_key_count,
+                                                                  std::size_t key_word_count) {
+  std::map<KeyWord, std::vector<KeyWord>> samples;
+  if (key_word_count == 1) return samples;
+  std::map<KeyWord, std::size_t> key_counts;
+  visit_single_prefix_chunks(input, [&](const RunSlice& /*slice*/, const Chunk& chunk) {
+    key_counts[chunk.first_prefix] += chunk.key_count;
+  });
+  KeyBuffer keys;
+  visit_single_prefix_chunks(input, [&](const RunSlice& slice, const Chunk& chunk) {
+    if (key_counts[chunk.first_prefix] <= 2 * target_key_count) return;
+    keys.clear();
+    decode_chunk(slice, chunk, key_word_count, keys);
+    std::ranges::copy(keys.get_words().first(key_word_count),
+                      std::back_inserter(samples[chunk.first_prefix]));
+  });
+  return samples;
+}
+
 }  // namespace
 
 std::vector<PrefixInterval> plan_blocks(const StepInput& input, std::size_t target_key_count) {
@@ -65,6 +104,32 @@ std::vector<PrefixInterval> plan_blocks(const StepInput& input, std::size_t targ
                     {std::ranges::lower_bound(samples, interval.first, {}, &Sample::prefix),
                      std::ranges::upper_bound(samples, interval.last, {}, &Sample::prefix)},
                     target_key_count, blocks);
+  }
+  return blocks;
+}
+
+std::vector<KeyBlock> plan_key_blocks(const StepInput& input, std::size_t target_key_count,
+                                      std::size_t key_word_count) {
+  auto samples = sample_oversized_prefixes(input, target_key_count, key_word_count);
+  const std::size_t stride =
+      (1 + (target_key_count / get_chunk_key_count(key_word_count))) * key_word_count;
+  std::vector<KeyBlock> blocks;
+  for (const PrefixInterval& interval : plan_blocks(input, target_key_count)) {
+    blocks.push_back({interval});
+    for (auto& [prefix, sample_keys] : std::ranges::subrange(samples.lower_bound(interval.first),
+                                                             samples.upper_bound(interval.last))) {
+      if (blocks.back().interval.first == prefix) {
+        blocks.pop_back();
+      } else {
+        blocks.back().interval.last = prefix - 1;
+      }
+      for (auto keys = sort_unique_keys(sample_keys, key_word_count); keys.size() > stride;) {
+        keys = keys.subspan(stride);
+        blocks.push_back({{prefix, prefix}, true, Key(keys.data(), keys.data() + key_word_count)});
+      }
+      blocks.push_back({{prefix, prefix}, true});
+      if (prefix < interval.last) blocks.push_back({{prefix + 1, interval.last}});
+    }
   }
   return blocks;
 }

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "search/runs/slice_reader.h"
+
 namespace neroli {
 namespace {
 
@@ -29,6 +31,22 @@ TEST(BlockPlanTest, KeepsOversizedPrefixInOneBlock) {
   std::vector<KeyWord> keys;
   for (KeyWord index = 0; index < 20'000; ++index) keys.insert(keys.end(), {index, 7});
   EXPECT_EQ(plan_blocks_for_keys(keys, 2, {{}}), std::vector<PrefixInterval>(1));
+}
+
+TEST(BlockPlanTest, DividesOversizedPrefixByWholeKeys) {
+  std::vector<KeyWord> keys;
+  for (KeyWord index = 0; index < 20'000; ++index) keys.insert(keys.end(), {index, 7});
+  const auto run = encode_run(keys, 2);
+  StepInput input{.intervals = {PrefixInterval{}}};
+  input.slices[kAcceptedRole] = {{run.chunks, run.payload}};
+  SliceReader reader(2);
+  reader.open_slices(input.slices[kAcceptedRole]);
+  DecodedKeys block_keys;
+  std::vector<std::uint64_t> key_counts;
+  for (const KeyBlock& block : plan_key_blocks(input, 5000, 2)) {
+    key_counts.push_back(reader.read_keys(block.interval, block_keys, block.end_key).count);
+  }
+  EXPECT_EQ(key_counts, (std::vector<std::uint64_t>{0, 5120, 5120, 5120, 4640, 0}));
 }
 
 }  // namespace

@@ -41,9 +41,9 @@ constexpr std::size_t kScratchBytesPerSuccessorWord = 64;
 constexpr std::uint64_t kMaxUnmergedSuccessorCount = 64;
 
 std::size_t choose_batch_key_count(const PositionSpace& space, const MoveGenerator& generator,
-                                   std::size_t scratch_byte_limit) {
+                                   std::size_t successor_word_limit) {
   const std::size_t word_count = (space.get_max_move_count() + 1) * space.get_key_word_count();
-  return std::clamp<std::size_t>(scratch_byte_limit / kScratchBytesPerSuccessorWord / word_count, 1,
+  return std::clamp<std::size_t>(successor_word_limit / word_count, 1,
                                  generator.get_max_batch_size());
 }
 
@@ -58,7 +58,8 @@ class BlockStepper final : public DepthStepper {
       : space_(std::move(space)),
         generator_(space_->create_move_generator()),
         key_word_count_(space_->get_key_word_count()),
-        batch_size_(choose_batch_key_count(*space_, *generator_, scratch_byte_limit) *
+        successor_word_limit_(scratch_byte_limit / kScratchBytesPerSuccessorWord),
+        batch_size_(choose_batch_key_count(*space_, *generator_, successor_word_limit_) *
                     key_word_count_),
         block_key_count_(std::min(kBlockWordCount, scratch_byte_limit / kScratchBytesPerWord) /
                          key_word_count_),
@@ -74,9 +75,13 @@ class BlockStepper final : public DepthStepper {
     candidate_reader_.open_slices(input.slices[kCandidateRole]);
     remote_keys_.clear();
     generator_->set_previous_depth(nullptr);
-    for (const PrefixInterval& block : plan_blocks(input, block_key_count_)) {
-      complete_block(block, task);
-      expand_block(block, task);
+    generator_->set_successor_sink(successor_word_limit_,
+                                   [&](std::span<KeyWord> keys) { add_successors(0, keys, task); });
+    for (const KeyBlock& block : plan_key_blocks(input, block_key_count_, key_word_count_)) {
+      input.throw_if_stopped();
+      task.block = &block;
+      complete_block(task);
+      expand_block(task);
       drain_if_full(task);
     }
     write_candidates(sorter_.sort_unique_keys(remote_keys_.get_words()), task);
@@ -105,7 +110,12 @@ class BlockStepper final : public DepthStepper {
       return {key_word_count, {kRunPayloadSizeLimit, prefix_gap_limit}, *input.partition_map, runs};
     }
 
+    void read_block(RunRole role, SliceReader& reader, DecodedKeys& keys) {
+      output.read_digests[role] += reader.read_keys(block->interval, keys, block->end_key);
+    }
+
     const StepInput& input;
+    const KeyBlock* block = nullptr;
     StepOutput output;
     RunWriter admitted_writer;
     RunWriter accepted_writer;
@@ -121,16 +131,16 @@ class BlockStepper final : public DepthStepper {
 
   // Reads the block. Leaves its positions of depth d in current_segments_, and in known_segments_
   // every known position that can be one of their successors.
-  void complete_block(PrefixInterval block, Task& task) {
-    task.output.read_digests[kCandidateRole] += candidate_reader_.read_keys(block, candidates_);
+  void complete_block(Task& task) {
+    task.read_block(kCandidateRole, candidate_reader_, candidates_);
     std::span<KeyWord> keys = candidates_.buffer.get_words();
     if (candidates_.segments.size() > 1) keys = sorter_.sort_unique_keys(keys);
     // Depth d - 2 borrows the memory of depth d - 1, which is then already in the cache.
-    task.output.read_digests[kOlderRole] += older_reader_.read_keys(block, previous_);
+    task.read_block(kOlderRole, older_reader_, previous_);
     keys = subtractor_.subtract_keys(keys, previous_.segments);
-    task.output.read_digests[kAcceptedRole] += accepted_reader_.read_keys(block, accepted_);
+    task.read_block(kAcceptedRole, accepted_reader_, accepted_);
     keys = subtractor_.subtract_keys(keys, accepted_.segments);
-    task.output.read_digests[kPreviousRole] += previous_reader_.read_keys(block, previous_);
+    task.read_block(kPreviousRole, previous_reader_, previous_);
     // Parity keeps candidates out of depth d - 1, and successors out of depth d.
     if (!task.input.has_parity) keys = subtractor_.subtract_keys(keys, previous_.segments);
     task.admitted_writer.append_keys(keys);
@@ -145,7 +155,7 @@ class BlockStepper final : public DepthStepper {
 
   // Most successors are near their parent in key order. So depth d is expanded in nearly ascending
   // order, and the filter receives each known position shortly before its neighbors are expanded.
-  void expand_block(PrefixInterval block, Task& task) {
+  void expand_block(Task& task) {
     if (current_segments_.empty()) return;
     if (!std::exchange(task.has_filter, true)) {
       reset_filter(filter_, current_segments_, task.input);
@@ -169,9 +179,9 @@ class BlockStepper final : public DepthStepper {
       take_keys_below(unloaded_previous_segments_, find_bound(kLookaheadKeyCount), kLoadKeyCount,
                       key_word_count_, [&](auto keys) { previous_filter_.load_keys(keys); });
       take_keys_below(current_segments_, find_bound(0), kExpandKeyCount, key_word_count_,
-                      [&](auto keys) { add_parents(keys, block, task); });
+                      [&](auto keys) { add_parents(keys, task); });
     }
-    if (batch_keys_.get_size() > 0) expand_batch(block, task);
+    if (batch_keys_.get_size() > 0) expand_batch(task);
     task.accepted_writer.append_keys(find_new_successors());
     record_goals(task);
   }
@@ -201,26 +211,37 @@ class BlockStepper final : public DepthStepper {
   }
 
   // Expands every full batch.
-  void add_parents(std::span<const KeyWord> keys, PrefixInterval block, Task& task) {
+  void add_parents(std::span<const KeyWord> keys, Task& task) {
     while (!keys.empty()) {
       const auto part = keys.first(std::min(keys.size(), batch_size_ - batch_keys_.get_size()));
       keys = keys.subspan(part.size());
       batch_keys_.append_words(part);
-      if (batch_keys_.get_size() == batch_size_) expand_batch(block, task);
+      if (batch_keys_.get_size() == batch_size_) expand_batch(task);
     }
   }
 
-  void expand_batch(PrefixInterval block, Task& task) {
+  void expand_batch(Task& task) {
     const auto [successors, goal_keys] = generator_->expand_keys(batch_keys_.get_words());
-    task.output.expanded_record_count += batch_keys_.get_size() / key_word_count_;
+    const std::size_t parent_count = batch_keys_.get_size() / key_word_count_;
     batch_keys_.clear();
-    task.output.successor_count += successors.size() / key_word_count_;
     goal_keys_.append_words(goal_keys);
-    const std::size_t initial_size = next_keys_.get_size();
-    filter_.filter_keys(successors, next_keys_);
-    const auto inside_keys = partition_keys(next_keys_.get_words().subspan(initial_size),
-                                            key_word_count_, block, remote_keys_);
-    next_keys_.truncate_words(initial_size + inside_keys.size());
+    add_successors(parent_count, successors, task);
+  }
+
+  // `parent_count` positions have no further successors after these.
+  void add_successors(std::size_t parent_count, std::span<KeyWord> successors, Task& task) {
+    task.output.expanded_record_count += parent_count;
+    task.output.successor_count += successors.size() / key_word_count_;
+    KeyBuffer& keys = task.block->is_partial ? remote_keys_ : next_keys_;
+    const std::size_t initial_size = keys.get_size();
+    filter_.filter_keys(successors, keys);
+    const std::span<KeyWord> new_keys = keys.get_words().subspan(initial_size);
+    task.input.report_progress(parent_count, new_keys);
+    if (!task.block->is_partial) {
+      const auto inside_keys =
+          partition_keys(new_keys, key_word_count_, task.block->interval, remote_keys_);
+      next_keys_.truncate_words(initial_size + inside_keys.size());
+    }
     if (remote_keys_.get_size() >= remote_word_limit_) {
       write_candidates(sorter_.sort_unique_keys(remote_keys_.get_words()), task);
       remote_keys_.clear();
@@ -252,7 +273,7 @@ class BlockStepper final : public DepthStepper {
   void merge_dense_candidates(Task& task) const {
     StepOutput& output = task.output;
     if (output.successor_count <= kMaxUnmergedSuccessorCount * output.expanded_record_count) return;
-    merge_owned_runs(output.runs[kCandidateRole], *task.input.partition_map, key_word_count_);
+    merge_owned_runs(output.runs[kCandidateRole], task.input, key_word_count_);
   }
 
   static void count_positions(Task& task) {
@@ -315,6 +336,7 @@ class BlockStepper final : public DepthStepper {
   std::shared_ptr<const PositionSpace> space_;
   std::unique_ptr<MoveGenerator> generator_;
   std::size_t key_word_count_;
+  std::size_t successor_word_limit_;
   std::size_t batch_size_;  // In words.
   std::size_t block_key_count_;
   std::size_t max_slot_count_;

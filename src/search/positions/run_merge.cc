@@ -19,20 +19,24 @@ MergedRuns merge_candidates(const StepInput& input, std::size_t key_word_count) 
   KeySorter sorter(key_word_count);
   RunWriter writer(key_word_count, {kRunPayloadSizeLimit}, *input.partition_map, merged.runs);
   DecodedKeys keys;
-  for (const PrefixInterval& block : plan_blocks(input, kBlockWordCount / key_word_count)) {
-    merged.input_digest += reader.read_keys(block, keys);
+  for (const KeyBlock& block :
+       plan_key_blocks(input, kBlockWordCount / key_word_count, key_word_count)) {
+    input.throw_if_stopped();
+    merged.input_digest += reader.read_keys(block.interval, keys, block.end_key);
     writer.append_keys(sorter.sort_unique_keys(keys.buffer.get_words()));
   }
   writer.finish_runs();
   return merged;
 }
 
-void merge_owned_runs(std::vector<OwnedRun>& runs, const PartitionMap& partition_map,
+void merge_owned_runs(std::vector<OwnedRun>& runs, const StepInput& step,
                       std::size_t key_word_count) {
   std::map<std::uint32_t, std::vector<Run>> runs_by_owner;
   for (auto& [owner, run] : std::exchange(runs, {})) runs_by_owner[owner].push_back(std::move(run));
   for (const auto& [owner, owned_runs] : runs_by_owner) {
-    StepInput input{.intervals = {PrefixInterval{}}, .partition_map = &partition_map};
+    StepInput input{.intervals = {PrefixInterval{}},
+                    .partition_map = step.partition_map,
+                    .stop_token = step.stop_token};
     for (const Run& run : owned_runs)
       input.slices[kCandidateRole].push_back({run.chunks, run.payload});
     std::ranges::move(merge_candidates(input, key_word_count).runs, std::back_inserter(runs));

@@ -13,7 +13,7 @@ namespace neroli {
 MergedRuns merge_candidates(const StepInput& input, std::size_t key_word_count);
 
 // Replaces the candidate runs of each owner with their union.
-void merge_owned_runs(std::vector<OwnedRun>& runs, const PartitionMap& partition_map,
+void merge_owned_runs(std::vector<OwnedRun>& runs, const StepInput& step,
                       std::size_t key_word_count);
 
 // Returns the bytes that merge_candidates or a depth step holds for each of its input slices.

@@ -17,7 +17,8 @@ void SliceReader::open_slices(std::span<const RunSlice> slices) {
   }
 }
 
-KeyDigest SliceReader::read_keys(PrefixInterval interval, DecodedKeys& output) {
+KeyDigest SliceReader::read_keys(PrefixInterval interval, DecodedKeys& output,
+                                 std::span<const KeyWord> end_key) {
   KeyBuffer& keys = output.buffer;
   keys.clear();
   segment_sizes_.clear();
@@ -26,7 +27,11 @@ KeyDigest SliceReader::read_keys(PrefixInterval interval, DecodedKeys& output) {
     if (next_prefix > interval.last) continue;
     Cursor& cursor = cursors_[index];
     const std::size_t initial_size = keys.get_size();
-    read_slice(cursor, interval, keys);
+    if (end_key.empty()) {
+      read_slice(cursor, interval, keys);
+    } else {
+      read_slice_below(cursor, end_key, keys);
+    }
     if (keys.get_size() > initial_size) segment_sizes_.push_back(keys.get_size() - initial_size);
     if (!cursor.unread_keys.empty()) {
       next_prefix = cursor.unread_keys[key_word_count_ - 1];
@@ -57,11 +62,30 @@ void SliceReader::read_slice(Cursor& cursor, PrefixInterval interval, KeyBuffer&
     if (chunk.first_prefix >= interval.first && chunk.last_prefix <= interval.last) {
       decode_chunk(cursor.slice, chunk, key_word_count_, keys);
     } else {
-      cursor.chunk_keys.clear();
-      decode_chunk(cursor.slice, chunk, key_word_count_, cursor.chunk_keys);
-      cursor.unread_keys = cursor.chunk_keys.get_words();
+      decode_next_chunk(cursor);
       read_decoded_keys(cursor, interval, keys);
     }
+  }
+}
+
+void SliceReader::decode_next_chunk(Cursor& cursor) const {
+  cursor.chunk_keys.clear();
+  decode_chunk(cursor.slice, cursor.unread_chunks.front(), key_word_count_, cursor.chunk_keys);
+  cursor.unread_keys = cursor.chunk_keys.get_words();
+}
+
+void SliceReader::read_slice_below(Cursor& cursor, std::span<const KeyWord> end_key,
+                                   KeyBuffer& keys) const {
+  while (!cursor.unread_keys.empty() || !cursor.unread_chunks.empty()) {
+    if (cursor.unread_keys.empty()) {
+      if (cursor.unread_chunks.front().last_prefix >= end_key.back()) decode_next_chunk(cursor);
+      cursor.unread_chunks = cursor.unread_chunks.subspan(1);
+      continue;
+    }
+    const std::span<const KeyWord> key = cursor.unread_keys.first(key_word_count_);
+    if (!is_key_less(key.data(), end_key.data(), key_word_count_)) return;
+    if (key.back() == end_key.back()) keys.append_words(key);
+    cursor.unread_keys = cursor.unread_keys.subspan(key_word_count_);
   }
 }
 

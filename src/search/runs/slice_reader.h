@@ -24,9 +24,12 @@ class SliceReader {
   // The memory that `slices` refers to must stay valid while read_keys is called.
   void open_slices(std::span<const RunSlice> slices);
 
-  // Replaces `output` with the keys inside `interval`, and returns their digest.
-  // Precondition: `interval` follows every interval since open_slices. Throws CorruptDataError.
-  KeyDigest read_keys(PrefixInterval interval, DecodedKeys& output);
+  // Replaces `output` with the unread keys inside `interval` that are below `end_key`, unless that
+  // is empty, and returns their digest. Throws CorruptDataError. Precondition: `interval` follows
+  // every interval since open_slices, or repeats one that was read with an `end_key`, which needs
+  // an interval of only its prefix.
+  KeyDigest read_keys(PrefixInterval interval, DecodedKeys& output,
+                      std::span<const KeyWord> end_key = {});
 
  private:
   struct Cursor {
@@ -38,6 +41,8 @@ class SliceReader {
   };
 
   void read_slice(Cursor& cursor, PrefixInterval interval, KeyBuffer& keys) const;
+  void read_slice_below(Cursor& cursor, std::span<const KeyWord> end_key, KeyBuffer& keys) const;
+  void decode_next_chunk(Cursor& cursor) const;
   void read_decoded_keys(Cursor& cursor, PrefixInterval interval, KeyBuffer& keys) const;
 
   std::size_t key_word_count_;

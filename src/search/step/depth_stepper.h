@@ -4,8 +4,11 @@
 #include <functional>
 #include <limits>
 #include <optional>
+#include <span>
 #include <stop_token>
 #include <vector>
+
+#include "base/errors.h"
 #include "search/runs/run.h"
 #include "search/runs/run_role.h"
 
@@ -26,7 +29,16 @@ struct StepInput {
   // A step whose output exceeds the limit passes lists of it to the function, which empties them.
   std::uint64_t output_byte_limit = std::numeric_limits<std::uint64_t>::max();
   std::function<void(RunRole, std::vector<OwnedRun>&)> drain_runs = nullptr;
+  // A step calls this after every few milliseconds of work, with the positions that it has counted
+  // since, and any of their successors as keys of the PositionSpace. It throws to end the step.
+  std::function<void(std::uint64_t position_count, std::span<const KeyWord> successor_keys)>
+      report_progress = [](std::uint64_t, std::span<const KeyWord>) {};
   std::stop_token stop_token = {};  // After a stop request, the caller discards the output.
+
+  // For long work that has no progress to report.
+  void throw_if_stopped() const {
+    if (stop_token.stop_requested()) throw TaskStoppedError();
+  }
 };
 
 struct StepOutput {
