@@ -19,9 +19,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// Indexed by JobState.
-constexpr std::array kStateNames{"queued", "running", "complete", "cancelled", "failed"};
-
 std::string format_timestamp(std::chrono::system_clock::time_point time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(seconds)),
@@ -113,8 +110,9 @@ Json encode_goal(const Puzzle& puzzle, const Goal& goal) {
 Json encode_job(const Job& job, JobDetail detail) {
   Json object{{"id", job.id},
               {"name", job.name},
-              {"state", kStateNames.at(static_cast<std::size_t>(job.state))},
+              {"state", kJobStateNames.at(static_cast<std::size_t>(job.state))},
               {"submitted_at", format_timestamp(job.submitted_at)}};
+  if (!job.tag.empty()) object["tag"] = job.tag;
   Puzzle puzzle;
   try {
     puzzle = decode_job_puzzle(job);

@@ -6,6 +6,9 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include <array>
+#include <span>
+#include "base/count.h"
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/enum_names.h"
@@ -25,39 +28,68 @@ constexpr std::ptrdiff_t kMaxForeignLineCount = 4000;
 // A canonical puzzle can be much larger than its source.
 constexpr std::size_t kMaxBatchPuzzleBytes = std::size_t{8} << 20;
 
+// The text of each parameter, from a query or from the keys of a batch entry.
+using Parameters = std::map<std::string, std::string>;
+
+struct ParameterType {
+  std::string_view name;
+  json::value_t type;  // In a batch entry.
+};
+
+constexpr auto kReadParameters = std::to_array<ParameterType>({
+    {"format", json::value_t::string},
+    {"metric", json::value_t::string},
+    {"kind", json::value_t::string},
+    {"target", json::value_t::string},
+    {"board_size", json::value_t::number_float},
+    {"name", json::value_t::string},
+});
+constexpr auto kJobParameters = std::to_array<ParameterType>({
+    {"max_positions", json::value_t::number_float},
+    {"hardest_start", json::value_t::boolean},
+    {"force", json::value_t::boolean},
+    {"representation", json::value_t::string},
+    {"tag", json::value_t::string},
+});
+// A single submission has these in its body and header.
+constexpr auto kEntryParameters = std::to_array<ParameterType>({
+    {"puzzle", json::value_t::object},
+    {"text", json::value_t::string},
+    {"idempotency_key", json::value_t::string},
+});
+
 [[noreturn]] void reject_request(const std::string& message) {
   throw ApiError(ErrorCode::kInvalidRequest, message);
 }
 
-template <typename Number>
-Number parse_number(const std::string& name, const std::string& text) {
-  Number value{};
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size() || !(value >= Number{})) {
-    reject_request(fmt::format("`{}` must be a non-negative {}, not {}", name,
-                               std::is_integral_v<Number> ? "integer" : "number",
-                               quote_text(text)));
-  }
-  return value;
+std::uint64_t parse_count(const Parameters& values, const std::string& name,
+                          std::uint64_t default_value = 0, std::uint64_t max_value = kMaxCount) {
+  if (!values.contains(name)) return default_value;
+  const std::optional<std::uint64_t> count = parse_exact_count(values.at(name));
+  if (count && *count <= max_value) return *count;
+  reject_request(fmt::format("`{}` must be an integer from 0 to {}, not {}", name, max_value,
+                             quote_text(values.at(name))));
 }
 
-template <typename Number>
-Number parse_query_number(const HttpRequest& request, const std::string& name,
-                          Number default_value) {
-  return request.query.contains(name) ? parse_number<Number>(name, request.query.at(name))
-                                      : default_value;
+double parse_seconds(const Parameters& values, const std::string& name) {
+  if (!values.contains(name)) return 0;
+  const std::string_view text = values.at(name);
+  double seconds = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seconds);
+  if (error == std::errc() && end == text.end() && seconds >= 0) return seconds;
+  reject_request(fmt::format("`{}` must be a non-negative number, not {}", name, quote_text(text)));
 }
 
-bool parse_flag(const HttpRequest& request, const std::string& name) {
-  if (!request.query.contains(name)) return false;
-  const std::string& text = request.query.at(name);
+bool parse_flag(const Parameters& values, const std::string& name) {
+  if (!values.contains(name)) return false;
+  const std::string& text = values.at(name);
   if (text == "true" || text == "1") return true;
   if (text == "false" || text == "0") return false;
   reject_request(fmt::format("`{}` must be true or false, not {}", name, quote_text(text)));
 }
 
-// `values` has the query's parameters or a batch entry's. An empty value counts as absent.
-ReadOptions parse_read_options(std::map<std::string, std::string> values) {
+// An empty value counts as absent.
+ReadOptions parse_read_options(Parameters values) {
   ReadOptions options;
   options.default_name = values["name"].empty() ? "puzzle" : replace_invalid_utf8(values["name"]);
   if (!values["format"].empty()) options.format = parse_format(values["format"]);
@@ -65,7 +97,7 @@ ReadOptions parse_read_options(std::map<std::string, std::string> values) {
   if (!values["kind"].empty()) options.kind = parse_kind(values["kind"]);
   if (!values["target"].empty()) options.target = values["target"];
   if (!values["board_size"].empty()) {
-    options.board_size = parse_number<int>("board_size", values["board_size"]);
+    options.board_size = static_cast<int>(parse_count(values, "board_size", 0, kMaxBoardSide));
   }
   return options;
 }
@@ -99,27 +131,15 @@ std::vector<PuzzleEntry> parse_text(std::string_view text, const ReadOptions& op
   return parse_puzzle_entries(text, /*path=*/"", options);
 }
 
-Puzzle parse_single_puzzle(std::string_view text, const ReadOptions& options) {
+Puzzle parse_single_puzzle(std::string_view text, const ReadOptions& options,
+                           std::string_view pack_advice) {
   std::vector<PuzzleEntry> entries = parse_text(text, options);
   if (entries.size() > 1) {
-    reject_request(fmt::format("expected one puzzle, found {}; use /v1/batch/submit for a pack",
-                               entries.size()));
+    reject_request(fmt::format("expected one puzzle, found {}; {}", entries.size(), pack_advice));
   }
   PuzzleEntry& entry = entries.front();
   if (!entry.parsed) throw ApiError(entry.error.value_or(Diagnostic{}));
   return std::move(entry.parsed->puzzle);
-}
-
-JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::string>& key,
-                                const JobOptions& options) {
-  if (key && (key->empty() || key->size() > kMaxIdempotencyKeySize)) {
-    reject_request(fmt::format("an idempotency key has 1 to {} bytes, not {}",
-                               kMaxIdempotencyKeySize, key->size()));
-  }
-  return {.name = puzzle.name,
-          .canonical_puzzle = serialize_puzzle(puzzle),
-          .idempotency_key = key.value_or(""),
-          .options = options};
 }
 
 RepresentationKind parse_representation(std::string_view name) {
@@ -127,37 +147,65 @@ RepresentationKind parse_representation(std::string_view name) {
   return parse_enum_name<RepresentationKind>("representation", kRepresentationNames, name);
 }
 
-void check_entry_types(const json& entry) {
-  static const std::map<std::string, json::value_t> kTypes = {
-      {"puzzle", json::value_t::object},          {"text", json::value_t::string},
-      {"format", json::value_t::string},          {"name", json::value_t::string},
-      {"metric", json::value_t::string},          {"kind", json::value_t::string},
-      {"target", json::value_t::string},          {"board_size", json::value_t::number_unsigned},
-      {"idempotency_key", json::value_t::string}, {"max_positions", json::value_t::number_unsigned},
-      {"hardest_start", json::value_t::boolean},  {"force", json::value_t::boolean},
-      {"representation", json::value_t::string}};
+JobOptions parse_job_options(Parameters values) {
+  return {.max_positions = parse_count(values, "max_positions"),
+          .find_hardest_start = parse_flag(values, "hardest_start"),
+          .force = parse_flag(values, "force"),
+          .representation = parse_representation(values["representation"])};
+}
+
+JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::string>& key,
+                                Parameters values) {
+  if (key && (key->empty() || key->size() > kMaxIdempotencyKeySize)) {
+    reject_request(fmt::format("an idempotency key has 1 to {} bytes, not {}",
+                               kMaxIdempotencyKeySize, key->size()));
+  }
+  const std::string& tag = values["tag"];
+  if (tag.size() > kMaxTagBytes || tag != replace_invalid_utf8(tag)) {
+    reject_request(fmt::format("`tag` must be UTF-8 of at most {} bytes", kMaxTagBytes));
+  }
+  return {.name = puzzle.name,
+          .canonical_puzzle = serialize_puzzle(puzzle),
+          .idempotency_key = key.value_or(""),
+          .options = parse_job_options(values),
+          .tag = tag};
+}
+
+json::value_t get_parameter_type(const std::string& name) {
+  for (const auto table : std::initializer_list<std::span<const ParameterType>>{
+           kReadParameters, kJobParameters, kEntryParameters}) {
+    const auto parameter = std::ranges::find(table, name, &ParameterType::name);
+    if (parameter != table.end()) return parameter->type;
+  }
+  reject_request("unknown key " + quote_text(name));
+}
+
+// Omits the key `puzzle`.
+Parameters convert_to_parameters(const json& entry) {
   if (!entry.is_object() || entry.contains("puzzle") == entry.contains("text")) {
     reject_request("an entry must be an object with either `puzzle` or `text`");
   }
-  for (const auto& [key, value] : entry.items()) {
-    if (!kTypes.contains(key)) reject_request("unknown key " + quote_text(key));
-    const json::value_t type = kTypes.at(key);
-    if (value.type() != type) {
-      reject_request(fmt::format("`{}` must have the type {}", key,
-                                 type == json::value_t::number_unsigned ? "non-negative integer"
-                                                                        : json(type).type_name()));
+  Parameters values;
+  for (const auto& [name, value] : entry.items()) {
+    const std::string_view expected_type = json(get_parameter_type(name)).type_name();
+    if (value.type_name() != expected_type) {
+      reject_request(fmt::format("`{}` must have the type {}", name, expected_type));
     }
+    // The JSON parser may have rounded it.
+    if (value.is_number_float() && value >= 0x1p53) {
+      reject_request(fmt::format("from 2^53 to 2^63-1, `{}` must be written in digits only", name));
+    }
+    if (!value.is_object())
+      values[name] = value.is_string() ? value.get<std::string>() : value.dump();
   }
+  return values;
 }
 
-Puzzle parse_entry_puzzle(const json& entry) {
-  std::map<std::string, std::string> values;
-  for (const char* key : {"name", "format", "metric", "kind", "target"}) {
-    values[key] = entry.value(key, "");
+Puzzle parse_entry_puzzle(const json& entry, const ReadOptions& options) {
+  if (entry.contains("text")) {
+    return parse_single_puzzle(entry.value("text", ""), options,
+                               "give each puzzle its own entry; /v1/check splits a pack");
   }
-  if (entry.contains("board_size")) values["board_size"] = entry.at("board_size").dump();
-  const ReadOptions options = parse_read_options(std::move(values));
-  if (entry.contains("text")) return parse_single_puzzle(entry.value("text", ""), options);
   PuzzleDefinition definition = read_json_definition(entry.at("puzzle"));
   if (definition.name.empty()) definition.name = options.default_name;
   apply_read_options(options, definition);
@@ -165,15 +213,10 @@ Puzzle parse_entry_puzzle(const json& entry) {
 }
 
 JobSubmission parse_batch_entry(const json& entry) {
-  check_entry_types(entry);
+  const Parameters values = convert_to_parameters(entry);
   std::optional<std::string> key;
-  if (entry.contains("idempotency_key")) key = entry.at("idempotency_key").get<std::string>();
-  return create_submission(
-      parse_entry_puzzle(entry), key,
-      {.max_positions = entry.value("max_positions", std::uint64_t{0}),
-       .find_hardest_start = entry.value("hardest_start", false),
-       .force = entry.value("force", false),
-       .representation = parse_representation(entry.value("representation", ""))});
+  if (values.contains("idempotency_key")) key = values.at("idempotency_key");
+  return create_submission(parse_entry_puzzle(entry, parse_read_options(values)), key, values);
 }
 
 void check_entry_count(std::size_t count) {
@@ -200,13 +243,26 @@ json parse_list(const HttpRequest& request, const std::string& key) {
 
 }  // namespace
 
+std::vector<std::string_view> list_read_parameters() {
+  std::vector<std::string_view> names;
+  std::ranges::transform(kReadParameters, std::back_inserter(names), &ParameterType::name);
+  return names;
+}
+
+std::vector<std::string_view> list_submission_parameters() {
+  std::vector<std::string_view> names = list_read_parameters();
+  std::ranges::transform(kJobParameters, std::back_inserter(names), &ParameterType::name);
+  names.emplace_back("wait");
+  return names;
+}
+
 Duration parse_wait_timeout(const HttpRequest& request) {
-  const double seconds = std::min(parse_query_number(request, "wait", 0.0), kMaxWaitSeconds);
+  const double seconds = std::min(parse_seconds(request.query, "wait"), kMaxWaitSeconds);
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
 std::size_t parse_page_size(const HttpRequest& request) {
-  const std::size_t page_size = parse_query_number(request, "limit", kDefaultPageSize);
+  const std::size_t page_size = parse_count(request.query, "limit", kDefaultPageSize);
   if (page_size == 0) reject_request("`limit` must be at least 1");
   return page_size;
 }
@@ -222,12 +278,9 @@ std::vector<PuzzleEntry> parse_puzzle_request(const HttpRequest& request) {
 }
 
 JobSubmission parse_submission(const HttpRequest& request) {
-  return create_submission(
-      parse_single_puzzle(request.body, parse_query_options(request)), request.idempotency_key,
-      {.max_positions = parse_query_number(request, "max_positions", std::uint64_t{0}),
-       .find_hardest_start = parse_flag(request, "hardest_start"),
-       .force = parse_flag(request, "force"),
-       .representation = parse_representation(get_query_value(request, "representation"))});
+  return create_submission(parse_single_puzzle(request.body, parse_query_options(request),
+                                               "use /v1/batch/submit for a pack"),
+                           request.idempotency_key, request.query);
 }
 
 std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request) {
@@ -258,16 +311,8 @@ std::vector<std::string> parse_string_list(const HttpRequest& request, const std
 
 std::vector<Record> parse_import(const HttpRequest& request) {
   std::vector<Record> records;
-  for (const std::string& line : parse_string_list(request, "records")) {
-    std::string description = fmt::format("record {}", records.size() + 1);
-    try {
-      records.push_back(parse_exported_record(line));
-      description = "the record of job " + format_job_id(records.back()->id);
-      validate_record(*records.back());
-    } catch (const InputError& error) {
-      reject_request(fmt::format("{} is invalid: {}", description, error.what()));
-    }
-  }
+  std::ranges::transform(parse_string_list(request, "records"), std::back_inserter(records),
+                         parse_valid_record);
   return records;
 }
 

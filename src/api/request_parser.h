@@ -17,6 +17,11 @@ namespace neroli {
 inline constexpr std::size_t kMaxBatchEntryCount = 1000;
 inline constexpr std::size_t kMaxBatchBodySize = std::size_t{4} << 20;
 
+// Returns the names of the parameters that say how to read a puzzle.
+std::vector<std::string_view> list_read_parameters();
+// Returns those, the job's options and `wait`.
+std::vector<std::string_view> list_submission_parameters();
+
 // Reads the `wait` parameter.
 Duration parse_wait_timeout(const HttpRequest& request);
 

@@ -39,12 +39,7 @@ std::pair<std::string, std::string> extract_job_id(std::string path) {
 std::vector<Route> list_job_routes() {
   constexpr std::size_t kIgnoredBodySize = 1024;  // Some clients send "{}" with every POST.
   return {
-      {"POST",
-       "/v1/jobs",
-       serve_job_submission,
-       {"format", "metric", "kind", "target", "board_size", "name", "max_positions",
-        "hardest_start", "force", "representation", "wait"},
-       kMaxPuzzleBytes},
+      {"POST", "/v1/jobs", serve_job_submission, list_submission_parameters(), kMaxPuzzleBytes},
       {"GET", "/v1/jobs", serve_job_list, {"limit", "cursor"}},
       {"GET", "/v1/jobs/{id}", serve_job, {"wait"}},
       {"POST", "/v1/jobs/{id}/cancel", serve_job_cancellation, {}, kIgnoredBodySize},
@@ -54,12 +49,7 @@ std::vector<Route> list_job_routes() {
       {"GET", "/v1/jobs/{id}/histogram.svg", serve_histogram_image},
       {"POST", "/v1/batch/submit", serve_batch_submission, {"wait"}, kMaxBatchBodySize},
       {"POST", "/v1/batch/get", serve_batch_read, {"wait"}, kMaxBatchBodySize},
-      {"POST",
-       "/v1/check",
-       serve_puzzle_check,
-       {"format", "metric", "kind", "target", "board_size", "name"},
-       kMaxPuzzleBytes,
-       false},
+      {"POST", "/v1/check", serve_puzzle_check, list_read_parameters(), kMaxPuzzleBytes, false},
       {"GET", "/v1/records", serve_record_export, {"cursor"}},
       {"POST", "/v1/records", serve_record_import, {}, kMaxBatchBodySize},
   };

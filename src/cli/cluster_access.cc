@@ -56,7 +56,7 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
 
 client::ClusterAccess create_cluster_access(const ClusterConfig& config) {
   client::ClusterAccess access;
-  access.bearer_token = read_api_token(config);
+  access.read_token = [config] { return read_api_token(config); };
   for (const NodeConfig& node : config.nodes) {
     access.endpoints.push_back({node.http_address, uses_https(node) ? config.http_ca_file : "",
                                 format_cluster_id(config.cluster_id)});
@@ -66,10 +66,11 @@ client::ClusterAccess create_cluster_access(const ClusterConfig& config) {
 
 std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const NodeId> node_ids) {
   const client::ClusterAccess access = create_cluster_access(config);
+  const std::string token = access.read_token();
   std::vector<NodeStatus> statuses(node_ids.size());
   run_in_parallel(node_ids.size(), [&](std::size_t index) {
     const NodeId node_id = node_ids[index];
-    statuses[index] = probe_node(access.endpoints[node_id], access.bearer_token, node_id);
+    statuses[index] = probe_node(access.endpoints[node_id], token, node_id);
   });
   return statuses;
 }

@@ -23,14 +23,20 @@ std::string read_file(const std::filesystem::path& path) {
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view contents) {
+  replace_file(
+      path, [contents](const ByteSink& write_bytes) { write_bytes(contents); }, /*max_mode=*/0666);
+}
+
+void replace_file(const std::filesystem::path& path,
+                  const std::function<void(const ByteSink&)>& write_contents, mode_t max_mode) {
   const std::filesystem::file_status status = std::filesystem::status(path);
   if (exists(status) && !is_regular_file(status)) {
     throw InputError(fmt::format("cannot write {}: it is not a regular file", path.string()));
   }
-  constexpr mode_t kNewFileMode = 0666;
   try {
-    write_file_durably(std::filesystem::weakly_canonical(std::filesystem::absolute(path)), contents,
-                       exists(status) ? static_cast<mode_t>(status.permissions()) : kNewFileMode);
+    write_file_durably(
+        std::filesystem::weakly_canonical(std::filesystem::absolute(path)), write_contents,
+        exists(status) ? static_cast<mode_t>(status.permissions()) & max_mode : max_mode);
   } catch (const StorageError& error) {
     throw InputError(fmt::format("cannot write {}: {}", path.string(), error.what()));
   }

@@ -42,6 +42,7 @@ struct Options {
   double retry_timeout_seconds = 10;
   std::string job_id;
   std::string idempotency_key;
+  std::string tag;
   std::uint64_t max_positions = 0;
   std::string representation = "auto";
   bool finds_hardest_start = false;

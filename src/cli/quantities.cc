@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "base/count.h"
 #include "base/errors.h"
 #include "puzzle/diagnostic.h"
 #include "puzzle/text.h"
@@ -29,11 +30,8 @@ std::uint64_t parse_byte_size(std::string_view text) {
 }
 
 std::uint64_t parse_count(std::string_view text, std::uint64_t min_value, std::uint64_t max_value) {
-  std::uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error == std::errc() && end == text.end() && value >= min_value && value <= max_value) {
-    return value;
-  }
+  const std::optional<std::uint64_t> value = parse_exact_count(text);
+  if (value && *value >= min_value && *value <= max_value) return *value;
   throw InputError(
       fmt::format("{} is not an integer from {} to {}", quote_text(text), min_value, max_value));
 }

@@ -9,7 +9,7 @@ namespace neroli::cli {
 // 1,000; the other units are powers of 1,024. Throws InputError.
 std::uint64_t parse_byte_size(std::string_view text);
 
-// Parses a decimal integer from `min_value` to `max_value`. Throws InputError.
+// Parses an integer such as "20" or "1e9", from `min_value` to `max_value`. Throws InputError.
 std::uint64_t parse_count(std::string_view text, std::uint64_t min_value, std::uint64_t max_value);
 
 }  // namespace neroli::cli

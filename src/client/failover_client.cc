@@ -35,7 +35,8 @@ std::string get_error_message(const Response& response) {
 
 bool is_retryable_status(int status) { return status == 408 || status == 429 || status >= 500; }
 
-FailoverClient::FailoverClient(ClusterAccess access) : access_(std::move(access)) {
+FailoverClient::FailoverClient(ClusterAccess access)
+    : access_(std::move(access)), token_(access_.read_token()) {
   std::ranges::shuffle(access_.endpoints, std::random_device());
 }
 
@@ -49,13 +50,15 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
     for (std::size_t attempt = 0; attempt < attempts_per_pass; ++attempt) {
       const Endpoint& endpoint = access_.endpoints[endpoint_index_];
       if (!connection_) {
-        connection_ = std::make_unique<HttpConnection>(endpoint, access_.bearer_token);
+        connection_ = std::make_unique<HttpConnection>(endpoint, token_);
       }
       try {
         const Response response =
             connection_->send_request(request, extra_timeout + response_timeout);
         if (response.status / 100 == 2) return Json::parse(response.body);
-        if (!is_retryable_status(response.status)) throw InputError(get_error_message(response));
+        const bool has_new_token = response.status == 401 && refresh_token();
+        if (!has_new_token && !is_retryable_status(response.status))
+          throw InputError(get_error_message(response));
         last_failure = get_error_message(response);
       } catch (const ConnectionError& error) {
         last_failure = error.what();
@@ -70,6 +73,11 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
     backoff = std::min(2 * backoff, kMaxBackoff);
     response_timeout = std::min(2 * response_timeout, kMaxResponseTimeout);
   }
+}
+
+bool FailoverClient::refresh_token() {
+  const std::string previous_token = std::exchange(token_, access_.read_token());
+  return token_ != previous_token;
 }
 
 void FailoverClient::switch_node() {

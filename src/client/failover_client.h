@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include <functional>
 #include "http/http_connection.h"
 
 namespace neroli::client {
@@ -21,7 +22,8 @@ class UnavailableError : public std::runtime_error {
 
 struct ClusterAccess {
   std::vector<Endpoint> endpoints;  // Not empty.
-  std::string bearer_token;
+  // Called again after a refusal of the token, which may have been rotated since.
+  std::function<std::string()> read_token;
   // How long a request is retried while no node answers it.
   std::chrono::milliseconds retry_timeout{10'000};
 };
@@ -52,7 +54,11 @@ class FailoverClient {
   void extend_retry_timeout(std::chrono::milliseconds retry_timeout);
 
  private:
+  // Returns true if the token has changed.
+  bool refresh_token();
+
   ClusterAccess access_;
+  std::string token_;
   std::size_t endpoint_index_ = 0;
   std::unique_ptr<HttpConnection> connection_;  // To endpoints[endpoint_index_], or null.
 };

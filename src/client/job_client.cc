@@ -86,7 +86,9 @@ JobClient::JobClient(ClusterAccess access) : cluster_(std::move(access)) {}
 
 std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions,
                                              const std::function<void(std::size_t)>& on_progress) {
-  std::vector<JobReply> replies(submissions.size(), JobReply{kStatusUnavailable, nullptr, ""});
+  std::vector<JobReply> replies(submissions.size(),
+                                JobReply{kStatusUnavailable, nullptr, outage_error_});
+  if (!outage_error_.empty()) return replies;
   RetryPolicy retry_policy(cluster_);
   std::size_t resolved_count = 0;
   try {
@@ -108,6 +110,7 @@ std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions,
         } else {
           replies[indices[index]] = std::move(batch[index]);
           ++resolved_count;
+          has_resolved_submission_ = true;
           retry_policy.record_progress();
         }
       }
@@ -115,7 +118,8 @@ std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions,
       if (retry_reason) retry_policy.prepare_retry(*retry_reason);
     }
   } catch (const UnavailableError& error) {
-    if (resolved_count == 0) throw;
+    if (!has_resolved_submission_) throw;
+    outage_error_ = error.what();
     for (JobReply& reply : replies) {
       if (is_retryable_status(reply.status)) reply.error = error.what();
     }
@@ -199,9 +203,10 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
   std::vector<JobReply> replies;
   for (std::size_t index = 0; index < items.size(); ++index) {
     Json& entry = response.at("entries").at(index);
-    replies.push_back({.status = entry.at("status"),
-                       .job = std::move(entry["job"]),
-                       .error = entry.value(Json::json_pointer("/error/message"), "")});
+    replies.push_back(
+        {.status = entry.at("status"),
+         .job = std::move(entry["job"]),
+         .error = entry.contains("error") ? entry.at("error").value("message", "") : ""});
   }
   return replies;
 }

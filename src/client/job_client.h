@@ -29,7 +29,8 @@ class JobClient {
 
   // Submits in batches and returns one reply per submission, in order. Retries each entry until it
   // is accepted or refused, or no entry was resolved for retry_timeout. If the cluster becomes
-  // unavailable after the first batch, the remaining replies have status 503.
+  // unavailable after this client's first batch, the remaining replies have status 503, as have
+  // those of later calls.
   // Precondition: each submission has an "idempotency_key".
   // Calls `on_progress` with the number of resolved entries after each batch.
   std::vector<JobReply> submit_jobs(std::span<const Json> submissions,
@@ -61,6 +62,8 @@ class JobClient {
                   const std::string& list_key, const std::function<bool(const Json&)>& on_item);
 
   FailoverClient cluster_;
+  bool has_resolved_submission_ = false;
+  std::string outage_error_;  // Why submissions have stopped; empty if they have not.
 };
 
 }  // namespace neroli::client

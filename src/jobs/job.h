@@ -5,10 +5,14 @@
 #include <optional>
 #include <string>
 
+#include <array>
+#include <string_view>
 #include "jobs/search_service.h"
 #include "runtime/environment.h"
 
 namespace neroli {
+
+inline constexpr std::size_t kMaxTagBytes = 128;
 
 struct JobOptions {
   std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
@@ -28,15 +32,20 @@ struct JobSubmission {
   std::string canonical_puzzle;  // From serialize_puzzle.
   std::string idempotency_key;   // Empty: a random key.
   JobOptions options;
+  std::string tag{};  // Empty: none. Like the name, it does not enter the ID.
 };
 
 // Only kComplete is final: a search that races with a failure or a cancellation can overtake it.
 enum class JobState : std::uint8_t { kQueued, kRunning, kComplete, kCancelled, kFailed };
+// Indexed by JobState.
+inline constexpr std::array<std::string_view, 5> kJobStateNames{"queued", "running", "complete",
+                                                                "cancelled", "failed"};
 
 // A job as clients see it.
 struct Job {
   std::string id;  // 64 lowercase hexadecimal digits.
   std::string name;
+  std::string tag;
   std::string canonical_puzzle;
   JobOptions options;
   std::chrono::system_clock::time_point submitted_at;

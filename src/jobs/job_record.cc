@@ -258,6 +258,7 @@ Job convert_to_job(const StoredRecord& record) {
   Job job;
   job.id = format_job_id(record.id);
   job.name = fields.name();
+  job.tag = fields.tag();
   job.canonical_puzzle = fields.canonical_puzzle();
   job.options = {fields.max_positions(), fields.find_hardest_start(), fields.force(),
                  static_cast<RepresentationKind>(fields.representation())};

@@ -7,9 +7,11 @@
 #include <numeric>
 #include <set>
 
+#include "base/count.h"
 #include "base/errors.h"
 #include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"
+#include "puzzle/diagnostic.h"
 #include "puzzle/position.h"
 #include "reference/verifier.h"
 
@@ -77,6 +79,7 @@ void validate_metadata(const StoredRecord& record) {
   require_condition(fields.reused_job_id().empty() ||
                         (fields.has_outcome() && fields.reused_job_id().size() == sizeof(JobId)),
                     "source_job_id is not the ID of a reused result");
+  require_condition(fields.tag().size() <= kMaxTagBytes, "the tag is too long");
   // A malformed ID in a request is looked up as this one.
   require_condition(record.id != JobId{}, "the ID is zero");
 }
@@ -98,6 +101,19 @@ void validate_record(const StoredRecord& record) {
   const Job job = convert_to_job(record);
   const Puzzle puzzle = decode_job_puzzle(job);
   if (job.outcome) validate_outcome(puzzle, job.options, *job.outcome);
+}
+
+Record parse_valid_record(std::string_view line) {
+  Record record;
+  try {
+    record = parse_exported_record(line);
+    validate_record(*record);
+    return record;
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("the record {} is invalid: {}",
+                                 record ? "of job " + format_job_id(record->id) : quote_text(line),
+                                 error.what()));
+  }
 }
 
 bool have_same_submission(const StoredRecord& first, const StoredRecord& second) {

@@ -1,18 +1,12 @@
 #pragma once
 
-#include <cstdint>
-#include <limits>
-
 #include "jobs/job.h"
-#include "jobs/record_store.h"
+#include "jobs/job_record.h"
 #include "puzzle/puzzle.h"
 
 // Checks of records that this cluster may not have written. A checksum only shows that a record
 // is unchanged, not that it is valid.
 namespace neroli {
-
-// The greatest count in a job: that of a signed 64-bit integer, which SQLite and clients hold.
-inline constexpr std::uint64_t kMaxCount = std::numeric_limits<std::int64_t>::max();
 
 // Returns the job's puzzle under the job's name. Throws InputError unless the puzzle is valid and
 // the job's hardest start, if any, is a position of it.
@@ -22,6 +16,9 @@ Puzzle decode_job_puzzle(const Job& job);
 // It does not search, so it proves neither the counts nor optimality.
 void validate_record(const StoredRecord& record);
 using RecordValidator = void (*)(const StoredRecord&);
+
+// Applies parse_exported_record and validate_record. An InputError identifies the record.
+Record parse_valid_record(std::string_view line);
 
 // Returns true if the puzzles and options of two records are equal, as their IDs imply.
 bool have_same_submission(const StoredRecord& first, const StoredRecord& second);

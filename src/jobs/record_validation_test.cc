@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 
+#include "base/count.h"
 #include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/puzzle_file.h"

@@ -92,17 +92,27 @@ void throw_storage_error(std::string_view operation, const std::filesystem::path
 }
 
 void write_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
+  write_file_durably(
+      path, [contents](const ByteSink& write_bytes) { write_bytes(contents); }, mode);
+}
+
+void write_file_durably(const std::filesystem::path& path,
+                        const std::function<void(const ByteSink&)>& write_contents, mode_t mode) {
   const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), ::getpid());
   // A leftover file could have a wider mode, or be a symbolic link.
   ::unlink(temporary_path.c_str());
   try {
     const FileDescriptor file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode);
-    file.write_bytes(0, contents);
+    std::uint64_t offset = 0;
+    write_contents([&](std::string_view bytes) {
+      file.write_bytes(offset, bytes);
+      offset += bytes.size();
+    });
     file.sync_file();
     if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
       throw_storage_error("rename", temporary_path, errno);
     }
-  } catch (const StorageError&) {
+  } catch (...) {
     ::unlink(temporary_path.c_str());
     throw;
   }

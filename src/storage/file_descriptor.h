@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include <functional>
 #include "base/unique_descriptor.h"
 
 namespace neroli {
@@ -36,6 +37,11 @@ class FileDescriptor {
 
 // Replaces `path`. After a power loss the file has its old or its new contents.
 void write_file_durably(const std::filesystem::path& path, std::string_view contents, mode_t mode);
+// The same, with the contents that `write_contents` passes to its argument in parts. If it throws,
+// the file keeps its old contents.
+using ByteSink = std::function<void(std::string_view)>;
+void write_file_durably(const std::filesystem::path& path,
+                        const std::function<void(const ByteSink&)>& write_contents, mode_t mode);
 
 // Creates `directory` with mode 0700 if it is absent, and its parents with the default mode, and
 // syncs the new directory entries.

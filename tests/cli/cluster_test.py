@@ -59,6 +59,16 @@ class RunningClusterTest(CommandTest):
         for unknown_id in ("0" * 64, "../cluster"):
             self.run_neroli("status", unknown_id, expected_status=2)
 
+    def test_pack_of_several_chunks_keeps_its_order_and_keys(self):
+        row_count = 9001
+        pack = self.write_file("pack.txt", ("o" * 12 + "AA" + "o" * 22 + "\n") * row_count)
+        options = ("--config", "main/cluster.toml", "--idempotency-key", "key", "--max-positions")
+        jobs = self.run_json("solve", pack, *options, "1e9")
+        self.assertEqual([job["name"] for job in jobs], [f"pack:{i + 1}" for i in range(row_count)])
+        self.assertEqual({job["result"]["reachable_positions"] for job in jobs}, {5})
+        repeated_jobs = self.run_json("submit", pack, *options, 10**9)
+        self.assertEqual([job["id"] for job in repeated_jobs], [job["id"] for job in jobs])
+
     def test_stored_result_is_announced_unless_forced(self):
         solve = ("solve", PARKING, "--config", "main/cluster.toml")
         self.assertNotIn("stored result", self.run_neroli(*solve).stdout)
@@ -119,7 +129,13 @@ class RunningClusterTest(CommandTest):
 
         new_cluster = ("--config", self.start_cluster("resized", 5))
         truncated = self.write_file("truncated.json", backup[:-10])
-        self.run_neroli("import", truncated, *new_cluster, expected_status=2)
+        damaged = self.write_file("damaged.json", backup.replace('"\n]', '00"\n]'))
+        for path in (truncated, damaged, PARKING, self.write_file("other.json", '{"records": []}')):
+            self.run_neroli("import", path, *new_cluster, expected_status=2)
+        self.run_neroli("export", "backup.json", *new_cluster, expected_status=2)
+        self.assertEqual(stat.S_IMODE((self.directory / "backup.json").stat().st_mode), 0o600)
+        script = '"$0" export | "$0" import /dev/stdin "$@"'
+        self.run_program("sh", "-c", script, BINARY, *new_cluster)
         for _ in range(2):
             self.run_neroli("import", "backup.json", *new_cluster)
             self.assertEqual(self.run_json("jobs", *new_cluster), self.run_json("jobs"))

@@ -174,6 +174,9 @@ class CommandLineParser {
       add_count_option(*app, "--max-positions", options_.max_positions, 1,
                        std::numeric_limits<std::int64_t>::max(),
                        "Fail a job that has more positions");
+      app->add_option("--tag", options_.tag, "A label by which `jobs` and `cancel` select")
+          ->check(check_not_empty)
+          ->check(check_utf8);
       app->add_option("--idempotency-key", options_.idempotency_key,
                       "The same key and puzzle give the same job (default: random)")
           ->check(check_not_empty)

@@ -20,10 +20,14 @@ using client::JobReply;
 using client::Json;
 using std::chrono::milliseconds;
 
-client::JobClient connect_to_cluster(const Options& options) {
+void require_config_file(const Options& options) {
   if (options.config_file.empty()) {
     throw InputError("no cluster is given: pass --config DIR/cluster.toml or set NEROLI_CONFIG");
   }
+}
+
+client::JobClient connect_to_cluster(const Options& options) {
+  require_config_file(options);
   client::ClusterAccess access = create_cluster_access(load_cluster_config(options.config_file));
   access.retry_timeout = std::chrono::duration_cast<milliseconds>(
       std::chrono::duration<double>(options.retry_timeout_seconds));
@@ -42,20 +46,23 @@ SolverSession::SolverSession(const Options& options) {
   client_.emplace(std::move(access));
 }
 
+void visit_inputs(const Options& options, const EntryVisitor& on_entry) {
+  for (const std::string& path : options.paths) {
+    visit_puzzle_entries(path, options.read_options, [&](PuzzleEntry entry) {
+      if (entry.error) print_error(format_entry_diagnostic(entry, *entry.error));
+      if (entry.parsed) {
+        for (const Diagnostic& warning : entry.parsed->warnings) {
+          print_warning(format_entry_diagnostic(entry, warning));
+        }
+      }
+      on_entry(std::move(entry));
+    });
+  }
+}
+
 std::vector<PuzzleEntry> read_inputs(const Options& options) {
   std::vector<PuzzleEntry> entries;
-  for (const std::string& path : options.paths) {
-    std::ranges::move(read_puzzle_entries(path, options.read_options), std::back_inserter(entries));
-  }
-  for (const PuzzleEntry& entry : entries) {
-    if (entry.error) {
-      print_error(format_entry_diagnostic(entry, *entry.error));
-      continue;
-    }
-    for (const Diagnostic& warning : entry.parsed->warnings) {
-      print_warning(format_entry_diagnostic(entry, warning));
-    }
-  }
+  visit_inputs(options, [&](PuzzleEntry entry) { entries.push_back(std::move(entry)); });
   return entries;
 }
 
@@ -73,7 +80,7 @@ client::Json create_error_row(const PuzzleEntry& entry, const char* state,
 
 std::vector<JobReply> submit_entries(client::JobClient& client,
                                      const std::vector<PuzzleEntry>& entries,
-                                     const Options& options) {
+                                     const Options& options, std::size_t first_index) {
   const std::string key = options.idempotency_key.empty()
                               ? to_string(boost::uuids::random_generator()())
                               : options.idempotency_key;
@@ -86,15 +93,18 @@ std::vector<JobReply> submit_entries(client::JobClient& client,
     // The index keeps equal puzzles with different names apart.
     submissions.push_back(
         {{"puzzle", std::move(puzzle)},
-         {"idempotency_key", entries.size() == 1 ? key : fmt::format("{}:{}", key, index)},
+         {"idempotency_key",
+          first_index + entries.size() == 1 ? key : fmt::format("{}:{}", key, first_index + index)},
          {"max_positions", options.max_positions},
          {"hardest_start", options.finds_hardest_start},
          {"representation", options.representation},
          {"force", options.forces_search}});
+    if (!options.tag.empty()) submissions.back()["tag"] = options.tag;
     entry_indices.push_back(index);
   }
   std::vector<JobReply> submitted = client.submit_jobs(submissions, [&](std::size_t count) {
-    show_progress(fmt::format("submitted {}/{}", count, submissions.size()));
+    show_progress(
+        fmt::format("submitted {}/{}", first_index + count, first_index + submissions.size()));
   });
   clear_progress();
   std::vector<JobReply> replies(entries.size());
@@ -105,8 +115,9 @@ std::vector<JobReply> submit_entries(client::JobClient& client,
 }
 
 void wait_with_progress(client::JobClient& client, std::span<client::JobReply> replies,
-                        const std::function<void(std::size_t)>& on_ended) {
-  const auto start_time = std::chrono::steady_clock::now();
+                        const std::function<void(std::size_t)>& on_ended,
+                        const PackProgress& pack) {
+  const std::size_t job_count = pack.preceding_count + replies.size() + pack.following_count;
   std::size_t ended_count = 0;
   const auto on_update = [&] {
     for (; ended_count < replies.size() && !replies[ended_count].is_pending(); ++ended_count) {
@@ -115,11 +126,13 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
     }
     std::fflush(stdout);
     if (ended_count == replies.size()) return;
-    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+    const std::chrono::duration<double> elapsed =
+        std::chrono::steady_clock::now() - pack.start_time;
     const client::Json& job = replies[ended_count].job;
     show_progress(fmt::format(
         "{:.1f} s  {}{}  {}", elapsed.count(),
-        replies.size() > 1 ? fmt::format("{}/{}  ", ended_count + 1, replies.size()) : "",
+        job_count > 1 ? fmt::format("{}/{}  ", pack.preceding_count + ended_count + 1, job_count)
+                      : "",
         describe_job_state(job), job.at("name").get<std::string>()));
   };
   client.wait_for_jobs(replies, milliseconds(is_progress_visible() ? 250 : 2000), on_update);

@@ -6,12 +6,16 @@
 #include <string>
 #include <vector>
 
+#include <chrono>
 #include "cli/launch/temporary_cluster.h"
 #include "cli/options.h"
 #include "client/job_client.h"
 
 // What several commands share.
 namespace neroli::cli {
+
+// Throws InputError unless --config or NEROLI_CONFIG is given.
+void require_config_file(const Options& options);
 
 // Returns a client of the cluster that --config or NEROLI_CONFIG names. Throws InputError.
 client::JobClient connect_to_cluster(const Options& options);
@@ -28,6 +32,7 @@ class SolverSession {
 };
 
 // Reads options.paths in order, and prints each error and warning to standard error.
+void visit_inputs(const Options& options, const EntryVisitor& on_entry);
 std::vector<PuzzleEntry> read_inputs(const Options& options);
 
 // Returns "PATH" or "PATH:LINE".
@@ -38,13 +43,22 @@ client::Json create_error_row(const PuzzleEntry& entry, const char* state,
                               const std::string& error);
 
 // Returns one reply per entry. That of an entry with an error has neither a status nor a job.
+// `first_index` is the number of the command's entries that precede `entries`.
 std::vector<client::JobReply> submit_entries(client::JobClient& client,
                                              const std::vector<PuzzleEntry>& entries,
-                                             const Options& options);
+                                             const Options& options, std::size_t first_index = 0);
+
+// What a progress line shows of the jobs beyond those that are awaited.
+struct PackProgress {
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
+  std::size_t preceding_count = 0;
+  std::size_t following_count = 0;
+};
 
 // Waits until no reply is pending, with a progress line on a terminal. Calls `on_ended` with each
 // index in ascending order, as soon as that reply and all before it have ended.
 void wait_with_progress(client::JobClient& client, std::span<client::JobReply> replies,
-                        const std::function<void(std::size_t)>& on_ended);
+                        const std::function<void(std::size_t)>& on_ended,
+                        const PackProgress& pack = {});
 
 }  // namespace neroli::cli

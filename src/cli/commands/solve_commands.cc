@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <deque>
+#include <memory>
+#include <utility>
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"
 #include "cli/puzzle_report.h"
@@ -28,7 +31,8 @@ class OutcomePrinter {
   }
 
   void print_outcome(const PuzzleEntry& entry, JobReply& reply) {
-    const Json row = create_row(entry, reply);
+    const std::optional<Json> error_row = report_outcome(entry, reply);
+    const Json& row = error_row ? *error_row : reply.job;
     if (uses_table_) {
       fmt::print("{}", table_.format_row(row));
     } else if (!reply.job.is_null() && table_.shows_id) {
@@ -42,7 +46,8 @@ class OutcomePrinter {
   [[nodiscard]] ExitStatus get_exit_status() const { return exit_status_; }
 
  private:
-  Json create_row(const PuzzleEntry& entry, JobReply& reply) {
+  // Returns the row of an entry that has no job.
+  std::optional<Json> report_outcome(const PuzzleEntry& entry, JobReply& reply) {
     if (entry.error) {
       exit_status_ = std::max(exit_status_, ExitStatus::kBadInput);
       return create_error_row(entry, "invalid", format_diagnostic(*entry.error));
@@ -57,7 +62,7 @@ class OutcomePrinter {
       report_error(entry, describe_job_state(reply.job), ExitStatus::kFailure);
     }
     if (table_.format == OutputFormat::kCsv) reply.job["source"] = format_entry_source(entry);
-    return reply.job;
+    return std::nullopt;
   }
 
   void report_error(const PuzzleEntry& entry, const std::string& message, ExitStatus status) {
@@ -87,33 +92,83 @@ bool has_valid_entry(const std::vector<PuzzleEntry>& entries) {
   return std::ranges::any_of(entries, [](const PuzzleEntry& entry) { return !entry.error; });
 }
 
+// Submits the inputs in chunks and prints their outcomes in order, so that its memory does not grow
+// with a pack.
+class PackPipeline {
+ public:
+  PackPipeline(const Options& options, bool awaits_results)
+      : options_(options), awaits_results_(awaits_results) {}
+
+  ExitStatus process_inputs() {
+    std::vector<PuzzleEntry> entries;
+    visit_inputs(options_, [&](PuzzleEntry entry) {
+      if (entries.size() == kChunkSize) submit_chunk(std::exchange(entries, {}));
+      entries.push_back(std::move(entry));
+    });
+    if (submitted_count_ == 0 && !has_valid_entry(entries)) return ExitStatus::kBadInput;
+    submit_chunk(std::move(entries));
+    while (!chunks_.empty()) print_first_chunk();
+    return printer_->get_exit_status();
+  }
+
+ private:
+  static constexpr std::size_t kChunkSize = 1000;
+  // These keep the cluster busy while the first chunk's last jobs end.
+  static constexpr std::size_t kMaxUnprintedChunkCount = 8;
+
+  struct Chunk {
+    std::vector<PuzzleEntry> entries;
+    std::vector<JobReply> replies;
+  };
+
+  void submit_chunk(std::vector<PuzzleEntry> entries) {
+    if (!session_) session_ = std::make_unique<SolverSession>(options_);
+    std::vector<JobReply> replies =
+        submit_entries(session_->get_client(), entries, options_, submitted_count_);
+    if (!printer_)
+      printer_ = std::make_unique<OutcomePrinter>(entries, options_, /*shows_id=*/!awaits_results_);
+    submitted_count_ += entries.size();
+    chunks_.push_back({std::move(entries), std::move(replies)});
+    if (!awaits_results_ || chunks_.size() == kMaxUnprintedChunkCount) print_first_chunk();
+  }
+
+  void print_first_chunk() {
+    Chunk& chunk = chunks_.front();
+    const auto print_entry = [&](std::size_t index) {
+      printer_->print_outcome(chunk.entries[index], chunk.replies[index]);
+      if (awaits_results_ && !options_.read_options.metric && !options_.read_options.target) {
+        compare_stated_figures(chunk.entries[index], chunk.replies[index].job);
+      }
+    };
+    if (awaits_results_) {
+      progress_.following_count =
+          submitted_count_ - progress_.preceding_count - chunk.entries.size();
+      wait_with_progress(session_->get_client(), chunk.replies, print_entry, progress_);
+      progress_.preceding_count += chunk.entries.size();
+    } else {
+      for (std::size_t index = 0; index < chunk.entries.size(); ++index) print_entry(index);
+    }
+    chunks_.pop_front();
+  }
+
+  const Options& options_;
+  bool awaits_results_;
+  std::unique_ptr<SolverSession> session_;  // These two are null until the first chunk.
+  std::unique_ptr<OutcomePrinter> printer_;
+  std::deque<Chunk> chunks_;
+  std::size_t submitted_count_ = 0;
+  PackProgress progress_;
+};
+
 }  // namespace
 
 ExitStatus run_solve(const Options& options) {
-  const std::vector<PuzzleEntry> entries = read_inputs(options);
-  if (!has_valid_entry(entries)) return ExitStatus::kBadInput;
-  SolverSession session(options);
-  std::vector<JobReply> replies = submit_entries(session.get_client(), entries, options);
-  OutcomePrinter printer(entries, options, /*shows_id=*/false);
-  wait_with_progress(session.get_client(), replies, [&](std::size_t index) {
-    printer.print_outcome(entries[index], replies[index]);
-    if (!options.read_options.metric && !options.read_options.target) {
-      compare_stated_figures(entries[index], replies[index].job);
-    }
-  });
-  return printer.get_exit_status();
+  return PackPipeline(options, /*awaits_results=*/true).process_inputs();
 }
 
 ExitStatus run_submit(const Options& options) {
-  const std::vector<PuzzleEntry> entries = read_inputs(options);
-  if (!has_valid_entry(entries)) return ExitStatus::kBadInput;
-  client::JobClient client = connect_to_cluster(options);
-  std::vector<JobReply> replies = submit_entries(client, entries, options);
-  OutcomePrinter printer(entries, options, /*shows_id=*/true);
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    printer.print_outcome(entries[index], replies[index]);
-  }
-  return printer.get_exit_status();
+  require_config_file(options);
+  return PackPipeline(options, /*awaits_results=*/false).process_inputs();
 }
 
 }  // namespace neroli::cli

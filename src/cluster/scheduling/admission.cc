@@ -116,6 +116,7 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   stored::JobRecord fields;
   fields.set_id(encode_job_id(id));
   fields.set_name(submission.name);
+  fields.set_tag(submission.tag);
   fields.set_canonical_puzzle(submission.canonical_puzzle);
   fields.set_max_positions(submission.options.max_positions);
   fields.set_find_hardest_start(submission.options.find_hardest_start);

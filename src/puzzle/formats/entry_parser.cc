@@ -23,12 +23,16 @@ PuzzleEntry make_file_entry(const std::filesystem::path& path) {
           .path = replace_invalid_utf8(path.string())};
 }
 
-// Collects the entries of one file. An error in one puzzle becomes that puzzle's entry; an error
+// Parses the entries of one file. An error in one puzzle becomes that puzzle's entry; an error
 // that concerns the whole file is thrown as a PuzzleError.
 class EntryParser {
  public:
-  EntryParser(std::string_view text, const std::filesystem::path& path, const ReadOptions& options)
-      : text_(remove_byte_order_mark(text)), options_(options), file_entry_(make_file_entry(path)) {
+  EntryParser(std::string_view text, const std::filesystem::path& path, const ReadOptions& options,
+              const EntryVisitor& on_entry)
+      : text_(remove_byte_order_mark(text)),
+        options_(options),
+        on_entry_(on_entry),
+        file_entry_(make_file_entry(path)) {
     if (!options.default_name.empty())
       file_entry_.name = replace_invalid_utf8(options.default_name);
     if (text_.find('\0') != std::string_view::npos) {
@@ -40,7 +44,7 @@ class EntryParser {
         options.format == PuzzleFormat::kAuto ? recognize_format(lines_, path) : options.format;
   }
 
-  std::vector<PuzzleEntry> parse_entries() && {
+  void parse_entries() && {
     switch (file_entry_.format) {
       case PuzzleFormat::kToml:
         add_toml_file();
@@ -52,7 +56,7 @@ class EntryParser {
         add_car_lines();
         break;
       case PuzzleFormat::kJimSlide:
-        add_whole_file([&] { return import_jimslide(lines_); });
+        emit_entry(import_whole_file([&] { return import_jimslide(lines_); }));
         break;
       case PuzzleFormat::kJson:
         add_json_objects();
@@ -63,12 +67,21 @@ class EntryParser {
       default:
         add_board_rows();
     }
-    if (entries_.empty()) throw PuzzleError("", "the file has no puzzle");
-    return std::move(entries_);
+    if (entry_count_ == 0) throw PuzzleError("", "the file has no puzzle");
   }
 
  private:
+  void emit_entry(PuzzleEntry entry) {
+    ++entry_count_;
+    on_entry_(std::move(entry));
+  }
+
   void add_entry(PuzzleEntry entry, const std::function<ImportedPuzzle()>& import_puzzle) {
+    emit_entry(import_entry(std::move(entry), import_puzzle));
+  }
+
+  PuzzleEntry import_entry(PuzzleEntry entry,
+                           const std::function<ImportedPuzzle()>& import_puzzle) {
     start_rows_.clear();
     try {
       ImportedPuzzle imported = import_puzzle();
@@ -83,7 +96,7 @@ class EntryParser {
     } catch (const PuzzleError& error) {
       entry.error = locate_error(error.get_diagnostic(), entry.line_number);
     }
-    entries_.push_back(std::move(entry));
+    return entry;
   }
 
   // An error without a position is at its cell of the start grid, or else at the puzzle's line.
@@ -96,8 +109,9 @@ class EntryParser {
   }
 
   void add_toml_file() {
-    add_whole_file([&] { return parse_toml_definition(text_); });
-    if (auto& error = entries_.back().error) error->position = locate_in_toml(text_, *error);
+    PuzzleEntry entry = import_whole_file([&] { return parse_toml_definition(text_); });
+    if (entry.error) entry.error->position = locate_in_toml(text_, *entry.error);
+    emit_entry(std::move(entry));
   }
 
   void add_csv_file() {
@@ -107,9 +121,10 @@ class EntryParser {
     add_entry(file_entry_, [&] { return import_car_list(lines_, file_entry_.name, options_); });
   }
 
-  void add_whole_file(const std::function<PuzzleDefinition()>& parse_definition) {
+  PuzzleEntry import_whole_file(const std::function<PuzzleDefinition()>& parse_definition) {
     check_puzzle_size(text_);
-    add_entry(file_entry_, [&] { return ImportedPuzzle{.definition = parse_definition()}; });
+    return import_entry(file_entry_,
+                        [&] { return ImportedPuzzle{.definition = parse_definition()}; });
   }
 
   // The only puzzle of a file is named like the file.
@@ -164,14 +179,16 @@ class EntryParser {
   // `object` begins at `origin` of the file.
   void add_json_object(PuzzleEntry entry, std::string_view object, TextPosition origin) {
     const std::optional<int> line_number = std::exchange(entry.line_number, std::nullopt);
-    add_entry(std::move(entry),
-              [&] { return ImportedPuzzle{.definition = parse_json_definition(object)}; });
-    entries_.back().line_number = line_number;
-    if (auto& error = entries_.back().error) {
+    entry = import_entry(std::move(entry), [&] {
+      return ImportedPuzzle{.definition = parse_json_definition(object)};
+    });
+    entry.line_number = line_number;
+    if (auto& error = entry.error) {
       const TextPosition inner = locate_in_json(object, *error).value_or(TextPosition{});
       error->position = {.line = origin.line + inner.line - 1,
                          .column = inner.column + (inner.line == 1 ? origin.column - 1 : 0)};
     }
+    emit_entry(std::move(entry));
   }
 
   void add_json_objects() {
@@ -204,7 +221,7 @@ class EntryParser {
       position = advance_position(position, {rest.begin(), element.text.begin()});
       rest = {element.text.begin(), text_.end()};
       PuzzleEntry entry = file_entry_;
-      const std::string suffix = fmt::format("[{}]", entries_.size() + 1);
+      const std::string suffix = fmt::format("[{}]", entry_count_ + 1);
       entry.name += suffix;
       entry.path += suffix;
       add_json_object(std::move(entry), element.text, position);
@@ -220,10 +237,11 @@ class EntryParser {
 
   std::string_view text_;
   const ReadOptions& options_;
+  const EntryVisitor& on_entry_;
   PuzzleEntry file_entry_;
   std::vector<TextLine> lines_;
   std::vector<TextLine> start_rows_;  // Of the puzzle that is being imported.
-  std::vector<PuzzleEntry> entries_;
+  std::size_t entry_count_ = 0;
 };
 
 }  // namespace
@@ -255,14 +273,22 @@ PuzzleEntry make_error_entry(const std::filesystem::path& path, const PuzzleErro
   return entry;
 }
 
+void visit_text_entries(std::string_view text, const std::filesystem::path& path,
+                        const ReadOptions& options, const EntryVisitor& on_entry) {
+  try {
+    EntryParser(text, path, options, on_entry).parse_entries();
+  } catch (const PuzzleError& error) {
+    on_entry(make_error_entry(path, error));
+  }
+}
+
 std::vector<PuzzleEntry> parse_puzzle_entries(std::string_view text,
                                               const std::filesystem::path& path,
                                               const ReadOptions& options) {
-  try {
-    return EntryParser(text, path, options).parse_entries();
-  } catch (const PuzzleError& error) {
-    return {make_error_entry(path, error)};
-  }
+  std::vector<PuzzleEntry> entries;
+  visit_text_entries(text, path, options,
+                     [&](PuzzleEntry entry) { entries.push_back(std::move(entry)); });
+  return entries;
 }
 
 }  // namespace neroli

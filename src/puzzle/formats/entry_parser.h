@@ -15,6 +15,10 @@ inline constexpr std::array<std::string_view, 10> kFormatNames{
     "auto",        "toml", "json", "fogleman", "thinkfun",
     "huarong-dao", "grid", "csv",  "jimslide", "car-lines"};
 
+// Passes each entry of parse_puzzle_entries to `on_entry`.
+void visit_text_entries(std::string_view text, const std::filesystem::path& path,
+                        const ReadOptions& options, const EntryVisitor& on_entry);
+
 // Returns the entry for an error that concerns the whole file.
 PuzzleEntry make_error_entry(const std::filesystem::path& path, const PuzzleError& error);
 

@@ -64,27 +64,25 @@ std::vector<fs::path> list_puzzle_files(const fs::path& directory) {
   return paths;
 }
 
-std::vector<PuzzleEntry> read_file_entries(const fs::path& path, const ReadOptions& options) {
+}  // namespace
+
+void visit_puzzle_entries(const fs::path& path, const ReadOptions& options,
+                          const EntryVisitor& on_entry) {
   try {
-    return parse_puzzle_entries(read_file(path), path, options);
+    std::error_code status_error;  // read_file reports the cause.
+    if (!fs::is_directory(path, status_error))
+      return visit_text_entries(read_file(path), path, options, on_entry);
+    for (const fs::path& file_path : list_puzzle_files(path))
+      visit_puzzle_entries(file_path, options, on_entry);
   } catch (const PuzzleError& error) {
-    return {make_error_entry(path, error)};
+    on_entry(make_error_entry(path, error));
   }
 }
 
-}  // namespace
-
 std::vector<PuzzleEntry> read_puzzle_entries(const fs::path& path, const ReadOptions& options) {
-  std::error_code status_error;  // read_file reports the cause.
-  if (!fs::is_directory(path, status_error)) return read_file_entries(path, options);
   std::vector<PuzzleEntry> entries;
-  try {
-    for (const fs::path& file_path : list_puzzle_files(path)) {
-      std::ranges::move(read_file_entries(file_path, options), std::back_inserter(entries));
-    }
-  } catch (const PuzzleError& error) {
-    entries.push_back(make_error_entry(path, error));
-  }
+  visit_puzzle_entries(path, options,
+                       [&](PuzzleEntry entry) { entries.push_back(std::move(entry)); });
   return entries;
 }
 

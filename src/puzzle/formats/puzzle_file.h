@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include <functional>
 #include "puzzle/resolver.h"
 
 namespace neroli {
@@ -64,6 +65,12 @@ std::vector<PuzzleEntry> parse_puzzle_entries(std::string_view text,
 // Like parse_puzzle_entries for a file, or for the puzzle files under a directory, sorted by path.
 std::vector<PuzzleEntry> read_puzzle_entries(const std::filesystem::path& path,
                                              const ReadOptions& options = {});
+
+// Like read_puzzle_entries, but holds only one file's text and one entry at a time.
+// `on_entry` must not throw PuzzleError.
+using EntryVisitor = std::function<void(PuzzleEntry)>;
+void visit_puzzle_entries(const std::filesystem::path& path, const ReadOptions& options,
+                          const EntryVisitor& on_entry);
 
 // Returns "PATH:LINE: " and the formatted `diagnostic`.
 std::string format_entry_diagnostic(const PuzzleEntry& entry, const Diagnostic& diagnostic);
