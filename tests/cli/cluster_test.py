@@ -69,6 +69,12 @@ class RunningClusterTest(CommandTest):
         repeated_jobs = self.run_json("submit", pack, *options, 10**9)
         self.assertEqual([job["id"] for job in repeated_jobs], [job["id"] for job in jobs])
 
+    def test_environment_is_only_the_default_of_client_commands(self):
+        process = self.run_neroli("jobs", "--config", "absent.toml", expected_status=2)
+        self.assertIn("absent.toml", process.stderr)
+        self.run_neroli("solve", PARKING, *NODE_RESOURCES)
+        self.assertEqual(self.run_json("jobs"), [])
+
     def test_stored_result_is_announced_unless_forced(self):
         solve = ("solve", PARKING, "--config", "main/cluster.toml")
         self.assertNotIn("stored result", self.run_neroli(*solve).stdout)

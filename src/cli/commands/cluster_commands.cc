@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "cli/cluster_access.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/job_support.h"
 #include "cli/launch/cluster_setup.h"
 #include "cli/terminal.h"
 #include "node/node_server.h"
@@ -106,6 +107,7 @@ void print_cluster_status(const Json& cluster) {
 }  // namespace
 
 ExitStatus run_node(const Options& options) {
+  require_config_file(options);
   spdlog::set_default_logger(spdlog::stderr_logger_mt(fmt::format("node-{}", options.node_id)));
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   NodeServer(create_node_options(load_cluster_config(options.config_file), options.node_id,

@@ -145,9 +145,20 @@ class CommandLineParser {
         ->check(check_not_empty);
   }
 
+  // CLI11's envname also applies in the subcommands that are not selected, and would overwrite the
+  // --config of the selected one.
+  void use_config_variable(CLI::App& app) {
+    CLI::Option* const option = app.get_option("--config");
+    option->description(option->get_description() + " (default: $NEROLI_CONFIG)");
+    app.preparse_callback([this](std::size_t /*argument_count*/) {
+      if (const char* path = secure_getenv("NEROLI_CONFIG")) options_.config_file = path;
+    });
+  }
+
   CLI::App& add_client_command(const char* name, Command command, const char* help) {
     CLI::App& app = add_command(app_, name, command, help);
-    add_connection_options(app)->envname("NEROLI_CONFIG");
+    add_connection_options(app);
+    use_config_variable(app);
     return app;
   }
 
@@ -234,9 +245,8 @@ class CommandLineParser {
 
   void add_node_command() {
     CLI::App& node = add_command(app_, "node", run_node, "Run one node in the foreground");
-    node.add_option("--config", options_.config_file, "The cluster.toml")
-        ->envname("NEROLI_CONFIG")
-        ->required();
+    node.add_option("--config", options_.config_file, "The cluster.toml");
+    use_config_variable(node);
     add_count_option(node, "--id", options_.node_id, 0, kMaxNodeCount - 1, "The node's ID")
         ->required();
     node.add_option("--data-dir", options_.data_directory, "The node's data directory")->required();
