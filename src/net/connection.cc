@@ -170,6 +170,7 @@ void Connection::process_ciphertext(std::string_view ciphertext) {
     if (!was_established && tls_session_->is_established()) {
       context_.observer.handle_authentication(*this);
     }
+    if (is_confirmed_) context_.observer.handle_contact(*this);
     for (DecodedMessage& message : messages) {
       if (!is_closed_) context_.observer.handle_message(*this, std::move(message));
     }

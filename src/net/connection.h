@@ -23,6 +23,9 @@ class ConnectionObserver {
   virtual ~ConnectionObserver() = default;
   // The TLS handshake has completed.
   virtual void handle_authentication(Connection& connection) = 0;
+
+  // Runs for each read after the handshake, before the messages that it completes.
+  virtual void handle_contact(Connection& connection) = 0;
   // Closes the connection by throwing CorruptDataError.
   virtual void handle_message(Connection& connection, DecodedMessage message) = 0;
   // The connection has closed itself. `is_rejected`: the remote end violated the protocol.

@@ -107,6 +107,10 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
 
   void set_secret(std::string_view secret) override { tls_context_.set_secret(secret); }
 
+  void set_contact_handler(ContactHandler handler) override {
+    contact_handler_ = std::move(handler);
+  }
+
   [[nodiscard]] const NetworkCounters& get_counters() const override { return counters_; }
 
  private:
@@ -170,6 +174,10 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     if (!connection.peer_id) return;
     get_peer(*connection.peer_id).state = LinkState::kHelloSent;
     send_hello(*connection.peer_id);
+  }
+
+  void handle_contact(Connection& connection) override {
+    if (contact_handler_ && connection.peer_id) contact_handler_(*connection.peer_id);
   }
 
   void handle_message(Connection& connection, DecodedMessage message) override {
@@ -296,6 +304,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   std::vector<std::shared_ptr<Connection>> inbound_connections_;  // Unidentified; oldest first.
   std::array<MessageHandler, kChannelCount> message_handlers_;
   std::vector<DisconnectHandler> disconnect_handlers_;
+  ContactHandler contact_handler_;
   SteadyClock::time_point next_rejection_log_time_;
 };
 

@@ -77,6 +77,8 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   environment_.file_executor = &file_executor_;
   environment_.record_executor = &record_executor_;
   environment_.file_system = file_system_.get();
+  peer_health_ = std::make_unique<PeerHealth>(environment_);
+  environment_.peer_health = peer_health_.get();
 }
 
 Node::~Node() {

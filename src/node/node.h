@@ -9,6 +9,7 @@
 #include "node/memory_monitor.h"
 #include "node/node_options.h"
 #include "node/thread_pool.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 
@@ -45,6 +46,7 @@ class Node {
   std::mt19937_64 random_generator_;
   std::stop_source shutdown_source_;
   Environment environment_;
+  std::unique_ptr<PeerHealth> peer_health_;
   std::unique_ptr<Clock> clock_;
   std::unique_ptr<TcpNetwork> network_;
   std::unique_ptr<FileSystem> file_system_;

@@ -48,10 +48,11 @@ enum class Channel : std::uint8_t {
   kMembership,
   kRecords,
   kScheduler,
+  kHealth,
   kSearchControl,
   kSearchData,
 };
-inline constexpr std::size_t kChannelCount = 6;
+inline constexpr std::size_t kChannelCount = 7;
 inline constexpr std::size_t kMaxMessageSize = std::size_t{64} << 20;
 
 // Authenticated messages between the nodes of one cluster. Messages from one node on one channel
@@ -59,6 +60,7 @@ inline constexpr std::size_t kMaxMessageSize = std::size_t{64} << 20;
 class Network {
  public:
   using MessageHandler = std::function<void(NodeId sender, std::string message)>;
+  using ContactHandler = std::function<void(NodeId sender)>;
   using DisconnectHandler = std::function<void(NodeId peer)>;
 
   virtual ~Network() = default;
@@ -69,6 +71,9 @@ class Network {
   virtual void set_message_handler(Channel channel, MessageHandler handler) = 0;
   // Runs when a connection is refused, reset or timed out. A cut link can stay silent for long.
   virtual void add_disconnect_handler(DisconnectHandler handler) = 0;
+
+  // Runs whenever bytes arrive from another node, even a part of a message.
+  virtual void set_contact_handler(ContactHandler handler) = 0;
 };
 
 // Runs `work` on a background thread and then `completion` on the event thread. Work starts in
@@ -85,6 +90,8 @@ class Executor {
   [[nodiscard]] virtual std::size_t get_thread_count() const = 0;
 };
 
+class PeerHealth;
+
 struct Environment {
   NodeId node_id = 0;
   BootId boot_id = 0;
@@ -98,6 +105,7 @@ struct Environment {
 
   Clock* clock = nullptr;
   Network* network = nullptr;
+  PeerHealth* peer_health = nullptr;
   Executor* compute_executor = nullptr;  // One thread per core.
   Executor* file_executor = nullptr;     // One thread, for position files.
   Executor* record_executor = nullptr;   // One thread, for the job store.

@@ -1,6 +1,8 @@
 #include "runtime/grid.h"
 
+#include <algorithm>
 #include <cmath>
+#include <iterator>
 
 namespace neroli {
 
@@ -18,6 +20,15 @@ std::vector<NodeId> list_grid_neighbors(NodeId node_id, std::size_t node_count) 
     const bool shares_column = other % column_count == node_id % column_count;
     if (shares_row != shares_column) neighbors.push_back(other);
   }
+  return neighbors;
+}
+
+std::vector<NodeId> list_common_neighbors(NodeId first_id, NodeId second_id,
+                                          std::size_t node_count) {
+  std::vector<NodeId> neighbors;
+  std::ranges::set_intersection(list_grid_neighbors(first_id, node_count),
+                                list_grid_neighbors(second_id, node_count),
+                                std::back_inserter(neighbors));
   return neighbors;
 }
 

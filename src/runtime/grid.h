@@ -15,4 +15,8 @@ std::size_t get_grid_column_count(std::size_t node_count);
 // Returns the other nodes in the row and the column of `node_id`.
 std::vector<NodeId> list_grid_neighbors(NodeId node_id, std::size_t node_count);
 
+// Returns the nodes that have grid links to both `first_id` and `second_id`.
+std::vector<NodeId> list_common_neighbors(NodeId first_id, NodeId second_id,
+                                          std::size_t node_count);
+
 }  // namespace neroli

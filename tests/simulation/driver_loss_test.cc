@@ -13,7 +13,7 @@ constexpr Duration kDetectionTime = 1s;
 // Members find a silent peer before the coordinator or an election does.
 Scenario create_fast_detection_scenario(std::size_t node_count) {
   Scenario scenario = create_large_job_scenario(node_count, 1);
-  scenario.tuning.tick_interval = kDetectionTime / (scenario.tuning.max_silent_tick_count + 1);
+  scenario.tuning.silence_timeout = kDetectionTime;
   return scenario;
 }
 

@@ -39,7 +39,9 @@ const SolvedPuzzle& get_large_job_puzzle() { return get_workload("small-huarong-
 
 LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle)
     : cluster(scenario), puzzle_(puzzle) {
-  spdlog::set_level(spdlog::level::off);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): a simulation has one thread.
+  spdlog::set_level(std::getenv("NEROLI_TEST_LOG") != nullptr ? spdlog::level::info
+                                                              : spdlog::level::off);
   cluster.simulator.run_for(5s);
   for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
     if (!cluster.get_service(node_id).is_healthy()) {

@@ -95,6 +95,33 @@ TEST(RecoveryTest, EndsAnAttemptWhoseMembersWaitForCreditAndAnswerPings) {
   EXPECT_EQ(job.verify_result(0).recoveries, 1);
 }
 
+TEST(RecoveryTest, DriverWhoseDiskKeepsCorruptingDataHandsItsJobOver) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  RunningJob job(scenario);
+  for (Duration delay{}; delay < 60s; delay += 500us) {
+    job.simulator.schedule_action(
+        delay, [&] { job.simulator.get_disk(0).damage_random_file(job.simulator.get_random()); });
+  }
+  EXPECT_LE(job.verify_result(1).recoveries, 5);
+}
+
+TEST(RecoveryTest, DriverWithAFullDiskHandsItsJobOver) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  RunningJob job(scenario);
+  job.simulator.get_disk(0).set_capacity(0);
+  EXPECT_EQ(job.verify_result(1).recoveries, 1);
+}
+
+TEST(RecoveryTest, JobFailsWhenAllDisksAreFull) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  RunningJob job(scenario);
+  for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.get_disk(node_id).set_capacity(0);
+  EXPECT_NE(job.wait_for_end(0).error.find("3 of 3 nodes cannot store"), std::string::npos);
+}
+
 TEST(RecoveryTest, LongTaskDoesNotCountAsAStall) {
   Scenario scenario = create_large_job_scenario(3, 1);
   scenario.options.work_duration = {1ms, 2ms, 0.02, 2s};

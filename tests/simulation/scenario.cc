@@ -45,7 +45,7 @@ SearchTuning draw_tuning(Random& random) {
   tuning.max_trace_interval = draw_log_uniform(random, 1, 8);
   tuning.acknowledgement_interval = draw_log_uniform(random, 200us, 10ms);
   tuning.min_hedge_timeout = draw_log_uniform(random, 10us, 20ms);
-  tuning.tick_interval = random.draw_duration(100ms, 250ms);
+  tuning.silence_timeout = random.draw_duration(1100ms, 2750ms);
   tuning.straggler_timeout = draw_log_uniform(random, 1ms, 500ms);
   tuning.min_exclusion = draw_log_uniform(random, 100ms, 4s);
   if (random.draw_boolean(0.3)) tuning.run_memory_bytes = draw_log_uniform(random, 1, 20'000);

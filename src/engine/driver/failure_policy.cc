@@ -14,7 +14,9 @@ namespace {
 constexpr std::size_t kLostPeerCountToResign = 3;
 // A corrupt shard is removed when it is read, so two failures can be due to its two copies.
 constexpr std::uint32_t kCorruptionCountToReject = 3;
+constexpr Duration kRetryDelayStep = std::chrono::milliseconds(25);
 constexpr std::uint32_t kMaxBackoffFactor = 20;
+constexpr Duration kResignationDelay = std::chrono::seconds(1);
 constexpr Duration kCapacityRetryDelay = std::chrono::seconds(30);
 
 }  // namespace
@@ -30,42 +32,40 @@ void FailurePolicy::record_progress(std::uint64_t progress) {
 }
 
 FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure,
-                                              std::uint64_t checkpoint_id,
-                                              const std::vector<NodeId>& usable_ids) {
-  if (failure.cause() == wire::FAILURE_CAUSE_DISK) return handle_disk_failure(failure, usable_ids);
+                                              std::uint64_t checkpoint_id) {
+  if (failure.cause() == wire::FAILURE_CAUSE_DISK) record_probe("engine.disk_failure");
   if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT &&
       ++recent_.corruption_counts[checkpoint_id] >= kCorruptionCountToReject) {
     rejected_checkpoint_ids_.insert(checkpoint_id);
   }
   FailureResponse response;
+  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id) {
+    response.resigns = std::exchange(has_read_corrupt_data_, true);
+  }
   std::set<NodeId> link_ends{failure.reporter_id(), failure.suspect_id()};
   if (failure.cause() == wire::FAILURE_CAUSE_LINK && link_ends.erase(node_.node_id) > 0) {
     recent_.lost_peer_ids.merge(link_ends);
     response.resigns = recent_.lost_peer_ids.size() >= kLostPeerCountToResign;
   }
-  response.retry_delay =
-      node_.tuning.tick_interval * std::min(recent_.attempt_count++, kMaxBackoffFactor) / 4;
+  response.retry_delay = kRetryDelayStep * std::min(recent_.attempt_count++, kMaxBackoffFactor);
   return response;
 }
 
-FailureResponse FailurePolicy::handle_disk_failure(const wire::Failure& failure,
-                                                   std::vector<NodeId> usable_ids) {
-  record_probe("engine.disk_failure");
-  // The driver stays a member without work; its second failure means that no other node can help.
-  const bool is_repeated = !diskless_ids_.insert(failure.reporter_id()).second;
-  std::erase_if(usable_ids, [this](NodeId node_id) { return is_diskless(node_id); });
-  if (!usable_ids.empty() && !is_repeated) return {};
-
+FailureResponse respond_to_storage_failure(const InviteReplies& replies,
+                                           const NodeResources& node) {
+  bool is_repeated = true;
+  for (const auto& [node_id, reply] : replies) {
+    if (reply.storage_failure().empty()) return {.retry_delay = kResignationDelay, .resigns = true};
+    is_repeated &= reply.storage_failure_count() > 1;
+  }
   const std::string cause = fmt::format(
       "{} of {} nodes cannot store the positions that exceed their memory (node {}: {})",
-      diskless_ids_.size(), node_.node_count, failure.reporter_id(), failure.detail());
+      replies.size(), node.node_count, node.node_id, replies.at(node.node_id).storage_failure());
   // Several disks fail one after another, and some may work again: they get one later retry.
-  if (diskless_ids_.size() == node_.node_count &&
-      (node_.node_count == 1 || std::exchange(recent_.have_all_disks_failed, true))) {
+  if (replies.size() == node.node_count && (node.node_count == 1 || is_repeated)) {
     return {.error = cause + "; add disk space, memory or nodes"};
   }
   record_probe("engine.wait_for_capacity");
-  diskless_ids_.clear();
   return {.retry_delay = kCapacityRetryDelay,
           .waiting_reason = cause + "; waiting for disk space or other nodes"};
 }

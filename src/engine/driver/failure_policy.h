@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/driver/recovery_plan.h"
 #include "engine/resources/attempt_context.h"
 
 namespace neroli {
@@ -24,6 +25,10 @@ struct FailureResponse {
 // one, whose link check has found `unreachable_count` failed links of its own.
 bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count);
 
+// Returns the response of a driver that cannot store its part of the search: it resigns if another
+// node can, and otherwise retries once. `replies` include its own.
+FailureResponse respond_to_storage_failure(const InviteReplies& replies, const NodeResources& node);
+
 // Decides on the failures of one job, from those that have occurred since its search last advanced.
 // Performs no I/O and reads no clock.
 class FailurePolicy {
@@ -32,12 +37,8 @@ class FailurePolicy {
 
   // `progress` is SearchState.progress after a round.
   void record_progress(std::uint64_t progress);
-  // `checkpoint_id` is the checkpoint that the attempt resumed from. `usable_ids` are the nodes
-  // that a new attempt could invite, the driver among them.
-  FailureResponse handle_failure(const wire::Failure& failure, std::uint64_t checkpoint_id,
-                                 const std::vector<NodeId>& usable_ids);
-
-  [[nodiscard]] bool is_diskless(NodeId node_id) const { return diskless_ids_.contains(node_id); }
+  // `checkpoint_id` is the checkpoint that the attempt resumed from.
+  FailureResponse handle_failure(const wire::Failure& failure, std::uint64_t checkpoint_id);
   [[nodiscard]] const std::set<std::uint64_t>& get_rejected_checkpoint_ids() const {
     return rejected_checkpoint_ids_;
   }
@@ -48,16 +49,13 @@ class FailurePolicy {
     std::uint32_t attempt_count = 0;
     std::set<NodeId> lost_peer_ids;  // Links between these and the driver have failed.
     std::map<std::uint64_t, std::uint32_t> corruption_counts;  // By checkpoint ID.
-    bool have_all_disks_failed = false;
   };
-
-  FailureResponse handle_disk_failure(const wire::Failure& failure, std::vector<NodeId> usable_ids);
 
   const NodeResources& node_;
   std::uint64_t max_progress_ = 0;
   RecentFailures recent_;
+  bool has_read_corrupt_data_ = false;  // On the driver, at any progress.
   std::set<std::uint64_t> rejected_checkpoint_ids_;
-  std::set<NodeId> diskless_ids_;
 };
 
 }  // namespace neroli

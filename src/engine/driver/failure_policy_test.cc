@@ -16,7 +16,7 @@ class FailurePolicyTest : public ::testing::Test {
 
   FailureResponse handle_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id) {
     return policy.handle_failure(create_failure(cause, reporter_id, suspect_id, "detail"),
-                                 kCheckpointId, {0, 1});
+                                 kCheckpointId);
   }
 
   NodeResources node;  // The driver is node 0.
@@ -53,11 +53,16 @@ TEST_F(FailurePolicyTest, DriverIsCutOffIfItReachesFewerNodesThanItMisses) {
 
 TEST_F(FailurePolicyTest, FailsJobWhenAllDisksFailTwice) {
   node.node_count = 2;
-  EXPECT_EQ(handle_failure(wire::FAILURE_CAUSE_DISK, 0, 0).waiting_reason, "");
-  EXPECT_THAT(handle_failure(wire::FAILURE_CAUSE_DISK, 1, 1).waiting_reason,
-              HasSubstr("2 of 2 nodes"));
-  EXPECT_EQ(handle_failure(wire::FAILURE_CAUSE_DISK, 0, 0).error, "");
-  EXPECT_THAT(handle_failure(wire::FAILURE_CAUSE_DISK, 1, 1).error, HasSubstr("2 of 2 nodes"));
+  InviteReplies replies{{0, {}}, {1, {}}};
+  const auto fail_disk = [&](NodeId node_id) {
+    replies[node_id].set_storage_failure("full");
+    replies[node_id].set_storage_failure_count(replies[node_id].storage_failure_count() + 1);
+    return respond_to_storage_failure(replies, node);
+  };
+  EXPECT_TRUE(fail_disk(0).resigns);
+  EXPECT_THAT(fail_disk(1).waiting_reason, HasSubstr("2 of 2 nodes"));
+  EXPECT_EQ(fail_disk(0).error, "");
+  EXPECT_THAT(fail_disk(1).error, HasSubstr("2 of 2 nodes"));
 }
 
 }  // namespace

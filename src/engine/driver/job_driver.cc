@@ -80,6 +80,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
   attempt_ = std::make_shared<Attempt>(CheckpointSchedule(tuning_, environment_.clock->get_time()));
   wire::Invite invite = node_.create_invite(request_);
   invite.set_representation_kind(static_cast<std::uint32_t>(representation_));
+  invite.set_retries_storage(std::exchange(is_waiting_for_storage_, false));
   attempt_->id = invite.attempt_id();
   attempt_->selector =
       std::make_shared<MemberSelector>(node_, exclusions_, request_.job_id, invite);
@@ -131,6 +132,10 @@ void JobDriver::resume_search(const MemberSelection& selection) {
     schedule_recovery({});
     return;
   }
+  if (!selection.replies.at(environment_.node_id).storage_failure().empty()) {
+    apply_response(respond_to_storage_failure(selection.replies, node_.get_resources()));
+    return;
+  }
   if (is_driver_cut_off(selection.members.size(), selection.unreachable_ids.size())) {
     resign_job();
   }
@@ -140,12 +145,7 @@ void JobDriver::resume_search(const MemberSelection& selection) {
   if (!manifest) {
     record_probe("engine.restart_at_depth_zero");
     spdlog::info("job {}: no whole checkpoint; starting at depth 0", request_.job_id);
-    // A driver without a disk cannot hold positions until the job's turn comes.
-    if (failure_policy_.is_diskless(environment_.node_id)) {
-      wait_for_turn([this, members = selection.members] { start_at_depth_zero(members); });
-    } else {
-      start_at_depth_zero({selection.members.front()});
-    }
+    start_at_depth_zero({selection.members.front()});
     return;
   }
   record_probe("engine.resume_from_checkpoint");
@@ -172,9 +172,9 @@ void JobDriver::load_checkpoint(const LoadPlan& plan) {
   *join_call.mutable_join() = plan.join;
   std::set<NodeId> source_ids{environment_.node_id};
   for (const wire::ShardCopy& copy : plan.copies.copies()) source_ids.insert(copy.source_id());
-  // A loader that misses its join is found by the others, who wait for its markers.
-  const auto check_own_join = [this](const GatherReplies& replies) {
-    if (!replies.contains(environment_.node_id)) schedule_recovery({});
+  const auto check_own_join = [this, loader_count =
+                                         plan.loader_ids.size()](const GatherReplies& replies) {
+    if (replies.size() < loader_count) schedule_recovery({});
   };
   node_.call_nodes(
       copy_call, {source_ids.begin(), source_ids.end()},
@@ -188,7 +188,6 @@ void JobDriver::install_state(wire::SearchState state, const std::vector<wire::M
   *state.mutable_counters() = state_.counters();
   state.set_peak_memory_bytes(std::max(state.peak_memory_bytes(), state_.peak_memory_bytes()));
   state.set_thread_count(node_.get_resources().memory.worker_count);
-  state.set_is_driver_diskless(failure_policy_.is_diskless(environment_.node_id));
   state.mutable_members()->Add(members.begin(), members.end());
   state_ = std::move(state);
 }
@@ -203,8 +202,7 @@ void JobDriver::start_stall_detector() {
 std::vector<NodeId> JobDriver::list_usable_nodes() const {
   std::vector<NodeId> node_ids = host_.list_live_nodes();
   std::erase_if(node_ids, [&](NodeId node_id) {
-    return node_id == environment_.node_id || failure_policy_.is_diskless(node_id) ||
-           exclusions_.is_excluded(node_id);
+    return node_id == environment_.node_id || exclusions_.is_excluded(node_id);
   });
   node_ids.push_back(environment_.node_id);
   return node_ids;
@@ -296,8 +294,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     return true;
   }
 
-  if (forecast_frontier_size(state) >= tuning_.positions_per_thread || state.is_driver_diskless())
-    request_turn();
+  if (forecast_frontier_size(state) >= tuning_.positions_per_thread) request_turn();
   invite_missing_nodes();
   if (turn_ == Turn::kGranted || get_frontier_size(state) < tuning_.max_waiting_frontier)
     return true;
@@ -355,8 +352,10 @@ void JobDriver::handle_failure(const wire::Failure& failure) {
   spdlog::warn("job {}: attempt ended at depth {}: node {} reports on node {}: {}", request_.job_id,
                state_.depth(), failure.reporter_id(), failure.suspect_id(), failure.detail());
   exclusions_.record_failure(failure);
-  const FailureResponse response =
-      failure_policy_.handle_failure(failure, attempt_->checkpoint_id, list_usable_nodes());
+  apply_response(failure_policy_.handle_failure(failure, attempt_->checkpoint_id));
+}
+
+void JobDriver::apply_response(const FailureResponse& response) {
   if (!response.error.empty()) {
     attempt_->has_failed = true;
     timer_ =
@@ -366,6 +365,7 @@ void JobDriver::handle_failure(const wire::Failure& failure) {
   if (response.resigns) resign_job();
   if (!response.waiting_reason.empty()) {
     waiting_reason_ = response.waiting_reason;
+    is_waiting_for_storage_ = true;
     release_turn();
   }
   schedule_recovery(response.retry_delay);

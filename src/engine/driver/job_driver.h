@@ -80,6 +80,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
   void handle_representation_error(const std::string& error);
   void start_trace();
+  void apply_response(const FailureResponse& response);
   void resign_job();
   void restart_attempt(const std::string& reason);
   void schedule_recovery(Duration delay);
@@ -104,6 +105,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   Turn turn_ = Turn::kNone;
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
+  bool is_waiting_for_storage_ = false;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -137,7 +137,11 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
     send_invitation(std::move(invitation));
     return;
   }
-  std::erase_if(invitation.node_ids, [&](NodeId node_id) { return !replies.contains(node_id); });
+  std::erase_if(invitation.node_ids, [&](NodeId node_id) {
+    return !replies.contains(node_id) ||
+           (node_id != environment_.node_id &&
+            !invitation.selection.replies.at(node_id).storage_failure().empty());
+  });
   for (const NodeId node_id : arrange_invited_nodes(invitation)) {
     wire::MemberId& member = invitation.selection.members.emplace_back();
     member.set_node_id(node_id);

@@ -12,7 +12,6 @@ enum class FrameKind : std::uint32_t {
   kParcels,
   kEndMarker,  // Parcels, then a RoundSummary. The sender's last frame of its round on this link.
   kJoin,
-  kPing,
   kCredit,
   // The remaining kinds have no sequence number, and are not acknowledged.
   kFailure,
@@ -26,12 +25,13 @@ struct FrameTrailer {
   std::uint64_t sequence = 0;  // The number of earlier frames on this link, in this attempt.
   // The receiver's frames that have reached the sender without a relay.
   std::uint64_t acknowledged_count = 0;
-  std::uint64_t credit_limit = 0;  // The payload bytes that the receiver may send in total.
+  std::uint64_t delivered_count = 0;  // The same, by any route.
+  std::uint64_t credit_limit = 0;     // The payload bytes that the receiver may send in total.
   std::uint64_t round = 0;
   FrameKind kind = FrameKind::kCredit;
   std::uint32_t summary_size = 0;
 };
-static_assert(sizeof(FrameTrailer) == 64);
+static_assert(sizeof(FrameTrailer) == 72);
 
 struct Frame {
   FrameTrailer trailer;

@@ -11,9 +11,9 @@
 namespace neroli {
 namespace {
 
-// An overloaded peer is slow to acknowledge. It may be silent for this many mean delays longer.
-constexpr int kSilentDelayFactor = 20;
-constexpr Duration kMaxExtraSilence = std::chrono::seconds(2);
+constexpr int kRoundsPerExtraSilence = 4;
+constexpr Duration kMaxExtraSilence = std::chrono::seconds(10);
+constexpr int kChecksPerDeliveryTimeout = 5;
 
 bool needs_credit(FrameKind kind) {
   return kind == FrameKind::kParcels || kind == FrameKind::kEndMarker;
@@ -24,11 +24,17 @@ Frame create_empty_frame(FrameKind kind) { return {{.kind = kind}, {}}; }
 }  // namespace
 
 AttemptLinks::AttemptLinks(Environment& environment, const NodeResources& node,
-                           std::uint64_t attempt_id, std::shared_ptr<JobCounters> counters)
+                           std::uint64_t attempt_id, std::shared_ptr<JobCounters> counters,
+                           FailureHandler handle_failure)
     : environment_(environment),
       node_(node),
       attempt_id_(attempt_id),
-      counters_(std::move(counters)) {}
+      counters_(std::move(counters)),
+      handle_failure_(std::move(handle_failure)),
+      watch_(*environment.peer_health, node.tuning.silence_timeout,
+             [this](NodeId peer, const std::string& reason) {
+               handle_failure_(suspect_peer(peer, reason));
+             }) {}
 
 void AttemptLinks::add_peer(const wire::MemberId& peer) {
   get_link(peer.node_id()).boot_id = peer.boot_id();
@@ -57,6 +63,7 @@ void AttemptLinks::transmit_queued_frames(NodeId peer, Link& link) {
     --queued_frame_count_;
     transmit_frame(peer, link, std::move(link.queue.front()));
   }
+  watch_.set_awaited(peer, link.is_awaited());
 }
 
 std::string AttemptLinks::encode_link_frame(Link& link, Frame frame) {
@@ -66,6 +73,7 @@ std::string AttemptLinks::encode_link_frame(Link& link, Frame frame) {
   frame.trailer.sender_boot_id = environment_.boot_id;
   frame.trailer.receiver_boot_id = link.boot_id;
   frame.trailer.acknowledged_count = link.acknowledged_count;
+  frame.trailer.delivered_count = link.received_frame_count;
   frame.trailer.credit_limit = link.advertised_limit;
   return encode_frame(std::move(frame));
 }
@@ -80,6 +88,10 @@ void AttemptLinks::transmit_frame(NodeId peer, Link& link, Frame frame) {
   frame.trailer.sequence = link.sent_frame_count++;
   std::string message = encode_link_frame(link, std::move(frame));
   link.hedge_buffer.add_frame(message, tick_time_);
+  link.undelivered_bytes =
+      std::min(link.undelivered_bytes, node_.memory.link_window_bytes) + message.size();
+  watch_.set_awaited(peer, true);
+  schedule_delivery_check();
   send_message(peer, Channel::kSearchData, std::move(message));
   hedge_frames(peer, link);
   schedule_acknowledgement_tick();
@@ -89,12 +101,13 @@ void AttemptLinks::hedge_frames(NodeId peer, Link& link) {
   std::vector<std::string> messages = link.hedge_buffer.take_overdue_frames(tick_time_);
   if (messages.empty()) return;
   // One relay serves a whole stall, so that the copies stay in order.
-  const std::optional<NodeId> relay =
-      choose_detour({.node_id = node_.node_id,
-                     .node_count = node_.node_count,
-                     .can_relay = [](NodeId /*node_id*/) { return true; },
-                     .rotation = node_.node_id + link.hedge_buffer.get_stall_count()},
-                    peer);
+  const std::optional<NodeId> relay = choose_detour(
+      {.node_id = node_.node_id,
+       .node_count = node_.node_count,
+       .can_relay =
+           [this](NodeId node_id) { return !environment_.peer_health->is_suspected(node_id); },
+       .rotation = node_.node_id + link.hedge_buffer.get_stall_count()},
+      peer);
   if (!relay) return;
   for (std::string& message : messages) {
     add_sum(counters_->pending, kByteCounter, message.size());  // The relay sends it again.
@@ -140,16 +153,14 @@ AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& fram
   if (is_new) ++link.received_frame_count;
   if (is_new && frame.is_relayed) record_probe("engine.hedged_frame_arrives_first");
   link.hedge_buffer.acknowledge_frames(trailer.acknowledged_count, tick_time_);
+  if (trailer.delivered_count > link.delivered_count) {
+    link.delivered_count = trailer.delivered_count;
+    delivery_check_count_ = 0;
+    if (!link.has_undelivered_frames()) link.undelivered_bytes = 0;
+  }
   link.send_limit = std::max(link.send_limit, trailer.credit_limit);
   transmit_queued_frames(peer, link);
-  // Only a frame in sequence shows that the peer's earlier frames have all arrived.
-  if (!is_new) return {};
-  link.silent_tick_count = 0;
-  link.is_ping_unanswered = false;
-  if (trailer.kind == FrameKind::kPing) {
-    transmit_frame(peer, link, create_empty_frame(FrameKind::kCredit));
-  }
-  return {.is_new = true};
+  return {.is_new = is_new};
 }
 
 void AttemptLinks::grant_credit(NodeId peer, std::uint64_t byte_count) {
@@ -169,37 +180,66 @@ std::uint64_t AttemptLinks::get_queued_bytes(NodeId peer) const {
   return links_.at(peer).queued_bytes;
 }
 
-void AttemptLinks::send_ping(NodeId peer, Link& link) {
-  link.is_ping_unanswered = true;
-  transmit_frame(peer, link, create_empty_frame(FrameKind::kPing));
+void AttemptLinks::set_awaited(NodeId peer, bool owes_frame) {
+  Link& link = get_link(peer);
+  link.owes_frame = owes_frame;
+  watch_.set_awaited(peer, link.is_awaited());
 }
 
-std::optional<wire::Failure> AttemptLinks::handle_tick() {
+void AttemptLinks::set_round_duration(Duration duration) {
+  watch_.set_timeout(node_.tuning.silence_timeout +
+                     std::min(duration / kRoundsPerExtraSilence, kMaxExtraSilence));
+}
+
+// The receiver of a probe notices if an earlier frame is lost, or if it has restarted.
+void AttemptLinks::send_probe(NodeId peer, Link& link) {
+  transmit_frame(peer, link, create_empty_frame(FrameKind::kCredit));
+  link.probed_count = link.sent_frame_count;
+}
+
+void AttemptLinks::schedule_delivery_check() {
+  if (delivery_timer_) return;
+  delivery_timer_ = environment_.clock->start_timer(
+      node_.tuning.delivery_timeout / kChecksPerDeliveryTimeout, [this] {
+        delivery_timer_ = nullptr;
+        check_deliveries();
+      });
+}
+
+void AttemptLinks::check_deliveries() {
+  std::optional<NodeId> stalled_peer;
+  std::uint64_t undelivered_bytes = 0;
   for (auto& [peer, link] : links_) {
-    link.silent_tick_count = link.is_awaited() ? link.silent_tick_count + 1 : 0;
-    const auto extra_tick_count =
-        std::min(kSilentDelayFactor * link.hedge_buffer.get_mean_delay(), kMaxExtraSilence) /
-        node_.tuning.tick_interval;
-    if (link.silent_tick_count > node_.tuning.max_silent_tick_count + extra_tick_count) {
-      record_probe("engine.silent_peer");
-      return suspect_peer(peer, "no answer to a ping");
-    }
-    if (link.silent_tick_count == 2) send_ping(peer, link);
+    if (!link.has_undelivered_frames()) continue;
+    stalled_peer = peer;
+    undelivered_bytes += link.undelivered_bytes;
+    if (delivery_check_count_ > 0) send_probe(peer, link);
   }
-  return std::nullopt;
+  if (!stalled_peer) return;
+  schedule_delivery_check();
+  const Duration timeout = node_.tuning.delivery_timeout;
+  if (timeout * delivery_check_count_++ / kChecksPerDeliveryTimeout >=
+      timeout + std::chrono::floor<std::chrono::seconds>(node_.tuning.max_time_per_byte *
+                                                         undelivered_bytes)) {
+    record_probe("engine.stalled_link");
+    handle_failure_(suspect_peer(*stalled_peer, "frames have stopped arriving"));
+  }
 }
 
-std::optional<wire::Failure> AttemptLinks::handle_disconnect(NodeId peer) {
+void AttemptLinks::handle_disconnect(NodeId peer) {
   const auto entry = links_.find(peer);
-  if (entry == links_.end() || !entry->second.is_awaited()) return std::nullopt;
-  if (entry->second.is_ping_unanswered) return suspect_peer(peer, "the connection failed");
-  send_ping(peer, entry->second);
-  return std::nullopt;
+  if (entry == links_.end()) return;
+  Link& link = entry->second;
+  if (link.is_awaited() && link.delivered_count >= link.probed_count) send_probe(peer, link);
 }
 
 void AttemptLinks::close_links(const wire::Failure& failure) {
+  if (failure.cause() == wire::FAILURE_CAUSE_LINK)
+    environment_.peer_health->suspect_peer(failure.suspect_id());
+  delivery_timer_ = nullptr;
   acknowledgement_timer_ = nullptr;
   for (const auto& [peer, link] : std::exchange(links_, {})) {
+    watch_.set_awaited(peer, false);
     send_failure_frame(*environment_.network, peer, attempt_id_, failure);
   }
 }

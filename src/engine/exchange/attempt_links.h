@@ -12,6 +12,7 @@
 #include "engine/resources/attempt_context.h"
 #include "engine/resources/job_counters.h"
 #include "runtime/environment.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 
@@ -20,8 +21,11 @@ namespace neroli {
 // reorders is a failure; a hedged copy only saves time.
 class AttemptLinks {
  public:
+  using FailureHandler = std::function<void(const wire::Failure&)>;
+
+  // Runs `handle_failure` if an awaited peer is down, or if frames stop arriving.
   AttemptLinks(Environment& environment, const NodeResources& node, std::uint64_t attempt_id,
-               std::shared_ptr<JobCounters> counters);
+               std::shared_ptr<JobCounters> counters, FailureHandler handle_failure);
 
   void add_peer(const wire::MemberId& peer);
 
@@ -42,11 +46,13 @@ class AttemptLinks {
   [[nodiscard]] std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] bool has_queued_frames() const { return queued_frame_count_ > 0; }
 
-  // A peer is awaited while it owes a frame or credit. Each tick pings the silent awaited peers.
-  // Counting ticks instead of time keeps a pause of this node from looking like a peer's silence.
-  void set_awaited(NodeId peer, bool is_awaited) { get_link(peer).owes_frame = is_awaited; }
-  std::optional<wire::Failure> handle_tick();
-  std::optional<wire::Failure> handle_disconnect(NodeId peer);
+  // A peer is awaited while it owes a frame, credit or an acknowledgement.
+  void set_awaited(NodeId peer, bool owes_frame);
+
+  // A false suspicion repeats a round, so long rounds tolerate more silence.
+  void set_round_duration(Duration duration);
+
+  void handle_disconnect(NodeId peer);
 
   // Sends `failure` to every peer, and drops all queued frames.
   void close_links(const wire::Failure& failure);
@@ -71,10 +77,14 @@ class AttemptLinks {
     std::deque<Frame> queue;
     std::uint64_t queued_bytes = 0;
     bool owes_frame = false;
-    bool is_ping_unanswered = false;
-    std::uint32_t silent_tick_count = 0;
+    std::uint64_t delivered_count = 0;    // The sent frames that are known to have arrived.
+    std::uint64_t probed_count = 0;       // sent_frame_count after the last send_probe.
+    std::uint64_t undelivered_bytes = 0;  // An upper bound.
 
-    [[nodiscard]] bool is_awaited() const { return owes_frame || !queue.empty(); }
+    [[nodiscard]] bool has_undelivered_frames() const { return delivered_count < sent_frame_count; }
+    [[nodiscard]] bool is_awaited() const {
+      return owes_frame || !queue.empty() || has_undelivered_frames();
+    }
   };
 
   Link& get_link(NodeId peer) { return links_.try_emplace(peer, node_).first->second; }
@@ -84,14 +94,20 @@ class AttemptLinks {
   void schedule_acknowledgement_tick();
   void transmit_frame(NodeId peer, Link& link, Frame frame);
   void transmit_queued_frames(NodeId peer, Link& link);
-  void send_ping(NodeId peer, Link& link);
+  void send_probe(NodeId peer, Link& link);
+  void schedule_delivery_check();
+  void check_deliveries();
   [[nodiscard]] wire::Failure suspect_peer(NodeId peer, const std::string& detail) const;
 
   Environment& environment_;
   const NodeResources& node_;
   std::uint64_t attempt_id_;
   std::shared_ptr<JobCounters> counters_;
+  FailureHandler handle_failure_;
+  PeerWatch watch_;
   std::map<NodeId, Link> links_;
+  std::unique_ptr<Timer> delivery_timer_;
+  int delivery_check_count_ = 0;  // Since the last delivery on any link.
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t queued_frame_count_ = 0;
   std::unique_ptr<Timer> acknowledgement_timer_;

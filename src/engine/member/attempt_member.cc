@@ -22,7 +22,10 @@ AttemptMember::AttemptMember(Environment& environment, const NodeResources& node
       driver_id_(driver_id),
       invite_(std::move(invite)),
       counters_(std::move(counters)),
-      links_(environment, node, invite_.attempt_id(), counters_),
+      links_(environment, node, invite_.attempt_id(), counters_,
+             [this](const wire::Failure& failure) {
+               run_and_advance([&] { fail_attempt(failure); });
+             }),
       activity_time_(environment.clock->get_time()) {}
 
 std::shared_ptr<const AttemptContext> AttemptMember::get_context() {
@@ -53,10 +56,14 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
     counters_->late_expansion_counts[driver_id_] +=
         get_sum(table_->get_lookahead().get_counters(), kExpandedCounter);
   }
+  if (failure.cause() == wire::FAILURE_CAUSE_DISK && failure.reporter_id() == node_.node_id) {
+    StorageFailures& storage = counters_->storage_failures;
+    storage = {failure.detail(), progress_ > storage.max_progress ? 1 : storage.count + 1,
+               std::max(progress_, storage.max_progress)};
+  }
   links_.close_links(failure);
   round_ = nullptr;
   table_ = nullptr;
-  tick_timer_ = nullptr;
   unread_frames_.clear();
   if (failure.cause() == wire::FAILURE_CAUSE_LINK && failure.reporter_id() == node_.node_id &&
       failure.suspect_id() == driver_id_ && driver_id_ != node_.node_id) {
@@ -95,9 +102,7 @@ void AttemptMember::receive_frame(NodeId sender, Frame frame) {
   });
 }
 
-void AttemptMember::handle_disconnect(NodeId peer) {
-  if (const auto failure = links_.handle_disconnect(peer)) fail_attempt(*failure);
-}
+void AttemptMember::handle_disconnect(NodeId peer) { links_.handle_disconnect(peer); }
 
 void AttemptMember::run_and_advance(const std::function<void()>& action) {
   if (failure_) return;
@@ -108,7 +113,6 @@ void AttemptMember::run_and_advance(const std::function<void()>& action) {
     }
   });
   if (failure) fail_attempt(*failure);
-  schedule_tick();
 }
 
 bool AttemptMember::advance_once() {
@@ -350,6 +354,7 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
   round_end_time_ = environment_.clock->get_time();
   const Duration elapsed = round_end_time_ - round_->start_time;
   const std::uint32_t old_width = table_->get_partition_plan().grid.get_width();
+  links_.set_round_duration(elapsed);
   table_->end_round(summary);
   round_ = nullptr;
   if (!is_search_ended(table_->get_state())) send_joins(*table_, old_width, links_);
@@ -360,6 +365,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
   const std::shared_ptr<MemberTable> table = table_;
   const wire::SearchState& state = table->get_state();
   next_round_ = state.round();
+  progress_ = state.progress();
   counters_->totals = state.counters();
   counters_->unreported.Clear();
   const auto& checkpoints = state.confirmed_checkpoints();
@@ -387,23 +393,6 @@ void AttemptMember::save_shards(std::vector<Shard> shards) {
         choose_replica_node(table_->get_state(), table_->get_slot(), environment_.machines),
         counters_);
   }
-}
-
-void AttemptMember::schedule_tick() {
-  if (tick_timer_ || (!round_ && unread_frames_.empty())) return;
-  tick_timer_ = environment_.clock->start_timer(node_.tuning.tick_interval, [this] {
-    run_and_advance([this] {
-      tick_timer_ = nullptr;
-      // Frames for an idle member mean that its join is on its way, or lost.
-      unjoined_tick_count_ = !table_ && !unread_frames_.empty() ? unjoined_tick_count_ + 1 : 0;
-      if (unjoined_tick_count_ > 4 * node_.tuning.max_silent_tick_count) {
-        fail_attempt(create_failure(wire::FAILURE_CAUSE_LINK, node_.node_id, node_.node_id,
-                                    "no join has arrived"));
-      } else if (const auto failure = links_.handle_tick()) {
-        fail_attempt(*failure);
-      }
-    });
-  });
 }
 
 }  // namespace neroli

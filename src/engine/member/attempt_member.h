@@ -98,7 +98,6 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void end_round(const wire::RoundSummary& summary);
   void publish_round_end(const wire::RoundSummary& summary, Duration elapsed);
   void save_shards(std::vector<Shard> shards);
-  void schedule_tick();
 
   Environment& environment_;
   const NodeResources& node_;
@@ -126,10 +125,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   TimePoint round_end_time_;
   TimePoint activity_time_;
   std::uint64_t unspilled_bytes_ = 0;
+  std::uint64_t progress_ = 0;
   std::uint64_t swept_checkpoint_id_ = 0;
-
-  std::unique_ptr<Timer> tick_timer_;
-  std::uint32_t unjoined_tick_count_ = 0;
 };
 
 }  // namespace neroli

@@ -33,8 +33,7 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, SearchHost&
       host_(host),
       resources_(create_resources(environment, tuning)),
       buffer_memory_(environment.memory_accountant.charge_bytes(resources_.memory.total_bytes)),
-      shard_store_(environment, resources_),
-      link_checker_(environment, tuning.gather_timeout / 2) {
+      shard_store_(environment, resources_) {
   for (const Channel channel : {Channel::kSearchControl, Channel::kSearchData}) {
     environment.network->set_message_handler(channel, [this](NodeId sender, std::string message) {
       handle_message(sender, std::move(message));
@@ -140,8 +139,6 @@ void SearchNode::handle_message(NodeId sender, std::string message) {
     handle_frame(sender, std::move(message), false);
   } else if (type == SearchMessageType::kRelayedFrame) {
     handle_relayed_frame(std::move(message));
-  } else if (type == SearchMessageType::kLinkProbe || type == SearchMessageType::kLinkProbeReply) {
-    link_checker_.handle_message(sender, type, message);
   } else {
     shard_store_.get_transfers().handle_message(sender, type, std::move(message));
   }
@@ -206,15 +203,24 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
     *answer.mutable_counters() = get_counters(call.job_id())->totals;
     *answer.mutable_unreported_counters() = get_counters(call.job_id())->unreported;
   }
+  StorageFailures& storage = get_counters(call.job_id())->storage_failures;
+  if (call.invite().retries_storage()) storage.detail.clear();
+  if (!storage.detail.empty()) answer.clear_shards();
+  answer.set_storage_failure(storage.detail);
+  answer.set_storage_failure_count(storage.count);
+  const auto& member_ids = call.invite().link_check_node_ids();
   const std::set<NodeId> peer_ids =
-      list_exchange_peers(call.invite().link_check_node_ids(), resources_);
-  link_checker_.check_links(peer_ids, [=](const std::set<NodeId>& unreachable_ids) mutable {
-    for (const NodeId peer_id : peer_ids) {
-      unreachable_ids.contains(peer_id) ? answer.add_unreachable_node_ids(peer_id)
-                                        : answer.add_reachable_node_ids(peer_id);
-    }
-    reply(answer.SerializeAsString());
-  });
+      list_exchange_peers(std::vector(member_ids.begin(), member_ids.end()), resources_.node_id,
+                          resources_.node_count, resources_.tuning);
+  environment_.peer_health->check_links(peer_ids, resources_.tuning.gather_timeout / 2,
+                                        [=](const std::set<NodeId>& unreachable_ids) mutable {
+                                          for (const NodeId peer_id : peer_ids) {
+                                            unreachable_ids.contains(peer_id)
+                                                ? answer.add_unreachable_node_ids(peer_id)
+                                                : answer.add_reachable_node_ids(peer_id);
+                                          }
+                                          reply(answer.SerializeAsString());
+                                        });
 }
 
 void SearchNode::copy_shards(const wire::SearchCall& call, const Reply& reply) {

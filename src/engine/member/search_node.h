@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "engine/checkpoint/shard_store.h"
-#include "engine/exchange/link_checker.h"
 #include "engine/member/attempt_member.h"
 #include "jobs/search_service.h"
 #include "runtime/gather/gatherer.h"
@@ -69,7 +68,6 @@ class SearchNode {
   NodeResources resources_;
   MemoryReservation buffer_memory_;
   ShardStore shard_store_;
-  LinkChecker link_checker_;
   std::uint64_t attempt_count_ = 0;  // Those that this node has driven.
   std::map<std::string, Job> jobs_;
   std::map<std::uint64_t, std::shared_ptr<AttemptMember>> members_;  // By attempt ID.

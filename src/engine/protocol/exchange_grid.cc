@@ -106,4 +106,20 @@ std::vector<NodeId> arrange_members(NodeId driver_id, const std::vector<NodeId>&
   return members;
 }
 
+std::set<NodeId> list_exchange_peers(std::span<const NodeId> member_ids, NodeId node_id,
+                                     std::size_t node_count, const SearchTuning& tuning) {
+  const std::size_t column_count = get_grid_column_count(node_count);
+  const auto own_slot =
+      static_cast<Slot>(std::ranges::find(member_ids, node_id) - member_ids.begin());
+  std::set<NodeId> peer_ids;
+  for (Slot slot = 0; slot < member_ids.size(); ++slot) {
+    const bool is_peer = node_count <= tuning.max_mesh_size ||
+                         slot / column_count == own_slot / column_count ||
+                         slot % column_count == own_slot % column_count;
+    if (is_peer && slot != own_slot && member_ids[slot] < node_count)
+      peer_ids.insert(member_ids[slot]);
+  }
+  return peer_ids;
+}
+
 }  // namespace neroli

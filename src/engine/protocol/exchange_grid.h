@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "engine/protocol/search_tuning.h"
@@ -45,5 +47,9 @@ ExchangeGrid choose_exchange_grid(std::uint32_t width, std::uint64_t bytes_per_m
 // mostly neighbors in the cluster's grid.
 std::vector<NodeId> arrange_members(NodeId driver_id, const std::vector<NodeId>& available,
                                     std::size_t node_count);
+
+// Returns the nodes that can exchange frames with `node_id` if slot i belongs to `member_ids[i]`.
+std::set<NodeId> list_exchange_peers(std::span<const NodeId> member_ids, NodeId node_id,
+                                     std::size_t node_count, const SearchTuning& tuning);
 
 }  // namespace neroli

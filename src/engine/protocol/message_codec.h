@@ -18,8 +18,6 @@ enum class SearchMessageType : std::uint8_t {
   kShardBlock,
   kShardAcknowledgement,
   kRelayedFrame,
-  kLinkProbe,
-  kLinkProbeReply,
 };
 
 // Fixed-size fields follow a message's payload, so that neither end copies the payload.

@@ -61,10 +61,13 @@ struct SearchTuning {
   Duration acknowledgement_interval = std::chrono::milliseconds(8);
   // The least time after which an unacknowledged frame is also sent through a third node.
   Duration min_hedge_timeout = std::chrono::milliseconds(16);
-  // A member pings a silent peer after one tick, and suspects it after max_silent_tick_count, or
-  // later if that peer has been slow to acknowledge.
-  Duration tick_interval = std::chrono::milliseconds(100);
-  std::uint32_t max_silent_tick_count = 10;
+  // An attempt ends when an awaited peer is silent for this long, plus a part of the last round's
+  // duration. Machines on a shared host stop for up to a second at a time.
+  Duration silence_timeout = std::chrono::milliseconds(1300);
+  // It also ends when none of a member's frames has arrived for this long, plus their transfer
+  // time.
+  Duration delivery_timeout = std::chrono::seconds(5);
+  Duration max_time_per_byte = std::chrono::microseconds(2);
   // A member that delays every round for this long leaves the attempt. Machines on a shared host
   // are slow for up to a second at a time.
   Duration straggler_timeout = std::chrono::milliseconds(1200);

@@ -9,12 +9,20 @@
 
 namespace neroli {
 
+// A node's failures to store the runs that exceed its memory.
+struct StorageFailures {
+  std::string detail;       // Of the last one. The node takes no work until a driver clears it.
+  std::uint32_t count = 0;  // Those at no greater progress than max_progress.
+  std::uint64_t max_progress = 0;
+};
+
 // One node's counters for one job, across its attempts. The lists are indexed by Counter.
 struct JobCounters {
   SumList pending;     // Not yet in any report.
   SumList totals;      // The whole job's, at the last round that this node completed.
   SumList unreported;  // This node's report on the round after that, if that round was aborted.
   SpeedEstimate speed;
+  StorageFailures storage_failures;
   // Not yet in any report. By driver, because a concurrent submission starts a second search.
   std::map<NodeId, std::uint64_t> late_expansion_counts;
 };

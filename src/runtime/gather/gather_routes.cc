@@ -123,10 +123,8 @@ std::vector<GatherRoute> plan_routes(const RoutingContext& context,
 }
 
 std::optional<NodeId> choose_detour(const RoutingContext& context, NodeId target) {
-  std::vector<NodeId> candidates;
-  std::ranges::set_intersection(list_grid_neighbors(context.node_id, context.node_count),
-                                list_grid_neighbors(target, context.node_count),
-                                std::back_inserter(candidates));
+  std::vector<NodeId> candidates =
+      list_common_neighbors(context.node_id, target, context.node_count);
   std::erase_if(candidates, [&](NodeId node) { return !context.can_relay(node); });
   if (candidates.empty()) return std::nullopt;
   return candidates[context.rotation % candidates.size()];

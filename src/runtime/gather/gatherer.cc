@@ -11,6 +11,7 @@
 #include "base/probe.h"
 #include "runtime/gather/gather.pb.h"
 #include "runtime/gather/gather_routes.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -25,9 +26,6 @@ constexpr std::size_t kMaxBufferedBytes = std::size_t{8} << 20;
 constexpr Duration kHeartbeatSilenceTimeout = milliseconds(300);
 constexpr Duration kSilenceTimeout = milliseconds(500);
 constexpr Duration kTransferTimePerByte{25};
-// How long a node does not relay after it was silent, and after it refused a connection.
-constexpr Duration kSilenceSuspicion = milliseconds(5000);
-constexpr Duration kRefusalSuspicion = milliseconds(300);
 
 enum class Failure : std::uint8_t { kSilence, kRefusal };
 
@@ -76,8 +74,7 @@ class TreeGatherer final : public Gatherer {
   explicit TreeGatherer(Environment& environment)
       : environment_(environment),
         next_call_id_(environment.boot_id),
-        is_live_(environment.get_node_count(), true),
-        suspected_until_(environment.get_node_count(), TimePoint::min()) {
+        is_live_(environment.get_node_count(), true) {
     environment.network->set_message_handler(
         Channel::kGather,
         [this](NodeId sender, const std::string& message) { handle_message(sender, message); });
@@ -107,7 +104,7 @@ class TreeGatherer final : public Gatherer {
   void set_live_nodes(std::vector<bool> is_live) override {
     CHECK(is_live.size() == is_live_.size(), "is_live has {} elements", is_live.size());
     for (std::size_t node = 0; node < is_live.size(); ++node) {
-      if (is_live[node] && !is_live_[node]) suspected_until_[node] = TimePoint::min();
+      if (is_live[node] && !is_live_[node]) environment_.peer_health->clear_suspicion(node);
     }
     is_live_ = std::move(is_live);
   }
@@ -115,8 +112,9 @@ class TreeGatherer final : public Gatherer {
  private:
   [[nodiscard]] TimePoint get_time() const { return environment_.clock->get_time(); }
 
-  [[nodiscard]] bool is_suspected(NodeId node, TimePoint now) const {
-    return node != environment_.node_id && (!is_live_[node] || now < suspected_until_[node]);
+  [[nodiscard]] bool is_suspected(NodeId node) const {
+    return node != environment_.node_id &&
+           (!is_live_[node] || environment_.peer_health->is_suspected(node));
   }
 
   std::shared_ptr<Call> create_call(NodeId origin, GatherRequest request) {
@@ -153,8 +151,8 @@ class TreeGatherer final : public Gatherer {
   }
 
   [[nodiscard]] RoutingContext get_routing_context(const Call& call, bool is_urgent) const {
-    const auto can_relay = [this, &call, now = get_time()](NodeId node) {
-      return !is_suspected(node, now) && !call.failed_receivers.contains(node);
+    const auto can_relay = [this, &call](NodeId node) {
+      return !is_suspected(node) && !call.failed_receivers.contains(node);
     };
     // Call IDs can advance in steps that share a factor with the number of candidates.
     const std::uint64_t rotation = (call.id * 0x9e3779b97f4a7c15) >> 32;
@@ -196,7 +194,7 @@ class TreeGatherer final : public Gatherer {
             : now + transfer_time +
                   (is_heartbeat(call) ? kHeartbeatSilenceTimeout : kSilenceTimeout);
     call.branches.push_back(
-        {std::move(route), detour_cause, is_suspected(receiver, now), silence_deadline});
+        {std::move(route), detour_cause, is_suspected(receiver), silence_deadline});
   }
 
   void start_silence_timer(Call& call) {
@@ -216,14 +214,13 @@ class TreeGatherer final : public Gatherer {
     for (Branch& branch : call.branches) {
       if (branch.silence_deadline > now) continue;
       branch.silence_deadline = TimePoint::max();
-      suspected_until_[branch.route.receiver] = now + kSilenceSuspicion;
+      environment_.peer_health->suspect_peer(branch.route.receiver);
       failed_branches.push_back(branch);
     }
     reroute_branches(call, failed_branches, Failure::kSilence);
   }
 
   void handle_disconnect(NodeId peer) {
-    suspected_until_[peer] = std::max(suspected_until_[peer], get_time() + kRefusalSuspicion);
     for (const auto& [id, call] : std::map(calls_)) {
       std::vector<Branch> failed_branches;
       for (Branch& branch : call->branches) {
@@ -276,7 +273,7 @@ class TreeGatherer final : public Gatherer {
     if (!message.ParseFromString(bytes)) return;
     if (message.has_call()) handle_call(sender, *message.mutable_call());
     if (message.has_answer()) {
-      suspected_until_[sender] = TimePoint::min();
+      environment_.peer_health->clear_suspicion(sender);
       bind_call(message.answer().call_id(),
                 [&](Call& call) { handle_answer(call, sender, message.answer()); })();
     }
@@ -348,9 +345,8 @@ class TreeGatherer final : public Gatherer {
       const auto& is_sufficient = call.request.is_sufficient;
       if (call.completion && is_sufficient && is_sufficient(call.replies)) run_completion(call);
     } else if (!call.replies.empty() || !call.refusals.empty()) {
-      const bool awaits_only_suspects =
-          std::ranges::all_of(call.pending_targets,
-                              [this, now = get_time()](NodeId n) { return is_suspected(n, now); });
+      const bool awaits_only_suspects = std::ranges::all_of(
+          call.pending_targets, [this](NodeId node) { return is_suspected(node); });
       if (awaits_only_suspects || call.buffered_bytes > kMaxBufferedBytes) {
         flush_replies(call);
       } else {
@@ -404,7 +400,6 @@ class TreeGatherer final : public Gatherer {
   std::uint64_t next_call_id_;  // Starts at the boot ID, so that late answers match no new call.
   std::array<Handler, kServiceCount> handlers_;
   std::vector<bool> is_live_;
-  std::vector<TimePoint> suspected_until_;
   std::map<std::uint64_t, std::shared_ptr<Call>> calls_;
 };
 

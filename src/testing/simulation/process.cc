@@ -101,6 +101,8 @@ Process::Process(SimulationContext& context, SimulatedNetwork& network, Disk& di
   environment_.file_executor = create_executor(1);
   environment_.record_executor = create_executor(1);
   environment_.file_system = file_system_.get();
+  peer_health_ = std::make_unique<PeerHealth>(environment_);
+  environment_.peer_health = peer_health_.get();
 }
 
 Process::~Process() = default;
@@ -181,6 +183,7 @@ void Process::deliver_message(NodeId sender, Channel channel, std::string messag
     if (channel == Channel::kSearchData) {
       busy_end_time_ += context_.options.event_time_per_byte * std::ssize(message);
     }
+    if (sender != environment_.node_id) contact_handler_(sender);
     if (handler) handler(sender, std::move(message));
   });
 }

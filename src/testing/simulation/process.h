@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/environment.h"
+#include "runtime/peer_health.h"
 #include "testing/simulation/disk.h"
 #include "testing/simulation/event_queue.h"
 #include "testing/simulation/options.h"
@@ -65,6 +66,9 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   void connect_peer(NodeId peer) override;
   void set_message_handler(Channel channel, MessageHandler handler) override;
   void add_disconnect_handler(DisconnectHandler handler) override;
+  void set_contact_handler(ContactHandler handler) override {
+    contact_handler_ = std::move(handler);
+  }
 
  private:
   class TaskTimer;
@@ -94,6 +98,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   std::vector<std::unique_ptr<ThreadPool>> thread_pools_;
   std::array<MessageHandler, kChannelCount> message_handlers_;
   std::vector<DisconnectHandler> disconnect_handlers_;
+  ContactHandler contact_handler_;
   std::map<TaskId, Task> tasks_;
   TaskId next_task_id_ = 0;
   std::deque<std::function<void()>> deferred_inputs_;
@@ -106,6 +111,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   bool is_paused_ = false;
   bool is_stopped_ = false;
   bool is_in_background_work_ = false;
+  std::unique_ptr<PeerHealth> peer_health_;
   std::shared_ptr<void> software_;
 };
 

@@ -1,0 +1,182 @@
+#include "runtime/peer_health.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "runtime/grid.h"
+#include "runtime/peer_health.pb.h"
+
+namespace neroli {
+namespace {
+
+constexpr Duration kHealthTickInterval = std::chrono::milliseconds(50);
+constexpr int kPingsPerTimeout = 6;
+// How long a node does not relay after it was silent, and after its connection failed.
+constexpr Duration kSilenceSuspicion = std::chrono::seconds(5);
+constexpr Duration kDisconnectSuspicion = std::chrono::milliseconds(300);
+// The peak round trip is at most this, and falls to a third within this many ticks.
+constexpr Duration kMaxPeakRoundTrip = std::chrono::seconds(2);
+constexpr int kPeakDecayTickCount = 200;
+
+}  // namespace
+
+PeerHealth::PeerHealth(Environment& environment) : environment_(environment) {
+  Network& network = *environment.network;
+  network.set_message_handler(Channel::kHealth, std::bind_front(&PeerHealth::handle_message, this));
+  network.add_disconnect_handler(std::bind_front(&PeerHealth::handle_disconnect, this));
+  network.set_contact_handler([this](NodeId sender) {
+    Peer& peer = peers_[sender];
+    peer.contact_time = tick_time_;
+    peer.is_disconnected = false;
+  });
+}
+
+void PeerHealth::check_links(std::set<NodeId> peer_ids, Duration timeout,
+                             LinkCheckCompletion completion) {
+  for (const NodeId peer_id : peer_ids) send_ping(peer_id, peer_id);
+  link_checks_.push_back({std::move(peer_ids), tick_time_, timeout, std::move(completion)});
+  advance_link_checks();
+}
+
+void PeerHealth::suspect_peer(NodeId peer_id) {
+  peers_[peer_id].suspected_until = environment_.clock->get_time() + kSilenceSuspicion;
+}
+
+bool PeerHealth::is_suspected(NodeId peer_id) const {
+  const auto peer = peers_.find(peer_id);
+  return peer != peers_.end() && environment_.clock->get_time() < peer->second.suspected_until;
+}
+
+void PeerHealth::handle_message(NodeId sender, const std::string& message) {
+  wire::HealthPing ping;
+  if (!ping.ParseFromString(message) ||
+      std::max(ping.origin_id(), ping.target_id()) >= environment_.get_node_count()) {
+    return;
+  }
+  const NodeId receiver_id = ping.is_answer() ? ping.origin_id() : ping.target_id();
+  if (receiver_id != environment_.node_id) {
+    environment_.network->send_message(receiver_id, Channel::kHealth, message);
+  } else if (!ping.is_answer()) {
+    ping.set_is_answer(true);
+    environment_.network->send_message(sender, Channel::kHealth, ping.SerializeAsString());
+  } else if (sender != ping.target_id()) {
+    peers_[ping.target_id()].contact_time = tick_time_;
+  } else {
+    clear_suspicion(sender);
+    peak_round_trip_ = std::clamp(tick_time_ - Duration(ping.send_nanoseconds()), peak_round_trip_,
+                                  kMaxPeakRoundTrip);
+    for (LinkCheck& check : link_checks_) check.silent_ids.erase(sender);
+    advance_link_checks();
+  }
+}
+
+// One failed connection can be an old one, so only the failure of its replacement counts.
+void PeerHealth::handle_disconnect(NodeId peer_id) {
+  Peer& peer = peers_[peer_id];
+  peer.suspected_until =
+      std::max(peer.suspected_until, environment_.clock->get_time() + kDisconnectSuspicion);
+  bool is_awaited = false;
+  visit_watches([&](PeerWatch& watch) {
+    if (!watch.start_times_.contains(peer_id)) return;
+    is_awaited = true;
+    if (peer.is_disconnected) watch.report_failure(peer_id, "the connection failed");
+  });
+  if (is_awaited && !std::exchange(peer.is_disconnected, true)) send_ping(peer_id, peer_id);
+}
+
+void PeerHealth::send_ping(NodeId peer_id, NodeId first_hop_id) {
+  peers_[peer_id].ping_time = tick_time_;
+  wire::HealthPing ping;
+  ping.set_origin_id(environment_.node_id);
+  ping.set_target_id(peer_id);
+  ping.set_send_nanoseconds(tick_time_.count());
+  environment_.network->send_message(first_hop_id, Channel::kHealth, ping.SerializeAsString());
+}
+
+// A link can stall, or take seconds to open, while the grid links around it work.
+void PeerHealth::send_relayed_ping(NodeId peer_id) {
+  std::vector<NodeId> relay_ids =
+      list_common_neighbors(environment_.node_id, peer_id, environment_.get_node_count());
+  std::erase_if(relay_ids, [this](NodeId relay_id) { return is_suspected(relay_id); });
+  if (relay_ids.empty()) return;
+  send_ping(peer_id, relay_ids[environment_.generate_random() % relay_ids.size()]);
+}
+
+void PeerHealth::schedule_tick() {
+  if (tick_timer_) return;
+  tick_timer_ = environment_.clock->start_timer(kHealthTickInterval, [this] {
+    tick_timer_ = nullptr;
+    tick_time_ += kHealthTickInterval;
+    peak_round_trip_ -= peak_round_trip_ / kPeakDecayTickCount;
+    visit_watches([this](PeerWatch& watch) { check_watch(watch); });
+    advance_link_checks();
+  });
+}
+
+void PeerHealth::check_watch(PeerWatch& watch) {
+  if (!watch.start_times_.empty()) schedule_tick();
+  const Duration ping_interval = watch.timeout_ / kPingsPerTimeout;
+  for (const auto& [peer_id, start_time] : watch.start_times_) {
+    const Peer& peer = peers_[peer_id];
+    const Duration silence = tick_time_ - std::max(start_time, peer.contact_time);
+    if (silence >= watch.timeout_ + peak_round_trip_) {
+      record_probe("health.silent_peer");
+      suspect_peer(peer_id);
+      watch.report_failure(peer_id, "no answer to a ping");
+      return;
+    }
+    if (silence < ping_interval || tick_time_ - peer.ping_time < ping_interval) continue;
+    send_ping(peer_id, peer_id);
+    if (silence >= 2 * ping_interval) send_relayed_ping(peer_id);
+  }
+}
+
+void PeerHealth::advance_link_checks() {
+  for (LinkCheck& check : std::exchange(link_checks_, {})) {
+    if (check.silent_ids.empty() || tick_time_ - check.start_time >= check.timeout) {
+      check.completion(check.silent_ids);
+      continue;
+    }
+    // A ping is lost if its connection is to an earlier process of the peer.
+    for (const NodeId peer_id : check.silent_ids) {
+      const Duration ping_age = tick_time_ - peers_[peer_id].ping_time;
+      if (ping_age >= check.timeout / kPingsPerTimeout) send_ping(peer_id, peer_id);
+    }
+    link_checks_.push_back(std::move(check));
+    schedule_tick();
+  }
+}
+
+void PeerHealth::visit_watches(const std::function<void(PeerWatch&)>& visitor) {
+  for (auto watch = watches_.begin(); watch != watches_.end();) {
+    const std::uint64_t id = watch->first;
+    visitor(*watch->second);
+    watch = watches_.upper_bound(id);
+  }
+}
+
+PeerWatch::PeerWatch(PeerHealth& health, Duration timeout, FailureHandler handle_failure)
+    : health_(health),
+      id_(health.watch_count_++),
+      timeout_(timeout),
+      handle_failure_(std::move(handle_failure)) {
+  health.watches_[id_] = this;
+}
+
+void PeerWatch::set_awaited(NodeId peer_id, bool is_awaited) {
+  if (!is_awaited) {
+    start_times_.erase(peer_id);
+    return;
+  }
+  start_times_.try_emplace(peer_id, health_.tick_time_);
+  health_.schedule_tick();
+}
+
+void PeerWatch::report_failure(NodeId peer_id, const std::string& reason) {
+  start_times_.erase(peer_id);
+  const FailureHandler handle_failure = handle_failure_;
+  handle_failure(peer_id, reason);
+}
+
+}  // namespace neroli

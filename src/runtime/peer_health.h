@@ -1,0 +1,104 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/environment.h"
+
+namespace neroli {
+
+class PeerWatch;
+
+// What a node knows about the liveness of its peers. Any received byte shows that its sender is
+// alive, and pings overtake search data, so a busy link never looks silent. Silence is counted in
+// timer ticks, so a pause of this node does not count against a peer.
+class PeerHealth {
+ public:
+  using LinkCheckCompletion = std::function<void(const std::set<NodeId>& unreachable_ids)>;
+
+  // Answers pings on Channel::kHealth. Sends none while no peer is awaited or checked.
+  explicit PeerHealth(Environment& environment);
+  PeerHealth(const PeerHealth&) = delete;
+  PeerHealth& operator=(const PeerHealth&) = delete;
+
+  // Pings `peer_ids` over their direct links. Runs `completion`, possibly inside the call, once all
+  // have answered or after `timeout`.
+  void check_links(std::set<NodeId> peer_ids, Duration timeout, LinkCheckCompletion completion);
+
+  // A suspected peer should not relay. A suspicion expires after a few seconds.
+  void suspect_peer(NodeId peer_id);
+  void clear_suspicion(NodeId peer_id) { peers_[peer_id].suspected_until = TimePoint::min(); }
+  [[nodiscard]] bool is_suspected(NodeId peer_id) const;
+
+ private:
+  friend class PeerWatch;
+
+  // The durations are values of tick_time_.
+  struct Peer {
+    Duration contact_time{};
+    Duration ping_time{};
+    TimePoint suspected_until = TimePoint::min();
+    bool is_disconnected = false;  // Since the last contact.
+  };
+  struct LinkCheck {
+    std::set<NodeId> silent_ids;
+    Duration start_time{};
+    Duration timeout{};
+    LinkCheckCompletion completion;
+  };
+
+  void handle_message(NodeId sender, const std::string& message);
+  void handle_disconnect(NodeId peer_id);
+  void send_ping(NodeId peer_id, NodeId first_hop_id);
+  void send_relayed_ping(NodeId peer_id);
+  void schedule_tick();
+  void check_watch(PeerWatch& watch);
+  void advance_link_checks();
+  // A visitor may destroy any watch.
+  void visit_watches(const std::function<void(PeerWatch&)>& visitor);
+
+  Environment& environment_;
+  std::map<NodeId, Peer> peers_;
+  std::map<std::uint64_t, PeerWatch*> watches_;
+  std::uint64_t watch_count_ = 0;
+  std::vector<LinkCheck> link_checks_;
+  std::unique_ptr<Timer> tick_timer_;
+  Duration tick_time_{};
+  Duration peak_round_trip_{};  // Of recent pings; it decays.
+};
+
+// The peers that one protocol instance waits for. It must not outlive its PeerHealth.
+class PeerWatch {
+ public:
+  // May destroy the watch.
+  using FailureHandler = std::function<void(NodeId peer_id, const std::string& reason)>;
+
+  // Runs `handle_failure` for an awaited peer that refuses a new connection, or that answers
+  // neither directly nor through a third node for `timeout`. The timeout grows while other pings
+  // are slow.
+  PeerWatch(PeerHealth& health, Duration timeout, FailureHandler handle_failure);
+  PeerWatch(const PeerWatch&) = delete;
+  PeerWatch& operator=(const PeerWatch&) = delete;
+  ~PeerWatch() { health_.watches_.erase(id_); }
+
+  void set_timeout(Duration timeout) { timeout_ = timeout; }
+  void set_awaited(NodeId peer_id, bool is_awaited);
+
+ private:
+  friend class PeerHealth;
+
+  void report_failure(NodeId peer_id, const std::string& reason);
+
+  PeerHealth& health_;
+  std::uint64_t id_;
+  Duration timeout_;
+  FailureHandler handle_failure_;
+  std::map<NodeId, Duration> start_times_;  // Of the awaited peers.
+};
+
+}  // namespace neroli
