@@ -202,5 +202,18 @@ TEST_F(CatchUpTest, SupersededProcessIsUnhealthyUntilItHasCaughtUpAgain) {
   EXPECT_GT(read_state(1).boot_table.get_record(1).store_number, replacement.store_number);
 }
 
+// The resets are what a process sees while another one with its node ID dials the same peer.
+TEST_F(CatchUpTest, SupersededProcessStaysFencedWhileItsConnectionsAreReplaced) {
+  supersede_paused_node_1();
+  const BootRecord replacement = read_state(0).boot_table.get_record(1);
+  cluster_.simulator.resume_node(1);
+  for (int reset_count = 0; reset_count < 10; ++reset_count) {
+    EXPECT_FALSE(wait_for_health(1, 3s));
+    cluster_.simulator.get_network().reset_connections(1, cluster_.get_coordinator_id());
+  }
+  EXPECT_EQ(read_state(0).boot_table.get_record(1), replacement);
+  EXPECT_TRUE(wait_for_health(1, 15s));
+}
+
 }  // namespace
 }  // namespace neroli

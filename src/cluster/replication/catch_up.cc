@@ -15,8 +15,18 @@ constexpr Duration kMinCatchUpRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxCatchUpRetryDelay = std::chrono::milliseconds(250);
 // Spreads the survey requests of a large cluster that starts at once.
 constexpr Duration kCatchUpSpreadPerNode = std::chrono::microseconds(500);
+// Longer than the election timeout, after which a process without heartbeats dials all nodes.
+constexpr Duration kFencePeriod = std::chrono::seconds(5);
 
 }  // namespace
+
+CatchUp::CatchUp(RecordContext context, const Membership& membership)
+    : context_(context), membership_(membership) {
+  // A peer keeps one connection per node ID, so it closes this one when another process dials it.
+  context.environment.network->add_disconnect_handler([this](NodeId peer) {
+    if (membership_.get_state(peer) != NodeState::kDead) extend_fence();
+  });
+}
 
 template <typename Action>
 auto CatchUp::bind_attempt(Action action) {
@@ -37,6 +47,16 @@ bool CatchUp::has_ready_quorum_in_view() const {
 bool CatchUp::has_waited_for_absent_nodes() const {
   return majority_time_ &&
          context_.environment.clock->get_time() - *majority_time_ >= kAbsentNodeTimeout;
+}
+
+bool CatchUp::is_fenced() const {
+  const Replica& replica = context_.replica;
+  return replica.is_superseded() && (surveyed_boot_id_ != replica.get_boot_id() ||
+                                     context_.environment.clock->get_time() < fence_end_time_);
+}
+
+void CatchUp::extend_fence() {
+  fence_end_time_ = context_.environment.clock->get_time() + kFencePeriod;
 }
 
 void CatchUp::update_attempt() {
@@ -69,10 +89,7 @@ void CatchUp::update_attempt() {
 
 void CatchUp::start_attempt() {
   Replica& replica = context_.replica;
-  // Two processes with one node ID would otherwise supersede each other in turn. The one that the
-  // coordinator does not reach stays fenced.
-  const bool is_fenced = replica.is_superseded() && surveyed_boot_id_ != replica.get_boot_id();
-  if (replica.has_boot_record() || replica.is_empty() || is_fenced) return request_survey();
+  if (replica.has_boot_record() || replica.is_empty() || is_fenced()) return request_survey();
   replica.write_boot_record(/*is_founder=*/false, bind_attempt([this](bool is_synced) {
                               is_synced ? request_survey() : schedule_retry();
                             }));
@@ -113,6 +130,7 @@ void CatchUp::merge_survey(const SummaryResult& survey, bool has_tried_absent_no
   }
   const BootId boot_id = own_summary->second.boot_id;
   const bool has_changed = std::exchange(surveyed_boot_id_, boot_id) != boot_id;
+  if (has_changed) extend_fence();
   if (boot_id != attempt_->boot_id) {
     record_probe("catch_up_fenced");
     if (has_changed) spdlog::error("another process answers as node {}; this one is fenced", self);

@@ -13,10 +13,12 @@ namespace neroli {
 
 // Makes this node's replica ready after a start or a reset. Each attempt writes a boot record if
 // one is due, requests a survey, merges its replicas and applies choose_catch_up_action.
+//
+// A superseded process is fenced: it writes no boot record, which would supersede the other process
+// in turn, until there has been no sign of that process for 5 s.
 class CatchUp {
  public:
-  CatchUp(RecordContext context, const Membership& membership)
-      : context_(context), membership_(membership) {}
+  CatchUp(RecordContext context, const Membership& membership);
 
   // Abandons an obsolete attempt, and starts one if it is needed and can succeed in the current
   // view. Call it whenever the view or the replica's readiness changes.
@@ -36,6 +38,8 @@ class CatchUp {
   [[nodiscard]] NodeId get_surveyor_id() const;
   [[nodiscard]] bool has_ready_quorum_in_view() const;
   [[nodiscard]] bool has_waited_for_absent_nodes() const;
+  [[nodiscard]] bool is_fenced() const;
+  void extend_fence();
   void start_attempt();
   void request_survey();
   void merge_survey(const SummaryResult& survey, bool has_tried_absent_nodes);
@@ -49,6 +53,7 @@ class CatchUp {
   std::optional<TimePoint> majority_time_;  // Since when a majority is live during the catch-up.
   std::unique_ptr<Timer> absent_node_timer_;
   std::optional<BootId> surveyed_boot_id_;  // Of the replica that last answered for this node ID.
+  TimePoint fence_end_time_;
   Duration retry_delay_{};
 };
 

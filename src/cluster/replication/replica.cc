@@ -134,7 +134,7 @@ void Replica::merge_boot_table(const BootTable& table, SyncCallback callback) {
     is_superseded_ = recorded_boot_id_.has_value();
     if (is_superseded_) {
       record_probe("records_process_superseded");
-      spdlog::error("another process has used node ID {}; this one must catch up again", self);
+      spdlog::error("another process has used node ID {}; this one is fenced", self);
     }
     state_.is_marked = false;
     reset_boot_id();
