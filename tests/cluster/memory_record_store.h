@@ -18,6 +18,11 @@ class MemoryRecordStore final : public RecordStore {
   void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
   // Every access by a node throws CorruptDataError until discard_files.
   void corrupt_store() { is_corrupt_ = true; }
+  // Restores `copy` as another program would. verify_files throws until reopen_files.
+  void overwrite_files(const MemoryRecordStore& copy) {
+    *this = copy;
+    is_overwritten_ = true;
+  }
 
   // Flips one bit, which `selector` chooses, of the bytes of one record, if there is any.
   void corrupt_record(std::uint64_t selector) {
@@ -82,9 +87,10 @@ class MemoryRecordStore final : public RecordStore {
   void verify_files() override {
     if (is_unreadable_) throw StorageError("the simulated job store is unreadable");
     if (is_corrupt_) throw CorruptDataError("the simulated job store is corrupt");
+    if (is_overwritten_) throw CorruptDataError("the simulated job store is overwritten");
   }
 
-  void reopen_files() override {}
+  void reopen_files() override { is_overwritten_ = false; }
 
   void discard_files() override {
     records_.clear();
@@ -104,6 +110,7 @@ class MemoryRecordStore final : public RecordStore {
   bool is_faulty_ = false;
   bool is_unreadable_ = false;
   bool is_corrupt_ = false;
+  bool is_overwritten_ = false;
 };
 
 }  // namespace neroli

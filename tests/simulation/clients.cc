@@ -50,11 +50,22 @@ void Clients::schedule_request() {
   });
 }
 
+bool Clients::can_create_job() const {
+  if (jobs_.size() >= scenario_.max_job_count) return false;
+  const Duration job_interval = scenario_.workload_duration / scenario_.max_job_count;
+  return scenario_.fault_trigger != FaultTrigger::kAllHealthy ||
+         std::ssize(jobs_) <= cluster_.simulator.get_time() / job_interval;
+}
+
 void Clients::send_random_request(NodeId node_id) {
-  const auto can_create_job = [this] { return jobs_.size() < scenario_.max_job_count; };
+  // An imported job changes its driver, which a fault-free run does not permit.
+  const auto draw_import = [this] {
+    return !scenario_.fault_kinds.empty() && random_.draw_boolean(0.03);
+  };
   if (jobs_.empty() ||
       (can_create_job() && random_.draw_boolean(have_all_jobs_ended() ? 0.3 : 0.03))) {
     JobIndices indices{create_job()};
+    if (draw_import()) return import_job(node_id, indices[0]);
     if (can_create_job() && random_.draw_boolean(0.2)) indices.push_back(create_job());
     return submit_jobs(node_id, indices);
   }
@@ -64,6 +75,8 @@ void Clients::send_random_request(NodeId node_id) {
     submit_jobs(node_id, {index});
   } else if (random_.draw_boolean(0.01)) {
     cancel_job(node_id, index);
+  } else if (draw_import()) {
+    import_job(node_id, index);
   } else if (random_.draw_boolean(0.1)) {
     list_jobs(node_id);
   } else {
@@ -172,6 +185,29 @@ void Clients::cancel_job(NodeId node_id, std::size_t index) {
                              job.name);
         return &job;
       }));
+}
+
+// Imports the unfinished job from a backup of another cluster.
+void Clients::import_job(NodeId node_id, std::size_t index) {
+  TrackedJob& job = jobs_[index];
+  spdlog::info("CLIENT imports {} on node {}", job.submission.name, node_id);
+  job.is_imported = true;
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(compute_job_id(job.submission)));
+  fields.set_name(job.submission.name);
+  fields.set_canonical_puzzle(job.submission.canonical_puzzle);
+  fields.set_max_positions(job.submission.options.max_positions);
+  fields.set_find_hardest_start(job.submission.options.find_hardest_start);
+  fields.set_force(job.submission.options.force);
+  fields.set_driver_id(random_.draw_integer(0, 2 * cluster_.get_node_count()));
+  fields.set_driver_boot_id(random_.draw_bits());
+  cluster_.get_service(node_id).import_records(
+      {encode_record(fields, RecordState::kSubmitted)},
+      [this, &job](const ServiceResult<std::size_t>& result) {
+        if (std::holds_alternative<ServiceError>(result)) return;
+        job.reported_state = std::max(job.reported_state, RecordState::kSubmitted);
+        check_durability(cluster_, job);
+      });
 }
 
 Clients::JobIndices Clients::list_job_indices() const {

@@ -11,8 +11,8 @@
 
 namespace neroli::simulation {
 
-// Concurrent clients that submit, resubmit, read, list and cancel jobs through random nodes. Every
-// reply goes through check_reply.
+// Concurrent clients that submit, resubmit, import, read, list and cancel jobs through random
+// nodes. Every reply goes through check_reply.
 class Clients {
  public:
   // Starts the clients.
@@ -39,11 +39,13 @@ class Clients {
 
   void schedule_request();
   void send_random_request(NodeId node_id);
+  [[nodiscard]] bool can_create_job() const;
   std::size_t create_job();
   void submit_jobs(NodeId node_id, const JobIndices& indices);
   void read_jobs(NodeId node_id, const JobIndices& indices, Duration wait_timeout);
   void list_jobs(NodeId node_id);
   void cancel_job(NodeId node_id, std::size_t index);
+  void import_job(NodeId node_id, std::size_t index);
   [[nodiscard]] JobIndices list_job_indices() const;
 
   // Returns the callback of a request about `indices`.

@@ -4,7 +4,11 @@ namespace neroli::simulation {
 
 Cluster::Cluster(const Scenario& scenario)
     : stores(scenario.options.node_count),
+      record_executors(scenario.options.node_count),
       simulator(scenario.options, [this, tuning = scenario.tuning](Environment& environment) {
+        auto& executor = record_executors[environment.node_id];
+        executor = std::make_unique<SuspendableExecutor>(*environment.record_executor);
+        environment.record_executor = executor.get();
         return std::shared_ptr<JobService>(create_job_service(
             environment, stores[environment.node_id],
             [&](auto&... arguments) { return create_search_service(arguments..., tuning); }));
@@ -12,6 +16,10 @@ Cluster::Cluster(const Scenario& scenario)
 
 bool Cluster::is_responsive(NodeId node_id) const {
   return simulator.is_running(node_id) && !simulator.is_paused(node_id);
+}
+
+bool Cluster::is_healthy(NodeId node_id) {
+  return is_responsive(node_id) && get_service(node_id).is_healthy();
 }
 
 }  // namespace neroli::simulation

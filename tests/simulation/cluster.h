@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "testing/simulation/simulator.h"
 #include "tests/cluster/memory_record_store.h"
 #include "tests/simulation/scenario.h"
+#include "tests/simulation/suspendable_executor.h"
 
 namespace neroli::simulation {
 
@@ -25,6 +27,8 @@ class Cluster {
   [[nodiscard]] std::size_t get_majority_size() const { return stores.size() / 2 + 1; }
   // Returns true if the node is running and not paused.
   [[nodiscard]] bool is_responsive(NodeId node_id) const;
+  // Returns true if /healthz would answer 200.
+  [[nodiscard]] bool is_healthy(NodeId node_id);
 
   // Records the first violation, which ends the run.
   template <typename... Arguments>
@@ -35,13 +39,14 @@ class Cluster {
   }
 
   std::string violation;
-  // The nodes that have started on an empty or old disk and are not known to have caught up.
+  // The nodes that have lost records and are not known to have caught up.
   std::set<NodeId> stale_nodes;
   bool have_all_disks_failed = false;  // At one time. Only then may a job fail for capacity.
   // A round that lacks a run of known positions expands some again before its digests differ.
   bool has_lost_parcel = false;
   std::vector<MemoryRecordStore> stores;
-  Simulator simulator;  // Last, because its nodes use `stores`.
+  std::vector<std::unique_ptr<SuspendableExecutor>> record_executors;  // Of the current processes.
+  Simulator simulator;  // Last, because its nodes use `stores` and `record_executors`.
 };
 
 }  // namespace neroli::simulation

@@ -15,13 +15,8 @@
 namespace neroli::simulation {
 namespace {
 
-// The messages that a fault has delayed are still in flight for this long after its end.
-constexpr Duration kRecoveryDelay = 1s;
-
-bool loses_records(FaultKind kind) {
-  return kind == FaultKind::kEmptyDisk || kind == FaultKind::kOldDisk ||
-         kind == FaultKind::kRecordDamage;
-}
+// A node must notice within this time that its job store hangs, is unreadable or is damaged.
+constexpr Duration kStoreDamageDetectionTimeout = 5s;
 
 std::vector<NodeId> list_nodes_except(std::size_t node_count, const std::vector<NodeId>& excluded) {
   std::vector<NodeId> nodes(node_count);
@@ -37,12 +32,13 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario)
       scenario_(scenario),
       simulator_(cluster.simulator),
       random_(simulator_.get_random()),
-      fault_end_times_(cluster.get_node_count()),
+      budget_(cluster),
       slow_write_delays_(cluster.get_node_count()),
       link_delays_(cluster.get_node_count()) {
   if (scenario.fault_kinds.empty()) return;
   draw_next_trigger();
   if (scenario.fault_trigger == FaultTrigger::kAnyTime) schedule_timed_fault();
+  if (scenario.fault_trigger == FaultTrigger::kAllHealthy) schedule_health_poll();
   if (scenario.fault_trigger == FaultTrigger::kSlowWrite) {
     for (Duration& delay : std::span(slow_write_delays_).subspan(1)) {
       if (random_.draw_boolean(0.7)) delay = random_.draw_duration(20ms, 250ms);
@@ -58,12 +54,11 @@ void FaultInjector::stop_injection() {
 }
 
 void FaultInjector::end_faults(bool keeps_minority_faults) {
-  std::set<NodeId> faulty_nodes = cluster_.stale_nodes;
+  std::vector<NodeId> faulty_nodes;
   for (const auto& [fault_id, fault] : std::map(active_faults_)) {
-    std::set<NodeId> combined_nodes = faulty_nodes;
-    combined_nodes.insert(fault.nodes.begin(), fault.nodes.end());
-    if (keeps_minority_faults &&
-        combined_nodes.size() + cluster_.get_majority_size() <= cluster_.get_node_count()) {
+    std::vector<NodeId> combined_nodes = faulty_nodes;
+    combined_nodes.insert(combined_nodes.end(), fault.nodes.begin(), fault.nodes.end());
+    if (keeps_minority_faults && budget_.permits_permanent_fault(combined_nodes)) {
       record_probe("fault.kept_until_jobs_end");
       faulty_nodes = std::move(combined_nodes);
     } else {
@@ -72,22 +67,41 @@ void FaultInjector::end_faults(bool keeps_minority_faults) {
   }
 }
 
-bool FaultInjector::has_active_fault(NodeId node_id) const {
-  return fault_end_times_[node_id] == Duration::max();
-}
-
 void FaultInjector::schedule_timed_fault() {
   const Duration mean_gap = 2 * scenario_.workload_duration / scenario_.max_fault_count;
   simulator_.schedule_action(random_.draw_duration({}, 2 * mean_gap), [this] {
     if (!is_injecting_) return;
-    const std::size_t max_node_id = cluster_.get_node_count() - 1;
-    NodeId node_id = random_.draw_integer(0, max_node_id);
-    if (simulator_.is_running(node_id) && random_.draw_boolean(0.3)) {
-      node_id = cluster_.get_service(node_id).get_cluster_status().coordinator_id.value_or(node_id);
-    }
-    inject_fault(node_id, random_.draw_integer(0, max_node_id));
+    inject_fault_on_random_node();
     schedule_timed_fault();
   });
+}
+
+void FaultInjector::schedule_health_poll() {
+  simulator_.schedule_action(random_.draw_duration(1ms, 20ms), [this] {
+    if (!is_injecting_) return;
+    schedule_health_poll();
+    const auto is_healthy = [this](NodeId node_id) { return cluster_.is_healthy(node_id); };
+    // The first faults do not wait, so that they can hit the first start of the cluster.
+    if (!active_faults_.empty() ||
+        (fault_count_ > 0 &&
+         !std::ranges::all_of(list_nodes_except(cluster_.get_node_count(), {}), is_healthy))) {
+      return;
+    }
+    inject_fault_on_random_node();
+    for (std::size_t count = random_.draw_integer(0, 3); count > 0; --count) {
+      simulator_.schedule_action(draw_log_uniform(random_, 100us, 4s),
+                                 [this] { inject_fault_on_random_node(); });
+    }
+  });
+}
+
+void FaultInjector::inject_fault_on_random_node() {
+  const std::size_t max_node_id = cluster_.get_node_count() - 1;
+  NodeId node_id = random_.draw_integer(0, max_node_id);
+  if (simulator_.is_running(node_id) && random_.draw_boolean(0.3)) {
+    node_id = cluster_.get_service(node_id).get_cluster_status().coordinator_id.value_or(node_id);
+  }
+  inject_fault(node_id, random_.draw_integer(0, max_node_id));
 }
 
 MessageAction FaultInjector::intercept_message(Message& message) {
@@ -119,6 +133,7 @@ void FaultInjector::draw_next_trigger() {
 // Most simulated time is idle. Counting messages puts the faults inside the protocols' steps.
 void FaultInjector::count_message(const Message& message) {
   const FaultTrigger trigger = scenario_.fault_trigger;
+  if (trigger == FaultTrigger::kAllHealthy) return;
   if (trigger == FaultTrigger::kSearchMessage && message.channel != Channel::kSearchData) return;
   if (trigger == FaultTrigger::kSlowWrite &&
       (message.channel != Channel::kGather || message.receiver != 0 || message.sender == 0)) {
@@ -136,47 +151,70 @@ void FaultInjector::count_message(const Message& message) {
 
 void FaultInjector::inject_fault(NodeId node_id, NodeId peer_id) {
   if (!is_injecting_ || fault_count_ >= scenario_.max_fault_count) return;
-  release_recovered_nodes();
-  if (random_.draw_boolean(0.5)) {
-    backups_[peer_id] = {simulator_.get_disk(peer_id).take_snapshot(), cluster_.stores[peer_id]};
-  }
+  budget_.release_recovered_nodes();
+  if (random_.draw_boolean(0.5)) save_backup(peer_id);
   const FaultKind kind = random_.draw_element(scenario_.fault_kinds);
   const std::vector<NodeId> nodes = draw_targets(kind, node_id, peer_id);
-  const bool may_exceed_minority =
-      (scenario_.allows_majority_faults || kind == FaultKind::kTotalPowerLoss) &&
-      cluster_.stale_nodes.empty() && !loses_records(kind);
-  if (nodes.empty() || (!may_exceed_minority && !is_minority_with(nodes))) return;
+  const RecordLoss loss = get_record_loss(kind);
+  const bool may_affect_majority =
+      scenario_.allows_majority_faults || kind == FaultKind::kTotalPowerLoss;
+  if (nodes.empty() || !budget_.permits_fault(nodes, loss, may_affect_majority)) return;
 
-  const bool is_short = scenario_.fault_trigger == FaultTrigger::kSlowWrite && loses_records(kind);
-  // A straggler is retired only after several rounds.
-  const Duration min_duration = kind == FaultKind::kSlowLinks ? Duration(2s) : 100us;
-  const Duration duration = draw_log_uniform(random_, min_duration, is_short ? 20ms : 30s);
+  const Duration duration = draw_fault_duration(kind);
   record_probe(get_fault_name(kind));
   spdlog::info("FAULT {}: {} on nodes [{}] for {}", next_fault_id_, get_fault_name(kind),
                fmt::join(nodes, " "), std::chrono::floor<std::chrono::milliseconds>(duration));
-  std::function<void()> end_action;
-  if (kind == FaultKind::kTotalPowerLoss) {
-    end_action = cut_all_power();
-  } else if (kind == FaultKind::kPartition) {
-    end_action = cut_links(nodes, list_nodes_except(cluster_.get_node_count(), nodes));
-  } else if (kind == FaultKind::kLinkCut) {
-    end_action = cut_links({node_id}, {peer_id});
-  } else if (kind == FaultKind::kConnectionReset) {
-    simulator_.get_network().reset_connections(node_id, peer_id);
-    end_action = [] {};
-  } else {
-    std::vector<std::function<void()>> end_actions;
-    end_actions.reserve(nodes.size());
-    for (const NodeId target_id : nodes) end_actions.push_back(start_node_fault(kind, target_id));
-    end_action = [end_actions] {
-      for (const auto& action : end_actions) action();
-    };
-  }
-  affected_nodes_.insert(nodes.begin(), nodes.end());
-  for (const NodeId target_id : nodes) fault_end_times_[target_id] = Duration::max();
+  budget_.record_fault_start(nodes, loss);
   ++fault_count_;
-  active_faults_[next_fault_id_] = {nodes, std::move(end_action)};
+  active_faults_[next_fault_id_] = {nodes, start_fault(kind, nodes)};
+  if (kind == FaultKind::kHungRecordStore || kind == FaultKind::kUnreadableRecordStore) {
+    schedule_detection_check(next_fault_id_);
+  }
   schedule_fault_end(next_fault_id_++, duration);
+}
+
+void FaultInjector::schedule_detection_check(std::uint64_t fault_id) {
+  simulator_.schedule_action(kStoreDamageDetectionTimeout, [this, fault_id] {
+    if (!active_faults_.contains(fault_id)) return;
+    for (const NodeId node_id : active_faults_[fault_id].nodes) {
+      cluster_.expect_true(!cluster_.is_healthy(node_id),
+                           "health: node {} cannot use its job store, but is healthy", node_id);
+    }
+  });
+}
+
+Duration FaultInjector::draw_fault_duration(FaultKind kind) {
+  if (kind == FaultKind::kCorruptRecordStore || kind == FaultKind::kRecordStoreRollback) {
+    return kStoreDamageDetectionTimeout;
+  }
+  // A straggler is retired only after several rounds.
+  if (kind == FaultKind::kSlowLinks) return draw_log_uniform(random_, 2s, 30s);
+  const FaultTrigger trigger = scenario_.fault_trigger;
+  const bool loses_records = get_record_loss(kind) != RecordLoss::kNone;
+  if (trigger == FaultTrigger::kAllHealthy) {
+    return loses_records || kind == FaultKind::kTotalPowerLoss ? draw_log_uniform(random_, 1ms, 4s)
+                                                               : random_.draw_duration(100ms, 10s);
+  }
+  const bool is_short = trigger == FaultTrigger::kSlowWrite && loses_records;
+  return draw_log_uniform(random_, 100us, is_short ? 20ms : 30s);
+}
+
+std::function<void()> FaultInjector::start_fault(FaultKind kind, const std::vector<NodeId>& nodes) {
+  if (kind == FaultKind::kTotalPowerLoss) return cut_all_power(nodes);
+  if (kind == FaultKind::kPartition) {
+    return cut_links(nodes, list_nodes_except(cluster_.get_node_count(), nodes));
+  }
+  if (kind == FaultKind::kLinkCut) return cut_links({nodes[0]}, {nodes[1]});
+  if (kind == FaultKind::kConnectionReset) {
+    simulator_.get_network().reset_connections(nodes[0], nodes[1]);
+    return [] {};
+  }
+  std::vector<std::function<void()>> end_actions;
+  end_actions.reserve(nodes.size());
+  for (const NodeId node_id : nodes) end_actions.push_back(start_node_fault(kind, node_id));
+  return [end_actions] {
+    for (const auto& action : end_actions) action();
+  };
 }
 
 // A node has at most one active fault. Returns no node if the fault cannot start.
@@ -184,19 +222,35 @@ std::vector<NodeId> FaultInjector::draw_targets(FaultKind kind, NodeId node_id, 
   const std::size_t node_count = cluster_.get_node_count();
   std::vector<NodeId> nodes{node_id};
   if (kind == FaultKind::kLinkCut || kind == FaultKind::kConnectionReset) {
-    if (node_id == peer_id || has_active_fault(node_id) || has_active_fault(peer_id)) return {};
+    if (node_id == peer_id || budget_.has_active_fault(node_id) ||
+        budget_.has_active_fault(peer_id))
+      return {};
     return {node_id, peer_id};
   }
-  if (kind == FaultKind::kTotalPowerLoss || random_.draw_boolean(0.3)) {
+  const std::size_t minority_size = std::max<std::size_t>((node_count - 1) / 2, 1);
+  if (kind == FaultKind::kTotalPowerLoss) return list_nodes_by_record_count();
+  if (scenario_.fault_trigger == FaultTrigger::kAllHealthy && random_.draw_boolean(0.7)) {
+    nodes = list_nodes_by_record_count();
+    nodes.resize(std::min(nodes.size(), random_.draw_boolean(0.8) ? minority_size : 1));
+  } else if (random_.draw_boolean(0.3)) {
     std::vector<NodeId> others = list_nodes_except(node_count, nodes);
     random_.shuffle_elements(others);
-    const std::size_t minority_size = std::max<std::size_t>((node_count - 1) / 2, 1);
-    if (kind != FaultKind::kTotalPowerLoss) {
-      others.resize(std::min(random_.draw_integer(0, 2 * minority_size), minority_size - 1));
-    }
+    others.resize(std::min(random_.draw_integer(0, 2 * minority_size), minority_size - 1));
     nodes.insert(nodes.end(), others.begin(), others.end());
   }
-  std::erase_if(nodes, [this](NodeId target_id) { return has_active_fault(target_id); });
+  std::erase_if(nodes, [this](NodeId target_id) { return budget_.has_active_fault(target_id); });
+  return nodes;
+}
+
+// Returns the nodes without an active fault, in descending order and with random ties. Faults on
+// the first ones endanger the records that only a bare majority holds.
+std::vector<NodeId> FaultInjector::list_nodes_by_record_count() {
+  std::vector<NodeId> nodes = list_nodes_except(cluster_.get_node_count(), {});
+  std::erase_if(nodes, [this](NodeId node_id) { return budget_.has_active_fault(node_id); });
+  random_.shuffle_elements(nodes);
+  std::ranges::stable_sort(nodes, std::greater{}, [this](NodeId node_id) {
+    return cluster_.get_service(node_id).get_metrics().record_count;
+  });
   return nodes;
 }
 
@@ -225,15 +279,6 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
     case FaultKind::kShardLoss:
       damage_all_copies(node_id);
       return [] {};
-    case FaultKind::kRecordDamage:
-      cluster_.stores[node_id].corrupt_record(random_.draw_bits());
-      cluster_.stale_nodes.insert(node_id);
-      // The node finds the damage when it reads the row, and at the latest when it starts.
-      damaged_store_nodes_.insert(node_id);
-      return [=, this] {
-        simulator_.restart_node(node_id);
-        damaged_store_nodes_.erase(node_id);
-      };
     case FaultKind::kFileDamage:
       for (std::size_t count = draw_log_uniform(random_, 1, 20); count > 0; --count) {
         disk.damage_random_file(random_);
@@ -249,13 +294,17 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
         disk.set_faulty(false);
         --failed_disk_count_;
       };
+    case FaultKind::kRecordDamage:
     case FaultKind::kFaultyRecordStore:
-      cluster_.stores[node_id].set_faulty(true);
-      return [=, this] { cluster_.stores[node_id].set_faulty(false); };
+    case FaultKind::kHungRecordStore:
+    case FaultKind::kUnreadableRecordStore:
+    case FaultKind::kCorruptRecordStore:
+    case FaultKind::kRecordStoreRollback:
+      return start_store_fault(kind, node_id);
     default:
       break;
   }
-  if (kind == FaultKind::kCrash || (loses_records(kind) && random_.draw_boolean(0.5))) {
+  if (kind == FaultKind::kCrash || (kind != FaultKind::kPowerOff && random_.draw_boolean(0.5))) {
     simulator_.crash_node(node_id);
   } else {
     simulator_.power_off_node(node_id);
@@ -263,6 +312,31 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
   if (kind == FaultKind::kEmptyDisk) replace_disk(node_id, {});
   if (kind == FaultKind::kOldDisk) replace_disk(node_id, backups_[node_id]);
   return [=, this] { simulator_.start_node(node_id); };
+}
+
+std::function<void()> FaultInjector::start_store_fault(FaultKind kind, NodeId node_id) {
+  MemoryRecordStore& store = cluster_.stores[node_id];
+  switch (kind) {
+    case FaultKind::kRecordDamage:
+      store.corrupt_record(random_.draw_bits());
+      // The node finds the damage when it reads the row, and at the latest when it starts.
+      return [=, this] { simulator_.restart_node(node_id); };
+    case FaultKind::kFaultyRecordStore:
+      store.set_faulty(true);
+      return [&store] { store.set_faulty(false); };
+    case FaultKind::kHungRecordStore:
+      cluster_.record_executors[node_id]->suspend_work();
+      return [=, this] { cluster_.record_executors[node_id]->resume_work(); };
+    case FaultKind::kUnreadableRecordStore:
+      store.set_unreadable(true);
+      return [&store] { store.set_unreadable(false); };
+    case FaultKind::kCorruptRecordStore:
+      store.corrupt_store();
+      return [] {};
+    default:
+      store.overwrite_files(backups_[node_id].records);
+      return [] {};
+  }
 }
 
 std::function<void()> FaultInjector::cut_links(const std::vector<NodeId>& side,
@@ -300,32 +374,35 @@ void FaultInjector::damage_all_copies(NodeId node_id) {
   }
 }
 
+// A copy of a store includes its active fault, so only a node without one is copied.
+void FaultInjector::save_backup(NodeId node_id) {
+  if (budget_.has_active_fault(node_id)) return;
+  backups_[node_id] = {simulator_.get_disk(node_id).take_snapshot(), cluster_.stores[node_id]};
+}
+
 void FaultInjector::replace_disk(NodeId node_id, const Backup& backup) {
   simulator_.get_disk(node_id).restore_snapshot(backup.files);
   cluster_.stores[node_id] = backup.records;
-  cluster_.stores[node_id].set_faulty(false);
-  cluster_.stale_nodes.insert(node_id);
 }
 
-// Every node without an active fault loses its power. Either they return one by one, or together
-// and with the disks of a minority empty.
-std::function<void()> FaultInjector::cut_all_power() {
-  std::vector<NodeId> nodes = list_nodes_except(cluster_.get_node_count(), {});
-  std::erase_if(nodes, [this](NodeId node_id) { return has_active_fault(node_id); });
-  random_.shuffle_elements(nodes);
+// The first nodes lose their disks. Some nodes return at once, and the others up to 10 s later.
+std::function<void()> FaultInjector::cut_all_power(const std::vector<NodeId>& nodes) {
   for (const NodeId node_id : nodes) simulator_.power_off_node(node_id);
   for (const NodeId node_id : nodes) {
-    if (random_.draw_boolean(0.5) || !is_minority_with({node_id})) break;
+    if (random_.draw_boolean(0.4) ||
+        !budget_.permits_fault({node_id}, RecordLoss::kDetectable, /*may_affect_majority=*/true)) {
+      break;
+    }
     spdlog::info("node {} loses its disk", node_id);
-    affected_nodes_.insert(node_id);
+    budget_.record_fault_start({node_id}, RecordLoss::kDetectable);
     replace_disk(node_id, {});
   }
   return [this, nodes] {
-    const Duration max_delay = cluster_.stale_nodes.empty() && is_injecting_ ? 5s : 0s;
     for (const NodeId node_id : nodes) {
-      const Duration delay = random_.draw_duration({}, max_delay);
+      const bool is_late = is_injecting_ && random_.draw_boolean(0.4);
+      const Duration delay = random_.draw_duration({}, is_late ? 10s : 0s);
       const std::uint64_t fault_id = next_fault_id_++;
-      fault_end_times_[node_id] = Duration::max();
+      budget_.record_fault_start({node_id}, RecordLoss::kNone);
       active_faults_[fault_id] = {{node_id}, [=, this] { simulator_.start_node(node_id); }};
       if (delay == Duration{}) {
         end_fault(fault_id);
@@ -345,28 +422,8 @@ void FaultInjector::schedule_fault_end(std::uint64_t fault_id, Duration delay) {
 void FaultInjector::end_fault(std::uint64_t fault_id) {
   const ActiveFault fault = std::move(active_faults_.extract(fault_id).mapped());
   spdlog::info("FAULT {} ends on nodes [{}]", fault_id, fmt::join(fault.nodes, " "));
-  for (const NodeId node_id : fault.nodes) fault_end_times_[node_id] = simulator_.get_time();
+  budget_.record_fault_end(fault.nodes);
   fault.end_fault();
-}
-
-bool FaultInjector::is_minority_with(const std::vector<NodeId>& nodes) const {
-  const std::size_t new_count = std::ranges::count_if(
-      nodes, [this](NodeId node_id) { return !affected_nodes_.contains(node_id); });
-  return affected_nodes_.size() + new_count + cluster_.get_majority_size() <=
-         cluster_.get_node_count();
-}
-
-void FaultInjector::release_recovered_nodes() {
-  std::erase_if(cluster_.stale_nodes, [this](NodeId node_id) {
-    return !damaged_store_nodes_.contains(node_id) && simulator_.is_running(node_id) &&
-           cluster_.get_service(node_id).is_healthy();
-  });
-  // A catch-up takes time, and every node that is absent during a part of it counts.
-  if (!cluster_.stale_nodes.empty()) return;
-  std::erase_if(affected_nodes_, [this](NodeId node_id) {
-    return fault_end_times_[node_id] <= simulator_.get_time() - kRecoveryDelay &&
-           cluster_.get_service(node_id).is_healthy();
-  });
 }
 
 }  // namespace neroli::simulation

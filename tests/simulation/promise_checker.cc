@@ -28,19 +28,6 @@ bool exceeds_position_limit(const TrackedJob& job) {
   return max_positions != 0 && job.puzzle->result.reachable_positions > max_positions;
 }
 
-// Promise 1. A stale node counts as a holder, because it catches up before it answers.
-void check_durability(Cluster& cluster, const TrackedJob& job, RecordState state) {
-  const JobId id = parse_job_id(job.id).value();
-  std::size_t holder_count = 0;
-  for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
-    const StoredRecord record = cluster.stores[node_id].read_record(id).value_or(StoredRecord{});
-    if (record.version.state >= state || cluster.stale_nodes.contains(node_id)) ++holder_count;
-  }
-  cluster.expect_true(holder_count >= cluster.get_majority_size(),
-                      "durability: state={} of {} is reported with holder_count={}",
-                      static_cast<int>(state), job.submission.name, holder_count);
-}
-
 // Promises 2 and 3. The reference solution is the canonical one, and has been replayed.
 void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& outcome) {
   const PuzzleResult& expected = job.puzzle->result;
@@ -86,6 +73,7 @@ void check_progress(Cluster& cluster, const TrackedJob& job, const SearchProgres
 // In a full mesh, a submission that starts after a reply has shown the job finds its record.
 void check_submission_time(Cluster& cluster, bool is_fault_free, TrackedJob& job,
                            const Job& reply) {
+  if (job.is_imported) return;  // The backup has a submission time of its own.
   const std::size_t node_count = cluster.get_node_count();
   const bool is_promised = is_fault_free || (job.early_submission_count == 1 &&
                                              get_grid_column_count(node_count) == node_count);
@@ -95,6 +83,24 @@ void check_submission_time(Cluster& cluster, bool is_fault_free, TrackedJob& job
 }
 
 }  // namespace
+
+std::set<NodeId> find_holders(Cluster& cluster, const TrackedJob& job) {
+  const JobId id = parse_job_id(job.id).value();
+  std::set<NodeId> holders;
+  for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
+    const StoredRecord record = cluster.stores[node_id].read_record(id).value_or(StoredRecord{});
+    if (record.version.state >= job.reported_state) holders.insert(node_id);
+  }
+  return holders;
+}
+
+void check_durability(Cluster& cluster, const TrackedJob& job) {
+  std::set<NodeId> holders = find_holders(cluster, job);
+  holders.insert(cluster.stale_nodes.begin(), cluster.stale_nodes.end());
+  cluster.expect_true(holders.size() >= cluster.get_majority_size(),
+                      "durability: the reported state={} of {} has holder_count={}",
+                      static_cast<int>(job.reported_state), job.submission.name, holders.size());
+}
 
 void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
                  RecordState state_at_request, const Job* reply) {
@@ -116,7 +122,7 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
   cluster.expect_true(
       state != RecordState::kFailed || exceeds_position_limit(job) || cluster.have_all_disks_failed,
       "state: {} has failed: {}", name, reply->error);
-  check_durability(cluster, job, state);
+  check_durability(cluster, job);
   check_submission_time(cluster, is_fault_free, job, *reply);
   if (reply->progress) check_progress(cluster, job, *reply->progress);
   if (reply->outcome) {

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "tests/simulation/cluster.h"
@@ -15,12 +16,20 @@ struct TrackedJob {
   JobSubmission submission;
   std::string id;
   bool is_cancellation_requested = false;
+  bool is_imported = false;
   RecordState reported_state = RecordState::kAbsent;  // The highest in any reply so far.
   std::size_t early_submission_count = 0;  // Those that started before any reply showed the job.
   std::optional<std::chrono::system_clock::time_point> submitted_at = std::nullopt;
 
   [[nodiscard]] bool has_ended() const { return reported_state > RecordState::kSubmitted; }
 };
+
+// Returns the nodes whose store has job.reported_state or a higher one.
+std::set<NodeId> find_holders(Cluster& cluster, const TrackedJob& job);
+
+// Promise 1, which holds at all times: the holders are a majority, so any minority may lose its
+// disks. A stale node counts as a holder, because it catches up before it is healthy.
+void check_durability(Cluster& cluster, const TrackedJob& job);
 
 // Checks one reply against the five promises, reports violations to `cluster`, and updates
 // job.reported_state. `reply` is null if the job was not found. `state_at_request` is

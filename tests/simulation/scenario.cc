@@ -12,6 +12,8 @@ namespace {
 
 // In a larger cluster, the delays of several relays add up to a timeout.
 constexpr std::size_t kMaxSlowWriteNodeCount = 9;
+// A run with FaultTrigger::kAllHealthy is long, so a larger cluster costs too much.
+constexpr std::size_t kMaxRotationNodeCount = 9;
 
 // The cost of a run grows with the square of the node count.
 std::size_t draw_node_count(Random& random) {
@@ -53,6 +55,37 @@ SearchTuning draw_tuning(Random& random) {
   return tuning;
 }
 
+// Minorities lose their records in turn, while other faults hide the nodes that still have them.
+void draw_minority_rotation(Random& random, Scenario& scenario) {
+  using enum FaultKind;
+  constexpr std::array kFurtherKinds = {kEmptyDisk,
+                                        kPartition,
+                                        kTotalPowerLoss,
+                                        kTotalPowerLoss,
+                                        kCrash,
+                                        kPause,
+                                        kLinkCut,
+                                        kClockJump,
+                                        kOldDisk,
+                                        kRecordDamage,
+                                        kFaultyRecordStore,
+                                        kHungRecordStore,
+                                        kUnreadableRecordStore,
+                                        kCorruptRecordStore,
+                                        kRecordStoreRollback};
+  scenario.fault_trigger = FaultTrigger::kAllHealthy;
+  scenario.fault_kinds = {kEmptyDisk, kPartition};
+  for (std::size_t count = random.draw_integer(0, 4); count > 0; --count) {
+    scenario.fault_kinds.push_back(random.draw_element(kFurtherKinds));
+  }
+  scenario.tuning = {};  // Searches stay on their drivers, which is cheaper.
+  scenario.max_job_count = 60;
+  scenario.max_fault_count = 60;
+  scenario.workload_duration = 60s;
+  scenario.allows_majority_faults = random.draw_boolean(0.7);
+  scenario.keeps_minority_faults = random.draw_boolean(0.5);
+}
+
 }  // namespace
 
 const char* get_fault_name(FaultKind kind) {
@@ -75,7 +108,11 @@ const char* get_fault_name(FaultKind kind) {
                                                                "fault.parcel_loss",
                                                                "fault.shard_loss",
                                                                "fault.record_damage",
-                                                               "fault.slow_links"};
+                                                               "fault.slow_links",
+                                                               "fault.hung_record_store",
+                                                               "fault.unreadable_record_store",
+                                                               "fault.corrupt_record_store",
+                                                               "fault.record_store_rollback"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -98,6 +135,10 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
   scenario.workload_duration = draw_log_uniform(random, 2s, 30s);
   scenario.imports_conflicting_results = random.draw_boolean(0.1);
   if (random.draw_boolean(0.15)) return scenario;
+  if (random.draw_boolean(0.2) && options.node_count <= kMaxRotationNodeCount) {
+    draw_minority_rotation(random, scenario);
+    return scenario;
+  }
 
   for (std::size_t count = draw_log_uniform(random, 1, kFaultKindCount); count > 0; --count) {
     scenario.fault_kinds.push_back(

@@ -32,8 +32,12 @@ enum class FaultKind : std::uint8_t {
   kShardLoss,     // Zeroes every copy of some shards.
   kRecordDamage,  // Corrupts a row of the job store. The node restarts at the fault's end.
   kSlowLinks,     // Delays all messages from and to a node.
+  kHungRecordStore,
+  kUnreadableRecordStore,  // Its data stays intact.
+  kCorruptRecordStore,
+  kRecordStoreRollback,  // An earlier copy overwrites the store of a running process.
 };
-inline constexpr std::size_t kFaultKindCount = 20;
+inline constexpr std::size_t kFaultKindCount = 24;
 
 const char* get_fault_name(FaultKind kind);
 
@@ -44,6 +48,9 @@ enum class FaultTrigger : std::uint8_t {
   // After replies to node 0, whose messages reach some nodes late. Its writes then stay on a
   // minority for long enough that a node can restart and catch up. Lost disks return quickly.
   kSlowWrite,
+  // A few overlapping faults as soon as all nodes are healthy, mostly on a largest minority. Jobs
+  // arrive throughout, so some are on a bare majority when the next minority loses its disks.
+  kAllHealthy,
 };
 
 // Everything that one seed decides before its run starts.
@@ -59,7 +66,7 @@ struct Scenario {
   std::vector<FaultKind> fault_kinds;
   std::size_t max_fault_count = 0;
   FaultTrigger fault_trigger = FaultTrigger::kAnyTime;
-  // Faults may affect a majority, as long as no disk is empty or old.
+  // Faults may affect a majority, as long as no store is rolled back.
   bool allows_majority_faults = false;
   // Jobs must finish before the faults of a minority end.
   bool keeps_minority_faults = false;

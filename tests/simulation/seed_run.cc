@@ -59,7 +59,8 @@ class SeedRun {
     FaultInjector injector(cluster_, scenario_);
     for (Duration elapsed{}; elapsed < scenario_.workload_duration; elapsed += 50ms) {
       run_for(50ms);
-      injector.release_recovered_nodes();
+      injector.get_budget().release_recovered_nodes();
+      for (const TrackedJob& job : clients.get_jobs()) check_durability(cluster_, job);
     }
 
     spdlog::info("PHASE: no new faults");
@@ -68,13 +69,18 @@ class SeedRun {
     clients.stop_random_requests();
     wait_until("every job ends", kLivenessTimeout, [&] {
       const NodeId node_id = draw_node();
-      if (!injector.has_active_fault(node_id)) clients.poll_unfinished_jobs(node_id);
+      if (!injector.get_budget().has_active_fault(node_id)) clients.poll_unfinished_jobs(node_id);
       return clients.have_all_jobs_ended();
     });
 
     spdlog::info("PHASE: no active faults");
     injector.end_faults(false);
     wait_until_healthy();
+    wait_until("every store holds every job", kHealthTimeout, [&] {
+      return std::ranges::all_of(clients.get_jobs(), [&](const TrackedJob& job) {
+        return find_holders(cluster_, job).size() == cluster_.get_node_count();
+      });
+    });
     cluster_.stale_nodes.clear();
     check_final_reads(clients);
     check_idle_nodes(conflicts);
