@@ -1,0 +1,72 @@
+"""The data directories and a backup of release 0.3.0 open whole.
+
+Never regenerate the fixture. Release 0.3.0 wrote it, and its three nodes were killed during a
+search, so the records are in the write-ahead logs. ended-jobs.jsonl is that release's output of
+`status --json` for every other job.
+"""
+
+import json
+import re
+import shutil
+
+from support import NODE_RESOURCES, REPOSITORY, WORKLOADS, CommandTest, run_tests
+
+FIXTURE = REPOSITORY / "tests" / "fixtures" / "cluster-0.3.0.tar.xz"
+UNFINISHED_PUZZLE = WORKLOADS / "sliding-step-100m.toml"
+NONCE_PATTERN = re.compile(r"cluster_nonce = .*")
+
+
+def select_fields(actual, expected):
+    """Returns `actual` without the object keys that `expected` lacks, at any depth."""
+    if isinstance(actual, dict) and isinstance(expected, dict):
+        return {key: select_fields(actual[key], expected[key]) for key in actual if key in expected}
+    if isinstance(actual, list) and isinstance(expected, list) and len(actual) == len(expected):
+        return list(map(select_fields, actual, expected))
+    return actual
+
+
+class UpgradeTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.old_directory = self.directory / "old"
+        shutil.unpack_archive(FIXTURE, self.old_directory)
+
+    def start_upgraded_cluster(self, node_ids):
+        """Starts `node_ids` of the fixture's cluster, on free ports."""
+        self.run_neroli("cluster", "init", "--dir", "new", "--local", 3)
+        config_path = self.directory / "new" / "cluster.toml"
+        nonce_line = NONCE_PATTERN.search((self.old_directory / "cluster.toml").read_text())[0]
+        config_path.write_text(NONCE_PATTERN.sub(nonce_line, config_path.read_text()))
+        for node_id in node_ids:
+            shutil.move(self.old_directory / f"node-{node_id}", config_path.parent)
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "new")
+        self.run_neroli("cluster", "up", "--dir", "new", "--id", *node_ids, *NODE_RESOURCES)
+        self.environment["NEROLI_CONFIG"] = str(config_path)
+
+    def assert_all_jobs_present(self):
+        lines = (self.old_directory / "ended-jobs.jsonl").read_text().splitlines()
+        self.assertEqual(len(self.run_json("jobs")), len(lines) + 1)
+        for expected in map(json.loads, lines):
+            status = 1 if expected["state"] == "failed" else 0
+            (job,) = self.run_json("status", expected["id"], expected_status=status)
+            self.assertEqual(select_fields(job, expected), expected)
+        (job,) = self.run_json("solve", UNFINISHED_PUZZLE, "--idempotency-key", "fixture")
+        self.assert_expected_result(UNFINISHED_PUZZLE, job["result"])
+        self.assertEqual(len(self.run_json("jobs")), len(lines) + 1, "the job ID has changed")
+
+    def test_opens_every_store(self):
+        self.start_upgraded_cluster(node_ids=[0, 1, 2])
+        self.assert_all_jobs_present()
+
+    def test_opens_the_stores_while_a_minority_is_absent(self):
+        self.start_upgraded_cluster(node_ids=[0, 2])
+        self.assert_all_jobs_present()
+
+    def test_imports_the_backup(self):
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("new", 3))
+        self.run_neroli("import", self.old_directory / "backup.json")
+        self.assert_all_jobs_present()
+
+
+if __name__ == "__main__":
+    run_tests()
