@@ -19,3 +19,19 @@ add_fault_scenario(cut-briefly sliding-step-100m)
 add_fault_scenario(kill-lookahead sliding-step-100m)
 add_fault_scenario(kill-lookahead sliding-piece-150m)
 add_fault_scenario(kill-recovery sliding-step-100m)
+
+add_library(blocking_sync MODULE blocking_sync.cc)
+
+function(add_record_scenario scenario node_count)
+  neroli_add_python_test(faults_${scenario} run_faults.py ${scenario} --seed 1 --nodes
+                         ${node_count} --memory 256 --small 0 --timeout 60)
+endfunction()
+
+add_record_scenario(late-holder 3)
+add_record_scenario(isolated-holder 9)
+add_record_scenario(rolled-back-stores 3)
+add_record_scenario(zeroed-stores 3)
+add_record_scenario(hung-batch-driver 5)
+add_record_scenario(hung-driver 5)
+add_record_scenario(hung-coordinator 5)
+add_record_scenario(two-processes 3)

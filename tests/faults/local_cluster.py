@@ -62,7 +62,9 @@ class LocalCluster:
         self.max_faulty_count = (node_count - 1) // 2
         self.peak_rss_bytes = 0
         self._binary = binary
+        self._sync_library = binary.resolve().parent / "tests/faults/libblocking_sync.so"
         self._directory = directory
+        self._data_directories = [directory / "cluster" / f"node-{i}" for i in self.node_ids]
         self._history = history
         self._memory_bytes = memory_mebibytes * MEBIBYTE
         self._options = ["--threads", str(thread_count), "--memory", f"{memory_mebibytes}MiB"]
@@ -82,7 +84,7 @@ class LocalCluster:
         return sorted(self._processes)
 
     def get_data_directory(self, node_id: int) -> Path:
-        return self._directory / "cluster" / f"node-{node_id}"
+        return self._data_directories[node_id]
 
     def get_position_files(self, node_id: int) -> list[Path]:
         return sorted((self.get_data_directory(node_id) / "positions").glob("*"))
@@ -111,6 +113,9 @@ class LocalCluster:
         for node_id in node_ids:
             command = [*self._network.get_command_prefix(node_id), "setpriv", "--pdeathsig=KILL"]
             command += ["env", "--ignore-signal=XFSZ"]  # for fail_writes
+            if self._sync_library.exists():
+                command += [f"LD_PRELOAD={self._sync_library}"]
+                command += [f"NEROLI_SYNC_BLOCKER_PATH={self._get_sync_blocker_path(node_id)}"]
             command += [self._binary, "node", "--config", self._config_path, "--id", str(node_id)]
             command += ["--data-dir", self.get_data_directory(node_id), *self._options]
             with (self._directory / f"node-{node_id}.log").open("ab") as log:
@@ -135,6 +140,30 @@ class LocalCluster:
                 self.report_violation(Promise.NO_CRASH, message)
             process.kill()
             process.wait()
+
+    def power_off_nodes(self, node_ids: list[int]) -> None:
+        """Unlike kill_nodes, also discards the data that the kernel has yet to send."""
+        for node_id in node_ids:
+            self._network.replace_namespace(node_id)
+        self.kill_nodes(node_ids)
+
+    def replace_paused_node(self, node_id: int) -> Callable:
+        """Pauses the node, and starts a second process with its ID and address and an empty disk.
+
+        Returns the function that kills the second process and returns the address to the first.
+        """
+        self.pause_nodes([node_id])
+        old_process, old_directory = self._processes[node_id], self._data_directories[node_id]
+        restore_namespace = self._network.replace_namespace(node_id)
+        self._data_directories[node_id] = old_directory.with_suffix(".replacement")
+        self.start_nodes([node_id])
+
+        def restore_old_process() -> None:
+            restore_namespace()
+            self.kill_nodes([node_id])
+            self._processes[node_id], self._data_directories[node_id] = old_process, old_directory
+
+        return restore_old_process
 
     def pause_nodes(self, node_ids: list[int]) -> None:
         self._send_signal(node_ids, signal.SIGSTOP)
@@ -171,6 +200,13 @@ class LocalCluster:
         for node_id in node_ids:
             shutil.rmtree(self.get_data_directory(node_id))
 
+    def wipe_when_all_healthy(self, node_ids: list[int]) -> None:
+        """Restarts the nodes with empty disks as soon as every node is healthy."""
+        self.wait_until_healthy(self.node_ids)
+        self.kill_nodes(node_ids)
+        self.wipe_disks(node_ids)
+        self.start_nodes(node_ids)
+
     def copy_disk(self, node_id: int) -> None:
         """Saves the copy that the first swap_disks restores."""
         directory = self.get_data_directory(node_id)
@@ -199,6 +235,28 @@ class LocalCluster:
         self._record_fault("damage job store", node_ids)
         for directory in map(self.get_data_directory, node_ids):
             damage_file(directory / generator.choice(["jobs.db", "jobs.db-wal"]), generator)
+
+    def roll_back_job_store(self, node_id: int) -> None:
+        """Overwrites the store's files, without replacing them, with those of copy_disk."""
+        self._record_fault("roll back job store", [node_id])
+        directory = self.get_data_directory(node_id)
+        for name in ("jobs.db", "jobs.db-wal"):
+            shutil.copyfile(directory.with_suffix(".old") / name, directory / name)
+
+    def zero_job_store(self, node_id: int, offset: int, size: int) -> None:
+        self._record_fault(f"zero job store at {offset=}, {size=}", [node_id])
+        with (self.get_data_directory(node_id) / "jobs.db").open("r+b") as file:
+            file.seek(offset)
+            file.write(bytes(size))
+
+    def block_syncs(self, node_id: int) -> Callable:
+        """Makes every sync of the node block. Returns the function that ends this."""
+        if not self._sync_library.exists():
+            raise FileNotFoundError(f"{self._sync_library}: build the target blocking_sync")
+        self._record_fault("block syncs", [node_id])
+        path = self._get_sync_blocker_path(node_id)
+        path.touch()
+        return path.unlink
 
     def fail_writes(self, node_ids: list[int]) -> Callable:
         """Makes every file write fail, as on a full disk. Returns the function that ends this."""
@@ -258,6 +316,9 @@ class LocalCluster:
             process.kill()
         while self._processes:
             self._processes.popitem()[1].wait()
+
+    def _get_sync_blocker_path(self, node_id: int) -> Path:
+        return self.get_data_directory(node_id).with_suffix(".sync-blocker")
 
     def _check_process(self, node_id: int) -> None:
         process = self._processes[node_id]

@@ -7,7 +7,7 @@ privilege, changes nothing outside these namespaces, and reaches every node duri
 import ctypes
 import os
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 CLONE_NEWUSER = 0x10000000
@@ -45,42 +45,63 @@ def enter_router_namespace() -> None:
         raise NamespaceUnavailableError(f"cannot configure the namespace: {error}") from error
 
 
+def get_namespace_prefix(holder: subprocess.Popen[bytes]) -> list[str]:
+    return ["nsenter", f"--target={holder.pid}", "--net"]
+
+
+def create_node_namespace(node_id: int) -> subprocess.Popen[bytes]:
+    """Returns a `cat` that holds the namespace until its input closes or this process exits."""
+    holder = subprocess.Popen(
+        ["unshare", "--net", "sh", "-c", "echo; exec cat"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    holder.stdout.readline()
+    router_host = f"10.0.{node_id}.1"
+    run_ip_commands(
+        [
+            f"link add name node{node_id} type veth peer name eth0 netns {holder.pid}",
+            f"address add {router_host}/24 dev node{node_id}",
+            f"link set node{node_id} up",
+        ]
+    )
+    run_ip_commands(
+        [
+            f"address add {get_node_host(node_id)}/24 dev eth0",
+            "link set lo up",
+            "link set eth0 up",
+            f"route add default via {router_host}",
+        ],
+        get_namespace_prefix(holder),
+    )
+    return holder
+
+
 class Network:
     """Precondition: the process has one thread, and has created no other Network."""
 
     def __init__(self, node_count: int) -> None:
         enter_router_namespace()
-        # Each `cat` holds a namespace until this process exits and thereby closes its input.
-        self._holders = [
-            subprocess.Popen(
-                ["unshare", "--net", "sh", "-c", "echo; exec cat"],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-            )
-            for _ in range(node_count)
-        ]
-        for node_id, holder in enumerate(self._holders):
-            holder.stdout.readline()
-            router_host = f"10.0.{node_id}.1"
-            run_ip_commands(
-                [
-                    f"link add name node{node_id} type veth peer name eth0 netns {holder.pid}",
-                    f"address add {router_host}/24 dev node{node_id}",
-                    f"link set node{node_id} up",
-                ]
-            )
-            run_ip_commands(
-                [
-                    f"address add {get_node_host(node_id)}/24 dev eth0",
-                    "link set lo up",
-                    "link set eth0 up",
-                    f"route add default via {router_host}",
-                ],
-                self.get_command_prefix(node_id),
-            )
+        self._detached_holders: list[subprocess.Popen[bytes]] = []
+        self._holders = [create_node_namespace(node_id) for node_id in range(node_count)]
+
+    def replace_namespace(self, node_id: int) -> Callable:
+        """Moves the node's address to a new namespace. Returns the function that moves it back."""
+        old_holder = self._holders[node_id]
+        link, old_link = f"node{node_id}", f"detached{len(self._detached_holders)}"
+        self._detached_holders.append(old_holder)
+        run_ip_commands([f"link set {link} down", f"link set {link} name {old_link}"])
+        self._holders[node_id] = create_node_namespace(node_id)
+
+        def restore_namespace() -> None:
+            run_ip_commands([f"link delete {link}", f"link set {old_link} name {link} up"])
+            self._holders[node_id].communicate()
+            self._holders[node_id] = old_holder
+
+        return restore_namespace
 
     def get_command_prefix(self, node_id: int) -> list[str]:
-        return ["nsenter", f"--target={self._holders[node_id].pid}", "--net"]
+        return get_namespace_prefix(self._holders[node_id])
 
     def cut_links(self, links: list[Link]) -> None:
         """Drops the packets of `links` silently. Cuts of one link nest."""

@@ -14,6 +14,7 @@ class Promise(enum.Enum):
     IDEMPOTENCY = "One key and puzzle give one job and submission time; another pair, another job."
     JUSTIFIED_STATE = "A job is cancelled only on request, and fails only over max_positions."
     MINORITY_REFUSAL = "A minority accepts nothing and answers only with committed results."
+    HEALTH = "A node whose store lacks accepted jobs, is damaged or hangs does not stay healthy."
     LIVENESS = "Once a majority is connected, it answers and every job ends."
     DOCUMENTED_REPLY = "Every reply has a documented status, and 429 and 503 have Retry-After."
     RESUMPTION = "Failures of one node after another do not set a search back to its start."

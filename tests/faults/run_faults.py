@@ -20,6 +20,7 @@ from network import NamespaceUnavailableError
 from oracle import DEFAULT_BINARY, Oracle
 from promises import Promise
 from random_faults import RandomFaults
+from record_scenarios import RECORD_SCENARIOS, RecordClient
 from scenarios import SCENARIOS, LargeJob, ScenarioError
 
 SKIPPED_STATUS = 77
@@ -36,7 +37,7 @@ EVENTS = {
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=["random", *SCENARIOS])
+    parser.add_argument("scenario", choices=["random", *SCENARIOS, *RECORD_SCENARIOS])
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--output", type=Path, help="a new directory for the history and the logs")
@@ -83,12 +84,15 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
     load = Load(cluster.client, options)
     cluster.start_nodes(cluster.node_ids)
     cluster.wait_until_healthy(cluster.node_ids)
-    load.start_clients()
     try:
-        if is_random:
+        if arguments.scenario in RECORD_SCENARIOS:
+            RECORD_SCENARIOS[arguments.scenario](RecordClient(cluster, load, generator))
+        elif is_random:
+            load.start_clients()
             faults = RandomFaults(cluster, generator)
             faults.inject_faults(arguments.rounds, arguments.fault_seconds)
         else:
+            load.start_clients()
             history.append_record("puzzle", **vars(puzzle))
             large = LargeJob(cluster, load, puzzle, generator, arguments.timeout)
             SCENARIOS[arguments.scenario](large)

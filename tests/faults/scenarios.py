@@ -126,6 +126,16 @@ def lose_minority(large: LargeJob) -> None:
     large.require_recovery()
 
 
+def wipe_minorities_in_turn(large: LargeJob) -> None:
+    """Another largest minority loses its disks after each fifth of the search."""
+    cluster = large.cluster
+    node_ids = itertools.cycle(large.generator.sample(cluster.node_ids, len(cluster.node_ids)))
+    for fraction in (0.2, 0.4, 0.6, 0.8):
+        large.wait_for_fraction(fraction)
+        cluster.wipe_when_all_healthy(list(itertools.islice(node_ids, cluster.max_faulty_count)))
+    large.require_recovery()
+
+
 def kill_periodically(large: LargeJob) -> None:
     """Kills a random node every 5 s, and starts it again 2 s later."""
     while not large.wait_for_end(timeout=3):
@@ -365,6 +375,7 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "lose-worker": functools.partial(lose_node, role="worker"),
     "lose-driver": functools.partial(lose_node, role="driver"),
     "lose-minority": lose_minority,
+    "wipe-minorities": wipe_minorities_in_turn,
     "kill-periodically": kill_periodically,
     "coordinator-before-commit": functools.partial(lose_node_before_commit, role="coordinator"),
     "driver-before-commit": functools.partial(lose_node_before_commit, role="driver"),

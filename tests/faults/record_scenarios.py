@@ -1,0 +1,198 @@
+"""Sequences of faults that endanger the job records. checker.py finds a lost job in the history.
+
+No random load runs, because its reads would repair the stores.
+"""
+
+import functools
+import random
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from load import ENDED_STATES, Load
+from local_cluster import MEBIBYTE, LocalCluster, wait_until
+from promises import Promise
+from puzzles import load_workload
+from scenarios import ScenarioError
+
+SMALL_WORKLOAD = "small-tokens"
+DEEP_WORKLOAD = "parking-deep"  # Its record is large.
+LONG_WORKLOAD = "sliding-step-100m"
+# Longer than an election and the wait of a catch-up for silent nodes.
+CATCH_UP_SECONDS = 8
+DAMAGE_DETECTION_SECONDS = 10
+JOB_TIMEOUT_SECONDS = 60
+MAX_READ_COUNT = 110
+
+
+class RecordClient:
+    """Submits jobs through chosen nodes, and reads them all back."""
+
+    def __init__(self, cluster: LocalCluster, load: Load, generator: random.Random) -> None:
+        self.cluster = cluster
+        self._client = cluster.client
+        self._load = load
+        self._generator = generator
+        self._job_ids: list[str] = []
+
+    def list_node_ids(self) -> list[int]:
+        """Returns the coordinator, and then the other nodes in random order."""
+        if not wait_until(lambda: self.cluster.get_coordinator_id() is not None, timeout=30):
+            raise ScenarioError("no node names a coordinator after 30 s")
+        coordinator_id = self.cluster.get_coordinator_id()
+        node_ids = self._generator.sample(self.cluster.node_ids, len(self.cluster.node_ids))
+        return sorted(node_ids, key=lambda node_id: node_id != coordinator_id)
+
+    def submit_jobs(self, node_id: int, workload: str, count: int = 1, force: bool = True) -> None:
+        puzzle = load_workload(workload)
+        self._client.history.append_record("puzzle", **vars(puzzle))
+        submissions = [self._load.create_submission(puzzle, force=force) for _ in range(count)]
+        for reply in self._client.submit_batch(node_id, submissions):
+            if reply.status != 202:
+                raise ScenarioError(f"node {node_id} did not accept {workload}: {reply}")
+            self._job_ids.append(reply.body["id"])
+
+    def complete_job(self, node_id: int, workload: str = SMALL_WORKLOAD) -> None:
+        self.submit_jobs(node_id, workload)
+        self.wait_for_jobs(node_id)
+
+    def have_jobs_ended(self, node_id: int) -> bool:
+        """Reads up to MAX_READ_COUNT random jobs from the node. The final reads cover all jobs."""
+        job_ids = self._generator.sample(self._job_ids, min(len(self._job_ids), MAX_READ_COUNT))
+        replies = self._client.get_batch(node_id, job_ids)
+        return all(reply.body.get("state") in ENDED_STATES for reply in replies)
+
+    def wait_for_jobs(self, node_id: int) -> None:
+        if not wait_until(lambda: self.have_jobs_ended(node_id), JOB_TIMEOUT_SECONDS):
+            raise ScenarioError(f"node {node_id} lacks a result after {JOB_TIMEOUT_SECONDS=}")
+
+    def abandon_reads(self, node_id: int) -> None:
+        """Requests every job with a short timeout, as a load balancer does."""
+        for job_id in self._job_ids:
+            self._client.send_request(node_id, "GET", f"/v1/jobs/{job_id}", timeout=0.3)
+
+    def require_refusal(self, node_ids: list[int]) -> None:
+        """Precondition: the nodes lack a job, and reach no node that has it."""
+        deadline = time.monotonic() + CATCH_UP_SECONDS
+
+        def send_requests(node_id: int) -> None:
+            while time.monotonic() < deadline:
+                self._client.get_batch(node_id, self._job_ids)
+                self._client.export_records(node_id)
+                time.sleep(0.1)
+            if self._client.is_healthy(node_id):
+                message = f"node {node_id} is healthy without an accepted job"
+                self.cluster.report_violation(Promise.HEALTH, message)
+
+        with ThreadPoolExecutor(len(node_ids)) as executor:
+            list(executor.map(send_requests, node_ids))
+
+
+def lose_holders_in_turn(client: RecordClient, stops_all_nodes: bool) -> None:
+    """A job is on a bare majority. All but one holder lose their disks, and later that one does.
+
+    In between, the last holder is cut off, or it starts late after a stop of all nodes.
+    """
+    cluster = client.cluster
+    *other_ids, holder_id = client.list_node_ids()
+    wiped_ids = other_ids[: cluster.max_faulty_count]
+    lagging_ids = other_ids[cluster.max_faulty_count :]
+    reconnect_lagging_nodes = cluster.isolate_nodes(lagging_ids)
+    client.complete_job(wiped_ids[0])
+
+    stopped_ids = other_ids if stops_all_nodes else wiped_ids
+    cluster.power_off_nodes(stopped_ids)
+    if stops_all_nodes:
+        cluster.power_off_nodes([holder_id])
+        restore_holder = functools.partial(cluster.start_nodes, [holder_id])
+    else:
+        restore_holder = cluster.isolate_nodes([holder_id])
+    reconnect_lagging_nodes()
+    cluster.wipe_disks(wiped_ids)
+    cluster.start_nodes(stopped_ids)
+    client.require_refusal(other_ids)
+
+    restore_holder()
+    cluster.wipe_when_all_healthy([holder_id])
+
+
+def damage_running_stores(client: RecordClient, damage: str) -> None:
+    """Overwrites the store of each node in turn while it is paused, and then restarts each node."""
+    cluster = client.cluster
+    client.submit_jobs(0, SMALL_WORKLOAD, count=5)
+    for node_id in cluster.node_ids:
+        client.wait_for_jobs(node_id)
+        cluster.copy_disk(node_id)
+    client.complete_job(0, DEEP_WORKLOAD)
+    for _ in range(60):  # The store must outgrow SQLite's page cache.
+        client.submit_jobs(0, DEEP_WORKLOAD, count=10, force=False)
+    for node_id in cluster.node_ids:
+        cluster.pause_nodes([node_id])
+        if damage == "rollback":
+            cluster.roll_back_job_store(node_id)
+        else:
+            cluster.zero_job_store(node_id, offset=MEBIBYTE // 4, size=MEBIBYTE)
+        cluster.resume_nodes([node_id])
+        if not wait_until(
+            lambda i=node_id: client.have_jobs_ended(i) or not cluster.client.is_healthy(i),
+            DAMAGE_DETECTION_SECONDS,
+        ):
+            message = f"node {node_id} cannot read its records, but stays healthy"
+            cluster.report_violation(Promise.HEALTH, message)
+        cluster.wait_until_healthy(cluster.node_ids)
+    for node_id in reversed(cluster.node_ids):
+        cluster.kill_nodes([node_id], signal.SIGTERM)
+        cluster.start_nodes([node_id])
+        cluster.wait_until_healthy(cluster.node_ids)
+
+
+def hang_disk(client: RecordClient, role: str) -> None:
+    """The syncs of one node block. Every job must end without it, and it must recover afterward."""
+    cluster = client.cluster
+    coordinator_id, follower_id, accepting_id, *_ = client.list_node_ids()
+    hung_id = coordinator_id if role == "coordinator" else follower_id
+    for _ in range(2):
+        client.complete_job(accepting_id)
+    if role == "driver":
+        client.submit_jobs(hung_id, LONG_WORKLOAD)
+    unblock_syncs = cluster.block_syncs(hung_id)
+    client.submit_jobs(accepting_id, SMALL_WORKLOAD)
+    client.abandon_reads(hung_id)
+    if role == "batch":  # A batch is spread over all nodes that appear ready.
+        client.submit_jobs(accepting_id, SMALL_WORKLOAD, count=100)
+    elif role == "coordinator":  # The coordinator reassigns the jobs of a dead driver.
+        client.submit_jobs(follower_id, DEEP_WORKLOAD, count=15)
+        cluster.kill_nodes([follower_id])
+    client.wait_for_jobs(accepting_id)
+    if not wait_until(lambda: not cluster.client.is_healthy(hung_id), DAMAGE_DETECTION_SECONDS):
+        cluster.report_violation(Promise.HEALTH, f"node {hung_id} cannot sync, but stays healthy")
+    unblock_syncs()
+
+
+def resume_replaced_process(client: RecordClient) -> None:
+    """A paused node is replaced. Its old process returns when the holders of a job are down."""
+    cluster = client.cluster
+    holder_id, replaced_id, lagging_id = client.list_node_ids()
+    restore_old_process = cluster.replace_paused_node(replaced_id)
+    cluster.wait_until_healthy(cluster.node_ids)
+    reconnect_lagging_node = cluster.isolate_nodes([lagging_id])
+    client.complete_job(holder_id)
+    cluster.power_off_nodes([holder_id])
+    restore_old_process()
+    reconnect_lagging_node()
+    cluster.resume_nodes([replaced_id])
+    client.require_refusal([replaced_id, lagging_id])
+    cluster.start_nodes([holder_id])
+
+
+RECORD_SCENARIOS: dict[str, Callable[[RecordClient], None]] = {
+    "late-holder": functools.partial(lose_holders_in_turn, stops_all_nodes=True),
+    "isolated-holder": functools.partial(lose_holders_in_turn, stops_all_nodes=False),
+    "rolled-back-stores": functools.partial(damage_running_stores, damage="rollback"),
+    "zeroed-stores": functools.partial(damage_running_stores, damage="zero"),
+    "hung-batch-driver": functools.partial(hang_disk, role="batch"),
+    "hung-driver": functools.partial(hang_disk, role="driver"),
+    "hung-coordinator": functools.partial(hang_disk, role="coordinator"),
+    "two-processes": resume_replaced_process,
+}
