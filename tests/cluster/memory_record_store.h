@@ -18,6 +18,9 @@ class MemoryRecordStore final : public RecordStore {
   void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
   // Every access by a node throws CorruptDataError until discard_files.
   void corrupt_store() { is_corrupt_ = true; }
+  // Leaves the store as release 0.3.0 would have written it.
+  void erase_replica_state() { replica_state_.reset(); }
+  [[nodiscard]] bool has_records() const { return !records_.empty(); }
   // Restores `copy` as another program would. verify_files throws until reopen_files.
   void overwrite_files(const MemoryRecordStore& copy) {
     *this = copy;

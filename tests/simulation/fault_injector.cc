@@ -385,9 +385,22 @@ void FaultInjector::replace_disk(NodeId node_id, const Backup& backup) {
   cluster_.stores[node_id] = backup.records;
 }
 
+// Precondition: all nodes are stopped. An empty store of release 0.3.0 counts as a lost disk.
+void FaultInjector::prepare_upgrade() {
+  if (!cluster_.stale_nodes.empty() ||
+      !std::ranges::all_of(cluster_.stores, &MemoryRecordStore::has_records)) {
+    return;
+  }
+  record_probe("fault.upgrade");
+  spdlog::info("all stores get the format of release 0.3.0");
+  for (MemoryRecordStore& store : cluster_.stores) store.erase_replica_state();
+  for (auto& [node_id, backup] : backups_) backup.records.erase_replica_state();
+}
+
 // The first nodes lose their disks. Some nodes return at once, and the others up to 10 s later.
 std::function<void()> FaultInjector::cut_all_power(const std::vector<NodeId>& nodes) {
   for (const NodeId node_id : nodes) simulator_.power_off_node(node_id);
+  if (nodes.size() == cluster_.get_node_count() && random_.draw_boolean(0.2)) prepare_upgrade();
   for (const NodeId node_id : nodes) {
     if (random_.draw_boolean(0.4) ||
         !budget_.permits_fault({node_id}, RecordLoss::kDetectable, /*may_affect_majority=*/true)) {

@@ -48,6 +48,7 @@ class FaultInjector {
                                   const std::vector<NodeId>& other_side);
   std::function<void()> cut_all_power(const std::vector<NodeId>& nodes);
   void damage_all_copies(NodeId node_id);
+  void prepare_upgrade();
   void save_backup(NodeId node_id);
   void replace_disk(NodeId node_id, const Backup& backup);
   void schedule_detection_check(std::uint64_t fault_id);
