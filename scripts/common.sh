@@ -27,6 +27,20 @@ install_packages() {
   "${apt_get[@]}" install -y --no-install-recommends "${missing[@]}" </dev/null
 }
 
+# Prints the path of a program that Debian 12 lacks, after installing it from conda-forge if needed.
+find_conda_program() {
+  command -v "$1" && return
+  local prefix=$repository_root/.cache/$1
+  if [[ ! -x $prefix/bin/$1 ]]; then
+    if ! command -v micromamba >/dev/null; then
+      echo "$1 is not on PATH: install $1, or micromamba to have it installed" >&2
+      return 1
+    fi
+    micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge "$1" >&2 || return
+  fi
+  echo "$prefix/bin/$1"
+}
+
 # Prints how many compilers or tests to run at once: NEROLI_JOBS if it is set, otherwise one per
 # core and at most one per 1.5 GiB of memory, within the limits of the process's cgroup.
 get_job_count() {

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import contextmanager
 from pathlib import Path
 
 from selenium import webdriver
@@ -14,7 +15,8 @@ from selenium.webdriver.firefox.service import Service as FirefoxService
 from selenium.webdriver.support.ui import WebDriverWait
 
 TIMEOUT_SECONDS = 60
-IS_FIREFOX = os.environ.get("NEROLI_BROWSER") == "firefox"
+GECKODRIVER = os.environ.get("NEROLI_GECKODRIVER")
+IS_FIREFOX = GECKODRIVER is not None
 CHROMIUM_FLAGS = [
     "--headless",
     "--disable-gpu",
@@ -29,7 +31,7 @@ CHROMIUM_FLAGS = [
 ]
 
 
-def create_loopback_service(service_class, program, **options):
+def create_loopback_service(service_class, driver_path, **options):
     """Reaches the driver by address: a root file system from debootstrap has no /etc/hosts."""
 
     class LoopbackService(service_class):
@@ -40,7 +42,7 @@ def create_loopback_service(service_class, program, **options):
         def is_connectable(self):
             return is_connectable(self.port, "127.0.0.1")
 
-    return LoopbackService(shutil.which(program), **options)
+    return LoopbackService(driver_path, **options)
 
 
 def start_chromium(download_directory):
@@ -53,7 +55,7 @@ def start_chromium(download_directory):
         options.add_argument("--no-sandbox")  # Chromium's sandbox refuses to run as root.
     options.add_experimental_option("prefs", {"download.default_directory": download_directory})
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    service = create_loopback_service(ChromiumService, "chromedriver")
+    service = create_loopback_service(ChromiumService, shutil.which("chromedriver"))
     return webdriver.Chrome(service=service, options=options)
 
 
@@ -64,17 +66,30 @@ def start_firefox(download_directory):
         options.add_argument(flag)
     options.set_preference("browser.download.folderList", 2)  # Use browser.download.dir.
     options.set_preference("browser.download.dir", download_directory)
-    service = create_loopback_service(FirefoxService, "geckodriver", log_path=os.devnull)
+    service = create_loopback_service(FirefoxService, GECKODRIVER, log_path=os.devnull)
     return webdriver.Firefox(service=service, options=options)
 
 
 class Browser:
-    """Chromium, or Firefox if NEROLI_BROWSER=firefox."""
+    """Chromium, or Firefox if NEROLI_GECKODRIVER is the path of geckodriver."""
 
     def __init__(self, download_directory: Path, screenshot_directory: Path):
         self.driver = (start_firefox if IS_FIREFOX else start_chromium)(str(download_directory))
+        self.download_directory = download_directory
         self.screenshot_directory = screenshot_directory
         screenshot_directory.mkdir(exist_ok=True)
+
+    @contextmanager
+    def open_tab(self, url):
+        """Opens `url` in a new tab, with empty storage."""
+        first_handle = self.driver.current_window_handle
+        self.driver.switch_to.new_window("tab")
+        self.driver.get(url)
+        self.run_script("localStorage.clear()")
+        self.driver.refresh()
+        yield
+        self.driver.close()
+        self.driver.switch_to.window(first_handle)
 
     def wait_until(self, get_value, description):
         """Returns the first true value of get_value()."""
@@ -123,7 +138,8 @@ class Browser:
 
     def type_text(self, selector, text):
         """Replaces the control's value with the keyboard."""
-        self.find_visible(selector).send_keys(Keys.CONTROL, "a", Keys.NULL, text)
+        self.find_visible(selector).send_keys(Keys.CONTROL, "a")
+        self.find_visible(selector).send_keys(text)
 
     def drag_through(self, first_element, *other_elements):
         """Jumps from element to element, as a fast pointer does."""

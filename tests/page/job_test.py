@@ -33,15 +33,15 @@ class JobTest(PageTest):
         self.assertNotIn("nfinished", browser.get_text("#job-view"))
 
         browser.click_element("#last-move")
-        self.assertEqual(self.get_piece_transform("B"), "translate(0px, 120px)")
+        self.assertEqual(self.get_piece_offset("B"), [0, 120])
         browser.click_element("#previous-move")
         browser.wait_for_text("#replay-status", "Move 80 of 81")
-        self.assertNotEqual(self.get_piece_transform("B"), "translate(0px, 120px)")
+        self.assertNotEqual(self.get_piece_offset("B"), [0, 120])
         browser.click_element("#play-moves")
         browser.wait_for_text("#replay-status", "Move 81 of 81")
         browser.wait_for_text("#play-moves", "Play")
         browser.click_element("#first-move")
-        self.assertEqual(self.get_piece_transform("B"), "translate(0px, 0px)")
+        self.assertEqual(self.get_piece_offset("B"), [0, 0])
         browser.click_element("#next-move")
         browser.wait_for_text("#replay-status", "Move 1 of 81")
 

@@ -1,6 +1,8 @@
 """The base of the tests that drive the page of a real cluster."""
 
+import tempfile
 import tomllib
+from pathlib import Path
 
 from browser import Browser
 from selenium.webdriver import Keys
@@ -13,15 +15,19 @@ class PageTest(CommandTest):
     node_count = 1
     url_scheme = "http"
 
+    @classmethod
+    def setUpClass(cls):
+        download_directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.browser = Browser(download_directory, BINARY.parent / "screenshots")
+        cls.addClassCleanup(cls.browser.driver.quit)
+
     def setUp(self):
         super().setUp()
         self.config_path = self.start_cluster("cluster", self.node_count)
         nodes = tomllib.loads(self.config_path.read_text())["nodes"]
         self.urls = [f"{self.url_scheme}://{node['http_address']}" for node in nodes]
         self.token = self.config_path.with_name("token").read_text().strip()
-        self.browser = Browser(self.directory, BINARY.parent / "screenshots")
-        self.addCleanup(self.browser.driver.quit)
-        self.browser.driver.get(self.urls[0])
+        self.enterContext(self.browser.open_tab(self.urls[0]))
         self.enter_token(self.token)
 
     def tearDown(self):
@@ -45,9 +51,10 @@ class PageTest(CommandTest):
         lines = self.browser.get_text(f"{selector} :is(dt, dd)").splitlines()
         return dict(zip(lines[::2], lines[1::2], strict=True))
 
-    def get_piece_transform(self, label, board="#replay-board"):
+    def get_piece_offset(self, label, board="#replay-board"):
         [piece] = self.browser.find_all(f"{board} [data-label='{label}']")
-        return self.browser.run_script("return arguments[0].style.transform", piece)
+        script = "const { e, f } = new DOMMatrix(arguments[0].style.transform); return [e, f]"
+        return self.browser.run_script(script, piece)
 
     def start_drawing(self, row_count, column_count):
         self.browser.click_element("#input-mode label:last-child")
@@ -67,7 +74,7 @@ class PageTest(CommandTest):
 
     def download_file(self, button, expected_name):
         self.browser.click_element(button)
-        path = self.directory / expected_name
+        path = self.browser.download_directory / expected_name
         return self.browser.wait_until(lambda: path.exists() and path.read_text(), expected_name)
 
     def rewrite_replies(self, url_pattern, text_pattern, replacement, status=200):

@@ -88,7 +88,10 @@ class ReuseTest(PageTest):
         svg = self.download_file("#download-solution", f"{stem}-solution.svg")
         self.assertEqual(ElementTree.fromstring(svg).findtext("{*}title"), name)
         self.download_file("#download-puzzle", f"{stem}.toml")
-        self.assertEqual(self.run_json("check", f"{stem}.toml")[0]["name"], name)
+        self.assertEqual(
+            self.run_json("check", self.browser.download_directory / f"{stem}.toml")[0]["name"],
+            name,
+        )
 
     def test_solution_sheet_prints_on_one_page(self):
         self.run_neroli("render", HUARONG_DAO)
@@ -134,7 +137,7 @@ class ReuseTest(PageTest):
         self.assertEqual(browser.get_text("#play-status"), "Solved in 1 move. The optimum is 1.")
         browser.save_screenshot("play")
         browser.click_element("#undo-move")
-        self.assertEqual(self.get_piece_transform("A", "#play-board"), "translate(0px, 0px)")
+        self.assertEqual(self.get_piece_offset("A", "#play-board"), [0, 0])
         self.press_keys("B", Keys.UP)
         browser.click_element("#edit-position")
         self.assertIn("AB-.\n#.-.\n.C..", browser.get_value("#puzzle-text"))

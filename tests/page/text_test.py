@@ -47,7 +47,8 @@ class TextTest(PageTest):
         browser.select_option("#metric", "step")
         browser.wait_for_text("#preview-summary", "step metric")
         self.assertEqual(browser.get_value("#pack-entry"), "4")
-        browser.find_visible("#puzzle-text").send_keys(Keys.CONTROL, Keys.HOME, Keys.NULL, "# A\n")
+        browser.find_visible("#puzzle-text").send_keys(Keys.CONTROL, Keys.HOME)
+        browser.find_visible("#puzzle-text").send_keys("# A\n")
         browser.wait_for_value(lambda: browser.get_value("#pack-entry"), "5")
         self.solve_design()
         expected_result = self.run_json("solve", LOTS, "--metric", "step")[2]["result"]
