@@ -6,6 +6,11 @@ find_package(nlohmann_json REQUIRED)
 # Debian ships these two only as shared libraries.
 find_package(hwy REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+# Only `render --booklet` loads these two, at run time.
+find_library(HARU_LIBRARY hpdf REQUIRED)
+file(REAL_PATH ${HARU_LIBRARY} HARU_LIBRARY_PATH)
+cmake_path(GET HARU_LIBRARY_PATH FILENAME HARU_LIBRARY_NAME)
+find_file(BOOKLET_FONT DejaVuSans.ttf PATHS /usr/share/fonts/truetype/dejavu REQUIRED)
 
 if(NEROLI_STATIC_LIBRARIES)
   set(OPENSSL_USE_STATIC_LIBS ON)

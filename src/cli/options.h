@@ -9,6 +9,7 @@
 #include "cli/job_table.h"
 #include "cli/node_resources.h"
 #include "puzzle/formats/puzzle_file.h"
+#include "render/pdf_canvas.h"
 
 namespace neroli::cli {
 
@@ -34,6 +35,8 @@ struct Options {
   std::string path;
   std::string result_path;
   std::string output_path;
+  std::filesystem::path booklet_path;
+  PdfOptions pdf_options;
   bool draws_start_only = false;
   ReadOptions read_options;
   OutputFormat output_format = OutputFormat::kText;

@@ -11,6 +11,7 @@
 namespace neroli {
 namespace {
 
+constexpr double kMaxScaledCaptionSize = 12;
 // Lengths before scaling.
 constexpr double kCaptionSize = 23;
 constexpr double kCaptionHeight = 24;
@@ -58,6 +59,8 @@ std::vector<Panel> list_solution_panels(const Puzzle& puzzle, std::span<const Mo
   return panels;
 }
 
+double PanelLayout::get_width() const { return static_cast<double>(column_count) * panel_width; }
+
 double PanelLayout::get_height(std::size_t panel_count) const {
   const std::size_t row_count = (panel_count + column_count - 1) / column_count;
   return static_cast<double>(row_count) * panel_height;
@@ -66,7 +69,8 @@ double PanelLayout::get_height(std::size_t panel_count) const {
 PanelLayout plan_panel_layout(const Puzzle& puzzle, std::size_t panel_count,
                               const PanelConstraints& constraints) {
   const double width = get_caption_width(puzzle) + 2 * kBoardMargin;
-  const double height = puzzle.row_count * kCellSize + kCaptionHeight + 2 * kBoardMargin;
+  const double caption_height = constraints.has_captions ? kCaptionHeight : 0;
+  const double height = puzzle.row_count * kCellSize + caption_height + 2 * kBoardMargin;
   const double min_scale = constraints.min_cell_size / kCellSize;
   PanelLayout best{.scale = 0};
   for (std::size_t column_count = 1; column_count <= panel_count; ++column_count) {
@@ -77,22 +81,27 @@ PanelLayout plan_panel_layout(const Puzzle& puzzle, std::size_t panel_count,
         {width_scale, std::max(height_scale, min_scale), constraints.max_cell_size / kCellSize});
     if (scale >= best.scale) best = {scale, scale * width, scale * height, column_count};
   }
+  best.has_captions = constraints.has_captions;
   return best;
 }
 
 void draw_panels(Canvas& canvas, const Puzzle& puzzle, std::span<const Panel> panels,
                  const PanelLayout& layout, Point origin) {
   const BoardDrawing drawing(canvas, puzzle);
+  const double caption_height = layout.has_captions ? kCaptionHeight : 0;
   const Point first_board{origin.x + layout.scale * kBoardMargin,
-                          origin.y + layout.scale * (kCaptionHeight + kBoardMargin)};
+                          origin.y + layout.scale * (caption_height + kBoardMargin)};
   for (std::size_t index = 0; index < panels.size(); ++index) {
     const std::size_t row = index / layout.column_count;
     const std::size_t column = index % layout.column_count;
     canvas.push_transform({first_board.x + static_cast<double>(column) * layout.panel_width,
                            first_board.y + static_cast<double>(row) * layout.panel_height},
                           layout.scale);
-    draw_scaled_text(canvas, {0, -kBoardMargin}, panels[index].caption, {.size = kCaptionSize},
-                     get_caption_width(puzzle));
+    if (layout.has_captions) {
+      draw_scaled_text(canvas, {0, -kBoardMargin}, panels[index].caption,
+                       {.size = std::min(kCaptionSize, kMaxScaledCaptionSize / layout.scale)},
+                       get_caption_width(puzzle));
+    }
     draw_panel_board(drawing, panels[index]);
     canvas.pop_transform();
   }

@@ -33,7 +33,9 @@ struct PanelLayout {
   double panel_width = 0;
   double panel_height = 0;
   std::size_t column_count = 1;
+  bool has_captions = true;
 
+  [[nodiscard]] double get_width() const;
   [[nodiscard]] double get_height(std::size_t panel_count) const;
 };
 
@@ -42,6 +44,7 @@ struct PanelConstraints {
   double height = 0;  // Exceeded only to keep min_cell_size.
   double min_cell_size = 0;
   double max_cell_size = 0;
+  bool has_captions = true;
 };
 
 // Returns the layout with the largest cells that meets `constraints`. Precondition: panel_count >

@@ -17,8 +17,7 @@ TEST(PanelLayoutTest, NeverExceedsWidthAndExceedsHeightOnlyAtMinCellSize) {
       Puzzle puzzle;
       puzzle.row_count = puzzle.column_count = side;
       const PanelLayout layout = plan_panel_layout(puzzle, panel_count, constraints);
-      EXPECT_LE(static_cast<double>(layout.column_count) * layout.panel_width,
-                constraints.width + kTolerance);
+      EXPECT_LE(layout.get_width(), constraints.width + kTolerance);
       const bool fits_height = layout.get_height(panel_count) <= constraints.height + kTolerance;
       EXPECT_LE(layout.scale * kCellSize,
                 fits_height ? constraints.max_cell_size : constraints.min_cell_size);

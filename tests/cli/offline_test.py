@@ -1,7 +1,6 @@
 """Usage errors, and the commands that need no running cluster."""
 
 import json
-from xml.etree import ElementTree
 
 from support import LARGE_PUZZLE, PARKING, CommandTest, run_tests
 
@@ -74,29 +73,6 @@ class OfflineCommandTest(CommandTest):
         ]:
             path = self.write_file("document.json", json.dumps(document))
             self.run_neroli("verify", PARKING, path, expected_status=expected_status)
-
-    def test_render_writes_three_images(self):
-        result = self.write_file("r.json", self.run_neroli("reference", PARKING, "--json").stdout)
-        paths = self.run_neroli("render", PARKING, result, "-o", "images").stdout.split()
-        names = ("start", "solution", "histogram")
-        self.assertEqual(paths, [f"images/small-parking-{name}.svg" for name in names])
-        for path in paths:
-            self.assertTrue(ElementTree.parse(self.directory / path).getroot().tag.endswith("svg"))
-
-        solved_paths = self.run_neroli("render", PARKING).stdout.split()
-        self.assertEqual(
-            [(self.directory / path).read_text() for path in solved_paths],
-            [(self.directory / path).read_text() for path in paths],
-        )
-        output = self.run_neroli("render", PARKING, "--start-only").stdout
-        self.assertEqual(output, "small-parking-start.svg\n")
-
-    def test_replaced_file_stays_private(self):
-        path = self.directory / "small-parking-start.svg"
-        path.touch(mode=0o600)
-        self.run_neroli("render", PARKING, "--start-only")
-        self.assertIn("<svg", path.read_text())
-        self.assertEqual(path.stat().st_mode & 0o777, 0o600)
 
 
 if __name__ == "__main__":

@@ -42,7 +42,9 @@ class InstallTest(unittest.TestCase):
             "cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", self.directory
         )
         [package] = self.directory.glob("neroli_*.deb")
-        self.assertIn("libhwy1", self.run_command("dpkg-deb", "--field", package, "Depends"))
+        dependencies = self.run_command("dpkg-deb", "--field", package, "Depends")
+        for name in ("libhwy1", "libhpdf", "fonts-dejavu-core"):
+            self.assertIn(name, dependencies)
         self.run_command("dpkg-deb", "--extract", package, self.prefix.parent)
         self.assert_installation_works()
 

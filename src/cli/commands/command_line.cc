@@ -59,6 +59,7 @@ class CommandLineParser {
         "unavailable.");
     add_solve_commands();
     add_file_commands();
+    add_render_command();
     add_client_commands();
     add_node_command();
     add_cluster_commands();
@@ -205,9 +206,7 @@ class CommandLineParser {
         add_command(app_, "reference", run_reference, "Solve a puzzle with the independent solver");
     CLI::App& verify =
         add_command(app_, "verify", run_verify, "Replay a solution and check its result");
-    CLI::App& render =
-        add_command(app_, "render", run_render, "Draw the start, solution and histogram as SVG");
-    for (CLI::App* app : {&reference, &verify, &render}) {
+    for (CLI::App* app : {&reference, &verify}) {
       app->add_option("FILE", options_.path, "A file with one puzzle")->required();
       add_read_options(*app);
     }
@@ -215,12 +214,32 @@ class CommandLineParser {
     add_count_option(reference, "--threads", options_.resources.thread_count, 1, kMaxThreadCount,
                      "Search threads (default: all cores)");
     verify.add_option("RESULT", options_.result_path, "A job or result in JSON")->required();
-    CLI::Option* result_option = render.add_option(
-        "RESULT", options_.result_path, "A job or result in JSON (default: solve the puzzle)");
-    render.add_flag("--start-only", options_.draws_start_only, "Draw only the start; do not solve")
-        ->excludes(result_option);
+  }
+
+  void add_render_command() {
+    CLI::App& render = add_command(app_, "render", run_render,
+                                   "Draw puzzles and solutions as SVG or as a booklet");
+    render
+        .add_option("FILE", options_.paths,
+                    "Puzzles, packs or directories; or a puzzle and its job or result in JSON")
+        ->required();
+    add_read_options(render);
+    render.add_flag("--start-only", options_.draws_start_only, "Draw only the start; do not solve");
     add_connection_options(render);
     render.add_option("-o,--output", options_.output_path, "The directory of the SVG files");
+    CLI::Option* booklet =
+        add_parsed_option(render, "--booklet", "FILE.pdf", "Write cards and solutions as one PDF",
+                          [this](const std::string& path) { options_.booklet_path = path; });
+    add_parsed_option(render, "--paper", "NAME", "The booklet's paper (default: a4)",
+                      [this](const std::string& name) {
+                        options_.pdf_options.paper = name == "letter" ? kLetterPaper : kA4Paper;
+                      })
+        ->transform(CLI::IsMember({"a4", "letter"}, CLI::ignore_case))
+        ->needs(booklet);
+    add_parsed_option(render, "--font", "FILE.ttf", "The booklet's font (default: DejaVu Sans)",
+                      [this](const std::string& path) { options_.pdf_options.font_file = path; })
+        ->check(CLI::ExistingFile)
+        ->needs(booklet);
   }
 
   void add_client_commands() {

@@ -17,7 +17,9 @@ ExitStatus run_submit(const Options& options);
 ExitStatus run_check(const Options& options);
 ExitStatus run_reference(const Options& options);
 ExitStatus run_verify(const Options& options);
-ExitStatus run_render(const Options& options);
+
+// render_command.cc
+ExitStatus run_render(const Options& parsed_options);
 
 // job_commands.cc
 ExitStatus run_jobs(const Options& options);

@@ -1,0 +1,122 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+
+#include "base/errors.h"
+#include "cli/commands/commands.h"
+#include "cli/commands/job_support.h"
+#include "cli/files.h"
+#include "cli/puzzle_report.h"
+#include "cli/result_file.h"
+#include "cli/terminal.h"
+#include "puzzle/result_json.h"
+#include "render/booklet.h"
+#include "render/svg.h"
+
+namespace neroli::cli {
+namespace {
+
+// Moves RESULT of `render FILE RESULT` from `paths` to `result_path`.
+Options separate_result_path(Options options) {
+  if (options.paths.size() != 2 || !is_result_file(options.paths.back())) return options;
+  if (options.draws_start_only) throw InputError("--start-only excludes a result file");
+  options.result_path = options.paths.back();
+  options.paths.pop_back();
+  return options;
+}
+
+// Sets the result of each card whose job completes, and prints the cause for each other one.
+void solve_cards(const std::vector<PuzzleEntry>& entries, const Options& options,
+                 std::vector<BookletCard>& cards) {
+  SolverSession session(options);
+  std::vector<client::JobReply> replies = submit_entries(session.get_client(), entries, options);
+  wait_with_progress(session.get_client(), replies, [&](std::size_t index) {
+    const client::JobReply& reply = replies[index];
+    if (reply.job.contains("result")) {
+      cards[index].result = decode_result(reply.job.at("result"));
+    } else {
+      print_error(fmt::format("{}: {}", format_entry_source(entries[index]),
+                              reply.job.is_null() ? reply.error : describe_job_state(reply.job)));
+    }
+  });
+}
+
+void write_output_file(const std::filesystem::path& path, std::string_view contents) {
+  replace_file(path, contents);
+  fmt::print("{}\n", escape_for_terminal(path.string()));
+}
+
+// Returns "STEM", or "STEM-LINE" for a row of a pack, with a suffix if it is in `used_stems`.
+std::string choose_image_stem(const PuzzleEntry& entry, bool is_only_entry,
+                              std::set<std::string>& used_stems) {
+  std::string base = std::filesystem::path(entry.path).stem();
+  if (entry.line_number && !is_only_entry) base += fmt::format("-{}", *entry.line_number);
+  std::string stem = base;
+  for (int number = 2; !used_stems.insert(stem).second; ++number) {
+    stem = fmt::format("{}.{}", base, number);
+  }
+  return stem;
+}
+
+void write_card_images(const BookletCard& card, const std::string& path_prefix) {
+  const auto& [puzzle, result] = card;
+  write_output_file(path_prefix + "-start.svg", render_start_svg(puzzle));
+  if (result && result->solution) {
+    write_output_file(path_prefix + "-solution.svg",
+                      render_solution_svg(puzzle, *result->solution));
+  }
+  if (result && !result->depth_histogram.empty()) {
+    write_output_file(path_prefix + "-histogram.svg", render_histogram_svg(puzzle, *result));
+  }
+}
+
+void write_booklet_file(const std::vector<BookletCard>& cards, const Options& options) {
+  const PdfDocument booklet = render_booklet(cards, options.pdf_options);
+  write_output_file(options.booklet_path, booklet.bytes);
+  if (booklet.missing_characters.empty()) return;
+  print_warning(
+      fmt::format(R"(the booklet has "?" for {}: pass a --font that has these characters)",
+                  booklet.missing_characters));
+}
+
+}  // namespace
+
+ExitStatus run_render(const Options& parsed_options) {
+  const Options options = separate_result_path(parsed_options);
+  const std::vector<PuzzleEntry> entries = read_inputs(options);
+  std::vector<BookletCard> cards;
+  for (const PuzzleEntry& entry : entries) {
+    if (!entry.parsed) return ExitStatus::kBadInput;
+    cards.push_back({entry.parsed->puzzle});
+  }
+  // A bad directory must be reported before the search, which can take minutes.
+  const std::filesystem::path output_directory = options.output_path;
+  for (const auto& directory : {output_directory, options.booklet_path.parent_path()}) {
+    if (!directory.empty()) create_output_directory(directory);
+  }
+
+  if (!options.result_path.empty()) {
+    if (cards.size() > 1) throw InputError("a result file applies to one puzzle, not to a pack");
+    cards[0].result = read_verified_result(cards[0].puzzle, options.result_path);
+  } else if (!options.draws_start_only) {
+    solve_cards(entries, options, cards);
+  }
+  const auto lacks_result = [](const BookletCard& card) { return !card.result; };
+  if (!options.draws_start_only && std::ranges::any_of(cards, lacks_result)) {
+    return ExitStatus::kFailure;
+  }
+
+  if (!options.booklet_path.empty()) write_booklet_file(cards, options);
+  if (options.booklet_path.empty() || !output_directory.empty()) {
+    std::set<std::string> used_stems;
+    for (std::size_t index = 0; index < cards.size(); ++index) {
+      const std::string stem = choose_image_stem(entries[index], cards.size() == 1, used_stems);
+      write_card_images(cards[index], output_directory / stem);
+    }
+  }
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace neroli::cli
