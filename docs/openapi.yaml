@@ -42,6 +42,10 @@ paths:
           in: query
           description: Search even if a stored result exists.
           schema: {type: boolean}
+        - name: tag
+          in: query
+          description: A label for lists, of at most 128 bytes. It does not affect the job's ID.
+          schema: {type: string}
         - $ref: "#/components/parameters/wait"
       requestBody: {$ref: "#/components/requestBodies/Puzzle"}
       responses:
@@ -52,9 +56,30 @@ paths:
         "429": {$ref: "#/components/responses/Retry"}
         "503": {$ref: "#/components/responses/Retry"}
     get:
-      summary: List jobs, newest first
-      description: A listed job has no `statistics.timeline`.
+      summary: Find and sort jobs
+      description: >-
+        A listed job has no `statistics.timeline`. Repeat the other parameters with `cursor`.
       parameters:
+        - {name: tag, in: query, description: Only jobs with this tag., schema: {type: string}}
+        - name: name
+          in: query
+          description: Only jobs whose name contains this text. ASCII letters match in either case.
+          schema: {type: string}
+        - name: state
+          in: query
+          description: Only jobs in one of these states, separated by commas.
+          schema: {type: string}
+        - name: sort
+          in: query
+          description: A job without that figure sorts below all others.
+          schema:
+            type: string
+            enum: [submitted_at, name, optimal_moves, reachable_positions, id]
+            default: submitted_at
+        - name: order
+          in: query
+          description: The default is `asc` for names, and otherwise `desc`.
+          schema: {type: string, enum: [asc, desc]}
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -159,21 +184,22 @@ paths:
       description: With `wait`, the reply comes when every job has ended or the time has passed.
       parameters:
         - $ref: "#/components/parameters/wait"
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [ids]
-              properties:
-                ids: {type: array, maxItems: 1000, items: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/JobIds"}
       responses:
         "200": {$ref: "#/components/responses/Batch"}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
+  /v1/batch/cancel:
+    post:
+      summary: Cancel up to 1,000 jobs
+      requestBody: {$ref: "#/components/requestBodies/JobIds"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        "400": {$ref: "#/components/responses/Error"}
+        "401": {$ref: "#/components/responses/Error"}
+        "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/check:
     post:
       summary: Show how a puzzle or a pack of up to 1,000 is read, without solving it
@@ -302,6 +328,7 @@ components:
       name: id
       in: path
       required: true
+      description: A job ID or a unique prefix of one.
       schema: {type: string}
     wait:
       name: wait
@@ -353,6 +380,16 @@ components:
       description: The `next_cursor` of the previous page.
       schema: {type: string}
   requestBodies:
+    JobIds:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [ids]
+            properties:
+              ids: {type: array, maxItems: 1000, items: {type: string}}
     Puzzle:
       required: true
       content:
@@ -453,6 +490,7 @@ components:
         max_positions: {type: integer, minimum: 0}
         hardest_start: {type: boolean}
         force: {type: boolean}
+        tag: {type: string}
         representation: {type: string, enum: [auto, positions, matrices, labels]}
     ResolvedPuzzle:
       type: object
@@ -522,6 +560,7 @@ components:
       properties:
         id: {type: string}
         name: {type: string}
+        tag: {type: string}
         state:
           type: string
           description: Only `complete` is final.

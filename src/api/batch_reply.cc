@@ -16,14 +16,39 @@ nlohmann::ordered_json encode_reply_entry(const BatchReplyEntry& entry,
                                           const std::optional<Job>& job) {
   try {
     if (job) return {{"status", entry.is_submission ? 202 : 200}, {"job", encode_job(*job)}};
-    if (entry.accepted_record) {
-      return {{"status", 202}, {"job", encode_job(convert_to_job(*entry.accepted_record))}};
+    if (entry.accepted_job) {
+      return {{"status", 202}, {"job", encode_job(*entry.accepted_job)}};
     }
   } catch (const std::exception& exception) {
     return encode_error_entry(convert_exception(exception));
   }
   return encode_error_entry(entry.error ? *entry.error
                                         : ApiError(ErrorCode::kNotFound, "no job has this ID"));
+}
+
+std::size_t count_entry_bytes(const std::vector<BatchReplyEntry>& entries) {
+  constexpr std::size_t kBytesPerEntry = 400;  // With its ID's copies in a wait.
+  std::size_t byte_count = kBytesPerEntry * entries.size();
+  for (const BatchReplyEntry& entry : entries) {
+    if (entry.accepted_job) byte_count += sizeof(Job) + entry.accepted_job->canonical_puzzle.size();
+  }
+  return byte_count;
+}
+
+// Resolves one prefix at a time, because each takes a round of all nodes.
+void resolve_entries(JobService& service,
+                     const std::shared_ptr<std::vector<BatchReplyEntry>>& entries,
+                     std::size_t index,
+                     const std::function<void(std::vector<BatchReplyEntry>)>& callback) {
+  while (index < entries->size() && (*entries)[index].job_id.size() >= 2 * sizeof(JobId)) ++index;
+  if (index == entries->size()) return callback(std::move(*entries));
+  service.resolve_job_id(
+      (*entries)[index].job_id, [=, &service](const ServiceResult<std::string>& result) {
+        const auto* const error = std::get_if<ServiceError>(&result);
+        (*entries)[index].job_id = error == nullptr ? std::get<std::string>(result) : "";
+        if (error != nullptr) set_missing_errors(std::span(*entries).subspan(index, 1), *error);
+        resolve_entries(service, entries, index + 1, callback);
+      });
 }
 
 // Produces one part at a time. Pending callbacks keep the object alive.
@@ -34,11 +59,11 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
         executor_(entries.size() > 1 ? call.bulk_executor : call.executor),
         budget_(call.reply_budget),
         entries_(std::move(entries)),
-        reads_jobs_(reads_jobs) {}
+        reads_jobs_(reads_jobs),
+        entry_memory_(budget_.get_accountant().charge_bytes(count_entry_bytes(entries_))) {}
 
   void produce_part(Responder respond) {
     const std::size_t byte_count = select_part(budget_.get_max_part_bytes());
-    if (entries_.size() <= 1) return read_part(respond);  // One job does not wait for the budget.
     budget_.reserve_bytes(byte_count, std::move(respond),
                           [self = shared_from_this(), byte_count](const Responder& send_part) {
                             self->select_part(byte_count);  // Jobs can end during the wait.
@@ -56,29 +81,23 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
 
   // Sets part_end_ to cover at most `max_bytes`, but at least one entry. Returns the part's bytes.
   std::size_t select_part(std::size_t max_bytes) {
-    std::size_t byte_count = 0;
-    for (part_end_ = part_begin_; part_end_ < entries_.size(); ++part_end_) {
-      const std::size_t entry_bytes = service_.estimate_reply_bytes(entries_[part_end_].job_id);
-      if (part_end_ > part_begin_ && byte_count + entry_bytes > max_bytes) break;
-      byte_count += entry_bytes;
-    }
-    return byte_count;
+    const ReplyPart part = service_.select_reply_part(
+        list_job_ids(std::span(entries_).subspan(part_begin_)), max_bytes);
+    part_end_ = part_begin_ + part.job_count;
+    return part.byte_count;
   }
 
   void read_part(const Responder& send_part) {
     if (!reads_jobs_) return encode_part(Jobs(part_end_ - part_begin_), send_part);
-    std::vector<std::string> job_ids;
-    for (std::size_t index = part_begin_; index < part_end_; ++index) {
-      job_ids.push_back(entries_[index].job_id);
-    }
-    service_.get_jobs(std::move(job_ids), {},
-                      [self = shared_from_this(), send_part](ServiceResult<Jobs> result) {
-                        if (auto* const jobs = std::get_if<Jobs>(&result)) {
-                          return self->encode_part(std::move(*jobs), send_part);
-                        }
-                        self->stop_reading(std::get<ServiceError>(result));
-                        self->read_part(send_part);
-                      });
+    service_.get_jobs(
+        list_job_ids(std::span(entries_).subspan(part_begin_, part_end_ - part_begin_)), {},
+        [self = shared_from_this(), send_part](ServiceResult<Jobs> result) {
+          if (auto* const jobs = std::get_if<Jobs>(&result)) {
+            return self->encode_part(std::move(*jobs), send_part);
+          }
+          self->stop_reading(std::get<ServiceError>(result));
+          self->read_part(send_part);
+        });
   }
 
   void encode_part(Jobs jobs, const Responder& send_part) {
@@ -112,11 +131,25 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
   ReplyBudget& budget_;
   std::vector<BatchReplyEntry> entries_;
   bool reads_jobs_;
+  MemoryReservation entry_memory_;
   std::size_t part_begin_ = 0;
   std::size_t part_end_ = 0;
 };
 
 }  // namespace
+
+std::vector<std::string> list_job_ids(std::span<const BatchReplyEntry> entries) {
+  std::vector<std::string> job_ids(entries.size());
+  std::ranges::transform(entries, job_ids.begin(), &BatchReplyEntry::job_id);
+  return job_ids;
+}
+
+void resolve_batch(JobService& service, const std::vector<std::string>& prefixes,
+                   const std::function<void(std::vector<BatchReplyEntry>)>& callback) {
+  const auto entries = std::make_shared<std::vector<BatchReplyEntry>>();
+  for (const std::string& prefix : prefixes) entries->push_back({.job_id = prefix});
+  resolve_entries(service, entries, 0, callback);
+}
 
 void set_missing_errors(std::span<BatchReplyEntry> entries, const ServiceError& error) {
   const auto shared_error = std::make_shared<const ApiError>(convert_service_error(error));
@@ -132,10 +165,7 @@ void send_batch_reply(const ApiCall& call, std::vector<BatchReplyEntry> entries)
 
 void read_batch(const ApiCallPointer& call, std::vector<BatchReplyEntry> entries,
                 Duration timeout) {
-  std::vector<std::string> job_ids;
-  for (const BatchReplyEntry& entry : entries) {
-    if (!entry.error) job_ids.push_back(entry.job_id);
-  }
+  const std::vector<std::string> job_ids = list_job_ids(entries);
   const auto reply = std::make_shared<BatchReply>(*call, std::move(entries), /*reads_jobs=*/true);
   call->service.wait_for_jobs(job_ids, timeout, [reply, respond = call->respond](auto result) {
     if (const auto* error = std::get_if<ServiceError>(&result)) reply->stop_reading(*error);

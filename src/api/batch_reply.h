@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "api/api_call.h"
 #include "api/api_error.h"
-#include "api/job_routes.h"
 #include "jobs/job_record.h"
 
 namespace neroli {
@@ -15,9 +15,15 @@ namespace neroli {
 struct BatchReplyEntry {
   std::string job_id{};
   bool is_submission = false;
-  Record accepted_record{};                 // If set, the entry shows it unless a read succeeds.
-  std::shared_ptr<const ApiError> error{};  // Shown if there is no job.
+  std::shared_ptr<const Job> accepted_job{};  // If set, the entry shows it unless a read succeeds.
+  std::shared_ptr<const ApiError> error{};    // Shown if there is no job.
 };
+
+std::vector<std::string> list_job_ids(std::span<const BatchReplyEntry> entries);
+
+// Passes one entry per element of `prefixes`, with the whole job ID or an error.
+void resolve_batch(JobService& service, const std::vector<std::string>& prefixes,
+                   const std::function<void(std::vector<BatchReplyEntry>)>& callback);
 
 // Sets `error` in each of `entries` that has none.
 void set_missing_errors(std::span<BatchReplyEntry> entries, const ServiceError& error);

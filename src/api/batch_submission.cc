@@ -8,22 +8,25 @@
 namespace neroli {
 namespace {
 
-// A step holds each result about this many times: as read, as written, in the store and in
-// messages.
-constexpr std::size_t kResultCopyCount = 6;
+// A step holds each result about this many times: as read, as written, in the store, in
+// messages and decoded.
+constexpr std::size_t kResultCopyCount = 12;
 
 // Pending callbacks keep the object alive.
 class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
  public:
   BatchSubmission(ApiCallPointer call, std::vector<BatchEntry> requests, Duration timeout)
       : call_(std::move(call)), timeout_(timeout), entries_(requests.size()) {
+    std::size_t byte_count = 0;
     for (std::size_t index = 0; index < requests.size(); ++index) {
       if (const auto* error = std::get_if<ApiError>(&requests[index])) {
         entries_[index].error = std::make_shared<const ApiError>(*error);
       } else {
         submissions_.push_back(std::get<JobSubmission>(std::move(requests[index])));
+        byte_count += sizeof(JobSubmission) + submissions_.back().canonical_puzzle.size();
       }
     }
+    submission_memory_ = call_->reply_budget.get_accountant().charge_bytes(byte_count);
   }
 
   void start_step() {
@@ -31,41 +34,38 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
       return needs_read_ ? read_batch(call_, std::move(entries_), timeout_)
                          : send_batch_reply(*call_, std::move(entries_));
     }
-    // A step has no response of its own: it only occupies the budget until it ends.
     const auto self = shared_from_this();
-    const Responder end_step = [self](const HttpResponse& /*response*/) { self->start_step(); };
-    if (entries_.size() == 1) return run_step(end_step);  // One job does not wait for the budget.
-    call_->reply_budget.reserve_bytes(call_->reply_budget.get_max_part_bytes(), end_step,
-                                      std::bind_front(&BatchSubmission::run_step, self));
+    // One job does not wait behind pages and batches.
+    reserve_memory(create_step(call_, [self] { self->start_step(); }),
+                   entries_.size() == 1 ? 0 : call_->reply_budget.get_max_part_bytes(),
+                   [self](const ApiCallPointer& step) { self->run_step(step->respond); });
   }
 
  private:
   void run_step(const Responder& end_step) {
-    call_->service.submit_job_prefix(
+    call_->service.submit_jobs(
         submissions_, call_->reply_budget.get_max_part_bytes() / kResultCopyCount,
-        [self = shared_from_this(), end_step](const ServiceResult<std::vector<Record>>& result) {
+        [self = shared_from_this(), end_step](ServiceResult<std::vector<Job>> result) {
           if (const auto* error = std::get_if<ServiceError>(&result)) {
             set_missing_errors(std::span(self->entries_).subspan(self->next_entry_index_), *error);
             self->submissions_.clear();
           } else {
-            self->add_records(std::get<std::vector<Record>>(result));
+            self->add_jobs(std::get<std::vector<Job>>(std::move(result)));
           }
           end_step({});
         });
   }
 
   // Only the last step keeps its results. The response reads the others again.
-  void add_records(const std::vector<Record>& records) {
-    submissions_.erase(submissions_.begin(), submissions_.begin() + std::ssize(records));
-    for (const Record& record : records) {
+  void add_jobs(std::vector<Job> jobs) {
+    submissions_.erase(submissions_.begin(), submissions_.begin() + std::ssize(jobs));
+    for (Job& job : jobs) {
       while (entries_.at(next_entry_index_).error) ++next_entry_index_;
-      const RecordState state = record->version.state;
-      const bool keeps_record = state != RecordState::kComplete || submissions_.empty();
-      entries_[next_entry_index_++] = {.job_id = format_job_id(record->id),
-                                       .is_submission = true,
-                                       .accepted_record = keeps_record ? record : nullptr};
-      needs_read_ |=
-          !keeps_record || (state == RecordState::kSubmitted && timeout_ > Duration::zero());
+      const bool keeps_job = !job.outcome || submissions_.empty();
+      needs_read_ |= !keeps_job || (!job.has_ended() && timeout_ > Duration::zero());
+      BatchReplyEntry& entry = entries_[next_entry_index_++];
+      entry = {.job_id = job.id, .is_submission = true};
+      if (keeps_job) entry.accepted_job = std::make_shared<const Job>(std::move(job));
     }
   }
 
@@ -73,6 +73,7 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
   Duration timeout_;
   std::vector<BatchReplyEntry> entries_;
   std::vector<JobSubmission> submissions_;  // Those that no step has accepted yet.
+  MemoryReservation submission_memory_;
   std::size_t next_entry_index_ = 0;
   bool needs_read_ = false;
 };

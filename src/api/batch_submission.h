@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "api/job_routes.h"
+#include "api/api_call.h"
 #include "api/request_parser.h"
 
 namespace neroli {

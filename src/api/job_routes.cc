@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <spdlog/spdlog.h>
 #include "api/batch_reply.h"
 #include "api/batch_submission.h"
 #include "api/job_json.h"
@@ -15,48 +16,6 @@ namespace neroli {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-// Runs `work` on the executor, and passes its value to `on_value` on the event thread. An exception
-// of `work` becomes the response.
-template <typename Work, typename OnValue>
-void run_in_background(const ApiCallPointer& call, Work work, OnValue on_value) {
-  using Value = std::invoke_result_t<Work>;
-  const auto outcome = std::make_shared<std::variant<Value, ApiError>>();
-  call->executor.submit_work(
-      [outcome, work = std::move(work)] {
-        try {
-          *outcome = work();
-        } catch (const std::exception& exception) {
-          *outcome = convert_exception(exception);
-        }
-      },
-      [call, outcome, on_value = std::move(on_value)] {
-        if (const auto* error = std::get_if<ApiError>(outcome.get())) {
-          call->respond(error->create_response());
-        } else {
-          on_value(std::get<Value>(std::move(*outcome)));
-        }
-      });
-}
-
-// Returns a callback that responds with the error, or with `encode(value)` from the executor.
-template <typename Value, typename Encode>
-ServiceCallback<Value> bind_response(const ApiCallPointer& call, Encode encode) {
-  return [call, encode](ServiceResult<Value> result) {
-    if (const auto* error = std::get_if<ServiceError>(&result)) {
-      call->respond(convert_service_error(*error).create_response());
-      return;
-    }
-    run_in_background(
-        call, [encode, value = std::get<Value>(std::move(result))] { return encode(value); },
-        call->respond);
-  };
-}
-
-ServiceCallback<Job> bind_job_response(const ApiCallPointer& call) {
-  return bind_response<Job>(
-      call, [](const Job& job) { return create_json_response(200, encode_job(job)); });
-}
 
 // Returns {key: [encode(item)...]}, with "next_cursor" if that is given. The items are serialized
 // one at a time, because a JSON tree takes about 20 times the memory of its text.
@@ -76,46 +35,80 @@ HttpResponse create_list_response(const std::string& key, const auto& items, con
   return {.content_type = kJsonContentType, .body = std::move(body)};
 }
 
-// Calls `serve` with a copy of `call` for the bulk executor, once the reply budget admits a page.
-void reserve_page(const ApiCallPointer& call, std::function<void(const ApiCallPointer&)> serve) {
-  ReplyBudget& budget = call->reply_budget;
-  budget.reserve_bytes(budget.get_max_part_bytes(), call->respond,
-                       [call, serve = std::move(serve)](Responder respond) {
-                         serve(std::make_shared<const ApiCall>(
-                             ApiCall{call->service, call->bulk_executor, call->bulk_executor,
-                                     call->reply_budget, call->request, "", std::move(respond)}));
-                       });
+std::size_t estimate_job_bytes(const ApiCall& call, const std::string& job_id) {
+  return call.service.select_reply_part({&job_id, 1}, 0).byte_count;
 }
 
-void check_puzzles(const ApiCallPointer& call) {
-  run_in_background(
-      call,
-      [call] {
-        return create_list_response("entries", parse_puzzle_request(call->request),
-                                    encode_puzzle_entry);
-      },
-      call->respond);
+// Responds with `encode(job)` for the job of the path. `extra_bytes` is the memory that `encode`
+// needs beyond that of the job's JSON.
+void respond_with_job(const ApiCallPointer& call,
+                      const std::function<HttpResponse(const Job&)>& encode,
+                      std::size_t extra_bytes = 0) {
+  reserve_memory(call, estimate_job_bytes(*call, call->job_id) + extra_bytes,
+                 [encode](const ApiCallPointer& admitted) {
+                   admitted->service.get_job(admitted->job_id, {},
+                                             bind_response<Job>(admitted, encode));
+                 });
 }
 
-// Submits the job and waits for it to end. Once it is accepted, a failed read returns it as it was
-// at acceptance, because an error would mean "not known to be accepted".
-void submit_and_wait(JobService& service, JobSubmission submission, Duration timeout,
-                     const ServiceCallback<Job>& callback) {
-  service.submit_jobs({std::move(submission)}, [&service, timeout, callback](auto result) {
-    if (const auto* error = std::get_if<ServiceError>(&result)) return callback(*error);
-    Job& job = std::get<std::vector<Job>>(result).at(0);
-    if (timeout == Duration::zero() || job.has_ended()) return callback(std::move(job));
-    service.get_job(job.id, timeout, [callback, job](ServiceResult<Job> latest) {
-      if (std::holds_alternative<ServiceError>(latest)) latest = job;
-      callback(std::move(latest));
-    });
+HttpResponse create_job_response(const Job& job) {
+  return create_json_response(200, encode_job(job));
+}
+
+HttpResponse create_acceptance_response(const Job& job) {
+  HttpResponse response = create_json_response(202, encode_job(job));
+  response.headers["Location"] = "/v1/jobs/" + job.id;
+  return response;
+}
+
+// Waits for `accepted_job` to end. A failed read returns it as it is, because an error would mean
+// "not known to be accepted".
+void respond_to_submission(const ApiCallPointer& call, const Job& accepted_job, Duration timeout) {
+  const auto read_job = [accepted_job](const ApiCallPointer& admitted) {
+    admitted->service.get_job(
+        accepted_job.id, {}, [accepted_job, admitted](ServiceResult<Job> job) {
+          if (std::holds_alternative<ServiceError>(job)) job = accepted_job;
+          bind_response<Job>(admitted, create_acceptance_response)(std::move(job));
+        });
+  };
+  call->service.wait_for_jobs({accepted_job.id}, timeout, [=](const auto& /*result*/) {
+    reserve_memory(call, estimate_job_bytes(*call, accepted_job.id), read_job);
   });
 }
 
-void serve_image(const ApiCallPointer& call, std::string (*render)(const Job&)) {
-  call->service.get_job(call->job_id, {}, bind_response<Job>(call, [render](const Job& job) {
-                          return HttpResponse{.content_type = "image/svg+xml", .body = render(job)};
-                        }));
+void serve_image(const ApiCallPointer& call, std::string (*render)(const Job&),
+                 std::size_t extra_bytes) {
+  respond_with_job(
+      call,
+      [render](const Job& job) {
+        return HttpResponse{.content_type = "image/svg+xml", .body = render(job)};
+      },
+      extra_bytes);
+}
+
+// Serves an image of `count_boards(job, puzzle)` boards. It reads the job twice, so that it holds
+// no memory while it waits for that of the image.
+void serve_boards(const ApiCallPointer& call,
+                  std::size_t (*count_boards)(const Job&, const Puzzle&),
+                  std::string (*render)(const Job&)) {
+  // A growing string has up to three times its size allocated.
+  constexpr std::size_t kImageCopyCount = 3;
+  const auto image_bytes = std::make_shared<std::size_t>();
+  respond_with_job(
+      create_step(call, [=] { serve_image(call, render, kImageCopyCount * *image_bytes); }),
+      [=](const Job& job) {
+        const Puzzle puzzle = decode_job_puzzle(job);
+        *image_bytes = estimate_solution_svg_bytes(puzzle, count_boards(job, puzzle));
+        return HttpResponse{};
+      });
+}
+
+void log_cancellation(const std::string& job_id, const HttpRequest& request) {
+  spdlog::info("job {} is cancelled with the token {:?}", job_id, request.client_name);
+}
+
+std::vector<std::string> parse_id_list(const HttpRequest& request) {
+  return parse_string_list(request, "ids");
 }
 
 const PuzzleResult& get_result(const Job& job) {
@@ -123,103 +116,149 @@ const PuzzleResult& get_result(const Job& job) {
   return job.outcome->result;
 }
 
-}  // namespace
-
-ApiError convert_service_error(const ServiceError& error) {
-  // Indexed by ServiceErrorCode.
-  constexpr std::array kCodes{ErrorCode::kInvalidRequest, ErrorCode::kNotFound,
-                              ErrorCode::kQueueFull, ErrorCode::kUnavailable};
-  return {kCodes.at(static_cast<std::size_t>(error.code)), error.message};
+const std::vector<Move>& get_solution(const Job& job) {
+  const std::optional<std::vector<Move>>& solution = get_result(job).solution;
+  if (!solution) throw ApiError(ErrorCode::kNoResult, "the puzzle has no solution");
+  return *solution;
 }
 
+}  // namespace
+
 void serve_job_submission(const ApiCallPointer& call) {
-  run_in_background(
-      call, [call] { return parse_submission(call->request); },
-      [call, timeout = parse_wait_timeout(call->request)](JobSubmission submission) {
-        submit_and_wait(call->service, std::move(submission), timeout,
-                        bind_response<Job>(call, [](const Job& job) {
-                          HttpResponse response = create_json_response(202, encode_job(job));
-                          response.headers["Location"] = "/v1/jobs/" + job.id;
-                          return response;
-                        }));
-      });
+  const auto on_accepted = [call, timeout = parse_wait_timeout(*call->request)](
+                               const std::vector<Job>& jobs) {
+    const Job& job = jobs.at(0);
+    if (timeout > Duration::zero() && !job.has_ended())
+      return respond_to_submission(call, job, timeout);
+    reserve_memory(call, estimate_job_bytes(*call, job.id), [job](const ApiCallPointer& admitted) {
+      bind_response<Job>(admitted, create_acceptance_response)(job);
+    });
+  };
+  parse_body(call, parse_submission, [call, on_accepted](JobSubmission submission) {
+    call->service.submit_jobs({std::move(submission)}, /*max_result_bytes=*/SIZE_MAX,
+                              require_value<std::vector<Job>>(call, on_accepted));
+  });
 }
 
 void serve_job_list(const ApiCallPointer& call) {
-  reserve_page(call, [page_size = parse_page_size(call->request)](const ApiCallPointer& admitted) {
-    admitted->service.list_jobs(
-        get_query_value(admitted->request, "cursor"), page_size,
-        admitted->reply_budget.get_max_part_bytes(),
-        bind_response<JobPage>(admitted, [](const JobPage& page) {
-          return create_list_response(
-              "jobs", page.jobs,
-              [](const Job& job) { return encode_job(job, JobDetail::kWithoutTimeline); },
-              page.next_cursor);
+  const auto create_page_response = [](const JobPage& page) {
+    return create_list_response(
+        "jobs", page.jobs,
+        [](const Job& job) { return encode_job(job, JobDetail::kWithoutTimeline); },
+        page.next_cursor);
+  };
+  const std::size_t page_bytes = call->reply_budget.get_max_part_bytes();
+  reserve_memory(call, page_bytes,
+                 [=, query = parse_job_query(*call->request),
+                  page_size = parse_page_size(*call->request)](const ApiCallPointer& admitted) {
+                   admitted->service.list_jobs(
+                       query, get_query_value(*admitted->request, "cursor"), page_size, page_bytes,
+                       bind_response<JobPage>(admitted, create_page_response));
+                 });
+}
+
+void serve_job(const ApiCallPointer& call) {
+  call->service.wait_for_jobs({call->job_id}, parse_wait_timeout(*call->request),
+                              require_value<std::monostate>(call, [call](std::monostate) {
+                                respond_with_job(call, create_job_response);
+                              }));
+}
+
+void serve_job_cancellation(const ApiCallPointer& call) {
+  reserve_memory(call, estimate_job_bytes(*call, call->job_id), [](const ApiCallPointer& admitted) {
+    admitted->service.cancel_job(
+        admitted->job_id,
+        bind_response<Job>(admitted, [request = admitted->request](const Job& job) {
+          if (job.state == JobState::kCancelled) log_cancellation(job.id, *request);
+          return create_job_response(job);
         }));
   });
 }
 
-void serve_job(const ApiCallPointer& call) {
-  call->service.get_job(call->job_id, parse_wait_timeout(call->request), bind_job_response(call));
-}
-
-void serve_job_cancellation(const ApiCallPointer& call) {
-  call->service.cancel_job(call->job_id, bind_job_response(call));
-}
-
 void serve_job_puzzle(const ApiCallPointer& call) {
-  call->service.get_job(call->job_id, {}, bind_response<Job>(call, [](const Job& job) {
-                          return create_json_response(
-                              200, encode_resolved_puzzle(decode_job_puzzle(job)));
-                        }));
+  respond_with_job(call, [](const Job& job) {
+    return create_json_response(200, encode_resolved_puzzle(decode_job_puzzle(job)));
+  });
 }
 
 void serve_start_image(const ApiCallPointer& call) {
-  serve_image(call, [](const Job& job) { return render_start_svg(decode_job_puzzle(job)); });
+  serve_boards(
+      call,
+      [](const Job&, const Puzzle& puzzle) {
+        return std::min(puzzle.goals.size(), kMaxSheetGoalCount);
+      },
+      [](const Job& job) { return render_start_svg(decode_job_puzzle(job)); });
 }
 
 void serve_solution_image(const ApiCallPointer& call) {
-  serve_image(call, [](const Job& job) {
-    const std::optional<std::vector<Move>>& solution = get_result(job).solution;
-    if (!solution) throw ApiError(ErrorCode::kNoResult, "the puzzle has no solution");
-    return render_solution_svg(decode_job_puzzle(job), *solution);
-  });
+  serve_boards(
+      call, [](const Job& job, const Puzzle&) { return get_solution(job).size(); },
+      [](const Job& job) {
+        return render_solution_svg(decode_job_puzzle(job), get_solution(job));
+      });
 }
 
 void serve_histogram_image(const ApiCallPointer& call) {
-  serve_image(call, [](const Job& job) {
-    return render_histogram_svg(decode_job_puzzle(job), get_result(job));
-  });
+  serve_image(
+      call,
+      [](const Job& job) { return render_histogram_svg(decode_job_puzzle(job), get_result(job)); },
+      /*extra_bytes=*/estimate_job_bytes(*call, call->job_id));
 }
 
 void serve_batch_submission(const ApiCallPointer& call) {
-  run_in_background(
-      call, [call] { return parse_batch_submission(call->request); },
-      [call, timeout = parse_wait_timeout(call->request)](std::vector<BatchEntry> entries) {
-        submit_batch(call, std::move(entries), timeout);
-      });
+  parse_body(call, parse_batch_submission,
+             [call, timeout = parse_wait_timeout(*call->request)](std::vector<BatchEntry> entries) {
+               submit_batch(call, std::move(entries), timeout);
+             });
 }
 
 void serve_batch_read(const ApiCallPointer& call) {
-  run_in_background(
-      call, [call] { return parse_string_list(call->request, "ids"); },
-      [call, timeout = parse_wait_timeout(call->request)](std::vector<std::string> job_ids) {
-        std::vector<BatchReplyEntry> entries;
-        entries.reserve(job_ids.size());
-        for (std::string& job_id : job_ids) entries.push_back({.job_id = std::move(job_id)});
-        read_batch(call, std::move(entries), timeout);
-      });
+  parse_body(call, parse_id_list,
+             [call, timeout = parse_wait_timeout(*call->request)](
+                 const std::vector<std::string>& prefixes) {
+               resolve_batch(call->service, prefixes, [=](std::vector<BatchReplyEntry> entries) {
+                 read_batch(call, std::move(entries), timeout);
+               });
+             });
+}
+
+void serve_batch_cancellation(const ApiCallPointer& call) {
+  using JobIds = std::vector<std::string>;
+  const auto cancel_entries = [call](const std::vector<BatchReplyEntry>& entries) {
+    call->service.cancel_jobs(list_job_ids(entries),
+                              require_value<JobIds>(call, [=](const JobIds& cancelled_ids) {
+                                for (const std::string& job_id : cancelled_ids)
+                                  log_cancellation(job_id, *call->request);
+                                read_batch(call, entries, {});
+                              }));
+  };
+  parse_body(call, parse_id_list, [=](const JobIds& prefixes) {
+    resolve_batch(call->service, prefixes, cancel_entries);
+  });
 }
 
 void serve_puzzle_check(const ApiCallPointer& call) {
-  call->request.body.size() > kMaxSmallBodySize ? reserve_page(call, check_puzzles)
-                                                : check_puzzles(call);
+  // A resolved puzzle and its JSON take this multiple of a line of a pack.
+  constexpr std::size_t kBytesPerBodyByte = 200;
+  const std::string& body = call->request->body;
+  const std::size_t entry_bytes = std::min(kBytesPerBodyByte * body.size(), std::size_t{12} << 20);
+  reserve_memory(call, estimate_parse_bytes(body) + entry_bytes,
+                 [](const ApiCallPointer& admitted) {
+                   run_in_background(
+                       admitted,
+                       [request = admitted->request] {
+                         return create_list_response("entries", parse_puzzle_request(*request),
+                                                     encode_puzzle_entry);
+                       },
+                       admitted->respond);
+                 });
 }
 
 void serve_record_export(const ApiCallPointer& call) {
-  reserve_page(call, [](const ApiCallPointer& admitted) {
+  const std::size_t page_bytes = call->reply_budget.get_max_part_bytes();
+  reserve_memory(call, page_bytes, [page_bytes](const ApiCallPointer& admitted) {
     admitted->service.export_records(
-        get_query_value(admitted->request, "cursor"), admitted->reply_budget.get_max_part_bytes(),
+        get_query_value(*admitted->request, "cursor"), page_bytes,
         bind_response<RecordPage>(admitted, [](const RecordPage& page) {
           return create_list_response("records", page.records, std::identity(), page.next_cursor);
         }));
@@ -227,13 +266,17 @@ void serve_record_export(const ApiCallPointer& call) {
 }
 
 void serve_record_import(const ApiCallPointer& call) {
-  run_in_background(
-      call, [call] { return parse_import(call->request); },
-      [call](std::vector<Record> records) {
-        call->service.import_records(
-            std::move(records), bind_response<std::size_t>(call, [](std::size_t count) {
-              return create_json_response(200, {{"imported_count", count}});
-            }));
+  // The records and their copies in messages and in the store take no more than the parser.
+  reserve_memory(
+      call, estimate_parse_bytes(call->request->body), [](const ApiCallPointer& admitted) {
+        run_in_background(
+            admitted, [request = admitted->request] { return parse_import(*request); },
+            [admitted](std::vector<Record> records) {
+              admitted->service.import_records(
+                  std::move(records), bind_response<std::size_t>(admitted, [](std::size_t count) {
+                    return create_json_response(200, {{"imported_count", count}});
+                  }));
+            });
       });
 }
 

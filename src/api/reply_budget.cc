@@ -1,66 +1,146 @@
 #include "api/reply_budget.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <deque>
 #include <utility>
 
-namespace neroli {
+#include "api/api_error.h"
 
-struct ReplyBudget::State : std::enable_shared_from_this<State> {
+namespace neroli {
+namespace {
+
+constexpr std::size_t kMaxSmallBytes = std::size_t{256} << 10;
+constexpr std::size_t kMaxPartBytes = std::size_t{16} << 20;
+constexpr Duration kReservationTimeout = std::chrono::seconds(5);
+constexpr Duration kReservationRetryDelay = std::chrono::milliseconds(20);
+
+}  // namespace
+
+// First in, first out. Its reservations total at most `capacity_bytes`, unless there is only one.
+class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
+ public:
+  Queue(MemoryAccountant accountant, Clock& clock, Executor& executor, std::size_t capacity_bytes)
+      : accountant_(std::move(accountant)),
+        clock_(clock),
+        executor_(executor),
+        capacity_bytes_(capacity_bytes) {}
+
+  void add_waiter(std::size_t byte_count, Responder respond,
+                  std::function<void(Responder)> produce) {
+    waiters_.push_back({byte_count, clock_.get_time() + kReservationTimeout, std::move(respond),
+                        std::move(produce)});
+    admit_waiters();
+  }
+
+ private:
   struct Waiter {
     std::size_t byte_count = 0;
+    TimePoint deadline;
     Responder respond;
     std::function<void(Responder)> produce;
   };
 
   void admit_waiters() {
-    while (!waiters.empty() &&
-           (reserved_bytes == 0 || reserved_bytes + waiters.front().byte_count <= capacity_bytes)) {
-      Waiter waiter = std::move(waiters.front());
-      waiters.pop_front();
-      reserved_bytes += waiter.byte_count;
-      waiter.produce([this, byte_count = waiter.byte_count,
-                      respond = std::move(waiter.respond)](HttpResponse response) {
-        reserve_body(response);
-        respond(std::move(response));
-        release_bytes(byte_count);
-      });
+    while (!is_evicting_ && !waiters_.empty() &&
+           (reserved_bytes_ == 0 ||
+            reserved_bytes_ + waiters_.front().byte_count <= capacity_bytes_)) {
+      const std::size_t byte_count = waiters_.front().byte_count;
+      auto reservation = accountant_.try_reserve_bytes(byte_count, MemoryClass::kTransient);
+      if (!reservation && byte_count <= accountant_.get_capacity_bytes()) return start_eviction();
+      serve_first_waiter(std::move(reservation));
     }
   }
 
-  void reserve_body(HttpResponse& response) {
+  void start_eviction() {
+    is_evicting_ = true;
+    const auto reservation = std::make_shared<std::optional<MemoryReservation>>();
+    executor_.submit_work(
+        [reservation, accountant = accountant_, byte_count = waiters_.front().byte_count] {
+          try {
+            *reservation = accountant.reserve_bytes_evicting(byte_count, MemoryClass::kTransient);
+          } catch (const std::runtime_error& error) {
+            spdlog::debug("cannot evict memory for a request: {}", error.what());
+          }
+        },
+        [this, reservation] { finish_eviction(std::move(*reservation)); });
+  }
+
+  void finish_eviction(std::optional<MemoryReservation> reservation) {
+    if (!reservation && clock_.get_time() < waiters_.front().deadline) {
+      retry_timer_ = clock_.start_timer(kReservationRetryDelay, [this] { start_eviction(); });
+      return;
+    }
+    is_evicting_ = false;
+    serve_first_waiter(std::move(reservation));
+    admit_waiters();
+  }
+
+  void serve_first_waiter(std::optional<MemoryReservation> reservation) {
+    Waiter waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    if (!reservation) {
+      const std::string message =
+          fmt::format("this node cannot free {} MiB for the request; retry, or raise its --memory",
+                      1 + (waiter.byte_count >> 20));
+      return waiter.respond(ApiError(ErrorCode::kUnavailable, message).create_response());
+    }
+    reserved_bytes_ += waiter.byte_count;
+    waiter.produce([this, memory = std::make_shared<MemoryReservation>(std::move(*reservation)),
+                    respond = std::move(waiter.respond)](HttpResponse response) {
+      reserve_body(memory, response);
+      respond(std::move(response));
+      admit_waiters();
+    });
+  }
+
+  void reserve_body(const std::shared_ptr<MemoryReservation>& memory, HttpResponse& response) {
     const auto* const body = std::get_if<std::string>(&response.body);
-    const std::size_t byte_count = body != nullptr ? body->capacity() : 0;
-    reserved_bytes += byte_count;
-    response.reservation = {this, [weak_state = weak_from_this(), byte_count](const void*) {
-                              if (const auto state = weak_state.lock()) {
-                                state->release_bytes(byte_count);
+    resize_reservation(*memory, body != nullptr ? body->capacity() : 0);
+    response.reservation = {this, [weak_queue = weak_from_this(), memory](const void*) {
+                              if (const auto queue = weak_queue.lock()) {
+                                queue->resize_reservation(*memory, 0);
+                                queue->admit_waiters();
                               }
                             }};
   }
 
-  void release_bytes(std::size_t byte_count) {
-    reserved_bytes -= byte_count;
-    admit_waiters();
+  void resize_reservation(MemoryReservation& memory, std::size_t byte_count) {
+    reserved_bytes_ += byte_count - memory.get_byte_count();
+    memory.set_byte_count(byte_count);
   }
 
-  std::size_t capacity_bytes = 0;
-  std::size_t reserved_bytes = 0;
-  std::deque<Waiter> waiters;
+  MemoryAccountant accountant_;
+  Clock& clock_;
+  Executor& executor_;
+  std::size_t capacity_bytes_;
+  std::size_t reserved_bytes_ = 0;
+  std::deque<Waiter> waiters_;
+  bool is_evicting_ = false;  // For the first waiter.
+  std::unique_ptr<Timer> retry_timer_;
 };
 
-ReplyBudget::ReplyBudget(std::size_t capacity_bytes) : state_(std::make_shared<State>()) {
-  state_->capacity_bytes = capacity_bytes;
+ReplyBudget::ReplyBudget(MemoryAccountant accountant, Clock& clock, Executor& eviction_executor)
+    : accountant_(std::move(accountant)) {
+  // The shares leave most of the memory to the searches.
+  for (std::shared_ptr<Queue>* queue : {&small_queue_, &medium_queue_, &large_queue_}) {
+    *queue = std::make_shared<Queue>(accountant_, clock, eviction_executor,
+                                     accountant_.get_headroom_bytes() / 2);
+  }
 }
 
 std::size_t ReplyBudget::get_max_part_bytes() const {
-  return std::min(state_->capacity_bytes / 4, std::size_t{16} << 20);
+  return std::min(accountant_.get_headroom_bytes() / 4, kMaxPartBytes);
 }
+
+const MemoryAccountant& ReplyBudget::get_accountant() const { return accountant_; }
 
 void ReplyBudget::reserve_bytes(std::size_t byte_count, Responder respond,
                                 std::function<void(Responder)> produce) {
-  state_->waiters.push_back({byte_count, std::move(respond), std::move(produce)});
-  state_->admit_waiters();
+  Queue& bulk_queue = byte_count <= get_max_part_bytes() ? *medium_queue_ : *large_queue_;
+  Queue& queue = byte_count <= kMaxSmallBytes ? *small_queue_ : bulk_queue;
+  queue.add_waiter(byte_count, std::move(respond), std::move(produce));
 }
 
 }  // namespace neroli

@@ -5,27 +5,35 @@
 #include <memory>
 
 #include "http/http_message.h"
+#include "runtime/environment.h"
 
 namespace neroli {
 
-// Limits the memory of the bulk responses that are being built or sent. Use it on the event thread.
-// Responses may outlive it.
+// Queues the work of requests until the accountant grants its memory. Small, medium and large
+// reservations have separate queues, so that slow readers of large responses delay only their like.
+// Use it on the event thread. Responses may outlive it.
 class ReplyBudget {
  public:
-  explicit ReplyBudget(std::size_t capacity_bytes);
+  // `eviction_executor` runs the accountant's evictors.
+  ReplyBudget(MemoryAccountant accountant, Clock& clock, Executor& eviction_executor);
 
   // Returns the memory that one page, or one part of a batch response, should take at most.
   [[nodiscard]] std::size_t get_max_part_bytes() const;
+  [[nodiscard]] const MemoryAccountant& get_accountant() const;
 
-  // Calls `produce` once `byte_count` bytes are free or nothing is reserved, in the order of the
-  // calls. `produce` calls its argument once, instead of `respond`. From then on only the body of
-  // that response counts, until the response is destroyed.
+  // Calls `produce` once `byte_count` bytes are reserved. `produce` calls its argument once,
+  // instead of `respond`. From then on only the body of that response counts, until the response is
+  // destroyed. If the accountant refuses for some seconds, it calls `respond` with status 503.
   void reserve_bytes(std::size_t byte_count, Responder respond,
                      std::function<void(Responder)> produce);
 
  private:
-  struct State;
-  std::shared_ptr<State> state_;
+  class Queue;
+
+  MemoryAccountant accountant_;
+  std::shared_ptr<Queue> small_queue_;
+  std::shared_ptr<Queue> medium_queue_;
+  std::shared_ptr<Queue> large_queue_;
 };
 
 }  // namespace neroli

@@ -3,41 +3,61 @@
 #include <gmock/gmock.h>
 
 #include <deque>
-#include <optional>
+
+#include "testing/simulation/simulator.h"
 
 namespace neroli {
 namespace {
 
+constexpr std::size_t kMebibyte = std::size_t{1} << 20;
+
 class ReplyBudgetTest : public ::testing::Test {
  protected:
   void reserve_bytes(std::size_t byte_count) {
-    budget_->reserve_bytes(
+    budget_.reserve_bytes(
         byte_count, [this](HttpResponse response) { responses_.push_back(std::move(response)); },
         [this](Responder respond) { admitted_responders_.push_back(std::move(respond)); });
   }
 
+  simulation::Simulator simulator_{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  Environment& environment_ = simulator_.get_environment(0);
+  MemoryAccountant accountant_{64 * kMebibyte, /*headroom_bytes=*/8 * kMebibyte};
   std::deque<HttpResponse> responses_;
   std::deque<Responder> admitted_responders_;
-  std::optional<ReplyBudget> budget_{1000};  // Destroyed before the responses.
+  ReplyBudget budget_{accountant_, *environment_.clock, *environment_.file_executor};
 };
 
 TEST_F(ReplyBudgetTest, CountsABodyUntilItsResponseIsDestroyed) {
-  reserve_bytes(900);
-  reserve_bytes(600);
-  reserve_bytes(10);
-  ASSERT_EQ(admitted_responders_.size(), 1) << "byte_count=10 must not overtake byte_count=600";
-  admitted_responders_[0]({.body = std::string(500, 'a')});
-  EXPECT_EQ(admitted_responders_.size(), 1);
+  reserve_bytes(30 * kMebibyte);
+  reserve_bytes(20 * kMebibyte);
+  ASSERT_EQ(admitted_responders_.size(), 1);
+  EXPECT_EQ(accountant_.get_reserved_bytes(), 30 * kMebibyte);
+  admitted_responders_[0]({.body = std::string(kMebibyte, 'a')});
+  EXPECT_EQ(accountant_.get_reserved_bytes(), kMebibyte);
   responses_.clear();
+  EXPECT_EQ(accountant_.get_reserved_bytes(), 20 * kMebibyte);
+}
+
+TEST_F(ReplyBudgetTest, LargeResponsesDoNotDelayPagesOrSmallResponses) {
+  for (const std::size_t byte_count :
+       {30 * kMebibyte, 30 * kMebibyte, budget_.get_max_part_bytes(), std::size_t{1}}) {
+    reserve_bytes(byte_count);
+  }
   EXPECT_EQ(admitted_responders_.size(), 3);
 }
 
-TEST_F(ReplyBudgetTest, AdmitsMoreThanTheCapacityOnlyAlone) {
-  reserve_bytes(5000);
-  reserve_bytes(1);
-  ASSERT_EQ(admitted_responders_.size(), 1);
-  admitted_responders_[0]({.body = std::string(100, 'a')});
-  EXPECT_EQ(admitted_responders_.size(), 2);
+TEST_F(ReplyBudgetTest, EvictsOrElseRefuses) {
+  MemoryReservation other_memory = accountant_.charge_bytes(60 * kMebibyte);
+  reserve_bytes(10 * kMebibyte);
+  simulator_.run_for(std::chrono::seconds(10));
+  ASSERT_EQ(responses_.size(), 1);
+  EXPECT_EQ(responses_[0].status, 503);
+
+  const auto evictor =
+      accountant_.add_evictor([&](std::uint64_t /*byte_count*/) { other_memory = {}; });
+  reserve_bytes(10 * kMebibyte);
+  simulator_.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(admitted_responders_.size(), 1);
 }
 
 }  // namespace

@@ -80,6 +80,15 @@ double parse_seconds(const Parameters& values, const std::string& name) {
   reject_request(fmt::format("`{}` must be a non-negative number, not {}", name, quote_text(text)));
 }
 
+// Returns the index of `text` in `choices`.
+std::size_t parse_choice(std::string_view name, std::span<const std::string_view> choices,
+                         std::string_view text) {
+  const auto choice = std::ranges::find(choices, text);
+  if (choice != choices.end()) return choice - choices.begin();
+  reject_request(fmt::format("`{}` must be one of {}, not {}", name, fmt::join(choices, ", "),
+                             quote_text(text)));
+}
+
 bool parse_flag(const Parameters& values, const std::string& name) {
   if (!values.contains(name)) return false;
   const std::string& text = values.at(name);
@@ -111,9 +120,13 @@ ReadOptions parse_query_options(const HttpRequest& request) {
   return options;
 }
 
+std::ptrdiff_t count_delimiters(std::string_view text) {
+  return std::ranges::count_if(text,
+                               [](char byte) { return byte == ',' || byte == '[' || byte == '{'; });
+}
+
 void check_delimiter_count(std::string_view text) {
-  const auto is_delimiter = [](char byte) { return byte == ',' || byte == '[' || byte == '{'; };
-  if (std::ranges::count_if(text, is_delimiter) > kMaxDelimiterCount) {
+  if (count_delimiters(text) > kMaxDelimiterCount) {
     throw ApiError(
         ErrorCode::kTooLarge,
         fmt::format("the body has more than {} commas and brackets", kMaxDelimiterCount));
@@ -259,6 +272,28 @@ std::vector<std::string_view> list_submission_parameters() {
 Duration parse_wait_timeout(const HttpRequest& request) {
   const double seconds = std::min(parse_seconds(request.query, "wait"), kMaxWaitSeconds);
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+std::size_t estimate_parse_bytes(std::string_view body) {
+  constexpr std::size_t kTextCopyCount = 4;
+  constexpr std::size_t kBytesPerValue = 100;
+  return (kTextCopyCount * body.size()) +
+         (kBytesPerValue * std::min(count_delimiters(body), kMaxDelimiterCount));
+}
+
+JobQuery parse_job_query(const HttpRequest& request) {
+  Parameters values = request.query;
+  JobQuery query{.tag = values["tag"], .name_part = convert_to_lowercase(values["name"])};
+  for (const std::string_view state : split_fields(values["state"], ",")) {
+    query.states.set(parse_choice("state", kJobStateNames, state));
+  }
+  if (!values["sort"].empty())
+    query.order = static_cast<JobOrder>(parse_choice("sort", kJobOrderNames, values["sort"]));
+  constexpr std::array<std::string_view, 2> kDirections{"asc", "desc"};
+  query.is_descending = values["order"].empty()
+                            ? query.order != JobOrder::kName
+                            : parse_choice("order", kDirections, values["order"]) == 1;
+  return query;
 }
 
 std::size_t parse_page_size(const HttpRequest& request) {

@@ -7,6 +7,7 @@
 
 #include "api/api_error.h"
 #include "jobs/job.h"
+#include "jobs/job_query.h"
 #include "jobs/job_record.h"
 #include "puzzle/formats/puzzle_file.h"
 
@@ -24,6 +25,12 @@ std::vector<std::string_view> list_submission_parameters();
 
 // Reads the `wait` parameter.
 Duration parse_wait_timeout(const HttpRequest& request);
+
+// Returns about the most memory that one of the functions below takes to read `body`.
+std::size_t estimate_parse_bytes(std::string_view body);
+
+// Reads the parameters `tag`, `name`, `state`, `sort` and `order`. An empty value counts as absent.
+JobQuery parse_job_query(const HttpRequest& request);
 
 // Reads the `limit` parameter.
 std::size_t parse_page_size(const HttpRequest& request);

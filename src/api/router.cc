@@ -40,7 +40,10 @@ std::vector<Route> list_job_routes() {
   constexpr std::size_t kIgnoredBodySize = 1024;  // Some clients send "{}" with every POST.
   return {
       {"POST", "/v1/jobs", serve_job_submission, list_submission_parameters(), kMaxPuzzleBytes},
-      {"GET", "/v1/jobs", serve_job_list, {"limit", "cursor"}},
+      {"GET",
+       "/v1/jobs",
+       serve_job_list,
+       {"tag", "name", "state", "sort", "order", "limit", "cursor"}},
       {"GET", "/v1/jobs/{id}", serve_job, {"wait"}},
       {"POST", "/v1/jobs/{id}/cancel", serve_job_cancellation, {}, kIgnoredBodySize},
       {"GET", "/v1/jobs/{id}/puzzle", serve_job_puzzle},
@@ -50,6 +53,7 @@ std::vector<Route> list_job_routes() {
       {"POST", "/v1/batch/submit", serve_batch_submission, {"wait"}, kMaxBatchBodySize},
       {"POST", "/v1/batch/get", serve_batch_read, {"wait"}, kMaxBatchBodySize},
       {"POST", "/v1/check", serve_puzzle_check, list_read_parameters(), kMaxPuzzleBytes, false},
+      {"POST", "/v1/batch/cancel", serve_batch_cancellation, {}, kMaxBatchBodySize},
       {"GET", "/v1/records", serve_record_export, {"cursor"}},
       {"POST", "/v1/records", serve_record_import, {}, kMaxBatchBodySize},
   };
@@ -68,7 +72,7 @@ class Router final : public HttpHandler {
  public:
   explicit Router(RouterContext context)
       : context_(std::move(context)),
-        reply_budget_(context_.memory_accountant.get_headroom_bytes() / 2),
+        reply_budget_(context_.memory_accountant, context_.clock, context_.bulk_executor),
         routes_(list_job_routes()),
         startup_deadline_(context_.clock.get_time() + kStartupPeriod) {
     add_status_route("/v1/cluster", &RouterHost::create_cluster_response);
@@ -106,9 +110,10 @@ class Router final : public HttpHandler {
     const bool is_large_batch =
         route->max_body_size == kMaxBatchBodySize && request.body.size() > kMaxSmallBodySize;
     Executor& executor = is_large_batch ? context_.bulk_executor : context_.executor;
-    const auto call = std::make_shared<const ApiCall>(
+    const auto call = std::make_shared<ApiCall>(
         ApiCall{context_.service, executor, context_.bulk_executor, reply_budget_,
-                std::move(request), std::move(job_id), std::move(respond)});
+                std::make_shared<const HttpRequest>(std::move(request)), std::move(job_id),
+                std::move(respond)});
     if (route->needs_majority && is_starting()) {
       delayed_calls_.emplace_back(route, call);
       if (delayed_calls_.size() == 1) poll_startup();
@@ -171,12 +176,16 @@ class Router final : public HttpHandler {
     return response;
   }
 
-  static void serve_call(const Route& route, const ApiCallPointer& call) {
-    try {
-      route.serve(call);
-    } catch (const ApiError& error) {
-      call->respond(error.create_response());
-    }
+  static void serve_call(const Route& route, const std::shared_ptr<ApiCall>& call) {
+    call->service.resolve_job_id(
+        call->job_id, require_value<std::string>(call, [&route, call](std::string job_id) {
+          call->job_id = std::move(job_id);
+          try {
+            route.serve(call);
+          } catch (const std::runtime_error& error) {
+            call->respond(convert_exception(error).create_response());
+          }
+        }));
   }
 
   [[nodiscard]] bool is_starting() const {
@@ -196,7 +205,7 @@ class Router final : public HttpHandler {
   std::vector<Route> routes_;
   TimePoint startup_deadline_;
   std::unique_ptr<Timer> startup_timer_;
-  std::vector<std::pair<const Route*, ApiCallPointer>> delayed_calls_;
+  std::vector<std::pair<const Route*, std::shared_ptr<ApiCall>>> delayed_calls_;
 };
 
 }  // namespace

@@ -22,7 +22,7 @@ struct CsvColumn {
   const char* json_pointer;
 };
 
-constexpr std::array<CsvColumn, 13> kCsvColumns = {{
+constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"name", "/name"},
     {"source", "/source"},
     {"state", "/state"},
@@ -36,7 +36,8 @@ constexpr std::array<CsvColumn, 13> kCsvColumns = {{
     {"from_stored_result", "/from_stored_result"},
     {"id", "/id"},
     {"error", "/error"},
-}};
+    {"tag", "/tag"},
+});
 
 // Returns the value at `json_pointer` as text, or "" if it is absent or null. Not escaped.
 std::string get_cell(const Json& job, const char* json_pointer) {
@@ -59,6 +60,7 @@ std::string format_notes(const Json& job) {
   add_note("hardest start: ", "/hardest_start/optimal_moves");
   add_note("never move: ", "/unmoved_pieces");
   if (job.value("from_stored_result", false)) notes.emplace_back("stored result");
+  add_note("tag: ", "/tag");
   add_note("at depth ", "/progress/depth");
   add_note("", "/waiting_reason");
   add_note("", "/error");

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include <map>
 #include <set>
 #include "cli/job_table.h"
 #include "cli/node_resources.h"
@@ -46,6 +47,8 @@ struct Options {
   std::string job_id;
   std::string idempotency_key;
   std::string tag;
+  std::vector<std::string> job_ids;
+  std::map<std::string, std::string> job_filter;  // Parameters of GET /v1/jobs.
   std::uint64_t max_positions = 0;
   std::string representation = "auto";
   bool finds_hardest_start = false;

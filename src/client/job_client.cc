@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "http/http_message.h"
 
 namespace neroli::client {
 namespace {
@@ -78,7 +79,7 @@ std::string get_job_path(const std::string& job_id) {
 
 }  // namespace
 
-bool JobReply::is_pending() const {
+bool is_pending_job(const Json& job) {
   return !job.is_null() && (job.at("state") == "queued" || job.at("state") == "running");
 }
 
@@ -172,13 +173,19 @@ Json JobClient::get_puzzle(const std::string& job_id) {
   return cluster_.send_request({Method::kGet, get_job_path(job_id) + "/puzzle", ""});
 }
 
-Json JobClient::cancel_job(const std::string& job_id) {
-  return cluster_.send_request({Method::kPost, get_job_path(job_id) + "/cancel", ""});
+std::vector<JobReply> JobClient::cancel_jobs(std::span<const Json> job_ids) {
+  std::vector<JobReply> replies;
+  while (replies.size() < job_ids.size()) {
+    std::ranges::move(
+        send_batch("/v1/batch/cancel", "ids", select_batch(job_ids.subspan(replies.size())), {}),
+        std::back_inserter(replies));
+  }
+  return replies;
 }
 
-void JobClient::list_jobs(std::size_t page_size, const std::function<bool(const Json&)>& on_item) {
-  read_pages("/v1/jobs", {fmt::format("limit={}", std::min(page_size, kMaxBatchItemCount))}, "jobs",
-             on_item);
+void JobClient::list_jobs(const QueryParameters& parameters,
+                          const std::function<bool(const Json&)>& on_item) {
+  read_pages("/v1/jobs", parameters, "jobs", on_item);
 }
 
 void JobClient::export_records(const std::function<bool(const Json&)>& on_item) {
@@ -197,7 +204,9 @@ void JobClient::import_records(std::span<const Json> records) {
 std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::string& list_key,
                                             std::span<const Json> items, milliseconds server_wait) {
   const std::string target =
-      fmt::format("{}?wait={}", path, std::chrono::duration<double>(server_wait).count());
+      server_wait == milliseconds::zero()
+          ? path
+          : fmt::format("{}?wait={}", path, std::chrono::duration<double>(server_wait).count());
   Json response = cluster_.send_request({Method::kPost, target, serialize_batch(list_key, items)},
                                         server_wait + (std::ssize(items) * kTimeoutPerItem));
   std::vector<JobReply> replies;
@@ -211,19 +220,20 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
   return replies;
 }
 
-void JobClient::read_pages(const std::string& path, const std::vector<std::string>& parameters,
+void JobClient::read_pages(const std::string& path, QueryParameters parameters,
                            const std::string& list_key,
                            const std::function<bool(const Json&)>& on_item) {
-  std::vector<std::string> page_parameters = parameters;
   while (true) {
+    std::vector<std::string> assignments;
+    for (const auto& [name, value] : parameters) {
+      if (!value.empty()) assignments.push_back(name + "=" + encode_query_value(value));
+    }
     const Json page = cluster_.send_request(
-        {Method::kGet, fmt::format("{}?{}", path, fmt::join(page_parameters, "&")), ""},
-        kPageTimeout);
+        {Method::kGet, fmt::format("{}?{}", path, fmt::join(assignments, "&")), ""}, kPageTimeout);
     if (!std::ranges::all_of(page.at(list_key), on_item) || page.at("next_cursor").is_null()) {
       return;
     }
-    page_parameters = parameters;
-    page_parameters.push_back("cursor=" + page.at("next_cursor").get<std::string>());
+    parameters["cursor"] = page.at("next_cursor");
   }
 }
 

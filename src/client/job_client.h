@@ -7,9 +7,13 @@
 #include <string>
 #include <vector>
 
+#include <map>
 #include "client/failover_client.h"
 
 namespace neroli::client {
+
+// Returns true for a job that is queued or running, and false for null.
+bool is_pending_job(const Json& job);
 
 // The cluster's answer about one job of a batch.
 struct JobReply {
@@ -17,9 +21,11 @@ struct JobReply {
   Json job;           // Null unless the status is 2xx.
   std::string error;  // Empty if the status is 2xx.
 
-  // Returns true for a job that is queued or running.
-  [[nodiscard]] bool is_pending() const;
+  [[nodiscard]] bool is_pending() const { return is_pending_job(job); }
 };
+
+// An empty value is not sent.
+using QueryParameters = std::map<std::string, std::string>;
 
 // The job API of docs/openapi.yaml. Unless stated otherwise, a method throws like
 // FailoverClient::send_request. Not thread-safe.
@@ -41,13 +47,16 @@ class JobClient {
   void wait_for_jobs(std::span<JobReply> replies, std::chrono::milliseconds poll_interval,
                      const std::function<void()>& on_update);
 
-  // These three throw InputError unless `job_id` is hexadecimal.
+  // Both take an ID or a unique prefix, and throw InputError unless it is hexadecimal.
   Json get_job(const std::string& job_id);
   Json get_puzzle(const std::string& job_id);
-  Json cancel_job(const std::string& job_id);
+
+  // Returns one reply per ID or unique prefix, in order.
+  std::vector<JobReply> cancel_jobs(std::span<const Json> job_ids);
 
   // Both pass each item to `on_item`, until it returns false or no item remains.
-  void list_jobs(std::size_t page_size, const std::function<bool(const Json&)>& on_item);
+  void list_jobs(const QueryParameters& parameters,
+                 const std::function<bool(const Json&)>& on_item);
   void export_records(const std::function<bool(const Json&)>& on_item);
 
   // `records` are strings from export_records.
@@ -58,8 +67,8 @@ class JobClient {
   std::vector<JobReply> send_batch(const std::string& path, const std::string& list_key,
                                    std::span<const Json> items,
                                    std::chrono::milliseconds server_wait);
-  void read_pages(const std::string& path, const std::vector<std::string>& parameters,
-                  const std::string& list_key, const std::function<bool(const Json&)>& on_item);
+  void read_pages(const std::string& path, QueryParameters parameters, const std::string& list_key,
+                  const std::function<bool(const Json&)>& on_item);
 
   FailoverClient cluster_;
   bool has_resolved_submission_ = false;

@@ -3,10 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <charconv>
-#include <limits>
 #include <utility>
 
+#include "cluster/job_listing.h"
 #include "cluster/job_waiters.h"
 #include "cluster/replication/anti_entropy.h"
 #include "cluster/replication/catch_up.h"
@@ -16,43 +15,12 @@
 namespace neroli {
 namespace {
 
-std::string format_cursor(const ListKey& key) {
-  return fmt::format("{}.{}", key.submitted_at_us, format_job_id(key.id));
-}
-
-std::optional<ListKey> parse_cursor(std::string_view cursor) {
-  ListKey key{std::numeric_limits<std::int64_t>::max(), {}};
-  if (cursor.empty()) return key;
-  std::from_chars(cursor.data(), cursor.data() + cursor.size(), key.submitted_at_us);
-  key.id = parse_job_id(cursor.substr(cursor.find('.') + 1)).value_or(JobId{});
-  return format_cursor(key) == cursor ? std::optional(key) : std::nullopt;
-}
-
 // No job has the ID of zeros, which replaces a malformed one.
-std::vector<JobId> parse_job_ids(const std::vector<std::string>& job_ids) {
+std::vector<JobId> parse_job_ids(std::span<const std::string> job_ids) {
   std::vector<JobId> ids;
   ids.reserve(job_ids.size());
   for (const std::string& job_id : job_ids) ids.push_back(parse_job_id(job_id).value_or(JobId{}));
   return ids;
-}
-
-// Skips null records.
-std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
-  std::vector<Job> jobs;
-  for (const Record& record : records) {
-    if (record) jobs.push_back(convert_to_job(*record));
-  }
-  return jobs;
-}
-
-// Returns a callback that passes an error to `callback`, and a value to `on_value`.
-template <typename Value, typename Callback, typename OnValue>
-ServiceCallback<Value> forward_errors(Callback callback, OnValue on_value) {
-  return [callback = std::move(callback),
-          on_value = std::move(on_value)](ServiceResult<Value> result) {
-    if (const auto* error = std::get_if<ServiceError>(&result)) return callback(*error);
-    on_value(std::get<Value>(std::move(result)));
-  };
 }
 
 class ReplicatedJobService final : public JobService {
@@ -76,11 +44,12 @@ class ReplicatedJobService final : public JobService {
         replicator_(context_),
         assignments_(context_, membership_, replicator_),
         scheduler_(context_, membership_, replicator_, assignments_, create_search),
-        admission_(context_, membership_, replicator_, assignments_, scheduler_, validator) {}
+        admission_(context_, membership_, replicator_, assignments_, scheduler_, validator),
+        listing_(context_, replicator_, scheduler_) {}
 
-  void submit_jobs(std::vector<JobSubmission> submissions,
+  void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                    ServiceCallback<std::vector<Job>> callback) override {
-    admission_.admit_jobs(std::move(submissions), /*max_result_bytes=*/SIZE_MAX,
+    admission_.admit_jobs(std::move(submissions), max_result_bytes,
                           forward_errors<std::vector<Record>>(
                               callback, [this, callback](const std::vector<Record>& records) {
                                 std::vector<Job> jobs = convert_to_jobs(records);
@@ -89,13 +58,13 @@ class ReplicatedJobService final : public JobService {
                               }));
   }
 
-  void submit_job_prefix(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
-                         ServiceCallback<std::vector<Record>> callback) override {
-    admission_.admit_jobs(std::move(submissions), max_result_bytes, std::move(callback));
+  [[nodiscard]] ReplyPart select_reply_part(std::span<const std::string> job_ids,
+                                            std::size_t max_bytes) const override {
+    return listing_.select_reply_part(parse_job_ids(job_ids), max_bytes);
   }
 
-  [[nodiscard]] std::size_t estimate_reply_bytes(const std::string& job_id) const override {
-    return estimate_job_bytes(parse_job_id(job_id).value_or(JobId{}));
+  void resolve_job_id(const std::string& prefix, ServiceCallback<std::string> callback) override {
+    listing_.resolve_job_id(prefix, callback);
   }
 
   void get_jobs(std::vector<std::string> job_ids, Duration wait_timeout,
@@ -143,44 +112,52 @@ class ReplicatedJobService final : public JobService {
              }));
   }
 
-  void list_jobs(std::string cursor, std::size_t page_size, std::size_t max_bytes,
+  void list_jobs(JobQuery query, std::string cursor, std::size_t page_size, std::size_t max_bytes,
                  ServiceCallback<JobPage> callback) override {
-    read_page(KeyOrder::kByTime, cursor, std::clamp<std::size_t>(page_size, 1, kMaxPageSize),
-              max_bytes, forward_errors<Page>(callback, [this, callback](const Page& page) {
-                scheduler_.add_progress(
-                    convert_to_jobs(page.list_records_in_range()),
-                    [callback, cursor = page.next_cursor](std::vector<Job> jobs) {
-                      callback(JobPage{std::move(jobs), cursor});
-                    });
-              }));
+    if (!validate_cursor(cursor, callback)) return;
+    listing_.list_jobs({std::move(query), parse_cursor(cursor),
+                        std::clamp<std::size_t>(page_size, 1, kMaxPageSize)},
+                       max_bytes, callback);
+  }
+
+  void cancel_jobs(const std::vector<std::string>& job_ids,
+                   ServiceCallback<std::vector<std::string>> callback) override {
+    std::vector<JobId> ids = parse_job_ids(job_ids);
+    // Their results can be large.
+    std::erase_if(ids, [this](const JobId& id) {
+      return replica_.get_stored_version(id).state >= RecordState::kComplete;
+    });
+    replicator_.read_records(
+        ids, require_majority(callback, [this, callback](const std::vector<Record>& records) {
+          std::vector<Record> cancellations;
+          std::vector<std::string> cancelled_ids;
+          for (const Record& record : records) {
+            if (get_version(record).state != RecordState::kSubmitted) continue;
+            cancellations.push_back(encode_record(parse_fields(*record), RecordState::kCancelled));
+            cancelled_ids.push_back(format_job_id(record->id));
+          }
+          replicator_.write_records(cancellations, {}, require_majority(callback, [=](const auto&) {
+                                      callback(cancelled_ids);
+                                    }));
+        }));
   }
 
   void cancel_job(std::string job_id, ServiceCallback<Job> callback) override {
-    const auto send_job = [callback](const std::vector<Record>& records) {
-      if (records.front()) return callback(convert_to_job(*records.front()));
-      callback(ServiceError{ServiceErrorCode::kNotFound, "no job has this ID"});
-    };
-    replicator_.read_records(
-        {parse_job_id(job_id).value_or(JobId{})},
-        require_majority(callback, [this, callback, send_job](const std::vector<Record>& records) {
-          if (get_version(records.front()).state != RecordState::kSubmitted)
-            return send_job(records);
-          replicator_.write_records(
-              {encode_record(parse_fields(*records.front()), RecordState::kCancelled)}, {},
-              require_majority(callback, send_job));
-        }));
+    cancel_jobs({job_id},
+                forward_errors<std::vector<std::string>>(callback, [=, this](const auto& /*ids*/) {
+                  get_job(job_id, {}, forward_errors<Job>(callback, [=, this](Job job) {
+                            // The job can have been accepted between the two reads.
+                            job.has_ended() ? callback(std::move(job))
+                                            : cancel_job(job_id, callback);
+                          }));
+                }));
   }
 
   void export_records(std::string cursor, std::size_t max_bytes,
                       ServiceCallback<RecordPage> callback) override {
-    read_page(KeyOrder::kById, cursor, kMaxPageSize, max_bytes,
-              forward_errors<Page>(callback, [callback](const Page& page) {
-                RecordPage exported{{}, page.next_cursor};
-                for (const Record& record : page.records) {
-                  if (record) exported.records.push_back(format_exported_record(*record));
-                }
-                callback(std::move(exported));
-              }));
+    if (!validate_cursor(cursor, callback)) return;
+    listing_.export_records({{.order = JobOrder::kId}, parse_cursor(cursor), kMaxPageSize},
+                            max_bytes, callback);
   }
 
   void import_records(std::vector<Record> records, ServiceCallback<std::size_t> callback) override {
@@ -226,24 +203,6 @@ class ReplicatedJobService final : public JobService {
   [[nodiscard]] JobMetrics get_metrics() const override { return metrics_; }
 
  private:
-  struct Page {
-    std::vector<Record> records;
-    std::string next_cursor;
-    ListKey bound;                    // Exclusive upper bound.
-    std::optional<ListKey> last_key;  // Inclusive lower bound; absent on the last page.
-
-    // Omits a record that only a node's stale submission time has placed on this page.
-    [[nodiscard]] std::vector<Record> list_records_in_range() const {
-      std::vector<Record> selected = records;
-      std::erase_if(selected, [this](const Record& record) {
-        if (!record) return true;
-        const ListKey key{record->submitted_at_us, record->id};
-        return key >= bound || key < last_key;
-      });
-      return selected;
-    }
-  };
-
   void handle_readiness_change() {
     membership_.announce_readiness();
     catch_up_.update_attempt();
@@ -288,54 +247,12 @@ class ReplicatedJobService final : public JobService {
         }));
   }
 
-  // A long solution takes about 6 times its stored size in a Job, and 3.5 times as JSON, and both
-  // have spare capacity.
-  [[nodiscard]] std::size_t estimate_job_bytes(const JobId& id) const {
-    constexpr std::size_t kFixedBytes = 2048;
-    const bool has_result = replica_.get_stored_version(id).state == RecordState::kComplete;
-    return kFixedBytes + replica_.get_index().get_record_size(id) * (has_result ? 16 : 8);
-  }
-
-  // Returns how many of the first `max_count` keys fit into `max_bytes`; one key always fits.
-  [[nodiscard]] std::size_t count_page_keys(const std::vector<ListKey>& keys, std::size_t max_count,
-                                            std::size_t max_bytes) const {
-    std::size_t key_count = 0;
-    for (std::size_t byte_count = 0; key_count < std::min(keys.size(), max_count); ++key_count) {
-      byte_count += estimate_job_bytes(keys[key_count].id);
-      if (key_count > 0 && byte_count > max_bytes) break;
-    }
-    return key_count;
-  }
-
-  void read_page(KeyOrder order, const std::string& cursor, std::size_t page_size,
-                 std::size_t max_bytes, const ServiceCallback<Page>& callback) {
-    const std::optional<ListKey> bound = parse_cursor(cursor);
-    if (!bound) return reject_argument(callback, "cursor is not the next_cursor of a page");
-    replicator_.list_keys_before(
-        order, *bound, page_size + 1,
-        [this, page_size, max_bytes, callback,
-         bound = *bound](std::optional<std::vector<ListKey>> keys) {
-          if (!keys) return callback(create_unavailable_error(context_));
-          Page page;
-          page.bound = bound;
-          const std::size_t key_count = count_page_keys(*keys, page_size, max_bytes);
-          if (keys->size() > key_count) {
-            keys->resize(key_count);
-            page.last_key = keys->back();
-            page.next_cursor = format_cursor(keys->back());
-          }
-          // After a fault, nodes can hold two submissions of one job, with different times.
-          std::vector<JobId> ids;
-          for (const ListKey& key : *keys) {
-            if (std::ranges::find(ids, key.id) == ids.end()) ids.push_back(key.id);
-          }
-          replicator_.read_records(
-              ids, require_majority(callback, [callback, page](const std::vector<Record>& records) {
-                Page result = page;
-                result.records = records;
-                callback(std::move(result));
-              }));
-        });
+  // Returns false, and passes an error to `callback`, if `cursor` is malformed.
+  template <typename Callback>
+  bool validate_cursor(const std::string& cursor, const Callback& callback) {
+    if (cursor.empty() || parse_cursor(cursor)) return true;
+    reject_argument(callback, "cursor is not the next_cursor of a page");
+    return false;
   }
 
   Environment& environment_;
@@ -353,6 +270,7 @@ class ReplicatedJobService final : public JobService {
   Assignments assignments_;
   Scheduler scheduler_;
   Admission admission_;
+  JobListing listing_;
 };
 
 }  // namespace

@@ -35,7 +35,7 @@ struct HttpResponse {
   std::map<std::string, std::string> headers{};
   bool is_public = false;  // The request needed no token.
   // If set, `body` is a nonempty part of the body, and this is called once that part is sent. The
-  // status and headers of a further part are ignored.
+  // headers of a further part are ignored, and a status other than 200 closes the connection.
   std::function<void(Responder)> produce_next_part{};
   std::shared_ptr<const void> reservation{};  // Held until `body` is sent or discarded.
 };

@@ -274,7 +274,9 @@ class Session : public std::enable_shared_from_this<Session> {
       return;
     }
     timer_.expires_at(std::chrono::steady_clock::time_point::max());
-    produce_next_part(std::bind_front(&Session::send_part, shared_from_this()));
+    produce_next_part([self = shared_from_this()](HttpResponse part) {
+      part.status == 200 ? self->send_part(std::move(part)) : self->close_session();
+    });
   }
 
   void finish_response() {

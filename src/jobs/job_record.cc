@@ -12,6 +12,8 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "base/probe.h"
+#include "jobs/job_query.h"
+#include "puzzle/definition.h"
 
 namespace neroli {
 namespace {
@@ -24,12 +26,16 @@ JobId compute_sha256(std::string_view bytes) {
   return hash;
 }
 
-std::optional<std::string> decode_hexadecimal(std::string_view text) {
-  try {
-    return boost::algorithm::unhex(std::string(text));
-  } catch (const boost::algorithm::hex_decode_error&) {
-    return std::nullopt;
-  }
+JobSummary summarize_job(const stored::JobRecord& fields) {
+  JobSummary summary{convert_to_lowercase(fields.name().substr(0, kMaxNameBytes)),
+                     fields.tag().substr(0, kMaxTagBytes)};
+  if (static_cast<RecordState>(fields.state()) != RecordState::kComplete) return summary;
+  const stored::Result& result = fields.outcome().result();
+  if (result.has_optimal_moves())
+    summary.optimal_moves = static_cast<std::int64_t>(result.optimal_moves());
+  if (result.reachable_positions() > 0)
+    summary.reachable_positions = static_cast<std::int64_t>(result.reachable_positions());
+  return summary;
 }
 
 Record index_record(const stored::JobRecord& fields, std::string bytes) {
@@ -39,7 +45,8 @@ Record index_record(const stored::JobRecord& fields, std::string bytes) {
                   compute_record_digest(bytes)},
       .submitted_at_us = fields.submitted_at_us(),
       .puzzle_hash = compute_puzzle_hash(fields.canonical_puzzle(), fields.find_hardest_start()),
-      .bytes = std::move(bytes)});
+      .bytes = std::move(bytes),
+      .summary = summarize_job(fields)});
 }
 
 // The scalar fields, listed once for both directions.
@@ -160,6 +167,14 @@ std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, bool find_h
 
 std::uint64_t compute_record_digest(std::string_view bytes) {
   return boost::endian::load_big_u64(compute_sha256(bytes).data());
+}
+
+std::optional<std::string> decode_hexadecimal(std::string_view text) {
+  try {
+    return boost::algorithm::unhex(std::string(text));
+  } catch (const boost::algorithm::hex_decode_error&) {
+    return std::nullopt;
+  }
 }
 
 std::string format_job_id(const JobId& id) {
@@ -284,6 +299,14 @@ Job convert_to_job(const StoredRecord& record) {
       break;
   }
   return job;
+}
+
+std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
+  std::vector<Job> jobs;
+  for (const Record& record : records) {
+    if (record) jobs.push_back(convert_to_job(*record));
+  }
+  return jobs;
 }
 
 std::string format_exported_record(const StoredRecord& record) {

@@ -25,6 +25,8 @@ JobId compute_job_id(const JobSubmission& submission);
 std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, bool find_hardest_start);
 std::uint64_t compute_record_digest(std::string_view bytes);
 
+std::optional<std::string> decode_hexadecimal(std::string_view text);
+
 std::string format_job_id(const JobId& id);
 std::optional<JobId> parse_job_id(std::string_view hexadecimal_id);
 std::string encode_job_id(const JobId& id);
@@ -44,6 +46,8 @@ Record merge_record_pair(const Record& first, const Record& second);
 stored::Outcome encode_outcome(const SearchOutcome& outcome);
 // A submitted record becomes a queued job: only its driver knows whether it runs.
 Job convert_to_job(const StoredRecord& record);
+// Skips null records.
+std::vector<Job> convert_to_jobs(const std::vector<Record>& records);
 
 // The text form of a record in an export. parse_exported_record throws InputError.
 std::string format_exported_record(const StoredRecord& record);

@@ -9,7 +9,9 @@
 #include <variant>
 #include <vector>
 
+#include <span>
 #include "jobs/job.h"
+#include "jobs/job_query.h"
 #include "jobs/job_record.h"
 #include "jobs/record_store.h"
 #include "jobs/search_service.h"
@@ -39,6 +41,16 @@ using ServiceResult = std::variant<Value, ServiceError>;
 template <typename Value>
 using ServiceCallback = std::function<void(ServiceResult<Value>)>;
 
+// Returns a callback that passes an error to `callback`, and a value to `on_value`.
+template <typename Value, typename Callback, typename OnValue>
+ServiceCallback<Value> forward_errors(Callback callback, OnValue on_value) {
+  return [callback = std::move(callback),
+          on_value = std::move(on_value)](ServiceResult<Value>&& result) {
+    if (const auto* error = std::get_if<ServiceError>(&result)) return callback(*error);
+    on_value(std::get<Value>(std::move(result)));
+  };
+}
+
 struct JobPage {
   std::vector<Job> jobs;    // Newest first.
   std::string next_cursor;  // Empty on the last page.
@@ -47,6 +59,13 @@ struct JobPage {
 struct RecordPage {
   std::vector<std::string> records;  // Each is one line of ASCII text with a checksum.
   std::string next_cursor;           // Empty on the last page.
+};
+
+// Consecutive jobs of a reply.
+struct ReplyPart {
+  std::size_t job_count = 0;
+  // The memory to read them and to encode them as JSON, estimated from this node's replica.
+  std::size_t byte_count = 0;
 };
 
 struct NodeStatus {
@@ -88,22 +107,23 @@ class JobService {
 
   // Returns the jobs in input order once a majority has synced all of them. A batch that would
   // exceed a queue limit is refused as a whole.
-  virtual void submit_jobs(std::vector<JobSubmission> submissions,
+  // Each job that repeats a stored result copies it, so only a prefix is submitted and returned if
+  // those results exceed `max_result_bytes`.
+  virtual void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                            ServiceCallback<std::vector<Job>> callback) = 0;
-  // Like submit_jobs, but stops after the submission at which the stored results of the puzzles
-  // exceed `max_result_bytes`, and returns the records of that prefix.
-  virtual void submit_job_prefix(std::vector<JobSubmission> submissions,
-                                 std::size_t max_result_bytes,
-                                 ServiceCallback<std::vector<Record>> callback) = 0;
 
   // Succeeds as soon as all the known jobs have ended or `wait_timeout` has passed. Unlike the
   // other methods, it can run `callback` inside the call.
   virtual void wait_for_jobs(const std::vector<std::string>& job_ids, Duration wait_timeout,
                              ServiceCallback<std::monostate> callback) = 0;
 
-  // Returns the memory to read the job and to encode it as JSON, estimated from this node's
-  // replica.
-  [[nodiscard]] virtual std::size_t estimate_reply_bytes(const std::string& job_id) const = 0;
+  // Returns the longest prefix of `job_ids` that fits into `max_bytes`, but at least one job.
+  [[nodiscard]] virtual ReplyPart select_reply_part(std::span<const std::string> job_ids,
+                                                    std::size_t max_bytes) const = 0;
+
+  // Returns the ID of the only job that starts with `prefix`. Unlike the other methods, it runs
+  // `callback` inside the call if `prefix` is a whole ID or is not hexadecimal, with that text.
+  virtual void resolve_job_id(const std::string& prefix, ServiceCallback<std::string> callback) = 0;
 
   // Returns the jobs in input order, with std::nullopt for an unknown or malformed ID, as soon as
   // all of them have ended or `wait_timeout` has passed.
@@ -113,10 +133,13 @@ class JobService {
                        ServiceCallback<Job> callback) = 0;
 
   // `cursor` is empty or a previous next_cursor. `page_size` is clamped to 1..kMaxPageSize.
-  // A page of several jobs ends before their estimate_reply_bytes exceed `max_bytes` in total.
-  virtual void list_jobs(std::string cursor, std::size_t page_size, std::size_t max_bytes,
-                         ServiceCallback<JobPage> callback) = 0;
+  // A page is at most a ReplyPart of `max_bytes`. Only the last page can be empty.
+  virtual void list_jobs(JobQuery query, std::string cursor, std::size_t page_size,
+                         std::size_t max_bytes, ServiceCallback<JobPage> callback) = 0;
 
+  // Cancels those of the jobs that have not ended, and returns their IDs.
+  virtual void cancel_jobs(const std::vector<std::string>& job_ids,
+                           ServiceCallback<std::vector<std::string>> callback) = 0;
   // Returns the job after the cancellation. A job that has ended is returned unchanged.
   virtual void cancel_job(std::string job_id, ServiceCallback<Job> callback) = 0;
 

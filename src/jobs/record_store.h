@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -31,11 +32,12 @@ struct RecordVersion {
   auto operator<=>(const RecordVersion&) const = default;
 };
 
-// Orders jobs by submission time.
-struct ListKey {
-  std::int64_t submitted_at_us = 0;
-  JobId id{};
-  auto operator<=>(const ListKey&) const = default;
+// The fields of a record by which a list selects and sorts.
+struct JobSummary {
+  std::string name;  // With ASCII letters in lowercase, and at most kMaxNameBytes.
+  std::string tag;
+  std::int64_t optimal_moves = -1;  // Both are -1 if the job has none.
+  std::int64_t reachable_positions = -1;
 };
 
 // An immutable encoded record. Every other field is derived from `bytes`.
@@ -45,7 +47,12 @@ struct StoredRecord {
   std::int64_t submitted_at_us = 0;
   std::uint64_t puzzle_hash = 0;
   std::string bytes;
-  bool operator==(const StoredRecord&) const = default;
+  JobSummary summary{};  // A store need not keep it, so equality ignores it.
+
+  bool operator==(const StoredRecord& other) const {
+    return id == other.id && version == other.version && submitted_at_us == other.submitted_at_us &&
+           puzzle_hash == other.puzzle_hash && bytes == other.bytes;
+  }
 };
 
 // One node's durable table of job records, keyed by ID. Blocking and not thread-safe: it is called
@@ -59,10 +66,8 @@ class RecordStore {
   virtual std::optional<StoredRecord> read_record(const JobId& id) = 0;
   // Returns any record with that hash whose state is kComplete.
   virtual std::optional<StoredRecord> find_complete_record(std::uint64_t puzzle_hash) = 0;
-  // Returns the ID and version of every record, in any order.
-  virtual std::vector<std::pair<JobId, RecordVersion>> list_versions() = 0;
-  // Returns the `max_count` greatest keys that are less than `bound`, in descending order.
-  virtual std::vector<ListKey> list_keys_before(const ListKey& bound, std::size_t max_count) = 0;
+  // Passes every record to `on_record`, in any order.
+  virtual void scan_records(const std::function<void(StoredRecord)>& on_record) = 0;
   // Deletes the record, if there is one, and syncs the deletion.
   virtual void erase_record(const JobId& id) = 0;
 

@@ -13,7 +13,6 @@ constexpr PanelConstraints kSheetConstraints{.width = kSvgContentWidth,
                                              .height = kSvgPageContentHeight,
                                              .min_cell_size = 10,
                                              .max_cell_size = 36};
-constexpr std::size_t kMaxSheetGoalCount = 23;
 constexpr std::size_t kMaxSheetMegabytes = 150;
 
 std::string render_sheet(const Puzzle& puzzle, const std::string& subtitle,

@@ -36,6 +36,7 @@ constexpr std::array kMigrations = {R"sql(
 )sql",
                                     R"sql(
   CREATE TABLE replica_state (id INTEGER PRIMARY KEY CHECK (id = 1), state BLOB NOT NULL) STRICT;
+  DROP INDEX jobs_by_time;
 )sql"};
 static_assert(static_cast<int>(RecordState::kComplete) == 4);
 constexpr std::int64_t kFormatVersion = std::ssize(kMigrations);

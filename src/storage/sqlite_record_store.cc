@@ -19,10 +19,14 @@ using sqlite::execute_sql;
 using sqlite::Row;
 using sqlite::Statement;
 
-RecordVersion read_version(const Row& row) {
-  return {static_cast<RecordState>(row.get_integer(1)),
-          static_cast<std::uint32_t>(row.get_integer(2)),
-          static_cast<std::uint64_t>(row.get_integer(3))};
+StoredRecord read_row(const Row& row) {
+  return {.id = decode_job_id(row.get_bytes(0)),
+          .version = {static_cast<RecordState>(row.get_integer(1)),
+                      static_cast<std::uint32_t>(row.get_integer(2)),
+                      static_cast<std::uint64_t>(row.get_integer(3))},
+          .submitted_at_us = row.get_integer(4),
+          .puzzle_hash = static_cast<std::uint64_t>(row.get_integer(5)),
+          .bytes = std::string(row.get_bytes(6))};
 }
 
 // The inode, size and modification time of the database and its log; zeros for a missing file.
@@ -49,16 +53,12 @@ struct StoreConnection {
               "state = ?2, generation = ?3, digest = ?4, submitted_at_us = ?5, puzzle_hash = ?6, "
               "record = ?7"),
         read(database.get(), "SELECT * FROM jobs WHERE id = ?"),
-        find(database.get(), "SELECT * FROM jobs WHERE puzzle_hash = ? AND state = 4 LIMIT 1"),
-        list_keys(database.get(),
-                  "SELECT submitted_at_us, id FROM jobs WHERE (submitted_at_us, id) < (?, ?) "
-                  "ORDER BY submitted_at_us DESC, id DESC LIMIT ?") {}
+        find(database.get(), "SELECT * FROM jobs WHERE puzzle_hash = ? AND state = 4 LIMIT 1") {}
 
   Database database;
   Statement write;
   Statement read;
   Statement find;
-  Statement list_keys;
 };
 
 class SqliteRecordStore final : public RecordStore {
@@ -85,23 +85,10 @@ class SqliteRecordStore final : public RecordStore {
     return query_record(get_connection().find, puzzle_hash);
   }
 
-  std::vector<std::pair<JobId, RecordVersion>> list_versions() override {
-    std::vector<std::pair<JobId, RecordVersion>> versions;
-    Statement(get_database(), "SELECT id, state, generation, digest FROM jobs")
-        .run_query([&](const Row& row) {
-          versions.emplace_back(decode_job_id(row.get_bytes(0)), read_version(row));
-        });
-    return versions;
-  }
-
-  std::vector<ListKey> list_keys_before(const ListKey& bound, std::size_t max_count) override {
-    std::vector<ListKey> keys;
-    get_connection().list_keys.run_query(
-        [&](const Row& row) {
-          keys.push_back({row.get_integer(0), decode_job_id(row.get_bytes(1))});
-        },
-        bound.submitted_at_us, bound.id, max_count);
-    return keys;
+  void scan_records(const std::function<void(StoredRecord)>& on_record) override {
+    Statement(get_database(), "SELECT * FROM jobs").run_query([&](const Row& row) {
+      on_record(read_row(row));
+    });
   }
 
   void erase_record(const JobId& id) override {
@@ -180,12 +167,7 @@ class SqliteRecordStore final : public RecordStore {
   static std::optional<StoredRecord> query_record(Statement& statement,
                                                   const Parameter& parameter) {
     std::optional<StoredRecord> record;
-    statement.run_query(
-        [&](const Row& row) {
-          record = {decode_job_id(row.get_bytes(0)), read_version(row), row.get_integer(4),
-                    static_cast<std::uint64_t>(row.get_integer(5)), std::string(row.get_bytes(6))};
-        },
-        parameter);
+    statement.run_query([&](const Row& row) { record = read_row(row); }, parameter);
     return record;
   }
 

@@ -22,7 +22,11 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::ThrowsMessage;
 
-constexpr ListKey kUnbounded{std::numeric_limits<std::int64_t>::max(), {}};
+std::vector<StoredRecord> list_rows(RecordStore& store) {
+  std::vector<StoredRecord> rows;
+  store.scan_records([&](StoredRecord row) { rows.push_back(std::move(row)); });
+  return rows;
+}
 
 StoredRecord create_row(std::uint8_t id, RecordState state, std::int64_t submitted_at_us = 0) {
   return {{id}, {state, 7, ~std::uint64_t{id}}, submitted_at_us, ~std::uint64_t{0}, {"a\0b", 3}};
@@ -57,7 +61,7 @@ TEST_F(SqliteRecordStoreTest, KeepsTheLastWriteOfEachJobAcrossAReopen) {
   const auto store = open_sqlite_record_store(path_);
   EXPECT_EQ(store->read_record({1}), complete);
   EXPECT_EQ(store->read_record({2}), std::nullopt);
-  EXPECT_THAT(store->list_versions(), ElementsAre(std::pair(complete.id, complete.version)));
+  EXPECT_THAT(list_rows(*store), ElementsAre(complete));
 }
 
 TEST_F(SqliteRecordStoreTest, RecoversWritesFromTheLogAfterACrash) {
@@ -118,17 +122,6 @@ TEST_F(SqliteRecordStoreTest, FindsOnlyCompleteRecordsByPuzzle) {
   EXPECT_EQ(store->find_complete_record(5), std::nullopt);
 }
 
-TEST_F(SqliteRecordStoreTest, ListsKeysInDescendingOrderBelowTheBound) {
-  const auto store = open_sqlite_record_store(path_);
-  store->write_records({create_row(1, RecordState::kFailed, 20),
-                        create_row(200, RecordState::kFailed, 20),
-                        create_row(3, RecordState::kFailed, -10)});
-  EXPECT_THAT(store->list_keys_before(kUnbounded, 2),
-              ElementsAre(ListKey{20, {200}}, ListKey{20, {1}}));
-  EXPECT_THAT(store->list_keys_before({20, {200}}, 5),
-              ElementsAre(ListKey{20, {1}}, ListKey{-10, {3}}));
-}
-
 TEST_F(SqliteRecordStoreTest, RefusesAStoreThatIsInUse) {
   open_sqlite_record_store(path_).reset();
   const auto store = open_sqlite_record_store(path_);
@@ -153,7 +146,7 @@ TEST_F(SqliteRecordStoreTest, ReplacesACorruptDatabaseAndKeepsIt) {
   for (const std::streamoff offset : {0, 4096}) {
     open_sqlite_record_store(path_)->write_records({create_row(1, RecordState::kComplete)});
     std::fstream(path_).seekp(offset) << std::string(64, 'x');
-    EXPECT_THAT(open_sqlite_record_store(path_)->list_versions(), IsEmpty()) << "offset=" << offset;
+    EXPECT_THAT(list_rows(*open_sqlite_record_store(path_)), IsEmpty()) << "offset=" << offset;
     EXPECT_TRUE(std::filesystem::remove(path_.string() + ".corrupt"));
   }
 }
@@ -183,8 +176,7 @@ TEST_F(SqliteRecordStoreTest, OpensTheFixtureOfFormatVersion1) {
   std::filesystem::copy_file(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", path_);
   const auto store = open_sqlite_record_store(path_);
   std::map<std::string, Job> jobs;
-  for (const ListKey& key : store->list_keys_before(kUnbounded, 100)) {
-    const StoredRecord row = store->read_record(key.id).value();
+  for (const StoredRecord& row : list_rows(*store)) {
     EXPECT_EQ(*decode_record(row.bytes), row);
     const Job job = convert_to_job(row);
     EXPECT_NO_THROW(deserialize_puzzle(job.canonical_puzzle));

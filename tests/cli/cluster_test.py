@@ -75,6 +75,31 @@ class RunningClusterTest(CommandTest):
         self.run_neroli("solve", PARKING, *NODE_RESOURCES)
         self.assertEqual(self.run_json("jobs"), [])
 
+    def test_jobs_are_selected_and_cancelled_by_tag_name_state_and_prefix(self):
+        def list_names(*options):
+            return [job["name"] for job in self.run_json("jobs", *options)]
+
+        tag = "é &=+"
+        self.run_json("solve", PARKING, HUARONG_DAO, "--config", "main/cluster.toml", "--tag", tag)
+        parking, huarong_dao = list_names("--tag", tag, "--sort", "optimal_moves", "--order", "asc")
+        self.assertEqual(list_names("--name", "BY SIX"), [parking])
+        large_jobs = self.run_json("submit", *[LARGE_PUZZLE] * 3, "--tag", "large")
+        other_ids = [self.submit_puzzle(LARGE_PUZZLE) for _ in range(2)]
+        self.assertEqual(list_names("--state", "complete,failed"), [huarong_dao, parking])
+
+        self.run_neroli("cancel", expected_status=2)
+        cancelled_jobs = self.run_json("cancel", "--tag", "large")
+        self.assertCountEqual(
+            [(job["id"], job["state"]) for job in cancelled_jobs],
+            [(job["id"], "cancelled") for job in large_jobs],
+        )
+        self.assertEqual(len(list_names("--state", "queued,running")), 2)
+        self.run_neroli("cancel", other_ids[0][:12], "0" * 64, other_ids[1], expected_status=2)
+        self.assertEqual(list_names("--state", "queued,running"), [])
+        self.assertEqual(self.run_json("status", other_ids[0][:11])[0]["id"], other_ids[0])
+        logs = "".join(path.read_text() for path in self.directory.glob("main/*.log"))
+        self.assertIn(f'job {other_ids[0]} is cancelled with the token "main"', logs)
+
     def test_stored_result_is_announced_unless_forced(self):
         solve = ("solve", PARKING, "--config", "main/cluster.toml")
         self.assertNotIn("stored result", self.run_neroli(*solve).stdout)

@@ -54,7 +54,8 @@ TEST(JobServiceTest, ConcurrentSubmissionsOfOneJobHaveOneSearchAndOneSubmissionT
     std::size_t reply_count = 0;
     for (NodeId node = 0; node < 5; ++node) {
       cluster.get_service(node).submit_jobs(
-          {{"name", seed % 3 == 0 ? "small" : "held", "key", {}}}, [&](const auto& result) {
+          {{"name", seed % 3 == 0 ? "small" : "held", "key", {}}}, SIZE_MAX,
+          [&](const auto& result) {
             submission_times.insert(get_value(result).at(0).submitted_at);
             ++reply_count;
           });
@@ -224,31 +225,31 @@ TEST(JobServiceTest, ListsEveryAcceptedJobNewestFirstOnANodeThatMissedThem) {
 
   std::string cursor;
   for (std::size_t end = jobs.size(); end > 0; end -= 2) {
-    const JobPage page =
-        get_value(cluster.call_service<JobPage>(2, &JobService::list_jobs, cursor, 2, SIZE_MAX));
+    const JobPage page = get_value(
+        cluster.call_service<JobPage>(2, &JobService::list_jobs, JobQuery{}, cursor, 2, SIZE_MAX));
     ASSERT_EQ(page.jobs.size(), 2);
     EXPECT_EQ(page.jobs[0].id, jobs[end - 1].id);
     EXPECT_EQ(page.jobs[1].id, jobs[end - 2].id);
     cursor = page.next_cursor;
   }
   EXPECT_EQ(cursor, "");
-  EXPECT_EQ(
-      get_error(cluster.call_service<JobPage>(2, &JobService::list_jobs, "1.zz", 2, SIZE_MAX)),
-      ServiceErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error(cluster.call_service<JobPage>(2, &JobService::list_jobs, JobQuery{}, "1.zz",
+                                                    2, SIZE_MAX)),
+            ServiceErrorCode::kInvalidArgument);
 }
 
 TEST(JobServiceTest, EndsAPageAtItsByteLimitButNotBeforeOneJob) {
   TestCluster cluster(3);
   const std::vector<Job> jobs = get_value(cluster.submit_jobs(0, create_pack("held", 5)));
-  std::size_t two_job_bytes = 0;
-  for (const Job& job : {jobs[4], jobs[3]}) {
-    two_job_bytes += cluster.get_service(0).estimate_reply_bytes(job.id);
-  }
-  const JobPage first_page =
-      get_value(cluster.call_service<JobPage>(0, &JobService::list_jobs, "", 5, two_job_bytes));
+  const std::size_t two_job_bytes =
+      cluster.get_service(0)
+          .select_reply_part(std::vector{jobs[4].id, jobs[3].id}, SIZE_MAX)
+          .byte_count;
+  const JobPage first_page = get_value(
+      cluster.call_service<JobPage>(0, &JobService::list_jobs, JobQuery{}, "", 5, two_job_bytes));
   ASSERT_EQ(first_page.jobs.size(), 2);
-  const JobPage second_page = get_value(
-      cluster.call_service<JobPage>(0, &JobService::list_jobs, first_page.next_cursor, 5, 0));
+  const JobPage second_page = get_value(cluster.call_service<JobPage>(
+      0, &JobService::list_jobs, JobQuery{}, first_page.next_cursor, 5, 0));
   ASSERT_EQ(second_page.jobs.size(), 1);
   EXPECT_EQ(second_page.jobs[0].id, jobs[2].id);
   EXPECT_NE(second_page.next_cursor, "");
@@ -257,22 +258,33 @@ TEST(JobServiceTest, EndsAPageAtItsByteLimitButNotBeforeOneJob) {
 TEST(JobServiceTest, ListsAJobOnceWhileANodeHoldsAnotherSubmissionTime) {
   for (const std::int64_t offset_us : {-1'000'000'000, 1'000'000'000}) {
     TestCluster cluster(3);
-    const Job older = cluster.solve_job(0, "first");
     const Job newer = cluster.solve_job(0, "second");
+    const std::string older_id = format_job_id({1});
+    const auto import_older_job = [&](RecordState state, std::int64_t shift_us) {
+      stored::JobRecord fields;
+      fields.set_id(encode_job_id({1}));
+      fields.set_submitted_at_us((newer.submitted_at.time_since_epoch() / 1us) - 1 + shift_us);
+      get_value(cluster.call_service<std::size_t>(0, &JobService::import_records,
+                                                  std::vector{encode_record(fields, state)}));
+    };
+    import_older_job(RecordState::kFailed, offset_us);
     cluster.simulator.run_for(2s);
+    cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
+    import_older_job(RecordState::kCancelled, 0);
+    cluster.simulator.run_for(50ms);
+    cluster.simulator.get_network().heal_links();
     cluster.simulator.get_network().partition_nodes({1}, LinkState::kReset);
-    StoredRecord stale = cluster.get_store(2).read_record(parse_job_id(older.id).value()).value();
-    stale.submitted_at_us += offset_us;
-    cluster.get_store(2).write_records({stale});
+    cluster.simulator.run_for(50ms);
+    ASSERT_EQ(cluster.get_stored_state(2, older_id), RecordState::kFailed);
 
     std::vector<std::string> listed_ids;
     JobPage page;
     do {
-      page = get_value(
-          cluster.call_service<JobPage>(0, &JobService::list_jobs, page.next_cursor, 1, SIZE_MAX));
+      page = get_value(cluster.call_service<JobPage>(0, &JobService::list_jobs, JobQuery{},
+                                                     page.next_cursor, 1, SIZE_MAX));
       for (const Job& job : page.jobs) listed_ids.push_back(job.id);
     } while (!page.next_cursor.empty());
-    EXPECT_THAT(listed_ids, testing::ElementsAre(newer.id, older.id)) << "offset_us=" << offset_us;
+    EXPECT_THAT(listed_ids, testing::ElementsAre(newer.id, older_id)) << "offset_us=" << offset_us;
   }
 }
 

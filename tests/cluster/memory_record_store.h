@@ -57,22 +57,9 @@ class MemoryRecordStore final : public RecordStore {
     return record && record->version.state == RecordState::kComplete ? record : std::nullopt;
   }
 
-  std::vector<std::pair<JobId, RecordVersion>> list_versions() override {
+  void scan_records(const std::function<void(StoredRecord)>& on_record) override {
     verify_files();
-    std::vector<std::pair<JobId, RecordVersion>> versions;
-    versions.reserve(records_.size());
-    for (const auto& [id, record] : records_) versions.emplace_back(id, record.version);
-    return versions;
-  }
-
-  std::vector<ListKey> list_keys_before(const ListKey& bound, std::size_t max_count) override {
-    std::vector<ListKey> keys;
-    for (const auto& [id, record] : records_) {
-      if (const ListKey key{record.submitted_at_us, id}; key < bound) keys.push_back(key);
-    }
-    std::ranges::sort(keys, std::greater{});
-    keys.resize(std::min(keys.size(), max_count));
-    return keys;
+    for (const auto& [id, record] : records_) on_record(record);
   }
 
   void erase_record(const JobId& id) override {

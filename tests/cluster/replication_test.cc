@@ -47,7 +47,7 @@ void expect_rejection_of_earlier_boot(bool is_new_store_writable, const std::str
   auto& network = cluster.simulator.get_network();
   const auto submit = [&](std::optional<std::size_t>& holder_count) {
     // Without a key there is no claim, so only offers carry the job.
-    cluster.get_service(0).submit_jobs({{"", "held", "", {}}}, [&](const auto& result) {
+    cluster.get_service(0).submit_jobs({{"", "held", "", {}}}, SIZE_MAX, [&](const auto& result) {
       const auto* jobs = std::get_if<std::vector<Job>>(&result);
       holder_count =
           jobs != nullptr ? cluster.count_holders(jobs->at(0).id, RecordState::kSubmitted) : 0;

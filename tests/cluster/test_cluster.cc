@@ -69,7 +69,8 @@ std::shared_ptr<JobService> TestCluster::start_service(Environment& environment)
 
 ServiceResult<std::vector<Job>> TestCluster::submit_jobs(NodeId node,
                                                          std::vector<JobSubmission> submissions) {
-  return call_service<std::vector<Job>>(node, &JobService::submit_jobs, std::move(submissions));
+  return call_service<std::vector<Job>>(node, &JobService::submit_jobs, std::move(submissions),
+                                        SIZE_MAX);
 }
 
 ServiceResult<Job> TestCluster::get_job(NodeId node, const std::string& id, Duration wait_timeout) {

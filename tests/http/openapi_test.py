@@ -4,8 +4,10 @@ import hashlib
 import http.client
 import json
 import os
+import select
 import shutil
 import socket
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -130,6 +132,10 @@ class ClusterTestCase(unittest.TestCase):
         value = json.loads(content) if media_type == "application/json" else content.decode()
         jsonschema.validate(value, documented["content"][media_type]["schema"])
         return value
+
+    def read_peak_mebibytes(self):
+        status = Path(f"/proc/{self.processes[0].pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) / 1024
 
     def submit_job(self, puzzle, **options):
         return self.call_api("POST", "/v1/jobs", 202, puzzle, **options)
@@ -290,6 +296,32 @@ class OpenApiTest(ClusterTestCase):
             self.assertRegex(reply["error"]["message"], f"record of job .* is invalid.*{cause}")
         self.assertEqual(self.call_api("GET", "/v1/jobs", 200)["jobs"], [])
 
+    def test_id_prefix_must_be_unique(self):
+        entries = [{"puzzle": SMALL_PUZZLE, "tag": "pack"}] * 17
+        reply = self.call_api("POST", "/v1/batch/submit", 200, {"entries": entries}, wait=60)
+        ids = [entry["job"]["id"] for entry in reply["entries"]]
+        shared_digit = statistics.mode(job_id[0] for job_id in ids)
+        self.call_api("GET", JOB_PATH, 400, id=shared_digit)
+        self.call_api("GET", JOB_PATH + "/puzzle", 200, id=ids[0][:63])
+        prefixes = [ids[0][:15], shared_digit, "0" * 20, "f" * 20, "x", ""]
+        for path in ("/v1/batch/get", "/v1/batch/cancel"):
+            reply = self.call_api("POST", path, 200, {"ids": prefixes})["entries"]
+            self.assertEqual([entry["status"] for entry in reply], [200, 400, 404, 404, 404, 404])
+        page = self.call_api("GET", "/v1/jobs", 200, tag="pack", state="complete", order="asc")
+        self.assertEqual([job["id"] for job in page["jobs"]], ids)
+        self.call_api("GET", "/v1/jobs", 400, state="done")
+
+    def test_counts_are_exact_up_to_their_limit(self):
+        for count in (2**53 + 1, 2**63 - 1):
+            job = self.submit_job(SMALL_PUZZLE, max_positions=count, wait=60)
+            self.assertEqual(job["max_positions"], count)
+        self.call_api("POST", "/v1/jobs", 400, SMALL_PUZZLE, max_positions=2**63)
+        counts = (2**53 + 1, 1e9, 2**63, 2**64 + 1, 2.0**60, 0.5)
+        entries = [{"puzzle": SMALL_PUZZLE, "max_positions": count} for count in counts]
+        reply = self.call_api("POST", "/v1/batch/submit", 200, {"entries": entries})["entries"]
+        self.assertEqual([entry["status"] for entry in reply], [202, 202, 400, 400, 400, 400])
+        self.assertEqual(reply[0]["job"]["max_positions"], counts[0])
+
     def test_minority_accepts_nothing(self):
         self.assertEqual(len(self.call_api("GET", "/v1/cluster", 200)["nodes"]), 3)
         for process in self.processes[1:]:
@@ -343,9 +375,29 @@ class BulkReplyTest(ClusterTestCase):
             for batch_read in batch_reads:
                 batch_read.result()
         self.assertEqual(item_counts, [1000] * 4)
-        status = Path(f"/proc/{self.processes[0].pid}/status").read_text()
-        peak_kibibytes = int(status.split("VmHWM:")[1].split()[0])
-        self.assertLess(peak_kibibytes, self.MEMORY_MEBIBYTES << 10)
+        self.assertLess(self.read_peak_mebibytes(), self.MEMORY_MEBIBYTES)
+
+
+class SlowReaderTest(ClusterTestCase):
+    MEMORY_MEBIBYTES = 256
+
+    def test_unread_images_stay_within_the_memory_limit_and_delay_no_small_request(self):
+        self.start_cluster(1, f"--memory={self.MEMORY_MEBIBYTES}MiB")
+        job_id = self.submit_job((ROOT / "tests/fixtures/ring16.toml").read_text(), wait=60)["id"]
+        request = f"GET /v1/jobs/{job_id}/solution.svg HTTP/1.0\r\n"
+        request += f"Authorization: Bearer {self.token}\r\n\r\n"
+        address = ("127.0.0.1", self.http_ports[0])
+        readers = [self.enterContext(socket.create_connection(address)) for _ in range(20)]
+        for reader in readers:
+            reader.sendall(request.encode())
+        while readers:
+            (reader,) = select.select(readers, [], [], 90)[0]
+            self.assertEqual(self.submit_job(SMALL_PUZZLE, force=1, wait=60)["state"], "complete")
+            self.call_api("GET", "/v1/jobs", 200, limit=1)
+            self.assertEqual(reader.recv(12), b"HTTP/1.1 200")
+            readers.remove(reader)
+            reader.close()
+        self.assertLess(self.read_peak_mebibytes(), self.MEMORY_MEBIBYTES)
 
 
 class MetricsFormatTest(ClusterTestCase):

@@ -148,7 +148,7 @@ void Clients::submit_jobs(NodeId node_id, const JobIndices& indices) {
     if (job.reported_state == RecordState::kAbsent) ++job.early_submission_count;
   }
   cluster_.get_service(node_id).submit_jobs(
-      std::move(submissions),
+      std::move(submissions), /*max_result_bytes=*/SIZE_MAX,
       start_request<std::vector<Job>>(node_id, indices, [](const auto& jobs, std::size_t position) {
         return &jobs.at(position);
       }));
@@ -167,7 +167,7 @@ void Clients::read_jobs(NodeId node_id, const JobIndices& indices, Duration wait
 
 void Clients::list_jobs(NodeId node_id) {
   cluster_.get_service(node_id).list_jobs(
-      "", kMaxPageSize, /*max_bytes=*/SIZE_MAX,
+      {}, "", kMaxPageSize, /*max_bytes=*/SIZE_MAX,
       start_request<JobPage>(
           node_id, list_job_indices(), [this](const JobPage& page, std::size_t index) {
             const auto job = std::ranges::find(page.jobs, jobs_[index].id, &Job::id);

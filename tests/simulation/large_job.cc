@@ -54,7 +54,7 @@ void LargeJob::submit_job(NodeId node_id, const JobOptions& options) {
   const auto result =
       wait_for_result<std::vector<Job>>(cluster.simulator, [&](const auto& callback) {
         cluster.get_service(node_id).submit_jobs(
-            {{puzzle_.name, puzzle_.canonical_puzzle, "", options}}, callback);
+            {{puzzle_.name, puzzle_.canonical_puzzle, "", options}}, SIZE_MAX, callback);
       });
   job_id_ = std::get<std::vector<Job>>(result).at(0).id;
 }

@@ -242,16 +242,35 @@ class CommandLineParser {
         ->needs(booklet);
   }
 
+  std::array<CLI::Option*, 3> add_filter_options(CLI::App& app) {
+    const auto add_filter = [&](const std::string& name, const char* help) {
+      return app.add_option("--" + name, options_.job_filter[name], help)->check(check_not_empty);
+    };
+    return {add_filter("tag", "Only jobs with this tag"),
+            add_filter("name", "Only jobs whose name contains this text, in any case"),
+            add_filter("state", "Only jobs in these states, such as queued,running")};
+  }
+
   void add_client_commands() {
     CLI::App& jobs = add_client_command("jobs", run_jobs, "List jobs, newest first");
     add_table_flags(jobs);
+    add_filter_options(jobs);
+    jobs.add_option("--sort", options_.job_filter["sort"],
+                    "submitted_at (default), name, optimal_moves or reachable_positions");
+    jobs.add_option("--order", options_.job_filter["order"],
+                    "asc or desc (default: desc, but asc for name)");
     add_count_option(jobs, "--limit", options_.job_limit, 0, 1'000'000'000,
                      "The number of jobs, or 0 for all (default: 100)");
     CLI::App& status = add_client_command("status", run_status, "Show a job's state");
     CLI::App& result = add_client_command("result", run_result, "Show a job's result");
-    CLI::App& cancel = add_client_command("cancel", run_cancel, "Cancel a job");
-    for (CLI::App* app : {&status, &result, &cancel}) {
-      app->add_option("ID", options_.job_id, "The job ID")->required();
+    CLI::App& cancel =
+        add_client_command("cancel", run_cancel, "Cancel jobs by ID, tag, name or state");
+    CLI::Option* id_option =
+        cancel.add_option("ID", options_.job_ids, "Job IDs or unique prefixes")->check(check_utf8);
+    for (CLI::Option* option : add_filter_options(cancel)) id_option->excludes(option);
+    add_json_flag(cancel);
+    for (CLI::App* app : {&status, &result}) {
+      app->add_option("ID", options_.job_id, "The job ID or a unique prefix")->required();
       add_json_flag(*app);
     }
     result.add_flag("--wait", options_.waits, "Wait until the job has ended");

@@ -1,9 +1,13 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <utility>
+#include "base/errors.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
+#include "jobs/job_service.h"
 #include "puzzle/canonical_form.h"
 
 namespace neroli::cli {
@@ -20,19 +24,37 @@ void print_job_state(const Json& job, const Options& options) {
                                                      describe_job_state(job))));
 }
 
+// Newest first, so that no queued job starts because an older one is cancelled.
+std::vector<Json> list_cancellable_jobs(client::JobClient& client, client::QueryParameters filter) {
+  if (std::ranges::all_of(filter, [](const auto& item) { return item.second.empty(); })) {
+    throw InputError("pass job IDs, --tag, --name or --state (see --help)");
+  }
+  if (filter["state"].empty()) filter["state"] = "queued,running";
+  filter["limit"] = std::to_string(kMaxPageSize);
+  std::vector<Json> job_ids;
+  client.list_jobs(filter, [&](const Json& job) {
+    if (client::is_pending_job(job)) job_ids.push_back(job.at("id"));
+    return true;
+  });
+  if (job_ids.empty()) print_warning("no queued or running job matches");
+  return job_ids;
+}
+
 }  // namespace
 
 ExitStatus run_jobs(const Options& options) {
   constexpr std::size_t kNameWidth = 24;
   const JobTable table{.format = options.output_format, .name_width = kNameWidth, .shows_id = true};
-  std::string text = table.format_header();
+  std::string header = table.format_header();  // Is not printed if the first request fails.
   std::size_t job_count = 0;
   const std::size_t job_limit = options.job_limit == 0 ? SIZE_MAX : options.job_limit;
-  connect_to_cluster(options).list_jobs(job_limit, [&](const Json& job) {
-    text += table.format_row(job);
+  client::QueryParameters parameters = options.job_filter;
+  parameters["limit"] = std::to_string(std::min(job_limit, kMaxPageSize));
+  connect_to_cluster(options).list_jobs(parameters, [&](const Json& job) {
+    fmt::print("{}{}", std::exchange(header, {}), table.format_row(job));
     return ++job_count < job_limit;
   });
-  fmt::print("{}", text);
+  fmt::print("{}", header);
   return ExitStatus::kSuccess;
 }
 
@@ -64,8 +86,24 @@ ExitStatus run_result(const Options& options) {
 }
 
 ExitStatus run_cancel(const Options& options) {
-  print_job_state(connect_to_cluster(options).cancel_job(options.job_id), options);
-  return ExitStatus::kSuccess;
+  client::JobClient client = connect_to_cluster(options);
+  const std::vector<Json> job_ids =
+      options.job_ids.empty() ? list_cancellable_jobs(client, options.job_filter)
+                              : std::vector<Json>(options.job_ids.begin(), options.job_ids.end());
+  const std::vector<client::JobReply> replies = client.cancel_jobs(job_ids);
+  ExitStatus exit_status = ExitStatus::kSuccess;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const client::JobReply& reply = replies[index];
+    if (!reply.job.is_null()) {
+      print_job_state(reply.job, options);
+      continue;
+    }
+    print_error(fmt::format("{}: {}", job_ids[index].get<std::string>(), reply.error));
+    exit_status =
+        std::max(exit_status, client::is_retryable_status(reply.status) ? ExitStatus::kUnavailable
+                                                                        : ExitStatus::kBadInput);
+  }
+  return exit_status;
 }
 
 }  // namespace neroli::cli

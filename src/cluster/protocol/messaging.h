@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include <algorithm>
 #include "cluster/protocol/cluster_messages.pb.h"
+#include "jobs/job_query.h"
 #include "jobs/job_record.h"
 #include "runtime/environment.h"
 #include "runtime/grid.h"
@@ -66,6 +68,32 @@ inline std::vector<VersionedId> decode_versioned_ids(
 inline void encode_list_key(const ListKey& key, wire::ListKey& encoded) {
   encoded.set_submitted_at_us(key.submitted_at_us);
   encoded.set_id(encode_job_id(key.id));
+  encoded.set_count(key.count);
+  encoded.set_name(key.name);
+}
+
+// Throws CorruptDataError.
+inline ListKey decode_list_key(const wire::ListKey& encoded) {
+  return {encoded.count(), encoded.name(), encoded.submitted_at_us(), decode_job_id(encoded.id())};
+}
+
+inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
+  if (page.previous_key) encode_list_key(*page.previous_key, *encoded.mutable_previous_key());
+  encoded.set_max_count(page.max_count);
+  encoded.set_tag(page.query.tag);
+  encoded.set_name_part(page.query.name_part);
+  encoded.set_states(page.query.states.to_ulong());
+  encoded.set_order(static_cast<std::uint32_t>(page.query.order));
+  encoded.set_is_descending(page.query.is_descending);
+}
+
+// Throws CorruptDataError.
+inline PageQuery decode_page_query(const wire::PageQuery& encoded) {
+  return {{encoded.tag(), encoded.name_part(), encoded.states(),
+           static_cast<JobOrder>(encoded.order()), encoded.is_descending()},
+          encoded.has_previous_key() ? std::optional(decode_list_key(encoded.previous_key()))
+                                     : std::nullopt,
+          std::max(encoded.max_count(), 1U)};
 }
 
 }  // namespace neroli

@@ -15,9 +15,62 @@ std::size_t get_bucket(const JobId& id) {
 
 }  // namespace
 
+std::size_t RecordIndex::Bucket::find_lower_bound(const JobId& id) const {
+  const auto get_id = [this](std::uint32_t index) -> const JobId& { return entries[index].id; };
+  return std::ranges::lower_bound(sorted_indices, id, {}, get_id) - sorted_indices.begin();
+}
+
+std::optional<std::size_t> RecordIndex::Bucket::find_entry_index(const JobId& id) const {
+  const std::size_t position = find_lower_bound(id);
+  if (position == entries.size() || entries[sorted_indices[position]].id != id) return std::nullopt;
+  return sorted_indices[position];
+}
+
+ListedJob RecordIndex::Bucket::view_entry(const Entry& entry) const {
+  const char* const name = text.data() + entry.text_offset;
+  return {&entry.id,
+          entry.version.state,
+          entry.submitted_at_us,
+          entry.optimal_moves,
+          entry.reachable_positions,
+          {name, entry.name_size},
+          {name + entry.name_size, entry.tag_size}};
+}
+
+RecordIndex::Entry& RecordIndex::Bucket::find_or_add_entry(const JobId& id) {
+  if (const auto index = find_entry_index(id)) return entries[*index];
+  sorted_indices.insert(sorted_indices.begin() + static_cast<std::ptrdiff_t>(find_lower_bound(id)),
+                        entries.size());
+  // All buckets grow at about the same time, so doubling would double the whole index.
+  if (entries.size() == entries.capacity()) entries.reserve(1 + (entries.size() * 5 / 4));
+  entries.emplace_back().id = id;
+  return entries.back();
+}
+
+const RecordIndex::Entry* RecordIndex::find_entry(const JobId& id) const {
+  const Bucket& bucket = buckets_[get_bucket(id)];
+  const std::optional<std::size_t> index = bucket.find_entry_index(id);
+  return index ? &bucket.entries[*index] : nullptr;
+}
+
 void RecordIndex::insert_record(const StoredRecord& record) {
-  const Entry entry{record.version, static_cast<std::uint32_t>(record.bytes.size())};
-  const RecordVersion previous = std::exchange(entries_[record.id], entry).version;
+  Bucket& bucket = buckets_[get_bucket(record.id)];
+  Entry& entry = bucket.find_or_add_entry(record.id);
+  const JobSummary& summary = record.summary;
+  if (const ListedJob job = bucket.view_entry(entry);
+      job.name != summary.name || job.tag != summary.tag) {
+    entry.text_offset = bucket.text.size();
+    entry.name_size = summary.name.size();
+    entry.tag_size = summary.tag.size();
+    bucket.text.append(summary.name).append(summary.tag);
+  }
+  entry.submitted_at_us = record.submitted_at_us;
+  entry.reachable_positions = summary.reachable_positions;
+  entry.optimal_moves = static_cast<std::int32_t>(summary.optimal_moves);
+  entry.record_size = record.bytes.size();
+  entry.is_committed = false;
+  const RecordVersion previous = std::exchange(entry.version, record.version);
+  if (previous.state == RecordState::kAbsent) ++record_count_;
   bucket_digests_[get_bucket(record.id)] ^= previous.digest ^ record.version.digest;
   root_digest_ ^= previous.digest ^ record.version.digest;
   if (previous.state == RecordState::kQuarantined) --quarantined_count_;
@@ -29,53 +82,60 @@ void RecordIndex::insert_record(const StoredRecord& record) {
 }
 
 RecordVersion RecordIndex::get_version(const JobId& id) const {
-  const auto found = entries_.find(id);
-  return found == entries_.end() ? RecordVersion{} : found->second.version;
+  const Entry* const entry = find_entry(id);
+  return entry == nullptr ? RecordVersion{} : entry->version;
 }
 
 std::size_t RecordIndex::get_record_size(const JobId& id) const {
-  const auto found = entries_.find(id);
-  return found == entries_.end() ? 0 : found->second.record_size;
+  const Entry* const entry = find_entry(id);
+  return entry == nullptr ? 0 : entry->record_size;
 }
 
 bool RecordIndex::contains_versions(const RecordIndex& other) const {
-  return std::ranges::all_of(other.entries_, [this](const auto& entry) {
-    return get_version(entry.first) >= entry.second.version;
+  return std::ranges::all_of(other.buckets_, [this](const Bucket& bucket) {
+    return std::ranges::all_of(bucket.entries, [this](const Entry& entry) {
+      return get_version(entry.id) >= entry.version;
+    });
   });
 }
 
 void RecordIndex::mark_committed(const JobId& id, const RecordVersion& version) {
-  const auto found = entries_.find(id);
-  if (found != entries_.end() && found->second.version == version) {
-    found->second.is_committed = true;
-  }
+  Bucket& bucket = buckets_[get_bucket(id)];
+  const std::optional<std::size_t> index = bucket.find_entry_index(id);
+  if (index && bucket.entries[*index].version == version)
+    bucket.entries[*index].is_committed = true;
 }
 
 bool RecordIndex::is_committed(const JobId& id, const RecordVersion& version) const {
-  const auto found = entries_.find(id);
-  return found != entries_.end() && found->second.version == version && found->second.is_committed;
+  const Entry* const entry = find_entry(id);
+  return entry != nullptr && entry->version == version && entry->is_committed;
 }
 
 std::vector<VersionedId> RecordIndex::list_bucket(std::size_t bucket) const {
-  const JobId first_id{static_cast<std::uint8_t>(bucket >> 2),
-                       static_cast<std::uint8_t>(bucket << 6)};
   std::vector<VersionedId> versions;
-  for (auto entry = entries_.lower_bound(first_id);
-       entry != entries_.end() && get_bucket(entry->first) == bucket; ++entry) {
-    versions.push_back({entry->first, entry->second.version});
+  for (const std::uint32_t index : buckets_[bucket].sorted_indices) {
+    const Entry& entry = buckets_[bucket].entries[index];
+    versions.push_back({entry.id, entry.version});
   }
   return versions;
 }
 
-std::vector<ListKey> RecordIndex::list_ids_before(const ListKey& bound,
-                                                  std::size_t max_count) const {
-  std::vector<ListKey> keys;
-  if (bound.submitted_at_us < 0) return keys;
-  auto entry = bound.submitted_at_us > 0 ? entries_.end() : entries_.lower_bound(bound.id);
-  while (entry != entries_.begin() && keys.size() < max_count) {
-    keys.push_back({0, (--entry)->first});
+std::size_t RecordIndex::scan_jobs(std::size_t position, PageSelector& selector) const {
+  constexpr std::size_t kJobsPerCall = 50'000;
+  const JobQuery& query = selector.get_query();
+  for (std::size_t job_count = 0; position < kBucketCount && job_count < kJobsPerCall; ++position) {
+    if (query.order == JobOrder::kId && selector.is_full()) return kBucketCount;
+    const Bucket& bucket = buckets_[query.is_descending ? kBucketCount - 1 - position : position];
+    if (bucket.entries.empty()) continue;
+    const std::uint32_t last_index =
+        query.is_descending ? bucket.sorted_indices.front() : bucket.sorted_indices.back();
+    if (query.order == JobOrder::kId &&
+        selector.precedes_page(bucket.view_entry(bucket.entries[last_index])))
+      continue;
+    for (const Entry& entry : bucket.entries) selector.add_job(bucket.view_entry(entry));
+    job_count += bucket.entries.size();
   }
-  return keys;
+  return position;
 }
 
 }  // namespace neroli

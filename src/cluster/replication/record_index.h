@@ -3,15 +3,18 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <map>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "cluster/protocol/messaging.h"
+#include "jobs/job_query.h"
 #include "jobs/record_store.h"
 
 namespace neroli {
 
-// The versions of the records that a store has synced, with digests that compare two stores.
+// The versions and summaries of the records that a store has synced, with digests that compare two
+// stores.
 class RecordIndex {
  public:
   // Records are grouped by the leading bits of their ID, with one digest per bucket.
@@ -23,7 +26,7 @@ class RecordIndex {
   [[nodiscard]] RecordVersion get_version(const JobId& id) const;
   // Returns the size of the record in bytes, or 0.
   [[nodiscard]] std::size_t get_record_size(const JobId& id) const;
-  [[nodiscard]] std::size_t get_record_count() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
   [[nodiscard]] std::size_t get_quarantined_count() const { return quarantined_count_; }
   // Returns true if this index has every version of `other`, or a higher one.
   [[nodiscard]] bool contains_versions(const RecordIndex& other) const;
@@ -37,18 +40,42 @@ class RecordIndex {
     return bucket_digests_;
   }
   [[nodiscard]] std::vector<VersionedId> list_bucket(std::size_t bucket) const;
-  // Returns the `max_count` greatest keys {0, id} that are less than `bound`, in descending order.
-  [[nodiscard]] std::vector<ListKey> list_ids_before(const ListKey& bound,
-                                                     std::size_t max_count) const;
+  // Passes some tens of thousands of jobs to `selector`, so that one call takes about a
+  // millisecond. `position` is 0 or the previous return value; kBucketCount means the end. The
+  // index may change between two calls.
+  [[nodiscard]] std::size_t scan_jobs(std::size_t position, PageSelector& selector) const;
 
  private:
   struct Entry {
+    JobId id{};
     RecordVersion version;
+    std::int64_t submitted_at_us = 0;
+    std::int64_t reachable_positions = 0;
+    std::int32_t optimal_moves = 0;
     std::uint32_t record_size = 0;
+    std::uint32_t text_offset = 0;  // Of the name, which the tag follows, in Bucket::text.
+    std::uint16_t name_size = 0;
+    std::uint8_t tag_size = 0;
     bool is_committed = false;
   };
+  static_assert(sizeof(Entry) == 80);
 
-  std::map<JobId, Entry> entries_;
+  struct Bucket {
+    // Returns the position in `sorted_indices` of the first entry whose ID is not below `id`.
+    [[nodiscard]] std::size_t find_lower_bound(const JobId& id) const;
+    [[nodiscard]] std::optional<std::size_t> find_entry_index(const JobId& id) const;
+    [[nodiscard]] ListedJob view_entry(const Entry& entry) const;
+    Entry& find_or_add_entry(const JobId& id);
+
+    std::vector<Entry> entries;
+    std::vector<std::uint32_t> sorted_indices;  // Of `entries`, ascending by ID.
+    std::string text;
+  };
+
+  [[nodiscard]] const Entry* find_entry(const JobId& id) const;
+
+  std::vector<Bucket> buckets_ = std::vector<Bucket>(kBucketCount);
+  std::size_t record_count_ = 0;
   std::array<std::uint64_t, kBucketCount> bucket_digests_{};  // XOR of the records' digests.
   std::uint64_t root_digest_ = 0;
   std::size_t quarantined_count_ = 0;

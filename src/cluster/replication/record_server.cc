@@ -66,21 +66,19 @@ wire::RecordReply list_inventory(const RecordIndex& index, const wire::Inventory
   return reply;
 }
 
-ListKey decode_bound(const wire::ListKeys& request) {
-  return {request.bound().submitted_at_us(), decode_job_id(request.bound().id())};
-}
-
-wire::RecordReply encode_keys(const std::vector<ListKey>& keys) {
+// Lets other events run between the parts of the scan.
+void answer_list(const RecordContext& context, PageSelector selector, std::size_t position,
+                 const SendReply& send_reply) {
+  position = context.replica.get_index().scan_jobs(position, selector);
+  if (position < RecordIndex::kBucketCount) {
+    return context.timers.run_after(
+        {}, [&context, selector = std::move(selector), position, send_reply] {
+          answer_list(context, selector, position, send_reply);
+        });
+  }
   wire::RecordReply reply;
-  for (const ListKey& key : keys) encode_list_key(key, *reply.add_keys());
-  return reply;
-}
-
-void answer_list(Replica& replica, const wire::ListKeys& request, const SendReply& send_reply) {
-  replica.list_keys_before(decode_bound(request), request.max_count(),
-                           [send_reply](const std::optional<std::vector<ListKey>>& keys) {
-                             if (keys) send_reply(encode_keys(*keys));
-                           });
+  for (const ListKey& key : selector.sort_keys()) encode_list_key(key, *reply.add_keys());
+  send_reply(std::move(reply));
 }
 
 }  // namespace
@@ -125,10 +123,8 @@ void RecordServer::answer_request(const wire::RecordRequest& request,
     if (request.has_offer()) answer_offer(replica, request.offer(), send_reply);
     if (request.has_fetch()) answer_fetch(replica, request.fetch(), send_reply);
     if (request.has_inventory()) send_reply(list_inventory(index, request.inventory()));
-    if (request.has_list_keys()) answer_list(replica, request.list_keys(), send_reply);
-    if (request.has_list_ids()) {
-      const wire::ListKeys& body = request.list_ids();
-      send_reply(encode_keys(index.list_ids_before(decode_bound(body), body.max_count())));
+    if (request.has_list_keys()) {
+      answer_list(context_, PageSelector(decode_page_query(request.list_keys())), 0, send_reply);
     }
     if (request.has_summary()) answer_summary(request.summary(), send_reply);
   } catch (const CorruptDataError&) {

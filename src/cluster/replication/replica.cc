@@ -274,12 +274,4 @@ void Replica::find_complete_records(std::vector<std::uint64_t> puzzle_hashes, st
       });
 }
 
-void Replica::list_keys_before(const ListKey& bound, std::size_t max_count,
-                               std::function<void(std::optional<std::vector<ListKey>>)> callback) {
-  store_queue_.submit_work(
-      StoreAccess::kRead,
-      [bound, max_count](RecordStore& store) { return store.list_keys_before(bound, max_count); },
-      std::move(callback));
-}
-
 }  // namespace neroli

@@ -94,8 +94,6 @@ class Replica {
   // exceed `max_bytes` in total.
   void find_complete_records(std::vector<std::uint64_t> puzzle_hashes, std::size_t max_bytes,
                              std::function<void(std::vector<Record>)> callback);
-  void list_keys_before(const ListKey& bound, std::size_t max_count,
-                        std::function<void(std::optional<std::vector<ListKey>>)> callback);
 
  private:
   void start_load(bool is_reload);

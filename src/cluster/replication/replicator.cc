@@ -171,17 +171,16 @@ void Replicator::fail_item(const Item& item) {
   if (item.operation->callback) std::exchange(item.operation->callback, nullptr)(std::nullopt);
 }
 
-void Replicator::list_keys_before(
-    KeyOrder order, const ListKey& bound, std::size_t max_count,
-    std::function<void(std::optional<std::vector<ListKey>>)> callback) {
+void Replicator::list_keys(const PageQuery& page,
+                           std::function<void(std::optional<std::vector<ListKey>>)> callback) {
   struct Listing {
     BootRecordTally boot_tally;
+    PageSelector selector;
     std::map<std::string, wire::RecordReply> replies_by_payload{};  // Most payloads are equal.
-    std::set<ListKey> keys{};
     std::vector<NodeId> ready_nodes{};
   };
-  const auto listing =
-      std::make_shared<Listing>(Listing{BootRecordTally(context_.replica.get_boot_table())});
+  const auto listing = std::make_shared<Listing>(
+      Listing{BootRecordTally(context_.replica.get_boot_table()), PageSelector(page)});
   const auto add_reply = [listing](NodeId node, const GatherReply& reply) {
     const auto [entry, is_new] = listing->replies_by_payload.try_emplace(reply.payload);
     wire::RecordReply& message = entry->second;
@@ -189,7 +188,7 @@ void Replicator::list_keys_before(
       message = parse_message<wire::RecordReply>(reply.payload);
       for (const wire::ListKey& key : message.keys()) {
         if (key.id().size() != sizeof(JobId)) continue;
-        listing->keys.insert({key.submitted_at_us(), decode_job_id(key.id())});
+        listing->selector.add_key(decode_list_key(key));
       }
     }
     listing->boot_tally.add_reply(node, message);
@@ -201,20 +200,14 @@ void Replicator::list_keys_before(
 
   wire::RecordRequest request;
   request.set_boot_digest(context_.replica.get_boot_digest());
-  wire::ListKeys& body =
-      order == KeyOrder::kById ? *request.mutable_list_ids() : *request.mutable_list_keys();
-  encode_list_key(bound, *body.mutable_bound());
-  body.set_max_count(max_count);
+  encode_page_query(page, *request.mutable_list_keys());
   ++context_.metrics.replication_rounds;
   context_.gatherer.gather_replies(
       {GatherService::kRecords, list_all_nodes(context_.environment), request.SerializeAsString(),
        kListTimeout, has_majority, add_reply},
-      [listing, has_majority, max_count,
-       callback = std::move(callback)](const GatherReplies& replies) {
+      [listing, has_majority, callback = std::move(callback)](const GatherReplies& replies) {
         if (!has_majority(replies)) return callback(std::nullopt);
-        std::vector<ListKey> keys(listing->keys.rbegin(), listing->keys.rend());
-        keys.resize(std::min(keys.size(), max_count));
-        callback(std::move(keys));
+        callback(listing->selector.sort_keys());
       });
 }
 

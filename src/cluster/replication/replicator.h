@@ -19,9 +19,6 @@ struct Proposal {
   Record record;
 };
 
-// With kById, every key has the time 0, so no change of a record can move its job to another page.
-enum class KeyOrder : std::uint8_t { kByTime, kById };
-
 // Reads and writes job records on a majority, in batches that concurrent callers share.
 class Replicator {
  public:
@@ -35,9 +32,9 @@ class Replicator {
   void write_records(const std::vector<Record>& records, Duration max_delay,
                      RecordsCallback callback);
 
-  // Passes the `max_count` greatest keys below `bound` that any node of a majority stores.
-  void list_keys_before(KeyOrder order, const ListKey& bound, std::size_t max_count,
-                        std::function<void(std::optional<std::vector<ListKey>>)> callback);
+  // Passes the keys of `page` among the records that any node of a majority stores.
+  void list_keys(const PageQuery& page,
+                 std::function<void(std::optional<std::vector<ListKey>>)> callback);
 
  private:
   struct Operation {

@@ -37,23 +37,24 @@ ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_cou
 }
 
 StoreContents read_contents(RecordStore& store, std::size_t node_count) {
-  auto versions = store.list_versions();
-  std::ranges::sort(versions);
-  StoreContents contents{.state = {!versions.empty(), BootTable(node_count)}};
-  if (const std::optional<std::string> bytes = store.read_replica_state()) {
-    contents.state = decode_replica_state(*bytes, node_count);
-    contents.is_state_stored = true;
-  }
-  for (const auto& [id, version] : versions) {
-    const Record record = verify_row(store.read_record(id));
-    if (!record || record->version != version) {
+  StoreContents contents{.state = {false, BootTable(node_count)}};
+  store.scan_records([&](StoredRecord row) {
+    contents.state.is_marked = true;
+    const JobId id = row.id;
+    const Record record = verify_row(std::move(row));
+    if (!record) {
       record_probe("records_corrupt_row");
       spdlog::error("the stored record of job {} is corrupt and is dropped", format_job_id(id));
       contents.corrupt_ids.push_back(id);
-      continue;
+      return;
     }
     contents.index.insert_record(*record);
-    if (version.state == RecordState::kSubmitted) contents.unfinished_records.push_back(record);
+    if (record->version.state == RecordState::kSubmitted)
+      contents.unfinished_records.push_back(record);
+  });
+  if (const std::optional<std::string> bytes = store.read_replica_state()) {
+    contents.state = decode_replica_state(*bytes, node_count);
+    contents.is_state_stored = true;
   }
   return contents;
 }

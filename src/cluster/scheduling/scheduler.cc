@@ -138,7 +138,7 @@ void Scheduler::start_searches() {
   while (!queue_.empty() &&
          running_ids_.size() <
              slot_count + std::min(cluster_lock_.get_request_count(), max_exempt_count)) {
-    const JobId id = queue_.extract(queue_.begin()).value().id;
+    const JobId id = queue_.extract(queue_.begin()).value().second;
     const DrivenJob& job = jobs_.at(id);
     const stored::JobRecord fields = parse_fields(*job.record);
     running_ids_.insert(id);

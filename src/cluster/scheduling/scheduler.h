@@ -70,7 +70,7 @@ class Scheduler final : public SearchHost {
   ClusterLock cluster_lock_;
   DriverHandover handover_;
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
-  std::set<ListKey> queue_;
+  std::set<std::pair<std::int64_t, JobId>> queue_;
   std::set<JobId> running_ids_;
   MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.

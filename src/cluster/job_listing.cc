@@ -1,0 +1,155 @@
+#include "cluster/job_listing.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "cluster/scheduling/admission.h"
+
+namespace neroli {
+namespace {
+
+std::vector<JobId> list_key_ids(const std::vector<ListKey>& keys) {
+  std::vector<JobId> ids(keys.size());
+  std::ranges::transform(keys, ids.begin(), &ListKey::id);
+  return ids;
+}
+
+std::string format_next_cursor(const std::optional<ListKey>& key) {
+  return key ? format_cursor(*key) : "";
+}
+
+// A node's stale record can have supplied a key, so the committed `records` are selected again.
+// Returns those that are on the page and not after `last_key`, in order.
+std::pair<std::vector<ListKey>, std::vector<Record>> select_records(
+    const PageQuery& page, const std::optional<ListKey>& last_key,
+    const std::vector<Record>& records) {
+  PageSelector selector(page);
+  const PageSelector next_page({page.query, last_key});
+  std::map<JobId, Record> records_by_id;
+  for (const Record& record : records) {
+    if (!record || (last_key && !next_page.precedes_page(view_record(*record)))) continue;
+    selector.add_job(view_record(*record));
+    records_by_id[record->id] = record;
+  }
+  std::vector<ListKey> keys = selector.sort_keys();
+  std::vector<Record> selected_records(keys.size());
+  std::ranges::transform(keys, selected_records.begin(),
+                         [&](const ListKey& key) { return records_by_id.at(key.id); });
+  return {std::move(keys), std::move(selected_records)};
+}
+
+}  // namespace
+
+// A long solution takes about 6 times its stored size in a Job, and 3.5 times as JSON, and both
+// have spare capacity. One job at a time is also a JSON tree.
+ReplyPart JobListing::select_reply_part(std::span<const JobId> ids, std::size_t max_bytes) const {
+  constexpr std::size_t kFixedBytes = 2048;
+  constexpr std::size_t kTreeBytesPerStoredByte = 40;
+  const RecordIndex& index = context_.replica.get_index();
+  ReplyPart part;
+  std::size_t tree_bytes = 0;
+  for (const JobId& id : ids) {
+    const std::size_t stored_bytes = index.get_record_size(id);
+    const bool has_result = index.get_version(id).state == RecordState::kComplete;
+    const std::size_t new_tree_bytes =
+        std::max(tree_bytes, has_result ? stored_bytes * kTreeBytesPerStoredByte : 0);
+    const std::size_t job_bytes =
+        kFixedBytes + (stored_bytes * (has_result ? 16 : 8)) + new_tree_bytes - tree_bytes;
+    if (part.job_count > 0 && part.byte_count + job_bytes > max_bytes) break;
+    tree_bytes = new_tree_bytes;
+    part = {part.job_count + 1, part.byte_count + job_bytes};
+  }
+  return part;
+}
+
+void JobListing::resolve_job_id(const std::string& prefix,
+                                const ServiceCallback<std::string>& callback) {
+  constexpr std::size_t kIdLength = 2 * sizeof(JobId);
+  const std::optional<JobId> lowest_id = parse_job_id(fmt::format("{:0<{}}", prefix, kIdLength));
+  if (!lowest_id || prefix.empty() || prefix.size() == kIdLength) return callback(prefix);
+  // A page excludes its previous key, so that is the ID before the lowest one.
+  ListKey previous_key{.id = *lowest_id};
+  auto byte = previous_key.id.rbegin();
+  while (*lowest_id != JobId{} && (*byte)-- == 0) ++byte;
+  replicator_.list_keys(
+      {{.order = JobOrder::kId, .is_descending = false}, previous_key, /*max_count=*/2},
+      [this, prefix = convert_to_lowercase(prefix),
+       callback](const std::optional<std::vector<ListKey>>& keys) {
+        if (!keys) return callback(create_unavailable_error(context_));
+        std::vector<std::string> ids;
+        for (const ListKey& key : *keys) {
+          if (std::string id = format_job_id(key.id); id.starts_with(prefix))
+            ids.push_back(std::move(id));
+        }
+        if (ids.size() == 1) return callback(ids.front());
+        if (ids.empty())
+          return callback(ServiceError{ServiceErrorCode::kNotFound, "no job has this ID"});
+        callback(ServiceError{ServiceErrorCode::kInvalidArgument,
+                              fmt::format("the ID prefix {} is ambiguous: it matches {} and {}",
+                                          prefix, ids[0], ids[1])});
+      });
+}
+
+void JobListing::read_page(PageQuery page, std::size_t max_bytes,
+                           const ServiceCallback<Page>& callback) {
+  const std::size_t page_size = page.max_count++;  // A further key shows that there is a next page.
+  replicator_.list_keys(page, [=, this](const std::optional<std::vector<ListKey>>& keys) {
+    if (!keys) return callback(create_unavailable_error(context_));
+    std::vector<JobId> ids = list_key_ids(*keys);
+    ids.resize(std::min(page_size, select_reply_part(ids, max_bytes).job_count));
+    const std::optional<ListKey> last_key =
+        ids.size() < keys->size() ? std::optional((*keys)[ids.size() - 1]) : std::nullopt;
+    // Nodes with different records of one job supply different keys.
+    std::ranges::sort(ids);
+    ids.erase(std::ranges::unique(ids).begin(), ids.end());
+    replicator_.read_records(ids, [=, this](const std::optional<std::vector<Record>>& records) {
+      if (!records) return callback(create_unavailable_error(context_));
+      auto [selected_keys, selected_records] = select_records(page, last_key, *records);
+      callback(Page{std::move(selected_keys), std::move(selected_records), last_key});
+    });
+  });
+}
+
+void JobListing::list_jobs(const PageQuery& page, std::size_t max_bytes,
+                           const ServiceCallback<JobPage>& callback) {
+  find_jobs(page, page.max_count, max_bytes, callback);
+}
+
+void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std::size_t max_bytes,
+                           const ServiceCallback<JobPage>& callback) {
+  // Only its driver knows whether a job is queued or running.
+  const auto filter_jobs = [=, this](const std::vector<ListKey>& keys,
+                                     std::optional<ListKey> last_key, std::vector<Job> jobs) {
+    std::vector<Job> selected_jobs;
+    std::size_t index = 0;
+    for (; index < jobs.size() && selected_jobs.size() < max_job_count; ++index) {
+      if (page.query.includes_state(jobs[index].state))
+        selected_jobs.push_back(std::move(jobs[index]));
+    }
+    if (index < jobs.size()) last_key = keys[index - 1];
+    if (selected_jobs.empty() && last_key) {
+      return find_jobs({page.query, last_key, kMaxPageSize}, max_job_count, max_bytes, callback);
+    }
+    callback(JobPage{std::move(selected_jobs), format_next_cursor(last_key)});
+  };
+  read_page(page, max_bytes,
+            forward_errors<Page>(callback, [this, filter_jobs](const Page& result) {
+              scheduler_.add_progress(convert_to_jobs(result.records),
+                                      std::bind_front(filter_jobs, result.keys, result.last_key));
+            }));
+}
+
+void JobListing::export_records(const PageQuery& page, std::size_t max_bytes,
+                                const ServiceCallback<RecordPage>& callback) {
+  read_page(page, max_bytes, forward_errors<Page>(callback, [callback](const Page& result) {
+              RecordPage exported{{}, format_next_cursor(result.last_key)};
+              for (const Record& record : result.records)
+                exported.records.push_back(format_exported_record(*record));
+              callback(std::move(exported));
+            }));
+}
+
+}  // namespace neroli

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cluster/scheduling/scheduler.h"
+#include "jobs/job_service.h"
+
+namespace neroli {
+
+// The methods of JobService that page through the records of a majority.
+class JobListing {
+ public:
+  JobListing(RecordContext context, Replicator& replicator, Scheduler& scheduler)
+      : context_(context), replicator_(replicator), scheduler_(scheduler) {}
+
+  [[nodiscard]] ReplyPart select_reply_part(std::span<const JobId> ids,
+                                            std::size_t max_bytes) const;
+  void resolve_job_id(const std::string& prefix, const ServiceCallback<std::string>& callback);
+  void list_jobs(const PageQuery& page, std::size_t max_bytes,
+                 const ServiceCallback<JobPage>& callback);
+  void export_records(const PageQuery& page, std::size_t max_bytes,
+                      const ServiceCallback<RecordPage>& callback);
+
+ private:
+  struct Page {
+    std::vector<ListKey> keys;
+    std::vector<Record> records;      // One per key.
+    std::optional<ListKey> last_key;  // Where the next page starts; absent on the last page.
+  };
+
+  void read_page(PageQuery page, std::size_t max_bytes, const ServiceCallback<Page>& callback);
+  // Returns the first `max_job_count` jobs that have a state of the query, from as many pages as it
+  // takes to find one.
+  void find_jobs(const PageQuery& page, std::size_t max_job_count, std::size_t max_bytes,
+                 const ServiceCallback<JobPage>& callback);
+
+  RecordContext context_;
+  Replicator& replicator_;
+  Scheduler& scheduler_;
+};
+
+}  // namespace neroli

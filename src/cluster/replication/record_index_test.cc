@@ -1,0 +1,76 @@
+#include "cluster/replication/record_index.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <tuple>
+
+namespace neroli {
+namespace {
+
+std::vector<JobId> list_all_pages(const RecordIndex& index, const JobQuery& query) {
+  std::vector<JobId> ids;
+  for (PageQuery page{.query = query, .max_count = 97};;) {
+    PageSelector selector(page);
+    for (std::size_t position = 0; position < RecordIndex::kBucketCount;) {
+      position = index.scan_jobs(position, selector);
+    }
+    const std::vector<ListKey>& keys = selector.sort_keys();
+    if (keys.empty()) return ids;
+    std::ranges::transform(keys, std::back_inserter(ids), &ListKey::id);
+    page.previous_key = keys.back();
+  }
+}
+
+StoredRecord create_random_record(std::mt19937& random) {
+  const auto draw_integer = [&](unsigned bound) { return static_cast<int>(random() % bound); };
+  StoredRecord record;
+  std::ranges::generate(record.id, std::ref(random));
+  record.version.state = static_cast<RecordState>(1 + draw_integer(4));
+  record.submitted_at_us = draw_integer(100);
+  record.summary = {std::to_string(draw_integer(500)), std::to_string(draw_integer(3)),
+                    draw_integer(9), draw_integer(99)};
+  return record;
+}
+
+TEST(RecordIndexTest, PagesEqualTheSortedSelectionInEveryOrder) {
+  std::mt19937 random(1);
+  RecordIndex index;
+  std::vector<StoredRecord> selected_records;
+  for (int count = 0; count < 60'000; ++count) {
+    StoredRecord earlier_record = create_random_record(random);
+    const StoredRecord record = create_random_record(random);
+    earlier_record.id = record.id;
+    index.insert_record(earlier_record);
+    index.insert_record(record);
+    if (record.version.state == RecordState::kComplete && record.summary.tag == "1" &&
+        record.summary.name.find('7') != std::string::npos) {
+      selected_records.push_back(record);
+    }
+  }
+  EXPECT_EQ(index.get_record_count(), 60'000);
+  const auto check_order = [&](JobOrder order, const auto& get_value) {
+    std::ranges::sort(selected_records, {}, [&](const StoredRecord& record) {
+      return std::tuple(get_value(record), record.submitted_at_us, record.id);
+    });
+    std::vector<JobId> expected_ids;
+    std::ranges::transform(selected_records, std::back_inserter(expected_ids), &StoredRecord::id);
+    JobQuery query{"1", "7", 1U << static_cast<unsigned>(JobState::kComplete), order,
+                   /*is_descending=*/false};
+    EXPECT_EQ(list_all_pages(index, query), expected_ids);
+    query.is_descending = true;
+    std::ranges::reverse(expected_ids);
+    EXPECT_EQ(list_all_pages(index, query), expected_ids);
+  };
+  check_order(JobOrder::kSubmittedAt, [](const auto& record) { return record.submitted_at_us; });
+  check_order(JobOrder::kName, [](const auto& record) { return record.summary.name; });
+  check_order(JobOrder::kOptimalMoves,
+              [](const auto& record) { return record.summary.optimal_moves; });
+  check_order(JobOrder::kReachablePositions,
+              [](const auto& record) { return record.summary.reachable_positions; });
+  check_order(JobOrder::kId, [](const auto& record) { return record.id; });
+}
+
+}  // namespace
+}  // namespace neroli

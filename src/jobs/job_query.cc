@@ -1,0 +1,110 @@
+#include "jobs/job_query.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <charconv>
+
+#include "jobs/job_record.h"
+#include "puzzle/text.h"
+
+namespace neroli {
+namespace {
+
+using KeyView = BasicListKey<std::string_view>;
+
+// Names are sorted by this many bytes, which bounds cursors and the replies of peers.
+constexpr std::size_t kSortedNameBytes = 128;
+
+KeyView view_key(const ListKey& key) { return {key.count, key.name, key.submitted_at_us, key.id}; }
+
+KeyView compute_key(JobOrder order, const ListedJob& job) {
+  KeyView key{.submitted_at_us = order == JobOrder::kId ? 0 : job.submitted_at_us, .id = *job.id};
+  if (order == JobOrder::kName) key.name = job.name.substr(0, kSortedNameBytes);
+  if (order == JobOrder::kOptimalMoves) key.count = job.optimal_moves;
+  if (order == JobOrder::kReachablePositions) key.count = job.reachable_positions;
+  return key;
+}
+
+template <typename Key>
+bool is_before(const JobQuery& query, const Key& first, const Key& second) {
+  return query.is_descending ? second < first : first < second;
+}
+
+bool includes_record_state(const JobQuery& query, RecordState state) {
+  if (state == RecordState::kComplete) return query.includes_state(JobState::kComplete);
+  if (state == RecordState::kCancelled) return query.includes_state(JobState::kCancelled);
+  if (state != RecordState::kSubmitted) return query.includes_state(JobState::kFailed);
+  return query.includes_state(JobState::kQueued) || query.includes_state(JobState::kRunning);
+}
+
+}  // namespace
+
+ListedJob view_record(const StoredRecord& record) {
+  const JobSummary& summary = record.summary;
+  return {&record.id,
+          record.version.state,
+          record.submitted_at_us,
+          summary.optimal_moves,
+          summary.reachable_positions,
+          summary.name,
+          summary.tag};
+}
+
+bool PageSelector::precedes_page(const ListedJob& job) const {
+  return page_.previous_key && !is_before(page_.query, view_key(*page_.previous_key),
+                                          compute_key(page_.query.order, job));
+}
+
+void PageSelector::add_job(const ListedJob& job) {
+  const JobQuery& query = page_.query;
+  if (!includes_record_state(query, job.state) || (!query.tag.empty() && job.tag != query.tag))
+    return;
+  const KeyView key = compute_key(query.order, job);
+  if (last_key_ && !is_before(query, key, view_key(*last_key_))) return;
+  if (precedes_page(job) || job.name.find(query.name_part) == std::string_view::npos) return;
+  add_key({key.count, std::string(key.name), key.submitted_at_us, key.id});
+}
+
+void PageSelector::add_key(ListKey key) {
+  keys_.push_back(std::move(key));
+  if (keys_.size() >= 2 * page_.max_count) sort_keys();
+}
+
+const std::vector<ListKey>& PageSelector::sort_keys() {
+  std::ranges::sort(keys_, [this](const ListKey& first, const ListKey& second) {
+    return is_before(page_.query, first, second);
+  });
+  keys_.erase(std::ranges::unique(keys_).begin(), keys_.end());
+  if (is_full()) {
+    keys_.resize(page_.max_count);
+    last_key_ = keys_.back();
+  }
+  return keys_;
+}
+
+std::string convert_to_lowercase(std::string text) {
+  for (char& byte : text) {
+    if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
+  }
+  return text;
+}
+
+std::string format_cursor(const ListKey& key) {
+  return fmt::format("{}.{}.{}{}", key.count, key.submitted_at_us, format_job_id(key.id),
+                     boost::algorithm::hex_lower(key.name));
+}
+
+std::optional<ListKey> parse_cursor(std::string_view cursor) {
+  const std::vector<std::string_view> fields = split_fields(cursor, ".");
+  const std::string bytes = fields.size() == 3 ? decode_hexadecimal(fields[2]).value_or("") : "";
+  if (bytes.size() < sizeof(JobId)) return std::nullopt;
+  ListKey key{.name = bytes.substr(sizeof(JobId)),
+              .id = decode_job_id(bytes.substr(0, sizeof(JobId)))};
+  std::from_chars(fields[0].begin(), fields[0].end(), key.count);
+  std::from_chars(fields[1].begin(), fields[1].end(), key.submitted_at_us);
+  return format_cursor(key) == cursor ? std::optional(key) : std::nullopt;
+}
+
+}  // namespace neroli
