@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <bit>
+
 #include "base/probe.h"
 #include "cluster/replication/store_operations.h"
 #include "tests/cluster/test_cluster.h"
@@ -44,10 +47,20 @@ class CatchUpTest : public testing::Test {
       apply_update(cluster_.get_store(node), {state, {}, {}});
       cluster_.simulator.start_node(node);
     }
-    // Node 1 must not find their survey among the messages that await its resumption.
-    cluster_.simulator.get_network().partition_nodes({1}, LinkState::kReset);
     ASSERT_TRUE(wait_for_health(0, 15s) && wait_for_health(2, 15s));
-    cluster_.simulator.get_network().heal_links();
+    // Discards the surveys that are queued for node 1.
+    for (const NodeId node : {0, 2}) cluster_.simulator.get_network().reset_connections(1, node);
+  }
+
+  // Drops every message that would tell node 1 that it is superseded.
+  void hide_replacement_from_node_1() {
+    const auto bytes =
+        std::bit_cast<std::array<char, 8>>(read_state(0).boot_table.get_record(1).store_number);
+    cluster_.simulator.get_network().set_message_hook([bytes](const simulation::Message& message) {
+      const bool is_dropped =
+          message.receiver == 1 && !std::ranges::search(message.payload, bytes).empty();
+      return simulation::MessageAction{is_dropped ? 0U : 1U};
+    });
   }
 
   TestCluster cluster_{3};
@@ -74,6 +87,18 @@ TEST_F(CatchUpTest, PartlyFilledStoreStaysUnmarkedAcrossARestart) {
   ASSERT_EQ(cluster_.get_stored_state(1, earlier_id), RecordState::kComplete);
   cluster_.simulator.restart_node(1);
   EXPECT_FALSE(wait_for_health(1, 30s));
+}
+
+TEST_F(CatchUpTest, OfferToAnEmptyStoreDoesNotMarkIt) {
+  const std::string id = cluster_.submit_job(0, "held").id;
+  cluster_.simulator.crash_node(2);
+  cluster_.simulator.run_for(3s);
+  cluster_.wipe_node(1);
+  cluster_.simulator.run_for(100ms);
+  cluster_.get_search(0).complete_search(id);
+  cluster_.simulator.run_for(1s);
+  ASSERT_EQ(cluster_.get_service(1).get_metrics().record_count, 1);
+  EXPECT_FALSE(read_state(1).is_marked);
 }
 
 TEST_F(CatchUpTest, StoreThatDropsACorruptRecordStaysUnmarkedAcrossARestart) {
@@ -181,6 +206,7 @@ TEST_F(CatchUpTest, StoresOfRelease030ReturnWithoutTheMinority) {
 
 TEST_F(CatchUpTest, SupersededProcessCompletesNoReadOrList) {
   supersede_paused_node_1();
+  hide_replacement_from_node_1();
   cluster_.simulator.crash_node(0);
   cluster_.simulator.resume_node(1);
   EXPECT_EQ(
@@ -190,6 +216,7 @@ TEST_F(CatchUpTest, SupersededProcessCompletesNoReadOrList) {
     EXPECT_EQ(get_error(cluster_.get_job(node, std::string(64, 'a'))),
               ServiceErrorCode::kUnavailable);
   }
+  cluster_.simulator.get_network().set_message_hook(nullptr);
   EXPECT_FALSE(wait_for_health(1, 30s));
   EXPECT_FALSE(read_state(1).is_marked);
 }
@@ -197,7 +224,10 @@ TEST_F(CatchUpTest, SupersededProcessCompletesNoReadOrList) {
 TEST_F(CatchUpTest, SupersededProcessIsUnhealthyUntilItHasCaughtUpAgain) {
   supersede_paused_node_1();
   const BootRecord replacement = read_state(0).boot_table.get_record(1);
+  hide_replacement_from_node_1();
   cluster_.simulator.resume_node(1);
+  EXPECT_FALSE(wait_for_health(1, 10s));
+  cluster_.simulator.get_network().set_message_hook(nullptr);
   ASSERT_TRUE(wait_for_health(1, 15s));
   EXPECT_GT(read_state(1).boot_table.get_record(1).store_number, replacement.store_number);
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/probe.h"
 #include "cluster/replication/store_operations.h"
 #include "tests/cluster/test_cluster.h"
 
@@ -69,8 +70,10 @@ TEST_F(StoreFaultTest, HungStoresKeepTheirDataAndMarks) {
   EXPECT_EQ(get_error(cluster_.get_job(0, id)), ServiceErrorCode::kUnavailable);
   EXPECT_FALSE(cluster_.get_service(0).is_healthy());
   cluster_.simulator.run_for(10s);
+  const auto catch_up_count = get_probe_counts()["catch_up_from_marked_stores"];
   for (const NodeId node : {0, 1}) cluster_.set_store_hung(node, false);
   cluster_.wait_until_healthy();
+  EXPECT_EQ(get_probe_counts()["catch_up_from_marked_stores"], catch_up_count + 2);
   EXPECT_EQ(get_value(cluster_.get_job(1, id)).state, JobState::kComplete);
 }
 
