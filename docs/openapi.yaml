@@ -34,6 +34,10 @@ paths:
           in: query
           description: Also find the position that is farthest from the goal.
           schema: {type: boolean}
+        - name: analyze
+          in: query
+          description: Also compute `analysis`. The job fails if the puzzle is too large for that.
+          schema: {type: boolean}
         - name: representation
           in: query
           description: Any other value than `auto` forces that representation, and implies `force`.
@@ -489,6 +493,7 @@ components:
         idempotency_key: {type: string, minLength: 1, maxLength: 256}
         max_positions: {type: integer, minimum: 0}
         hardest_start: {type: boolean}
+        analyze: {type: boolean}
         force: {type: boolean}
         tag: {type: string}
         representation: {type: string, enum: [auto, positions, matrices, labels]}
@@ -581,6 +586,17 @@ components:
             positions_so_far: {type: integer}
             node_count: {type: integer}
             unfinished_histogram: {$ref: "#/components/schemas/Histogram"}
+            unfinished_distance_histogram: {$ref: "#/components/schemas/Histogram"}
+            elapsed_seconds:
+              type: number
+              description: The time for which the current driver has searched.
+            estimated_positions:
+              type: number
+              nullable: true
+              description: At most about this many positions are reachable. Null until it is known.
+            estimated_remaining_seconds:
+              type: number
+              nullable: true
         result: {$ref: "#/components/schemas/Result"}
         from_stored_result:
           type: boolean
@@ -594,6 +610,24 @@ components:
           type: array
           description: The solution in the notation of the cards, such as `XR3`.
           items: {type: string}
+        analyze: {type: boolean, description: Present if it was requested.}
+        analysis:
+          type: object
+          description: Present if it was requested and the job is complete.
+          additionalProperties: false
+          required: [component_id, removable_pieces]
+          properties:
+            component_id:
+              type: string
+              pattern: "^[0-9a-f]{16}$"
+              description: Equal for starts of one component, and for their mirror images.
+            removable_pieces:
+              type: array
+              nullable: true
+              items: {type: string}
+              description: >-
+                The sorted labels whose removal alone leaves `optimal_moves` unchanged. Null
+                without a goal.
         hardest_start:
           type: object
           description: Present if it was requested and the puzzle is solvable.

@@ -26,10 +26,20 @@ std::string format_timestamp(std::chrono::system_clock::time_point time) {
 }
 
 Json encode_progress(const SearchProgress& progress) {
-  return {{"depth", std::max<std::size_t>(progress.depth_histogram.size(), 1) - 1},
-          {"positions_so_far", progress.positions_so_far},
-          {"node_count", progress.node_count},
-          {"unfinished_histogram", progress.depth_histogram}};
+  Json object{{"depth", std::max<std::size_t>(progress.depth_histogram.size(), 1) - 1},
+              {"positions_so_far", progress.positions_so_far},
+              {"node_count", progress.node_count},
+              {"unfinished_histogram", progress.depth_histogram},
+              {"elapsed_seconds", progress.elapsed_seconds},
+              {"estimated_positions", encode_estimated_count(progress.estimated_positions)},
+              {"estimated_remaining_seconds", nullptr}};
+  if (progress.estimated_remaining_seconds) {
+    object["estimated_remaining_seconds"] = *progress.estimated_remaining_seconds;
+  }
+  if (!progress.distance_histogram.empty()) {
+    object["unfinished_distance_histogram"] = progress.distance_histogram;
+  }
+  return object;
 }
 
 Json encode_timing(const DepthTiming& timing) {
@@ -125,6 +135,7 @@ Json encode_job(const Job& job, JobDetail detail) {
   object["kind"] = get_kind_name(puzzle.kind);
   object["metric"] = get_metric_name(puzzle.metric);
   if (job.options.max_positions != 0) object["max_positions"] = job.options.max_positions;
+  if (job.options.analyze) object["analyze"] = true;
   if (job.driver_id) object["driver_id"] = *job.driver_id;
   if (!job.waiting_reason.empty()) object["waiting_reason"] = job.waiting_reason;
   if (job.progress) object["progress"] = encode_progress(*job.progress);
@@ -137,6 +148,7 @@ Json encode_job(const Job& job, JobDetail detail) {
     if (outcome->hardest_start) {
       object["hardest_start"] = encode_hardest_start(puzzle, *outcome->hardest_start);
     }
+    if (outcome->analysis) object["analysis"] = encode_analysis(puzzle, *outcome->analysis);
     object["statistics"] = encode_statistics(outcome->statistics, job.elapsed_seconds, detail);
   }
   return object;

@@ -48,6 +48,7 @@ constexpr auto kJobParameters = std::to_array<ParameterType>({
     {"max_positions", json::value_t::number_float},
     {"hardest_start", json::value_t::boolean},
     {"force", json::value_t::boolean},
+    {"analyze", json::value_t::boolean},
     {"representation", json::value_t::string},
     {"tag", json::value_t::string},
 });
@@ -164,7 +165,8 @@ JobOptions parse_job_options(Parameters values) {
   return {.max_positions = parse_count(values, "max_positions"),
           .find_hardest_start = parse_flag(values, "hardest_start"),
           .force = parse_flag(values, "force"),
-          .representation = parse_representation(values["representation"])};
+          .representation = parse_representation(values["representation"]),
+          .analyze = parse_flag(values, "analyze")};
 }
 
 JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::string>& key,

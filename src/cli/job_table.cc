@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cli/terminal.h"
+#include "puzzle/text.h"
 
 namespace neroli::cli {
 namespace {
@@ -16,12 +17,15 @@ namespace {
 using client::Json;
 
 constexpr std::size_t kJobIdWidth = 64;
+constexpr std::string_view kHardestBoardPointer = "/hardest_start/start";
+constexpr std::string_view kComponentIdPointer = "/analysis/component_id";
 
 struct CsvColumn {
   const char* name;
-  const char* json_pointer;
+  std::string_view json_pointer;
 };
 
+// The column duplicate_of follows these.
 constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"name", "/name"},
     {"source", "/source"},
@@ -37,28 +41,42 @@ constexpr auto kCsvColumns = std::to_array<CsvColumn>({
     {"id", "/id"},
     {"error", "/error"},
     {"tag", "/tag"},
+    {"metric", "/metric"},
+    {"hardest_start", kHardestBoardPointer},
+    {"component_id", kComponentIdPointer},
+    {"removable_pieces", "/analysis/removable_pieces"},
 });
 
 // Returns the value at `json_pointer` as text, or "" if it is absent or null. Not escaped.
-std::string get_cell(const Json& job, const char* json_pointer) {
-  const Json::json_pointer pointer(json_pointer);
+std::string get_cell(const Json& job, std::string_view json_pointer) {
+  const Json::json_pointer pointer{std::string(json_pointer)};
   if (!job.contains(pointer)) return "";
   const Json& value = job.at(pointer);
-  if (value.is_array())
+  if (value.is_array()) {
     return fmt::to_string(fmt::join(value.get<std::vector<std::string>>(), " "));
+  }
+  if (json_pointer == kHardestBoardPointer) {
+    return fmt::to_string(fmt::join(split_fields(value.get_ref<const std::string&>(), "\n"), "/"));
+  }
   if (value.is_string()) return value;
   return value.is_null() ? "" : value.dump();
 }
 
-std::string format_notes(const Json& job) {
+std::string format_notes(const Json& job, const std::string& original_name) {
   std::vector<std::string> notes;
-  const auto add_note = [&](std::string_view prefix, const char* json_pointer) {
+  if (!original_name.empty()) notes.push_back("duplicate of " + original_name);
+  const auto add_note = [&](std::string_view prefix, std::string_view json_pointer) {
     const std::string cell = get_cell(job, json_pointer);
     if (!cell.empty()) notes.push_back(fmt::format("{}{}", prefix, cell));
   };
   if (get_cell(job, "/result/solvable") == "false") notes.emplace_back("unsolvable");
-  add_note("hardest start: ", "/hardest_start/optimal_moves");
-  add_note("never move: ", "/unmoved_pieces");
+  if (job.contains("hardest_start")) {
+    notes.push_back(fmt::format("hardest start: {} moves from {}",
+                                get_cell(job, "/hardest_start/optimal_moves"),
+                                get_cell(job, kHardestBoardPointer)));
+  }
+  add_note("removable: ", "/analysis/removable_pieces");
+  if (!job.contains("analysis")) add_note("not moved by this solution: ", "/unmoved_pieces");
   if (job.value("from_stored_result", false)) notes.emplace_back("stored result");
   add_note("tag: ", "/tag");
   add_note("at depth ", "/progress/depth");
@@ -67,21 +85,31 @@ std::string format_notes(const Json& job) {
   return fmt::to_string(fmt::join(notes, "; "));
 }
 
-std::string format_text_row(const JobTable& table, const std::array<std::string, 7>& cells) {
-  const auto& [id, name, state, moves, positions, goals, notes] = cells;
+std::string format_text_row(const JobTable& table, const std::array<std::string, 8>& cells) {
+  const auto& [id, name, state, moves, positions, goals, metric, notes] = cells;
   const std::string row =
-      fmt::format("{}{:<{}}  {:<9}  {:>5}  {:>15}  {:>15}  {}",
+      fmt::format("{}{:<{}}  {:<9}  {:>5}  {:>15}  {:>15}  {:<6}  {}",
                   table.shows_id ? fmt::format("{:<{}}  ", id, kJobIdWidth) : "",
                   escape_for_terminal(name), std::max<std::size_t>(table.name_width, 4), state,
-                  moves, positions, goals, escape_for_terminal(notes));
+                  moves, positions, goals, metric, escape_for_terminal(notes));
   return boost::trim_right_copy(row) + "\n";
 }
 
 template <typename CellFormatter>
-std::string format_csv_row(CellFormatter format_cell) {
+std::string format_csv_row(CellFormatter format_cell, std::string_view last_cell) {
   std::vector<std::string> cells(kCsvColumns.size());
   std::ranges::transform(kCsvColumns, cells.begin(), format_cell);
-  return fmt::format("{}\n", fmt::join(cells, ","));
+  return fmt::format("{},{}\n", fmt::join(cells, ","), last_cell);
+}
+
+// Returns the name of the first job with this job's component_id, or "" if this is the first.
+std::string register_component(std::map<std::string, std::string>& first_names, const Json& job) {
+  const std::string component_id = get_cell(job, kComponentIdPointer);
+  if (component_id.empty()) return "";
+  const std::string name = get_cell(job, "/name");
+  const auto [entry, is_first] =
+      first_names.try_emplace(component_id, name.empty() ? get_cell(job, "/id") : name);
+  return is_first ? "" : entry->second;
 }
 
 }  // namespace
@@ -89,17 +117,19 @@ std::string format_csv_row(CellFormatter format_cell) {
 std::string JobTable::format_header() const {
   if (format == OutputFormat::kJson) return "";
   if (format == OutputFormat::kCsv) {
-    return format_csv_row([](const CsvColumn& column) { return column.name; });
+    return format_csv_row([](const CsvColumn& column) { return column.name; }, "duplicate_of");
   }
-  return format_text_row(*this, {"id", "name", "state", "moves", "positions", "goals", "notes"});
+  return format_text_row(*this,
+                         {"id", "name", "state", "moves", "positions", "goals", "metric", "notes"});
 }
 
-std::string JobTable::format_row(const Json& job) const {
+std::string JobTable::format_row(const Json& job) {
   if (format == OutputFormat::kJson) return format_json_line(job);
+  const std::string original_name = register_component(first_names, job);
   if (format == OutputFormat::kCsv) {
-    return format_csv_row([&](const CsvColumn& column) {
-      return escape_for_csv(get_cell(job, column.json_pointer));
-    });
+    return format_csv_row(
+        [&](const CsvColumn& column) { return escape_for_csv(get_cell(job, column.json_pointer)); },
+        escape_for_csv(original_name));
   }
   const auto format_result_count = [&](const char* key) {
     return job.contains("result") ? format_count(job.at("result").at(key)) : "";
@@ -107,7 +137,8 @@ std::string JobTable::format_row(const Json& job) const {
   return format_text_row(
       *this, {get_cell(job, "/id"), get_cell(job, "/name"), get_cell(job, "/state"),
               get_cell(job, "/result/optimal_moves"), format_result_count("reachable_positions"),
-              format_result_count("goal_positions"), format_notes(job)});
+              format_result_count("goal_positions"), get_cell(job, "/metric"),
+              format_notes(job, original_name)});
 }
 
 std::string format_json_line(const Json& value) {

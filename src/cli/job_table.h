@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "client/failover_client.h"
@@ -17,10 +18,12 @@ struct JobTable {
   // These affect only kText.
   std::size_t name_width = 0;
   bool shows_id = false;
+  // By component_id: the name in the first row that had it. Later rows are its duplicates.
+  std::map<std::string, std::string> first_names{};
 
   // Each returns one line; the header of kJson is empty.
   [[nodiscard]] std::string format_header() const;
-  [[nodiscard]] std::string format_row(const client::Json& job) const;
+  [[nodiscard]] std::string format_row(const client::Json& job);
 };
 
 // Returns `value` on one line, in ASCII.

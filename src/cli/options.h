@@ -52,6 +52,7 @@ struct Options {
   std::uint64_t max_positions = 0;
   std::string representation = "auto";
   bool finds_hardest_start = false;
+  bool analyzes = false;
   bool forces_search = false;
   bool waits = false;
   std::size_t job_limit = 100;

@@ -92,7 +92,8 @@ std::string format_solution(const Puzzle& puzzle, const std::vector<Move>& moves
   std::string text = "\nSolution (piece, direction, cells)\n" + format_wrapped_words(card_moves);
   const std::vector<std::string> unmoved_pieces = find_unmoved_pieces(puzzle, moves);
   if (!unmoved_pieces.empty()) {
-    text += "\nPieces that never move\n" + format_wrapped_words(unmoved_pieces);
+    text += "\nPieces that this solution does not move (they can still be obstacles)\n" +
+            format_wrapped_words(unmoved_pieces);
   }
   return text;
 }
@@ -102,6 +103,43 @@ std::string format_hardest_start(const Puzzle& puzzle, const HardestStart& harde
                      fmt::join(format_position_rows(puzzle, hardest.position), "\n  ")) +
          format_histogram("Positions by distance to the nearest goal", hardest.distance_histogram,
                           std::nullopt);
+}
+
+std::string format_analysis(const Json& analysis) {
+  std::string text =
+      "\n" + format_field("Component ID", analysis.at("component_id").get<std::string>());
+  if (const Json& labels = analysis.at("removable_pieces"); labels.is_array()) {
+    text += format_field(
+        "Removable pieces",
+        labels.empty() ? "none"
+                       : fmt::to_string(fmt::join(labels.get<std::vector<std::string>>(), " ")));
+  }
+  return text;
+}
+
+// Returns "[####------] about 2 min left, ", or "" before the first estimate.
+std::string format_remaining_time(const Json& progress) {
+  const Json remaining = progress.value("estimated_remaining_seconds", Json());
+  if (!remaining.is_number()) return "";
+  const double elapsed_seconds = progress.at("elapsed_seconds");
+  const double remaining_seconds = std::max(remaining.get<double>(), 1.0);
+  return fmt::format("{} about {} left, ",
+                     format_progress_bar(elapsed_seconds / (elapsed_seconds + remaining_seconds)),
+                     format_duration(remaining_seconds));
+}
+
+std::string format_progress(const Json& progress) {
+  std::string text = format_remaining_time(progress);
+  if (const auto distances = progress.find("unfinished_distance_histogram");
+      distances != progress.end()) {
+    return text + fmt::format("hardest start: at least {} moves", distances->size() - 1);
+  }
+  text += fmt::format("depth {}, ", progress.at("depth").get<std::uint64_t>());
+  const Json& found_count = progress.at("positions_so_far");
+  const Json estimate = progress.value("estimated_positions", Json());
+  if (!estimate.is_number()) return text + format_count(found_count) + " positions so far";
+  return text + fmt::format("{} positions so far, of at most about {}",
+                            format_rounded_count(found_count), format_rounded_count(estimate));
 }
 
 std::string format_statistics(const Json& job) {
@@ -172,6 +210,7 @@ std::string format_job(const Puzzle& puzzle, const Json& job) {
   if (job.contains("hardest_start")) {
     text += format_hardest_start(puzzle, decode_hardest_start(job.at("hardest_start")));
   }
+  if (job.contains("analysis")) text += format_analysis(job.at("analysis"));
   return text + format_statistics(job);
 }
 
@@ -181,10 +220,7 @@ std::string describe_job_state(const Json& job) {
     if (job.contains(key)) return fmt::format("{}: {}", state, job.at(key).get<std::string>());
   }
   if (!job.contains("progress")) return state;
-  const Json& progress = job.at("progress");
-  return fmt::format("{}: depth {}, {} positions so far", state,
-                     progress.at("depth").get<std::uint64_t>(),
-                     format_count(progress.at("positions_so_far")));
+  return fmt::format("{}: {}", state, format_progress(job.at("progress")));
 }
 
 }  // namespace neroli::cli

@@ -4,9 +4,11 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/locale/utf.hpp>
+#include <cmath>
 #include <utility>
 
 #include "puzzle/diagnostic.h"
@@ -57,6 +59,33 @@ std::string escape_for_csv(std::string_view text) {
 
 std::string format_count(std::uint64_t count) {
   return fmt::format("{}", fmt::group_digits(count));
+}
+
+std::string format_rounded_count(double count) {
+  const double rounded = std::stod(fmt::format("{:.1e}", count));
+  if (rounded >= 1e15) return fmt::format("{:.1e}", rounded);
+  for (const auto& [factor, name] :
+       {std::pair(1e12, "trillion"), std::pair(1e9, "billion"), std::pair(1e6, "million")}) {
+    if (rounded >= factor) return fmt::format("{:g} {}", rounded / factor, name);
+  }
+  return format_count(std::llround(rounded));
+}
+
+std::string format_duration(double seconds) {
+  constexpr double kSecondsPerDay = 86400;
+  for (const auto& [factor, unit] :
+       {std::pair(365 * kSecondsPerDay, "years"), std::pair(kSecondsPerDay, "days"),
+        std::pair(3600.0, "h"), std::pair(60.0, "min")}) {
+    if (seconds < 2 * factor) continue;
+    return fmt::format("{} {}", format_rounded_count(seconds / factor), unit);
+  }
+  return fmt::format("{:.0f} s", seconds);
+}
+
+std::string format_progress_bar(double fraction) {
+  constexpr int kBarWidth = 10;
+  const std::string filled(std::lround(std::clamp(fraction, 0.0, 1.0) * kBarWidth), '#');
+  return fmt::format("[{:-<{}}]", filled, kBarWidth);
 }
 
 std::string format_byte_count(std::uint64_t byte_count) {

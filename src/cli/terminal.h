@@ -16,6 +16,15 @@ std::string escape_for_csv(std::string_view text);
 // Returns "1,234,567".
 std::string format_count(std::uint64_t count);
 
+// Returns two significant digits: "26,000", "1.5 billion", "1.9e+16".
+std::string format_rounded_count(double count);
+
+// Returns "40 s", "12 min", "5 h", "3 days" or "200 years".
+std::string format_duration(double seconds);
+
+// Returns "[####------]" for a `fraction` of 0.4.
+std::string format_progress_bar(double fraction);
+
 // Returns "1.5 GiB".
 std::string format_byte_count(std::uint64_t byte_count);
 

@@ -26,5 +26,21 @@ TEST(TerminalTest, FormatsCountsAndSizes) {
   EXPECT_EQ(format_byte_count(1536U << 20U), "1.5 GiB");
 }
 
+TEST(TerminalTest, RoundsCountsToTwoDigits) {
+  EXPECT_EQ(format_rounded_count(7), "7");
+  EXPECT_EQ(format_rounded_count(25955), "26,000");
+  EXPECT_EQ(format_rounded_count(999'999'999), "1 billion");
+  EXPECT_EQ(format_rounded_count(1.54e9), "1.5 billion");
+  EXPECT_EQ(format_rounded_count(1.876e16), "1.9e+16");
+}
+
+TEST(TerminalTest, FormatsDurationsAndProgressBars) {
+  EXPECT_EQ(format_duration(119), "119 s");
+  EXPECT_EQ(format_duration(720), "12 min");
+  EXPECT_EQ(format_duration(3.2e14), "10 million years");
+  EXPECT_EQ(format_progress_bar(0.4), "[####------]");
+  EXPECT_EQ(format_progress_bar(1.5), "[##########]");
+}
+
 }  // namespace
 }  // namespace neroli::cli

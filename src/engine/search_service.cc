@@ -3,7 +3,7 @@
 #include <map>
 #include <utility>
 
-#include "engine/driver/job_driver.h"
+#include "engine/running_job.h"
 
 namespace neroli {
 namespace {
@@ -26,32 +26,31 @@ class NodeSearchService : public SearchService {
 
   void start_search(SearchRequest request) override {
     const std::string job_id = request.job_id;
-    if (drivers_.contains(job_id)) return;
+    if (jobs_.contains(job_id)) return;
     if (const std::optional<NodeId> lost_id = request.lost_driver_id) {
       exclusions_.record_failed_links({{node_.get_resources().node_id, *lost_id}});
     }
-    const auto driver = std::make_shared<JobDriver>(node_, host_, exclusions_, std::move(request),
-                                                    [this, job_id] { drivers_.erase(job_id); });
-    drivers_[job_id] = driver;
-    driver->start_job();
+    const auto erase_job = [this, job_id] { jobs_.erase(job_id); };
+    jobs_.try_emplace(job_id, node_, host_, exclusions_, std::move(request), erase_job);
+    jobs_.at(job_id).get_driver()->start_job();
   }
 
   void stop_search(const std::string& job_id) override {
-    if (const auto driver = drivers_.extract(job_id)) driver.mapped()->stop_job();
+    if (const auto job = jobs_.extract(job_id)) job.mapped().get_driver()->stop_job();
   }
 
   [[nodiscard]] std::optional<SearchProgress> get_progress(
       const std::string& job_id) const override {
-    const auto driver = drivers_.find(job_id);
-    if (driver == drivers_.end()) return std::nullopt;
-    return driver->second->get_progress();
+    const auto job = jobs_.find(job_id);
+    if (job == jobs_.end()) return std::nullopt;
+    return job->second.get_progress();
   }
 
  private:
   void schedule_sweep() {
     sweep_timer_ = node_.get_environment().clock->start_timer(kSweepInterval, [this] {
       const auto is_ended = [this](const std::string& job_id) {
-        return !drivers_.contains(job_id) && host_.is_job_ended(job_id);
+        return !jobs_.contains(job_id) && host_.is_job_ended(job_id);
       };
       node_.remove_jobs(is_ended);
       if (++sweep_count_ % kSweepsPerFileListing == 0) {
@@ -64,7 +63,7 @@ class NodeSearchService : public SearchService {
   SearchHost& host_;
   SearchNode node_;
   ExclusionList exclusions_;
-  std::map<std::string, std::shared_ptr<JobDriver>> drivers_;
+  std::map<std::string, RunningJob> jobs_;
   std::uint64_t sweep_count_ = 0;
   std::unique_ptr<Timer> sweep_timer_;
 };

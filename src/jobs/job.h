@@ -19,6 +19,7 @@ struct JobOptions {
   bool find_hardest_start = false;
   bool force = false;  // Search even if a stored result exists.
   RepresentationKind representation = RepresentationKind::kAuto;
+  bool analyze = false;
 
   [[nodiscard]] bool needs_search() const {
     return force || representation != RepresentationKind::kAuto;

@@ -38,13 +38,21 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
   return summary;
 }
 
+JobOptions decode_options(const stored::JobRecord& fields) {
+  return {.max_positions = fields.max_positions(),
+          .find_hardest_start = fields.find_hardest_start(),
+          .force = fields.force(),
+          .representation = static_cast<RepresentationKind>(fields.representation()),
+          .analyze = fields.analyze()};
+}
+
 Record index_record(const stored::JobRecord& fields, std::string bytes) {
   return std::make_shared<const StoredRecord>(StoredRecord{
       .id = decode_job_id(fields.id()),
       .version = {static_cast<RecordState>(fields.state()), fields.generation(),
                   compute_record_digest(bytes)},
       .submitted_at_us = fields.submitted_at_us(),
-      .puzzle_hash = compute_puzzle_hash(fields.canonical_puzzle(), fields.find_hardest_start()),
+      .puzzle_hash = compute_puzzle_hash(fields.canonical_puzzle(), decode_options(fields)),
       .bytes = std::move(bytes),
       .summary = summarize_job(fields)});
 }
@@ -142,6 +150,10 @@ SearchOutcome decode_outcome(const stored::Outcome& encoded) {
     outcome.hardest_start = {{histogram.begin(), histogram.end()},
                              {position.begin(), position.end()}};
   }
+  if (encoded.has_analysis()) {
+    const auto& labels = encoded.analysis().removable_pieces();
+    outcome.analysis = {encoded.analysis().component_id(), {labels.begin(), labels.end()}};
+  }
   return outcome;
 }
 
@@ -155,14 +167,16 @@ JobId compute_job_id(const JobSubmission& submission) {
     named_options +=
         fmt::format("representation={},", get_representation_name(options.representation));
   }
+  if (options.analyze) named_options += "analyze=1,";
   return compute_sha256(fmt::format("{}{:d},{:d},{:d},{}:{}{}", named_options,
                                     options.max_positions, options.find_hardest_start,
                                     options.force, submission.idempotency_key.size(),
                                     submission.idempotency_key, submission.canonical_puzzle));
 }
 
-std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, bool find_hardest_start) {
-  return compute_record_digest(canonical_puzzle) ^ static_cast<std::uint64_t>(find_hardest_start);
+std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options) {
+  return compute_record_digest(canonical_puzzle) ^ (options.find_hardest_start ? 1U : 0U) ^
+         (options.analyze ? 2U : 0U);
 }
 
 std::uint64_t compute_record_digest(std::string_view bytes) {
@@ -241,7 +255,8 @@ Record merge_record_pair(const Record& first, const Record& second) {
   const stored::Outcome other_outcome = parse_fields(*lower).outcome();
   const SearchOutcome kept = decode_outcome(fields.outcome());
   const SearchOutcome other = decode_outcome(other_outcome);
-  if (kept.result == other.result && kept.hardest_start == other.hardest_start) {
+  if (kept.result == other.result && kept.hardest_start == other.hardest_start &&
+      kept.analysis == other.analysis) {
     record_probe("records_equal_results_merged");
     return higher;
   }
@@ -265,6 +280,11 @@ stored::Outcome encode_outcome(const SearchOutcome& outcome) {
                                                     start->distance_histogram.end());
     encoded_start.mutable_position()->Add(start->position.begin(), start->position.end());
   }
+  if (const auto& analysis = outcome.analysis) {
+    encoded.mutable_analysis()->set_component_id(analysis->component_id);
+    encoded.mutable_analysis()->mutable_removable_pieces()->Add(analysis->removable_pieces.begin(),
+                                                                analysis->removable_pieces.end());
+  }
   return encoded;
 }
 
@@ -275,8 +295,7 @@ Job convert_to_job(const StoredRecord& record) {
   job.name = fields.name();
   job.tag = fields.tag();
   job.canonical_puzzle = fields.canonical_puzzle();
-  job.options = {fields.max_positions(), fields.find_hardest_start(), fields.force(),
-                 static_cast<RepresentationKind>(fields.representation())};
+  job.options = decode_options(fields);
   job.submitted_at += std::chrono::microseconds(fields.submitted_at_us());
   switch (record.version.state) {
     case RecordState::kAbsent:

@@ -22,7 +22,7 @@ inline RecordVersion get_version(const Record& record) {
 // Returns the SHA-256 of the key, the puzzle and the options.
 JobId compute_job_id(const JobSubmission& submission);
 // Returns the hash under which the store finds a result that can answer such a submission.
-std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, bool find_hardest_start);
+std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options);
 std::uint64_t compute_record_digest(std::string_view bytes);
 
 std::optional<std::string> decode_hexadecimal(std::string_view text);

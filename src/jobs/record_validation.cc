@@ -42,6 +42,12 @@ bool is_legal_position(const Puzzle& puzzle, const Position& position) {
   return true;
 }
 
+bool is_label_subset(const Puzzle& puzzle, const std::vector<std::string>& labels) {
+  std::set<std::string> all_labels;
+  for (const PieceView& view : list_pieces(puzzle)) all_labels.insert(view.piece->label);
+  return std::ranges::is_sorted(labels) && std::ranges::includes(all_labels, labels);
+}
+
 void validate_distances(const PuzzleResult& result, const std::vector<std::uint64_t>& histogram) {
   require_condition(histogram.size() > result.optimal_moves &&
                         histogram.front() == result.goal_positions &&
@@ -61,6 +67,8 @@ void validate_outcome(const Puzzle& puzzle, const JobOptions& options,
       outcome.hardest_start.has_value() == (options.find_hardest_start && result.solvable == true),
       "hardest_start must be present if and only if it is requested and the puzzle is solvable");
   if (outcome.hardest_start) validate_distances(result, outcome.hardest_start->distance_histogram);
+  require_condition(outcome.analysis.has_value() == options.analyze,
+                    "analysis must be present if and only if it is requested");
 }
 
 void validate_metadata(const StoredRecord& record) {
@@ -92,6 +100,10 @@ Puzzle decode_job_puzzle(const Job& job) {
   if (job.outcome && job.outcome->hardest_start) {
     require_condition(is_legal_position(puzzle, job.outcome->hardest_start->position),
                       "hardest_start is not a position of the puzzle");
+  }
+  if (job.outcome && job.outcome->analysis) {
+    require_condition(is_label_subset(puzzle, job.outcome->analysis->removable_pieces),
+                      "removable_pieces is not a sorted list of the puzzle's labels");
   }
   return puzzle;
 }

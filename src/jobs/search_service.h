@@ -19,6 +19,7 @@ struct SearchRequest {
   std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
   bool find_hardest_start = false;
   RepresentationKind representation = RepresentationKind::kAuto;
+  bool analyze = false;
   // If not 0, the search looks for checkpoints, and reports at least this many recoveries.
   std::uint32_t earlier_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
@@ -59,6 +60,7 @@ struct SearchOutcome {
   PuzzleResult result;
   std::optional<HardestStart> hardest_start;  // If requested and the puzzle is solvable.
   SearchStatistics statistics;
+  std::optional<PuzzleAnalysis> analysis = std::nullopt;  // If requested.
 };
 
 struct SearchProgress {
@@ -66,6 +68,11 @@ struct SearchProgress {
   std::uint64_t positions_so_far = 0;
   std::uint32_t node_count = 0;
   std::string waiting_reason;  // Not empty while the search cannot proceed: the job is `queued`.
+  // Unfinished. Not empty once the search for the hardest start has begun.
+  std::vector<std::uint64_t> distance_histogram = {};
+  double elapsed_seconds = 0;  // The time for which the current driver has searched.
+  std::optional<double> estimated_positions = std::nullopt;
+  std::optional<double> estimated_remaining_seconds = std::nullopt;
 };
 
 // What the search needs from the node's scheduler. No method may call back into the SearchService

@@ -33,4 +33,13 @@ struct HardestStart {
   bool operator==(const HardestStart&) const = default;
 };
 
+// What a designer needs to know about a puzzle before it enters a pack.
+struct PuzzleAnalysis {
+  // Equal for starts of one component, whatever their labels, and for mirror images.
+  std::uint64_t component_id = 0;
+  // The sorted labels whose removal alone leaves optimal_moves unchanged. Empty without a goal.
+  std::vector<std::string> removable_pieces;
+  bool operator==(const PuzzleAnalysis&) const = default;
+};
+
 }  // namespace neroli

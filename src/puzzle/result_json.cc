@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
@@ -101,6 +102,16 @@ HardestStart decode_hardest_start(const Json& object) {
     hardest.position.push_back(static_cast<CellIndex>(anchor));
   }
   return hardest;
+}
+
+Json encode_analysis(const Puzzle& puzzle, const PuzzleAnalysis& analysis) {
+  return {{"component_id", fmt::format("{:016x}", analysis.component_id)},
+          {"removable_pieces", puzzle.goals.empty() ? Json() : Json(analysis.removable_pieces)}};
+}
+
+Json encode_estimated_count(std::optional<double> count) {
+  if (!count) return nullptr;
+  return *count < 0x1p63 ? Json(std::llround(*count)) : Json(*count);
 }
 
 }  // namespace neroli

@@ -21,4 +21,10 @@ nlohmann::ordered_json encode_hardest_start(const Puzzle& puzzle, const HardestS
 // The inverse of encode_hardest_start. Throws InputError.
 HardestStart decode_hardest_start(const nlohmann::ordered_json& object);
 
+// Returns {"component_id": 16 hexadecimal digits, "removable_pieces": null without a goal}.
+nlohmann::ordered_json encode_analysis(const Puzzle& puzzle, const PuzzleAnalysis& analysis);
+
+// Returns null, or an integer if `count` fits in 63 bits, or else a floating-point number.
+nlohmann::ordered_json encode_estimated_count(std::optional<double> count);
+
 }  // namespace neroli

@@ -1,4 +1,4 @@
-foreach(name IN ITEMS bench cluster credentials failover offline published render solve ssh upgrade)
+foreach(name IN ITEMS bench cluster credentials failover offline pack_design published render solve ssh upgrade)
   neroli_add_python_test(cli_${name} ${name}_test.py)
 endforeach()
 # A stopped node does not hold its ports, so another test's cluster could select them.

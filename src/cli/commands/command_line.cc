@@ -178,6 +178,7 @@ class CommandLineParser {
       add_table_flags(*app);
       app->add_flag("--hardest-start", options_.finds_hardest_start,
                     "Also find the position that is farthest from the goal");
+      app->add_flag("--analyze", options_.analyzes, "Also find duplicates and removable pieces");
       app->add_flag("--force", options_.forces_search, "Search even if a stored result exists");
       app->add_option("--representation", options_.representation,
                       "Search with this representation, as a cross-check; implies --force")

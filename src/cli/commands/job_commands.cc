@@ -44,7 +44,7 @@ std::vector<Json> list_cancellable_jobs(client::JobClient& client, client::Query
 
 ExitStatus run_jobs(const Options& options) {
   constexpr std::size_t kNameWidth = 24;
-  const JobTable table{.format = options.output_format, .name_width = kNameWidth, .shows_id = true};
+  JobTable table{.format = options.output_format, .name_width = kNameWidth, .shows_id = true};
   std::string header = table.format_header();  // Is not printed if the first request fails.
   std::size_t job_count = 0;
   const std::size_t job_limit = options.job_limit == 0 ? SIZE_MAX : options.job_limit;

@@ -97,6 +97,7 @@ std::vector<JobReply> submit_entries(client::JobClient& client,
           first_index + entries.size() == 1 ? key : fmt::format("{}:{}", key, first_index + index)},
          {"max_positions", options.max_positions},
          {"hardest_start", options.finds_hardest_start},
+         {"analyze", options.analyzes},
          {"representation", options.representation},
          {"force", options.forces_search}});
     if (!options.tag.empty()) submissions.back()["tag"] = options.tag;

@@ -24,6 +24,7 @@ bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& subm
   const JobOptions& options = submission.options;
   return source.canonical_puzzle() == submission.canonical_puzzle &&
          source.find_hardest_start() == options.find_hardest_start &&
+         source.analyze() == options.analyze &&
          (options.max_positions == 0 ||
           source.outcome().result().reachable_positions() <= options.max_positions);
 }
@@ -73,8 +74,7 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
       submission.idempotency_key = fmt::format("{:x}-{:x}-{:x}", environment.boot_id, first_half,
                                                environment.generate_random());
     }
-    puzzle_hashes.push_back(
-        compute_puzzle_hash(submission.canonical_puzzle, submission.options.find_hardest_start));
+    puzzle_hashes.push_back(compute_puzzle_hash(submission.canonical_puzzle, submission.options));
   }
   const auto wall_time = std::chrono::floor<std::chrono::microseconds>(
       environment.clock->get_wall_time().time_since_epoch());
@@ -121,6 +121,7 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   fields.set_max_positions(submission.options.max_positions);
   fields.set_find_hardest_start(submission.options.find_hardest_start);
   fields.set_representation(static_cast<std::uint32_t>(submission.options.representation));
+  fields.set_analyze(submission.options.analyze);
   fields.set_force(submission.options.force);
   // The offset keeps a batch in its input order, in the queue and in the list.
   fields.set_submitted_at_us(batch.submitted_at_us + static_cast<std::int64_t>(index));

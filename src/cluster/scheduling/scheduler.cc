@@ -26,6 +26,38 @@ constexpr Duration kOutcomeBatchDelay = milliseconds(500);
 constexpr std::size_t kMinBacklogSize = 8;
 constexpr Duration kProgressTimeout = milliseconds(500);
 
+void encode_progress(const SearchProgress& progress, wire::SearchProgress& encoded) {
+  encoded.mutable_depth_histogram()->Add(progress.depth_histogram.begin(),
+                                         progress.depth_histogram.end());
+  encoded.set_positions_so_far(progress.positions_so_far);
+  encoded.set_node_count(progress.node_count);
+  encoded.set_waiting_reason(progress.waiting_reason);
+  encoded.mutable_distance_histogram()->Add(progress.distance_histogram.begin(),
+                                            progress.distance_histogram.end());
+  encoded.set_elapsed_seconds(progress.elapsed_seconds);
+  if (progress.estimated_positions) encoded.set_estimated_positions(*progress.estimated_positions);
+  if (progress.estimated_remaining_seconds) {
+    encoded.set_estimated_remaining_seconds(*progress.estimated_remaining_seconds);
+  }
+}
+
+SearchProgress decode_progress(const wire::SearchProgress& encoded) {
+  SearchProgress progress{
+      .depth_histogram = {encoded.depth_histogram().begin(), encoded.depth_histogram().end()},
+      .positions_so_far = encoded.positions_so_far(),
+      .node_count = encoded.node_count(),
+      .waiting_reason = encoded.waiting_reason(),
+      .distance_histogram = {encoded.distance_histogram().begin(),
+                             encoded.distance_histogram().end()},
+      .elapsed_seconds = encoded.elapsed_seconds()};
+  if (encoded.has_estimated_positions())
+    progress.estimated_positions = encoded.estimated_positions();
+  if (encoded.has_estimated_remaining_seconds()) {
+    progress.estimated_remaining_seconds = encoded.estimated_remaining_seconds();
+  }
+  return progress;
+}
+
 void apply_progress(Job& job, SearchProgress progress) {
   job.waiting_reason = progress.waiting_reason;
   if (!job.waiting_reason.empty()) return;
@@ -38,11 +70,7 @@ void apply_progress_replies(std::vector<Job>& jobs, NodeId node_id, const Gather
   for (const auto& [node, reply] : replies) {
     const auto message = parse_message<wire::ProgressReply>(reply.payload);
     for (const wire::SearchProgress& search : message.searches()) {
-      searches[{node, search.job_id()}] = {
-          {search.depth_histogram().begin(), search.depth_histogram().end()},
-          search.positions_so_far(),
-          search.node_count(),
-          search.waiting_reason()};
+      searches[{node, search.job_id()}] = decode_progress(search);
     }
   }
   for (Job& job : jobs) {
@@ -149,6 +177,7 @@ void Scheduler::start_searches() {
          .max_positions = fields.max_positions(),
          .find_hardest_start = fields.find_hardest_start(),
          .representation = static_cast<RepresentationKind>(fields.representation()),
+         .analyze = fields.analyze(),
          .earlier_driver_count = fields.generation(),
          .lost_driver_id = job.lost_driver_id});
   }
@@ -276,14 +305,9 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
   wire::ProgressReply message;
   for (const JobId& id : running_ids_) {
     const std::string job_id = format_job_id(id);
-    const SearchProgress progress = search_->get_progress(job_id).value_or(SearchProgress{});
     wire::SearchProgress& search = *message.add_searches();
     search.set_job_id(job_id);
-    search.mutable_depth_histogram()->Add(progress.depth_histogram.begin(),
-                                          progress.depth_histogram.end());
-    search.set_positions_so_far(progress.positions_so_far);
-    search.set_node_count(progress.node_count);
-    search.set_waiting_reason(progress.waiting_reason);
+    encode_progress(search_->get_progress(job_id).value_or(SearchProgress{}), search);
   }
   reply(message.SerializeAsString());
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "design/analysis/puzzle_analyzer.h"
 #include "engine/algorithm/search_outcome.h"
 #include "engine/algorithm/search_state.h"
 
@@ -16,7 +17,11 @@ namespace {
 constexpr std::size_t kMaxTimelineSize = 1000;
 constexpr const char* kWaitingForTurn = "another large job is using the cluster";
 
-std::string describe_position_limit(std::uint64_t max_positions) {
+std::string describe_position_limit(const SearchRequest& request) {
+  const std::uint64_t max_positions = request.max_positions;
+  if (request.analyze && max_positions == kMaxAnalysisPositions) {
+    return describe_analysis_limit("the puzzle", max_positions);
+  }
   if (get_position_limit(max_positions) == kMaxPositionCount) {
     return fmt::format(
         "the puzzle has more than {} positions, which is the greatest count that a result can hold",
@@ -30,7 +35,7 @@ std::string describe_position_limit(std::uint64_t max_positions) {
 }  // namespace
 
 JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
-                     SearchRequest request, std::function<void()> handle_end)
+                     SearchRequest request, EndHandler handle_end)
     : node_(node),
       environment_(node.get_environment()),
       tuning_(node.get_resources().tuning),
@@ -69,6 +74,8 @@ SearchProgress JobDriver::get_progress() const {
         state_.depth() - std::min(state_.depth(), state_.unfinished_depth_count())));
   }
   for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
+  progress.distance_histogram.assign(state_.distance_histogram().begin(),
+                                     state_.distance_histogram().end());
   progress.node_count = width_;
   progress.waiting_reason = waiting_reason_;
   return progress;
@@ -281,7 +288,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
   }
   if (state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT) {
-    fail_job(describe_position_limit(request_.max_positions));
+    fail_job(describe_position_limit(request_));
     return true;
   }
   if (state.action() == wire::ROUND_ACTION_UNREPRESENTABLE) {
@@ -392,19 +399,16 @@ void JobDriver::complete_if_ready() {
   add_sums(*state_.mutable_counters(), node_.get_counters(request_.job_id)->pending);
   SearchOutcome outcome =
       build_outcome(*attempt_->member->get_context(), state_, solution_keys_, std::move(timeline_));
-  end_job([&] { host_.complete_search(request_.job_id, std::move(outcome)); });
+  end_job(std::move(outcome));
 }
 
-void JobDriver::fail_job(std::string error) {
-  end_job([&] { host_.fail_search(request_.job_id, std::move(error)); });
-}
+void JobDriver::fail_job(std::string error) { end_job(std::move(error)); }
 
-void JobDriver::end_job(const std::function<void()>& report_outcome) {
+void JobDriver::end_job(std::variant<SearchOutcome, std::string> outcome) {
   const std::shared_ptr<JobDriver> self = shared_from_this();
   stop_job();
   node_.remove_job(request_.job_id);
-  handle_end_();
-  report_outcome();
+  handle_end_(std::move(outcome));
 }
 
 }  // namespace neroli

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "engine/balance/straggler_detector.h"
@@ -25,9 +26,11 @@ namespace neroli {
 // resumes from the newest whole checkpoint.
 class JobDriver : public AttemptObserver, public std::enable_shared_from_this<JobDriver> {
  public:
-  // `handle_end` runs just before the host learns the outcome, and may destroy the driver.
+  // Receives the outcome, or the error of a failed job. It may destroy the driver.
+  using EndHandler = std::function<void(std::variant<SearchOutcome, std::string>)>;
+
   JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions, SearchRequest request,
-            std::function<void()> handle_end);
+            EndHandler handle_end);
 
   void start_job();
   // No callback has an effect afterwards.
@@ -86,7 +89,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void schedule_recovery(Duration delay);
   void complete_if_ready();
   void fail_job(std::string error);
-  void end_job(const std::function<void()>& report_outcome);
+  void end_job(std::variant<SearchOutcome, std::string> outcome);
 
   SearchNode& node_;
   Environment& environment_;
@@ -95,7 +98,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   ExclusionList& exclusions_;
   SearchRequest request_;
   RepresentationKind representation_ = request_.representation;  // Of the next attempt.
-  std::function<void()> handle_end_;
+  EndHandler handle_end_;
 
   std::shared_ptr<Attempt> attempt_;
   wire::SearchState state_;  // At the end of the last round.

@@ -1,0 +1,152 @@
+#include "design/analysis/component_hasher.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "puzzle/position.h"
+
+// A set is hashed as the sum of its elements' hashes, which is independent of their order.
+
+namespace neroli {
+namespace {
+
+constexpr unsigned kSymmetryCount = 8;
+
+template <typename... Values>
+std::uint64_t hash_values(Values... values) {
+  const std::array words{static_cast<std::uint64_t>(values)...};
+  return XXH3_64bits(words.data(), sizeof(words));
+}
+
+// Hashes the parts of a puzzle after one symmetry of the rectangle: bit 0 reverses the columns,
+// bit 1 reverses the rows, and bit 2 then transposes the board.
+class OrientedPuzzle {
+ public:
+  OrientedPuzzle(const Puzzle& puzzle, unsigned symmetry) : puzzle_(puzzle) {
+    const bool is_transposed = (symmetry & 4U) != 0;
+    for (int row = 0; row < puzzle.row_count; ++row) {
+      for (int column = 0; column < puzzle.column_count; ++column) {
+        const int x = (symmetry & 1U) != 0 ? puzzle.column_count - 1 - column : column;
+        const int y = (symmetry & 2U) != 0 ? puzzle.row_count - 1 - row : row;
+        cell_hashes_.push_back(is_transposed ? hash_values(x, y) : hash_values(y, x));
+      }
+    }
+    for (const PieceClass& piece_class : puzzle.classes) {
+      class_hashes_.push_back(hash_class_rules(piece_class, is_transposed));
+    }
+    add_goal_roles();
+  }
+
+  [[nodiscard]] std::uint64_t hash_rules() const {
+    std::uint64_t sum = 0;
+    for (const std::uint64_t class_hash : class_hashes_) sum += hash_values(class_hash);
+    for (const Goal& goal : puzzle_.goals) sum += hash_goal(goal);
+    return sum;
+  }
+
+  [[nodiscard]] std::vector<std::uint64_t> list_anchor_hashes(std::size_t class_index) const {
+    std::vector<std::uint64_t> hashes(cell_hashes_.size());
+    for (std::size_t anchor = 0; anchor < hashes.size(); ++anchor) {
+      hashes[anchor] = hash_placement({class_index, {static_cast<CellIndex>(anchor)}});
+    }
+    return hashes;
+  }
+
+ private:
+  [[nodiscard]] std::uint64_t hash_cells(const std::vector<CellIndex>& cells) const {
+    std::uint64_t sum = 0;
+    for (const CellIndex cell : cells) sum += cell_hashes_[cell];
+    return hash_values(sum);
+  }
+
+  // The set of a piece's legal placements stands for its shape, its mask and the terrain.
+  [[nodiscard]] std::uint64_t hash_class_rules(const PieceClass& piece_class,
+                                               bool is_transposed) const {
+    const auto is_allowed = [&](CellIndex cell) { return piece_class.is_cell_allowed[cell]; };
+    std::uint64_t sum = 0;
+    for (std::size_t anchor = 0; anchor < cell_hashes_.size(); ++anchor) {
+      const auto cells = find_covered_cells(puzzle_, piece_class, static_cast<CellIndex>(anchor));
+      if (cells && std::ranges::all_of(*cells, is_allowed)) sum += hash_cells(*cells);
+    }
+    std::pair axes(piece_class.moves_horizontally, piece_class.moves_vertically);
+    if (is_transposed) std::swap(axes.first, axes.second);
+    return hash_values(sum, axes.first, axes.second, piece_class.pieces.size());
+  }
+
+  [[nodiscard]] std::uint64_t hash_placement(const GoalPlacement& placement) const {
+    std::uint64_t sum = 0;
+    for (const CellIndex anchor : placement.anchors) {
+      const auto cells =
+          find_covered_cells(puzzle_, puzzle_.classes[placement.class_index], anchor);
+      if (cells) sum += hash_cells(*cells);
+    }
+    return hash_values(class_hashes_[placement.class_index], sum);
+  }
+
+  [[nodiscard]] std::uint64_t hash_goal(const Goal& goal) const {
+    std::uint64_t sum = 0;
+    for (const GoalPlacement& placement : goal.placements) sum += hash_placement(placement);
+    return hash_values(sum, hash_cells(goal.empty_cells));
+  }
+
+  // Distinguishes classes that have the same rules by the placements that the goals give them.
+  void add_goal_roles() {
+    std::vector<std::uint64_t> refined_hashes = class_hashes_;
+    for (const Goal& goal : puzzle_.goals) {
+      const std::uint64_t goal_hash = hash_goal(goal);
+      for (const GoalPlacement& placement : goal.placements) {
+        refined_hashes[placement.class_index] += hash_values(goal_hash, hash_placement(placement));
+      }
+    }
+    class_hashes_ = std::move(refined_hashes);
+  }
+
+  const Puzzle& puzzle_;
+  std::vector<std::uint64_t> cell_hashes_;
+  std::vector<std::uint64_t> class_hashes_;
+};
+
+}  // namespace
+
+ComponentHasher::ComponentHasher(const Puzzle& puzzle) {
+  for (const PieceClass& piece_class : puzzle.classes) {
+    piece_counts_.push_back(piece_class.pieces.size());
+  }
+  std::vector<OrientedPuzzle> images;
+  for (unsigned symmetry = 0; symmetry < kSymmetryCount; ++symmetry) {
+    rules_hash_ = std::min(rules_hash_, images.emplace_back(puzzle, symmetry).hash_rules());
+  }
+  for (const OrientedPuzzle& image : images) {
+    if (image.hash_rules() != rules_hash_) continue;
+    Orientation& orientation = orientations_.emplace_back();
+    for (std::size_t class_index = 0; class_index < piece_counts_.size(); ++class_index) {
+      orientation.anchor_hashes.push_back(image.list_anchor_hashes(class_index));
+    }
+  }
+}
+
+void ComponentHasher::add_position(const Position& position) {
+  for (Orientation& orientation : orientations_) {
+    std::uint64_t position_sum = 0;
+    auto anchor = position.begin();
+    for (std::size_t class_index = 0; class_index < piece_counts_.size(); ++class_index) {
+      std::uint64_t class_sum = 0;
+      for (std::size_t count = 0; count < piece_counts_[class_index]; ++count) {
+        class_sum += orientation.anchor_hashes[class_index][*anchor++];
+      }
+      position_sum += hash_values(class_sum);
+    }
+    orientation.position_hash_sum += hash_values(position_sum);
+  }
+}
+
+std::uint64_t ComponentHasher::get_hash() const {
+  const auto least = std::ranges::min_element(orientations_, {}, &Orientation::position_hash_sum);
+  return hash_values(rules_hash_, least->position_hash_sum);
+}
+
+}  // namespace neroli

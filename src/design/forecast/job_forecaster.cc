@@ -1,0 +1,79 @@
+#include "design/forecast/job_forecaster.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "design/forecast/growth_model.h"
+
+namespace neroli {
+namespace {
+
+constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
+
+}  // namespace
+
+JobForecaster::JobForecaster(const Environment& environment, const SearchRequest& request,
+                             std::function<SearchProgress()> get_search_progress)
+    : environment_(environment),
+      request_(request),
+      get_search_progress_(std::move(get_search_progress)) {
+  schedule_sample();
+}
+
+SearchProgress JobForecaster::get_progress() const {
+  SearchProgress progress = get_search_progress_();
+  progress.elapsed_seconds = get_elapsed_seconds(progress);
+  if (!progress.distance_histogram.empty()) {
+    progress.estimated_positions = static_cast<double>(progress.positions_so_far);
+  } else {
+    progress.estimated_positions = extrapolate_position_count(
+        progress.depth_histogram, placement_count_ ? *placement_count_ : std::nullopt);
+  }
+  if (!progress.estimated_positions) return progress;
+  const int search_count = request_.find_hardest_start ? 2 : 1;
+  if (const auto end_seconds = estimate_end_seconds(search_count * *progress.estimated_positions)) {
+    progress.estimated_remaining_seconds = std::max(0.0, *end_seconds - progress.elapsed_seconds);
+  }
+  return progress;
+}
+
+void JobForecaster::schedule_sample() {
+  sample_time_ = environment_.clock->get_time();
+  timer_ = environment_.clock->start_timer(kSampleInterval, [this] { record_sample(); });
+}
+
+void JobForecaster::record_sample() {
+  const SearchProgress progress = get_search_progress_();
+  elapsed_seconds_ = get_elapsed_seconds(progress);
+  schedule_sample();
+  const double position_count =
+      std::accumulate(progress.distance_histogram.begin(), progress.distance_histogram.end(),
+                      static_cast<double>(progress.positions_so_far));
+  // A recovery can lower the count, and a new driver starts at 0 until it has found a checkpoint.
+  if (!samples_.empty() && position_count < samples_.back().position_count) samples_.clear();
+  if (position_count > (samples_.empty() ? 0 : samples_.back().position_count)) {
+    samples_.push_back({elapsed_seconds_, position_count});
+  }
+  while (samples_.size() > 2 && 2 * samples_[1].position_count <= position_count) {
+    samples_.pop_front();
+  }
+}
+
+double JobForecaster::get_elapsed_seconds(const SearchProgress& progress) const {
+  if (!progress.waiting_reason.empty()) return elapsed_seconds_;
+  return elapsed_seconds_ +
+         std::chrono::duration<double>(environment_.clock->get_time() - sample_time_).count();
+}
+
+std::optional<double> JobForecaster::estimate_end_seconds(double position_count) const {
+  if (samples_.size() < 2) return std::nullopt;
+  const Sample& first = samples_.front();
+  const Sample& last = samples_.back();
+  return std::lerp(
+      first.elapsed_seconds, last.elapsed_seconds,
+      (position_count - first.position_count) / (last.position_count - first.position_count));
+}
+
+}  // namespace neroli

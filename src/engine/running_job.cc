@@ -1,0 +1,64 @@
+#include "engine/running_job.h"
+
+#include <utility>
+
+#include "design/analysis/puzzle_analyzer.h"
+
+namespace neroli {
+namespace {
+
+// The search must not run to its end for an analysis that will be refused.
+SearchRequest apply_analysis_limit(SearchRequest request) {
+  if (request.analyze &&
+      (request.max_positions == 0 || request.max_positions > kMaxAnalysisPositions)) {
+    request.max_positions = kMaxAnalysisPositions;
+  }
+  return request;
+}
+
+}  // namespace
+
+RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
+                       SearchRequest request, std::function<void()> handle_end)
+    : environment_(node.get_environment()),
+      host_(host),
+      request_(apply_analysis_limit(std::move(request))),
+      handle_end_(std::move(handle_end)),
+      driver_(std::make_shared<JobDriver>(node, host, exclusions, request_,
+                                          std::bind_front(&RunningJob::handle_search_end, this))),
+      forecaster_(environment_, request_, [this] { return driver_->get_progress(); }) {}
+
+SearchProgress RunningJob::get_progress() const {
+  SearchProgress progress = forecaster_.get_progress();
+  if (analysis_) {
+    progress.node_count = 1;
+    progress.estimated_positions = static_cast<double>(progress.positions_so_far);
+    progress.estimated_remaining_seconds.reset();
+  }
+  return progress;
+}
+
+void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outcome) {
+  const SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
+  if (searched == nullptr || !request_.analyze) return end_job(std::move(outcome));
+  auto complete_job = [this, analyzed = *searched](PuzzleAnalysis analysis) mutable {
+    analyzed.analysis = std::move(analysis);
+    end_job(std::move(analyzed));
+  };
+  analysis_.emplace(environment_, request_.canonical_puzzle, searched->result,
+                    AnalysisTask::Callbacks{std::move(complete_job),
+                                            std::bind_front(&RunningJob::end_job, this)});
+}
+
+void RunningJob::end_job(std::variant<SearchOutcome, std::string> outcome) {
+  SearchHost& host = host_;
+  const std::string job_id = request_.job_id;
+  std::exchange(handle_end_, nullptr)();
+  if (auto* const error = std::get_if<std::string>(&outcome)) {
+    host.fail_search(job_id, std::move(*error));
+  } else {
+    host.complete_search(job_id, std::get<SearchOutcome>(std::move(outcome)));
+  }
+}
+
+}  // namespace neroli

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "design/analysis/analysis_task.h"
+#include "design/forecast/job_forecaster.h"
+#include "engine/driver/job_driver.h"
+
+namespace neroli {
+
+// A job that this node drives: its search with a forecast, then the analysis if that is requested.
+class RunningJob {
+ public:
+  // `handle_end` runs just before the host learns the outcome, and may destroy this object.
+  RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions, SearchRequest request,
+             std::function<void()> handle_end);
+
+  [[nodiscard]] std::shared_ptr<JobDriver> get_driver() const { return driver_; }
+  [[nodiscard]] SearchProgress get_progress() const;
+
+ private:
+  void handle_search_end(std::variant<SearchOutcome, std::string> outcome);
+  void end_job(std::variant<SearchOutcome, std::string> outcome);
+
+  Environment& environment_;
+  SearchHost& host_;
+  SearchRequest request_;
+  std::function<void()> handle_end_;
+  std::shared_ptr<JobDriver> driver_;
+  JobForecaster forecaster_;
+  std::optional<AnalysisTask> analysis_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,148 @@
+#include "search/local/local_search.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "base/errors.h"
+#include "search/keys/key_sorter.h"
+#include "search/positions/depth_step.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kLocalScratchBytes = std::size_t{2} << 20;
+// Memory is reserved whenever a step has written this much.
+constexpr std::uint64_t kLimitCheckBytes = std::uint64_t{256} << 10;
+
+std::uint64_t count_run_bytes(const std::vector<OwnedRun>& runs) {
+  std::uint64_t byte_count = 0;
+  for (const OwnedRun& owned : runs) byte_count += sizeof(OwnedRun) + owned.run.get_byte_count();
+  return byte_count;
+}
+
+void move_runs(std::vector<OwnedRun>& source, std::vector<OwnedRun>& destination) {
+  std::ranges::move(source, std::back_inserter(destination));
+  source.clear();
+}
+
+}  // namespace
+
+LocalSearch::LocalSearch(std::shared_ptr<const PositionSpace> space, LocalSearchLimits limits)
+    : space_(std::move(space)),
+      limits_(std::move(limits)),
+      stepper_(create_depth_stepper(space_, kLocalScratchBytes)),
+      input_{.intervals = {PrefixInterval{}},
+             .collect_goals = true,
+             .output_byte_limit = kLimitCheckBytes} {
+  restart_search(space_->get_start_key());
+}
+
+void LocalSearch::restart_search(std::vector<KeyWord> keys) {
+  const std::size_t key_word_count = space_->get_key_word_count();
+  runs_ = {};
+  if (!keys.empty()) {
+    runs_[kAcceptedRole].push_back(
+        {.run = encode_run(sort_unique_keys(keys, key_word_count), key_word_count)});
+  }
+  input_.has_parity = keys.size() == key_word_count && space_->is_bipartite();
+  state_ = LocalSearchState::kRunning;
+  depth_count_ = position_count_ = 0;
+  reservation_ = limits_.memory_accountant.charge_bytes(0);
+}
+
+bool LocalSearch::complete_next_depth() {
+  if (state_ != LocalSearchState::kRunning) return false;
+  StepOutput output;
+  try {
+    output = run_step();
+  } catch (const TaskStoppedError&) {
+    return false;
+  }
+  move_runs(runs_[kPreviousRole], output.runs[kOlderRole]);
+  move_runs(runs_[kAcceptedRole], output.runs[kPreviousRole]);
+  runs_ = std::move(output.runs);
+  std::uint64_t byte_count = kLocalScratchBytes;
+  for (const auto& runs : runs_) byte_count += count_run_bytes(runs);
+  reservation_.set_byte_count(byte_count);
+
+  ++depth_count_;
+  if (output.expanded_record_count == 0) state_ = LocalSearchState::kComplete;
+  return state_ == LocalSearchState::kRunning;
+}
+
+StepOutput LocalSearch::run_step() {
+  RoleArray<std::vector<OwnedRun>> drained_runs;
+  input_.depth = depth_count_;
+  input_.partition_map = &partition_map_;
+  input_.drain_runs = [this, &drained_runs](RunRole role, std::vector<OwnedRun>& runs) {
+    if (!reserve_bytes(count_run_bytes(runs))) throw TaskStoppedError();
+    move_runs(runs, drained_runs[role]);
+  };
+  input_.report_progress = [this](std::uint64_t position_count, std::span<const KeyWord>) {
+    position_count_ += position_count;
+    if (position_count_ > limits_.max_positions) state_ = LocalSearchState::kPositionLimit;
+    if (limits_.stop_token.stop_requested()) state_ = LocalSearchState::kStopped;
+    if (state_ != LocalSearchState::kRunning) throw TaskStoppedError();
+  };
+  for (const RunRole role : kStepInputRoles) {
+    input_.slices[role].clear();
+    for (const auto& [owner, run] : runs_[role]) {
+      input_.slices[role].push_back({run.chunks, run.payload});
+    }
+  }
+  StepOutput output = stepper_->run_step(input_);
+  for (const RunRole role : kRunRoles) move_runs(drained_runs[role], output.runs[role]);
+  return output;
+}
+
+bool LocalSearch::reserve_bytes(std::uint64_t byte_count) {
+  const std::optional<MemoryReservation> grant =
+      limits_.memory_accountant.reserve_bytes_evicting(byte_count, MemoryClass::kEvictable);
+  if (grant) {
+    reservation_.set_byte_count(reservation_.get_byte_count() + byte_count);
+  } else {
+    state_ = LocalSearchState::kMemoryLimit;
+  }
+  return grant.has_value();
+}
+
+std::vector<KeyWord> LocalSearch::decode_role(RunRole role) const {
+  std::vector<KeyWord> keys;
+  for (const auto& [owner, run] : runs_[role]) {
+    decode_slice({run.chunks, run.payload}, space_->get_key_word_count(), keys);
+  }
+  return keys;
+}
+
+std::vector<KeyWord> LocalSearch::list_keys() const { return decode_role(kPreviousRole); }
+
+std::vector<KeyWord> LocalSearch::list_goal_keys() const { return decode_role(kGoalRole); }
+
+std::vector<KeyWord> LocalSearch::list_deepest_keys() const { return decode_role(kOlderRole); }
+
+void LocalSearch::visit_positions(RunRole role,
+                                  const std::function<void(const Position&)>& visit) const {
+  const std::size_t key_word_count = space_->get_key_word_count();
+  std::vector<KeyWord> keys;
+  for (const auto& [owner, run] : runs_[role]) {
+    for (const Chunk& chunk : run.chunks) {
+      if (limits_.stop_token.stop_requested()) return;
+      keys.clear();
+      decode_slice(get_chunk_slice(run, chunk), key_word_count, keys);
+      for (std::size_t offset = 0; offset < keys.size(); offset += key_word_count) {
+        visit(space_->decode_key(std::span(keys).subspan(offset, key_word_count)));
+      }
+    }
+  }
+}
+
+std::vector<KeyWord> collect_goal_keys(LocalSearch& search) {
+  std::vector<KeyWord> goal_keys;
+  while (search.complete_next_depth()) {
+    std::ranges::copy(search.list_goal_keys(), std::back_inserter(goal_keys));
+  }
+  return goal_keys;
+}
+
+}  // namespace neroli

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <stop_token>
+#include <vector>
+
+#include "base/memory_accountant.h"
+#include "search/moves/position_space.h"
+#include "search/step/depth_stepper.h"
+
+namespace neroli {
+
+struct LocalSearchLimits {
+  std::uint64_t max_positions = std::numeric_limits<std::uint64_t>::max();
+  MemoryAccountant memory_accountant = MemoryAccountant();
+  std::stop_token stop_token = {};
+};
+
+enum class LocalSearchState : std::uint8_t {
+  kRunning,
+  kComplete,
+  kPositionLimit,
+  kMemoryLimit,
+  kStopped
+};
+
+// Runs the depth step on the calling thread, in memory, and keeps only the last depths.
+// Not thread-safe.
+class LocalSearch {
+ public:
+  // Depth 0 is the puzzle's start.
+  LocalSearch(std::shared_ptr<const PositionSpace> space, LocalSearchLimits limits);
+
+  // Starts a new search whose depth 0 is `keys`, which can be in any order.
+  void restart_search(std::vector<KeyWord> keys);
+
+  // Completes the next depth. Returns false, and leaves kRunning, if it is empty or over a limit.
+  bool complete_next_depth();
+
+  [[nodiscard]] LocalSearchState get_state() const { return state_; }
+  [[nodiscard]] const PositionSpace& get_space() const { return *space_; }
+  // Returns the sum over the completed depths.
+  [[nodiscard]] std::uint64_t get_position_count() const { return position_count_; }
+
+  // These describe the depth that complete_next_depth has just completed. Keys are in any order.
+  [[nodiscard]] std::uint64_t get_depth() const { return depth_count_ - 1; }
+  [[nodiscard]] bool has_goal() const { return !runs_[kGoalRole].empty(); }
+  [[nodiscard]] std::vector<KeyWord> list_keys() const;
+  [[nodiscard]] std::vector<KeyWord> list_goal_keys() const;
+  // Visits the positions of kPreviousRole (all of the depth) or kGoalRole, in constant memory.
+  void visit_positions(RunRole role, const std::function<void(const Position&)>& visit) const;
+
+  // Returns the keys of the greatest depth. Precondition: the state is kComplete.
+  [[nodiscard]] std::vector<KeyWord> list_deepest_keys() const;
+
+ private:
+  [[nodiscard]] std::vector<KeyWord> decode_role(RunRole role) const;
+  StepOutput run_step();
+  // Extends `reservation_`, or enters kMemoryLimit and returns false.
+  bool reserve_bytes(std::uint64_t byte_count);
+
+  std::shared_ptr<const PositionSpace> space_;
+  LocalSearchLimits limits_;
+  std::unique_ptr<DepthStepper> stepper_;
+  PartitionMap partition_map_;
+  StepInput input_;  // Reused, because most depths of a small puzzle cost less than allocating it.
+  RoleArray<std::vector<OwnedRun>> runs_;
+  MemoryReservation reservation_;
+  LocalSearchState state_ = LocalSearchState::kRunning;
+  std::uint64_t depth_count_ = 0;
+  std::uint64_t position_count_ = 0;
+};
+
+// Completes `search` and returns the keys of all its goal positions. The result is meaningful only
+// if the state is then kComplete.
+std::vector<KeyWord> collect_goal_keys(LocalSearch& search);
+
+}  // namespace neroli
