@@ -62,6 +62,9 @@ corruption; it was not built.
 - The test of the confirmation round stopped reaching it: the other replies carry the wiped node's new boot record, which
   rejects its acknowledgement first. Boot records may make that round redundant, which would halve a write's rounds.
   That is not proved, so it stays.
+- With all file I/O of a driver blocked, not only fsync, its job moves to another node but stalled there in 3 of 6 runs.
+  The new driver still uses the hung node as a member and as a source of shards. The job store's timeout cannot fix
+  that: position files need one of their own.
 
 ## Cost
 
