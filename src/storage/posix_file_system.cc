@@ -15,6 +15,7 @@
 #include "base/errors.h"
 #include "storage/descriptor_cache.h"
 #include "storage/file_descriptor.h"
+#include "storage/file_remover.h"
 
 namespace neroli {
 namespace {
@@ -45,7 +46,9 @@ struct Volume {
   }
 
   // Throws DiskFullError unless a file may grow by `byte_count`.
-  void require_space(std::uint64_t byte_count) const {
+  void require_space(std::uint64_t byte_count) {
+    if (byte_count <= get_free_bytes()) return;
+    remover.wait_until_idle();
     if (byte_count <= get_free_bytes()) return;
     throw DiskFullError(
         fmt::format("cannot write to {}: {}", directory.string(),
@@ -57,6 +60,7 @@ struct Volume {
   PosixFileSystemOptions options;
   bool is_in_memory;
   DescriptorCache descriptors{kMaxDescriptorCount};
+  FileRemover remover;
 };
 
 class PosixFile final : public File {
@@ -71,7 +75,8 @@ class PosixFile final : public File {
 
   ~PosixFile() override {
     volume_->descriptors.close_descriptor(this);
-    if (name_.starts_with(kTemporaryPrefix)) ::unlink((volume_->directory / name_).c_str());
+    if (name_.starts_with(kTemporaryPrefix))
+      volume_->remover.remove_file(volume_->directory / name_);
   }
 
   std::uint64_t append_bytes(std::string_view bytes) override {

@@ -76,6 +76,7 @@ TEST_F(PosixFileSystemTest, KeepsFewDescriptorsForManyFiles) {
   }
   EXPECT_LE(count_descriptors(), initial_count + 64);
   files.clear();
+  file_system_ = nullptr;
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path_), {}), 300);
 }
 
