@@ -26,7 +26,9 @@ std::uint64_t MemoryMonitor::measure_unreserved_bytes(std::uint64_t resident_byt
   const std::uint64_t explained_bytes =
       environment_.memory_limit_bytes - accountant.get_capacity_bytes() +
       accountant.get_reserved_bytes() - unreserved_memory_.get_byte_count();
-  return resident_bytes - std::min(resident_bytes, explained_bytes);
+  // The margin is for the growth of unreserved memory until the next check.
+  const std::uint64_t peak_bytes = resident_bytes + accountant.get_headroom_bytes();
+  return peak_bytes - std::min(peak_bytes, explained_bytes);
 }
 
 void MemoryMonitor::check_pressure() {
@@ -49,7 +51,15 @@ void MemoryMonitor::check_pressure() {
 void MemoryMonitor::relieve_pressure() {
   release_free_memory();
   unreserved_memory_.set_byte_count(measure_unreserved_bytes(get_process_usage().resident_bytes));
-  environment_.memory_accountant.restore_headroom();
+  const MemoryAccountant& accountant = environment_.memory_accountant;
+  accountant.restore_headroom();
+  // What no eviction makes up for must not shut out requests, such as a cancellation.
+  const std::uint64_t max_bytes =
+      accountant.get_capacity_bytes() - (accountant.get_headroom_bytes() / 2);
+  const std::uint64_t excess_bytes =
+      std::max(accountant.get_reserved_bytes(), max_bytes) - max_bytes;
+  const std::uint64_t charged_bytes = unreserved_memory_.get_byte_count();
+  unreserved_memory_.set_byte_count(charged_bytes - std::min(charged_bytes, excess_bytes));
 }
 
 void MemoryMonitor::release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy) {

@@ -15,6 +15,9 @@
 namespace neroli {
 namespace {
 
+// Huge pages make the unused capacity of a worker's buffers resident.
+constexpr std::uint64_t kMinHugePageWorkerBytes = std::uint64_t{128} << 20;
+
 std::mt19937_64 create_random_generator() {
   const std::string entropy = generate_random_hex(32);
   std::seed_seq seed(entropy.begin(), entropy.end());
@@ -49,6 +52,10 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
       file_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-file"),
       record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {
   configure_process();
+  if (options_.memory_limit_bytes / compute_executor_.get_thread_count() <
+      kMinHugePageWorkerBytes) {
+    disable_huge_pages();
+  }
   environment_.boot_id = random_generator_() | 1U;
   environment_.memory_accountant = create_memory_accountant(options_.memory_limit_bytes);
   network_ = create_tcp_network(io_context, create_network_options(options_, environment_));

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -84,6 +85,8 @@ void configure_process() {
     configure_allocator();
   });
 }
+
+void disable_huge_pages() { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
 
 void release_free_memory() { malloc_trim(0); }
 

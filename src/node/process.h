@@ -16,6 +16,8 @@ std::optional<std::uint64_t> get_address_space_limit();
 // Idempotent.
 void configure_process();
 
+void disable_huge_pages();
+
 // Returns the allocator's free pages to the system. It can take long.
 void release_free_memory();
 

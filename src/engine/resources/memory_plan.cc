@@ -14,6 +14,8 @@ constexpr std::uint64_t kProcessBytes = 24 * kMebibyte;
 constexpr std::uint64_t kUnsharedBytes = 40 * kMebibyte;
 // Executor::submit_short_work can add one task, whose input is small.
 constexpr std::uint64_t kMaxShortTaskBytes = 8 * kMebibyte;
+// A move generator's tables, the merges of candidates and the free pages of a thread's arena.
+constexpr std::uint64_t kWorkerOverheadBytes = 4 * kMebibyte;
 constexpr std::uint64_t kMaxTaskBytes = 32 * kMebibyte;
 
 }  // namespace
@@ -25,7 +27,7 @@ MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes) {
 }
 
 std::size_t count_workers(std::uint64_t memory_limit_bytes, std::size_t thread_count) {
-  return std::clamp<std::size_t>((memory_limit_bytes - kUnsharedBytes) / (12 * kMebibyte), 1,
+  return std::clamp<std::size_t>(1 + ((memory_limit_bytes - kUnsharedBytes) / (16 * kMebibyte)), 1,
                                  thread_count);
 }
 
@@ -49,9 +51,11 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   plan.task_buffer_bytes =
       std::min(plan.task_bytes / 2, tuning.run_memory_bytes.value_or(plan.task_bytes));
 
-  const std::uint64_t bytes_per_worker = plan.scratch_bytes + plan.task_bytes;
-  const std::uint64_t worker_bytes = plan.trace_bytes + (plan.worker_count * bytes_per_worker) +
-                                     std::min(bytes_per_worker, kMaxShortTaskBytes);
+  const std::uint64_t bytes_per_worker =
+      plan.scratch_bytes + plan.task_bytes + kWorkerOverheadBytes;
+  const std::uint64_t worker_bytes =
+      plan.trace_bytes + (plan.worker_count * bytes_per_worker) +
+      std::min<std::uint64_t>(plan.scratch_bytes, kMaxShortTaskBytes);
   const std::uint64_t link_bytes =
       node_count == 1
           ? 0

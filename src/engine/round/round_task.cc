@@ -210,6 +210,20 @@ void execute(const RoundInput& input, const LoadTask& task, TaskResult& result) 
   std::ranges::fill(*claims.mutable_values(), input.slot);
 }
 
+// Replaces `task_indices` with those of the tasks whose bounds overlap a chunk of `index`.
+void list_reading_tasks(const Run& index, std::span<const KeyWord> last_prefixes,
+                        std::vector<std::size_t>& task_indices) {
+  task_indices.clear();
+  auto last_prefix = last_prefixes.begin();
+  for (auto chunk = index.chunks.begin(); chunk != index.chunks.end(); ++last_prefix) {
+    last_prefix = std::lower_bound(last_prefix, last_prefixes.end(), chunk->first_prefix);
+    if (last_prefix == last_prefixes.end()) break;
+    task_indices.push_back(last_prefix - last_prefixes.begin());
+    chunk =
+        std::ranges::upper_bound(chunk, index.chunks.end(), *last_prefix, {}, &Chunk::last_prefix);
+  }
+}
+
 }  // namespace
 
 std::vector<StepTask> create_step_tasks(const RunTable& runs,
@@ -221,27 +235,24 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
     last_prefixes.push_back(intervals.back().last);
     tasks.push_back({std::move(intervals), {}, shared_candidates});
   }
+  const std::size_t max_reader_count = std::max<std::size_t>(64, tasks.size() / 8);
+  std::vector<std::size_t> task_indices;
   // The bounds of a candidate run cover most tasks, but its chunks touch few of them.
   for (const RunRole role : kStepInputRoles) {
     for (const auto& run : runs[role]) {
-      auto last_prefix = std::ranges::lower_bound(last_prefixes, run->get_bounds().first);
+      const auto last_prefix = std::ranges::lower_bound(last_prefixes, run->get_bounds().first);
       // Most other runs lie inside one task, and reading their indices would miss the cache.
       if (last_prefix != last_prefixes.end() && run->get_bounds().last <= *last_prefix) {
         tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run);
         continue;
       }
-      if (role == kCandidateRole && run->is_index_spilled()) {
+      list_reading_tasks(*run->get_index(), last_prefixes, task_indices);
+      if (role == kCandidateRole &&
+          (run->is_index_spilled() || task_indices.size() > max_reader_count)) {
         shared_candidates->push_back(run);
         continue;
       }
-      const std::shared_ptr<const Run> index = run->get_index();
-      for (auto chunk = index->chunks.begin(); chunk != index->chunks.end(); ++last_prefix) {
-        last_prefix = std::lower_bound(last_prefix, last_prefixes.end(), chunk->first_prefix);
-        if (last_prefix == last_prefixes.end()) break;
-        tasks[last_prefix - last_prefixes.begin()].runs[role].push_back(run);
-        chunk = std::ranges::upper_bound(chunk, index->chunks.end(), *last_prefix, {},
-                                         &Chunk::last_prefix);
-      }
+      for (const std::size_t index : task_indices) tasks[index].runs[role].push_back(run);
     }
   }
   return tasks;

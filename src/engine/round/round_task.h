@@ -60,7 +60,7 @@ struct StepTask {
   std::vector<PrefixInterval> intervals;
   // The runs that have a chunk between the intervals' ends. The last task to read one frees it.
   RunTable runs;
-  // The candidate runs whose index is spilled. A list per task would hold nearly all of them.
+  // The candidate runs that many tasks read, or may read. Lists per task would grow quadratically.
   std::shared_ptr<const RunList> shared_candidates = nullptr;
 };
 // Adds the late candidates to a step that ran ahead of its round, and routes the output of both.
