@@ -110,8 +110,9 @@ std::optional<MemoryReservation> MemoryAccountant::reserve_bytes_evicting(
   return std::nullopt;
 }
 
-void MemoryAccountant::restore_headroom() const {
-  ledger_->evict_down_to(get_capacity_bytes() - (get_headroom_bytes() / 2));
+void MemoryAccountant::restore_headroom(std::uint64_t extra_bytes) const {
+  const std::uint64_t free_bytes = (get_headroom_bytes() / 2) + extra_bytes;
+  ledger_->evict_down_to(get_capacity_bytes() - std::min(get_capacity_bytes(), free_bytes));
 }
 
 MemoryReservation MemoryAccountant::charge_bytes(std::uint64_t byte_count) const {

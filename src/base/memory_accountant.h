@@ -65,8 +65,8 @@ class MemoryAccountant {
   // off the event thread, and hold no lock that an evictor takes.
   [[nodiscard]] std::optional<MemoryReservation> reserve_bytes_evicting(
       std::uint64_t byte_count, MemoryClass memory_class) const;
-  // Evicts in the same way until half of the headroom is free.
-  void restore_headroom() const;
+  // Evicts in the same way until half of the headroom and `extra_bytes` are free.
+  void restore_headroom(std::uint64_t extra_bytes = 0) const;
   // Counts memory that is already allocated, even past the capacity. The caller must bound it.
   [[nodiscard]] MemoryReservation charge_bytes(std::uint64_t byte_count) const;
 

@@ -11,6 +11,10 @@ constexpr Duration kIdleCheckInterval = std::chrono::seconds(2);
 constexpr Duration kLowUsageCheckInterval = std::chrono::milliseconds(250);
 constexpr Duration kHighUsageCheckInterval = std::chrono::milliseconds(50);
 
+std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
 }  // namespace
 
 MemoryMonitor::MemoryMonitor(Environment& environment, const ThreadPool& compute_executor)
@@ -28,7 +32,7 @@ std::uint64_t MemoryMonitor::measure_unreserved_bytes(std::uint64_t resident_byt
       accountant.get_reserved_bytes() - unreserved_memory_.get_byte_count();
   // The margin is for the growth of unreserved memory until the next check.
   const std::uint64_t peak_bytes = resident_bytes + accountant.get_headroom_bytes();
-  return peak_bytes - std::min(peak_bytes, explained_bytes);
+  return subtract_saturating(peak_bytes, explained_bytes);
 }
 
 void MemoryMonitor::check_pressure() {
@@ -49,17 +53,15 @@ void MemoryMonitor::check_pressure() {
 }
 
 void MemoryMonitor::relieve_pressure() {
-  release_free_memory();
-  unreserved_memory_.set_byte_count(measure_unreserved_bytes(get_process_usage().resident_bytes));
   const MemoryAccountant& accountant = environment_.memory_accountant;
-  accountant.restore_headroom();
+  release_free_memory();
+  const std::uint64_t old_bytes = unreserved_memory_.get_byte_count();
+  const std::uint64_t new_bytes = measure_unreserved_bytes(get_process_usage().resident_bytes);
+  accountant.restore_headroom(subtract_saturating(new_bytes, old_bytes));
   // What no eviction makes up for must not shut out requests, such as a cancellation.
-  const std::uint64_t max_bytes =
-      accountant.get_capacity_bytes() - (accountant.get_headroom_bytes() / 2);
-  const std::uint64_t excess_bytes =
-      std::max(accountant.get_reserved_bytes(), max_bytes) - max_bytes;
-  const std::uint64_t charged_bytes = unreserved_memory_.get_byte_count();
-  unreserved_memory_.set_byte_count(charged_bytes - std::min(charged_bytes, excess_bytes));
+  const std::uint64_t spare_bytes = subtract_saturating(
+      accountant.get_available_bytes(MemoryClass::kTransient), accountant.get_headroom_bytes() / 2);
+  unreserved_memory_.set_byte_count(std::min(new_bytes, old_bytes + spare_bytes));
 }
 
 void MemoryMonitor::release_memory_when_idle(std::uint64_t previous_task_count, bool was_busy) {

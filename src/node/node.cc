@@ -15,8 +15,8 @@
 namespace neroli {
 namespace {
 
-// Huge pages make the unused capacity of a worker's buffers resident.
-constexpr std::uint64_t kMinHugePageWorkerBytes = std::uint64_t{128} << 20;
+// With less memory per worker, the allocator's overhead of about 10 MiB per thread does not fit.
+constexpr std::uint64_t kMinFastAllocatorBytes = std::uint64_t{64} << 20;
 
 std::mt19937_64 create_random_generator() {
   const std::string entropy = generate_random_hex(32);
@@ -52,12 +52,12 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
       file_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-file"),
       record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {
   configure_process();
-  if (options_.memory_limit_bytes / compute_executor_.get_thread_count() <
-      kMinHugePageWorkerBytes) {
-    disable_huge_pages();
+  if (options_.memory_limit_bytes / compute_executor_.get_thread_count() < kMinFastAllocatorBytes) {
+    minimize_allocator_overhead();
   }
   environment_.boot_id = random_generator_() | 1U;
-  environment_.memory_accountant = create_memory_accountant(options_.memory_limit_bytes);
+  environment_.memory_accountant = create_memory_accountant(
+      options_.memory_limit_bytes, options_.thread_count, options_.config.nodes.size());
   network_ = create_tcp_network(io_context, create_network_options(options_, environment_));
   file_system_ = create_posix_file_system(data_directory_.get_position_directory(),
                                           {environment_.memory_accountant});

@@ -86,7 +86,12 @@ void configure_process() {
   });
 }
 
-void disable_huge_pages() { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
+void minimize_allocator_overhead() {
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  mallopt(M_MMAP_THRESHOLD, 256 << 10);  // NOLINT(concurrency-mt-unsafe)
+  mallopt(M_TRIM_THRESHOLD, 1 << 20);    // NOLINT(concurrency-mt-unsafe)
+  mallopt(M_TOP_PAD, 256 << 10);         // NOLINT(concurrency-mt-unsafe)
+}
 
 void release_free_memory() { malloc_trim(0); }
 

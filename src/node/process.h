@@ -16,7 +16,9 @@ std::optional<std::uint64_t> get_address_space_limit();
 // Idempotent.
 void configure_process();
 
-void disable_huge_pages();
+// Trades speed for resident memory: unused parts of buffers get no huge pages, and freed buffers
+// return to the system at once. Call it after configure_process.
+void minimize_allocator_overhead();
 
 // Returns the allocator's free pages to the system. It can take long.
 void release_free_memory();

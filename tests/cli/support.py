@@ -82,11 +82,11 @@ class CommandTest(unittest.TestCase):
         path.write_text(text)
         return path
 
-    def start_cluster(self, name, node_count):
+    def start_cluster(self, name, node_count, resources=NODE_RESOURCES):
         """Starts a local cluster that the end of the test stops, and returns its cluster.toml."""
         directory = self.directory / name
         self.addCleanup(self.run_neroli, "cluster", "down", "--dir", directory)
-        self.run_neroli("cluster", "up", "--dir", directory, "--local", node_count, *NODE_RESOURCES)
+        self.run_neroli("cluster", "up", "--dir", directory, "--local", node_count, *resources)
         return directory / "cluster.toml"
 
     def assert_expected_result(self, puzzle_path, result):

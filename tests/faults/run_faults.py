@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output", type=Path, help="a new directory for the history and the logs")
     parser.add_argument("--nodes", type=int, default=9)
     parser.add_argument("--threads", type=int, default=1, help="per node")
-    parser.add_argument("--memory", type=int, default=2048, help="MiB per node")
+    parser.add_argument("--memory", type=int, default=64, help="MiB per node")
     parser.add_argument("--workload", default="sliding-step-2g", help="a name or an absolute stem")
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--delay", type=float, default=0.1, help="mean seconds between operations")

@@ -18,8 +18,9 @@ constexpr std::size_t kMinSearchCount = 4;
 // This many large jobs, which hold a frontier in memory while they wait, leave their slots to
 // others.
 constexpr std::size_t kMaxExemptSearchCount = 64;
-// The tables and the state of a started search, apart from its runs.
+// The state and the tasks of a started search, and its tables, which grow with the puzzle.
 constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
+constexpr std::size_t kSearchBytesPerRecordByte = 5;
 constexpr Duration kCommitRetryDelay = milliseconds(250);
 // While this node works through a backlog, an outcome waits this long for the others.
 constexpr Duration kOutcomeBatchDelay = milliseconds(500);
@@ -145,7 +146,11 @@ void Scheduler::handle_view_update() {
 
 void Scheduler::record_search_count() {
   context_.metrics.running_search_count = running_ids_.size();
-  search_memory_.set_byte_count(running_ids_.size() * kSearchBytes);
+  std::size_t byte_count = 0;
+  for (const JobId& id : running_ids_) {
+    byte_count += kSearchBytes + (kSearchBytesPerRecordByte * jobs_.at(id).record->bytes.size());
+  }
+  search_memory_.set_byte_count(byte_count);
 }
 
 // The SearchService must not be called from inside a SearchHost method.
@@ -155,21 +160,25 @@ void Scheduler::schedule_starts() {
   start_timer_ = context_.environment.clock->start_timer({}, [this] { start_searches(); });
 }
 
+bool Scheduler::can_start_search() const {
+  const Environment& environment = context_.environment;
+  if (running_ids_.size() < kMinSearchCount) return true;
+  if (search_memory_.get_byte_count() > environment.memory_accountant.get_capacity_bytes() / 6)
+    return false;
+  const std::size_t slot_count = std::max(
+      kMinSearchCount, kSearchesPerThread * environment.compute_executor->get_thread_count());
+  return running_ids_.size() <
+         slot_count + std::min(cluster_lock_.get_request_count(), kMaxExemptSearchCount);
+}
+
 void Scheduler::start_searches() {
   start_timer_.reset();
-  const std::size_t slot_count =
-      std::max(kMinSearchCount,
-               kSearchesPerThread * context_.environment.compute_executor->get_thread_count());
-  const std::size_t max_exempt_count =
-      std::min(kMaxExemptSearchCount,
-               context_.environment.memory_accountant.get_capacity_bytes() / 8 / kSearchBytes);
-  while (!queue_.empty() &&
-         running_ids_.size() <
-             slot_count + std::min(cluster_lock_.get_request_count(), max_exempt_count)) {
+  while (!queue_.empty() && can_start_search()) {
     const JobId id = queue_.extract(queue_.begin()).value().second;
     const DrivenJob& job = jobs_.at(id);
     const stored::JobRecord fields = parse_fields(*job.record);
     running_ids_.insert(id);
+    record_search_count();
     ++context_.metrics.searches_started;
     search_->start_search(
         {.job_id = format_job_id(id),
@@ -182,7 +191,6 @@ void Scheduler::start_searches() {
          .lost_driver_id = job.lost_driver_id});
   }
   has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;
-  record_search_count();
 }
 
 std::vector<NodeId> Scheduler::list_live_nodes() {

@@ -56,6 +56,7 @@ class Scheduler final : public SearchHost {
   void take_over_job(const Record& record, NodeId lost_driver_id);
   void record_search_count();
   void schedule_starts();
+  [[nodiscard]] bool can_start_search() const;
   void start_searches();
   void finish_search(const std::string& job_id, RecordState state,
                      const std::function<void(stored::JobRecord&)>& set_outcome);

@@ -32,7 +32,6 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, SearchHost&
       gatherer_(gatherer),
       host_(host),
       resources_(create_resources(environment, tuning)),
-      buffer_memory_(environment.memory_accountant.charge_bytes(resources_.memory.total_bytes)),
       shard_store_(environment, resources_) {
   for (const Channel channel : {Channel::kSearchControl, Channel::kSearchData}) {
     environment.network->set_message_handler(channel, [this](NodeId sender, std::string message) {

@@ -66,7 +66,6 @@ class SearchNode {
   Gatherer& gatherer_;
   SearchHost& host_;
   NodeResources resources_;
-  MemoryReservation buffer_memory_;
   ShardStore shard_store_;
   std::uint64_t attempt_count_ = 0;  // Those that this node has driven.
   std::map<std::string, Job> jobs_;

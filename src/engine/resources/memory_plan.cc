@@ -20,14 +20,16 @@ constexpr std::uint64_t kMaxTaskBytes = 32 * kMebibyte;
 
 }  // namespace
 
-MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes) {
-  const std::uint64_t capacity_bytes = memory_limit_bytes - kProcessBytes;
-  return MemoryAccountant(capacity_bytes,
-                          std::clamp(capacity_bytes / 8, 8 * kMebibyte, 256 * kMebibyte));
+MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes,
+                                          std::size_t thread_count, std::size_t node_count) {
+  const std::uint64_t usable_bytes = memory_limit_bytes - kProcessBytes;
+  return MemoryAccountant(
+      usable_bytes - plan_memory(memory_limit_bytes, thread_count, node_count, {}).total_bytes,
+      std::clamp(usable_bytes / 8, 8 * kMebibyte, 256 * kMebibyte));
 }
 
 std::size_t count_workers(std::uint64_t memory_limit_bytes, std::size_t thread_count) {
-  return std::clamp<std::size_t>(1 + ((memory_limit_bytes - kUnsharedBytes) / (16 * kMebibyte)), 1,
+  return std::clamp<std::size_t>(1 + ((memory_limit_bytes - kUnsharedBytes) / (20 * kMebibyte)), 1,
                                  thread_count);
 }
 
@@ -40,8 +42,11 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
 
   MemoryPlan plan;
   plan.worker_count = count_workers(memory_limit_bytes, thread_count);
-  plan.scratch_bytes = std::clamp(available / 4 / plan.worker_count, 2 * kMebibyte, 64 * kMebibyte);
-  plan.task_bytes = std::min(available / 6 / plan.worker_count, kMaxTaskBytes);
+  // With many workers, their overhead would otherwise leave nothing for runs.
+  const std::uint64_t worker_share =
+      std::max((available / plan.worker_count) - (2 * kWorkerOverheadBytes), 12 * kMebibyte);
+  plan.scratch_bytes = std::min(worker_share / 4, 64 * kMebibyte);
+  plan.task_bytes = std::min(worker_share / 6, kMaxTaskBytes);
   plan.trace_bytes = tuning.trace_memory_bytes.value_or(std::min(available / 16, 64 * kMebibyte));
   plan.frame_size = std::min<std::uint64_t>(available / 64 / peer_count, tuning.max_frame_size);
   plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);
@@ -73,9 +78,9 @@ std::uint64_t plan_task_key_count(const MemoryPlan& plan, std::uint64_t round_ke
   constexpr std::uint64_t kMinBytesPerKey = 16;
   // The planning's memory grows with the tasks. An input that large is mostly duplicates, which
   // have no output.
-  constexpr std::uint64_t kMaxTaskCount = 2048;
+  const std::uint64_t max_task_count = std::min<std::uint64_t>(plan.task_bytes >> 12, 2048);
   const std::uint64_t key_count = std::max(plan.task_bytes / (2 * output_bytes_per_position + 1),
-                                           round_key_count / kMaxTaskCount + 2);
+                                           round_key_count / max_task_count + 2);
   return std::min({key_count, plan.task_bytes / kMinBytesPerKey, tuning.max_task_key_count});
 }
 

@@ -10,8 +10,8 @@ namespace neroli {
 
 inline constexpr std::uint64_t kMinMemoryLimitBytes = std::uint64_t{64} << 20;
 
-// The sizes of the buffers that task planning and flow control bound. A node reserves their sum
-// once, so that a search can always advance. Runs and caches compete for the rest of the memory.
+// The sizes of the buffers that task planning and flow control bound. A node sets their sum aside,
+// so that a search can always advance. Its accountant grants the rest of the memory.
 struct MemoryPlan {
   std::size_t worker_count = 1;         // Tasks of one search that run at once.
   std::size_t scratch_bytes = 0;        // Per worker.
@@ -31,7 +31,8 @@ struct MemoryPlan {
 std::size_t count_workers(std::uint64_t memory_limit_bytes, std::size_t thread_count);
 
 // Precondition of both: memory_limit_bytes >= kMinMemoryLimitBytes.
-MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes);
+MemoryAccountant create_memory_accountant(std::uint64_t memory_limit_bytes,
+                                          std::size_t thread_count, std::size_t node_count);
 MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_count,
                        std::size_t node_count, const SearchTuning& tuning);
 

@@ -15,6 +15,21 @@ TEST(MemoryPlanTest, TaskOutputFitsItsShareForAnyOutputPerPosition) {
   }
 }
 
+TEST(MemoryPlanTest, LeavesMemoryForRunsWithAnyThreadAndNodeCount) {
+  for (std::uint64_t limit = kMinMemoryLimitBytes; limit < std::uint64_t{1} << 40;
+       limit += limit / 50) {
+    for (const std::size_t thread_count : {1, 2, 5, 32, 1024}) {
+      for (const std::size_t node_count : {1, 3, 1000}) {
+        EXPECT_GE(create_memory_accountant(limit, thread_count, node_count)
+                      .get_available_bytes(MemoryClass::kEvictable),
+                  limit / 16)
+            << "limit=" << limit << " thread_count=" << thread_count
+            << " node_count=" << node_count;
+      }
+    }
+  }
+}
+
 TEST(MemoryPlanTest, LargeInputDoesNotBecomeCountlessTasks) {
   const SearchTuning tuning;
   const MemoryPlan plan = plan_memory(2 * kMinMemoryLimitBytes, 2, 1, tuning);
