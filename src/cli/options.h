@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <string>
@@ -30,6 +31,15 @@ struct ClusterOptions {
   bool is_this_host = false;
 };
 
+// The options of `neroli generate`.
+struct GenerateOptions {
+  std::size_t puzzle_count = 10;
+  std::uint64_t min_moves = 0;  // 0: the default.
+  std::uint64_t max_moves = 0;  // 0: the default.
+  std::uint64_t seed = 0;
+  std::optional<std::chrono::seconds> duration;
+};
+
 // The parsed command line; docs/cli.md describes each option. A command reads only its own.
 struct Options {
   std::vector<std::string> paths;
@@ -40,6 +50,7 @@ struct Options {
   PdfOptions pdf_options;
   bool draws_start_only = false;
   ReadOptions read_options;
+  GenerateOptions generate;
   OutputFormat output_format = OutputFormat::kText;
 
   std::string config_file;

@@ -2,8 +2,12 @@
 
 import csv
 import io
+import json
+import re
+import sqlite3
+from contextlib import closing
 
-from support import HUARONG_DAO, CommandTest, run_tests
+from support import HUARONG_DAO, LARGE_PUZZLE, REPOSITORY, WORKLOADS, CommandTest, run_tests
 
 LOTS = """name,board
 first,BoooCCBoDDEoAAFGEHIIFGoHJJooKoLLLoKo
@@ -11,6 +15,25 @@ obstacle,oBBCDDoEECFFAAGCoHIoGooHIJKooLoJKMML
 second,BBoCDoEFFCDoEoGAAoooGHHIJJooKILLLoKo
 spare,CCoooooooBooAAoBoooooooooooooooooooo
 """
+
+
+def load_documented_function():
+    """Returns normalize_board of the designer's guide."""
+    guide = (REPOSITORY / "docs" / "designer-guide.md").read_text()
+    definitions = {}
+    exec(re.search(r"```python\n(.*?)```", guide, re.DOTALL)[1], definitions)
+    return definitions["normalize_board"]
+
+
+def apply_card_move(cells, column_count, move):
+    strides = {"L": -1, "R": 1, "U": -column_count, "D": column_count}
+    label, segments = move[0], re.findall(r"([LRUD])(\d+)", move[1:])
+    offset = sum(strides[direction] * int(count) for direction, count in segments)
+    moved = ["." if cell == label else cell for cell in cells]
+    for index, cell in enumerate(cells):
+        if cell == label:
+            moved[index + offset] = label
+    return moved
 
 
 class PackDesignTest(CommandTest):
@@ -45,6 +68,75 @@ class PackDesignTest(CommandTest):
         self.assertEqual(analyzed["analysis"]["removable_pieces"], [])
         self.assertTrue(reused["from_stored_result"])
         self.assertEqual(reused["analysis"], analyzed["analysis"])
+
+    def generate_pack(self, *arguments):
+        range_options = ("--count", 6, "--min-moves", 8, "--max-moves", 16)
+        return self.run_neroli("generate", *range_options, *arguments).stdout
+
+    def test_generates_minimal_distinct_lots_that_depend_only_on_the_seed(self):
+        for board_size in (5, 6):
+            size_option = ("--board-size", board_size)
+            pack = self.generate_pack(*size_option, "--seed", 1, "--threads", 1)
+            self.assertEqual(pack, self.generate_pack(*size_option, "--seed", 1, "--threads", 4))
+            self.assertNotEqual(pack, self.generate_pack(*size_option, "--seed", 2, "--threads", 4))
+            rows = self.solve_to_rows(self.write_file("pack.txt", pack), "--analyze")
+            stated_moves = [row["moves"] for row in csv.DictReader(io.StringIO(pack))]
+            self.assertEqual([row["optimal_moves"] for row in rows], stated_moves)
+            self.assertLessEqual(set(map(int, stated_moves)), set(range(8, 17)))
+            self.assertEqual(len({row["component_id"] for row in rows}), 6)
+            self.assertEqual({row["removable_pieces"] for row in rows}, {""})
+
+    def test_generate_reports_an_impossible_request(self):
+        for arguments, status, message in [
+            (("--min-moves", 9, "--max-moves", 8), 2, "exceeds --max-moves"),
+            (("--board-size", 3), 2, "is not from 4 to 9"),
+            (("--from", WORKLOADS / "small-no-goal.toml"), 2, "has no goal"),
+            (("--board-size", 4, "--min-moves", 99, "--max-seconds", 1), 1, "only 0 of 10"),
+        ]:
+            process = self.run_neroli("generate", *arguments, "--threads=2", expected_status=status)
+            self.assertIn(message, process.stderr)
+
+    def test_generates_longer_variants(self):
+        design = self.write_file("design.txt", "CCoooooooBooAAoBoooooooooooooooooooo")
+        limits = ("--count", 3, "--max-moves", 12, "--max-seconds", 500, "--threads", 2)
+        variants = self.run_neroli("generate", "--from", design, *limits).stdout
+        rows = self.solve_to_rows(self.write_file("variants.json", variants), "--analyze")
+        self.assertEqual([row["optimal_moves"] for row in rows], ["12"] * 3)
+        self.assertEqual({row["duplicate_of"] for row in rows}, {""})
+
+    def test_documented_lookup_follows_the_hints_to_a_goal(self):
+        paths = (self.write_file("lots.csv", LOTS), HUARONG_DAO)
+        self.run_neroli("hints", *paths, "-o", "hints.sqlite")
+        database = self.enterContext(closing(sqlite3.connect(self.directory / "hints.sqlite")))
+        normalize_board = load_documented_function()
+        jobs = self.run_json("solve", *paths, "--threads", 2)
+        puzzles = database.execute("SELECT * FROM puzzles ORDER BY rowid").fetchall()
+        for job, (name, column_count, start, identical_pieces) in zip(jobs, puzzles, strict=True):
+            count = database.execute("SELECT COUNT(*) FROM hints WHERE puzzle = ?", [name])
+            self.assertEqual(count.fetchone()[0], job["result"]["reachable_positions"])
+            cells = list(start)
+            for expected_moves in range(job["result"]["optimal_moves"], -1, -1):
+                cells = normalize_board(cells, json.loads(identical_pieces))
+                moves_left, next_move = database.execute(
+                    "SELECT moves_left, next_move FROM hints WHERE puzzle = ? AND board = ?",
+                    [name, "".join(cells)],
+                ).fetchone()
+                self.assertEqual(moves_left, expected_moves)
+                self.assertEqual(next_move is None, moves_left == 0)
+                if next_move:
+                    cells = apply_card_move(cells, column_count, next_move)
+
+    def test_refused_hints_keep_the_previous_file(self):
+        output = self.write_file("hints.sqlite", LOTS)
+        long_name = self.write_file("n" * 200, re.sub("name = .*", "", LARGE_PUZZLE.read_text()))
+        for paths, message in [
+            ((long_name,), "limit of 1.0 GiB"),
+            ((HUARONG_DAO, HUARONG_DAO), "also has the name"),
+            ((output,), "is also an input"),
+        ]:
+            process = self.run_neroli("hints", *paths, "-o", output, expected_status=2)
+            self.assertIn(message, process.stderr)
+            self.assertEqual(output.read_text(), LOTS)
 
 
 if __name__ == "__main__":

@@ -60,6 +60,8 @@ class CommandLineParser {
     add_solve_commands();
     add_file_commands();
     add_render_command();
+    add_generate_command();
+    add_hints_command();
     add_client_commands();
     add_node_command();
     add_cluster_commands();
@@ -215,6 +217,47 @@ class CommandLineParser {
     add_count_option(reference, "--threads", options_.resources.thread_count, 1, kMaxThreadCount,
                      "Search threads (default: all cores)");
     verify.add_option("RESULT", options_.result_path, "A job or result in JSON")->required();
+  }
+
+  void add_generate_command() {
+    constexpr std::uint64_t kMaxValue = 100'000;
+    GenerateOptions& generate = options_.generate;
+    CLI::App& app = add_command(app_, "generate", run_generate,
+                                "Print a pack of parking lots, or longer variants of a design");
+    CLI::Option* from = app.add_option("--from", options_.path, "Mutate this design")
+                            ->type_name("FILE")
+                            ->check(check_not_empty);
+    add_count_option(app, "--count", generate.puzzle_count, 1, kMaxValue,
+                     "The number of puzzles (default: 10)");
+    add_count_option(app, "--min-moves", generate.min_moves, 1, kMaxValue,
+                     "The least move count (default for lots: a third of --max-moves)");
+    add_count_option(app, "--max-moves", generate.max_moves, 1, kMaxValue,
+                     "The greatest move count (default for lots: 30)");
+    add_count_option(app, "--seed", generate.seed, 0, std::numeric_limits<std::int64_t>::max(),
+                     "The same seed gives the same lots (default: 0)");
+    add_parsed_option(app, "--max-seconds", "N",
+                      "Stop then, and print what was found (default with --from: 10)",
+                      [&generate](const std::string& text) {
+                        generate.duration.emplace(parse_count(text, 1, kMaxValue));
+                      });
+    add_count_option(app, "--threads", options_.resources.thread_count, 1, kMaxThreadCount,
+                     "Search threads (default: all cores)");
+    add_read_options(app);
+    app.get_option("--board-size")->description("The side of the lots (default: 6)");
+    for (const char* name : {"--format", "--metric", "--kind", "--target"}) {
+      app.get_option(name)->needs(from);
+    }
+  }
+
+  void add_hints_command() {
+    CLI::App& app = add_command(app_, "hints", run_hints,
+                                "Write the best move of every position to an SQLite file");
+    app.add_option("FILE", options_.paths, "Puzzle files, packs or directories")->required();
+    app.add_option("-o,--output", options_.output_path, "The file to write")
+        ->type_name("FILE.sqlite")
+        ->check(check_not_empty)
+        ->required();
+    add_read_options(app);
   }
 
   void add_render_command() {

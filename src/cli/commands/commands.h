@@ -21,6 +21,12 @@ ExitStatus run_verify(const Options& options);
 // render_command.cc
 ExitStatus run_render(const Options& parsed_options);
 
+// generate_command.cc
+ExitStatus run_generate(const Options& options);
+
+// hints_command.cc
+ExitStatus run_hints(const Options& options);
+
 // job_commands.cc
 ExitStatus run_jobs(const Options& options);
 ExitStatus run_status(const Options& options);

@@ -149,4 +149,15 @@ std::uint64_t ComponentHasher::get_hash() const {
   return hash_values(rules_hash_, least->position_hash_sum);
 }
 
+std::optional<std::uint64_t> hash_goal_positions(const Puzzle& puzzle,
+                                                 const LocalSearchLimits& limits) {
+  ComponentHasher hasher(puzzle);
+  LocalSearch search(create_position_space(puzzle), limits);
+  while (search.complete_next_depth()) {
+    search.visit_positions(kGoalRole, std::bind_front(&ComponentHasher::add_position, &hasher));
+  }
+  if (search.get_state() != LocalSearchState::kComplete) return std::nullopt;
+  return hasher.get_hash();
+}
+
 }  // namespace neroli

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "puzzle/puzzle.h"
+#include "search/local/local_search.h"
 
 namespace neroli {
 
@@ -31,5 +33,9 @@ class ComponentHasher {
   std::uint64_t rules_hash_ = ~std::uint64_t{0};
   std::vector<Orientation> orientations_;
 };
+
+// Returns the component_id of a solvable puzzle, or std::nullopt if its search is over `limits`.
+std::optional<std::uint64_t> hash_goal_positions(const Puzzle& puzzle,
+                                                 const LocalSearchLimits& limits);
 
 }  // namespace neroli

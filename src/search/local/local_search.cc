@@ -52,6 +52,8 @@ void LocalSearch::restart_search(std::vector<KeyWord> keys) {
 }
 
 bool LocalSearch::complete_next_depth() {
+  // visit_positions can have omitted positions of the last depth.
+  if (limits_.stop_token.stop_requested()) state_ = LocalSearchState::kStopped;
   if (state_ != LocalSearchState::kRunning) return false;
   StepOutput output;
   try {
@@ -135,6 +137,14 @@ void LocalSearch::visit_positions(RunRole role,
       }
     }
   }
+}
+
+std::optional<std::uint64_t> find_goal_depth(LocalSearch& search, std::uint64_t max_depth) {
+  while (search.complete_next_depth()) {
+    if (search.has_goal()) return search.get_depth();
+    if (search.get_depth() == max_depth) break;
+  }
+  return std::nullopt;
 }
 
 std::vector<KeyWord> collect_goal_keys(LocalSearch& search) {

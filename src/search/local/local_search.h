@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <vector>
 
@@ -72,6 +73,10 @@ class LocalSearch {
   std::uint64_t depth_count_ = 0;
   std::uint64_t position_count_ = 0;
 };
+
+// Continues `search` up to its first depth with a goal position, and returns that depth. Returns
+// std::nullopt if the search ends first, or completes `max_depth` without one.
+std::optional<std::uint64_t> find_goal_depth(LocalSearch& search, std::uint64_t max_depth);
 
 // Completes `search` and returns the keys of all its goal positions. The result is meaningful only
 // if the state is then kComplete.

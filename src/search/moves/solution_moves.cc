@@ -97,15 +97,25 @@ Move apply_move(const Puzzle& puzzle, const Position& position, std::vector<Plac
   CHECK(false, "two consecutive positions are equal, piece_count={}", pieces.size());
 }
 
-}  // namespace
-
-std::vector<Move> derive_solution_moves(const Puzzle& puzzle, std::span<const Position> positions) {
+std::vector<PlacedPiece> place_pieces(const Puzzle& puzzle, const Position& position) {
   std::vector<PlacedPiece> pieces;
   for (const PieceClass& piece_class : puzzle.classes) {
     for (const Piece& piece : piece_class.pieces) {
-      pieces.push_back({&piece_class, piece.label, piece.start_anchor});
+      pieces.push_back({&piece_class, piece.label, position[pieces.size()]});
     }
   }
+  return pieces;
+}
+
+}  // namespace
+
+Move derive_move(const Puzzle& puzzle, const Position& source, const Position& destination) {
+  std::vector<PlacedPiece> pieces = place_pieces(puzzle, source);
+  return apply_move(puzzle, destination, pieces);
+}
+
+std::vector<Move> derive_solution_moves(const Puzzle& puzzle, std::span<const Position> positions) {
+  std::vector<PlacedPiece> pieces = place_pieces(puzzle, positions.front());
   std::vector<Move> moves;
   for (std::size_t index = 1; index < positions.size(); ++index) {
     moves.push_back(apply_move(puzzle, positions[index], pieces));

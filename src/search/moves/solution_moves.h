@@ -13,4 +13,7 @@ namespace neroli {
 // one move from the previous one.
 std::vector<Move> derive_solution_moves(const Puzzle& puzzle, std::span<const Position> positions);
 
+// The same for one move. `source` has the anchor of each label, so it need not be ascending.
+Move derive_move(const Puzzle& puzzle, const Position& source, const Position& destination);
+
 }  // namespace neroli
