@@ -151,6 +151,12 @@ inline answer_second_survey(catch_up, source) {
 #define HAS_MARKED_QUORUM(catch_up) (MARKED_COUNT(catch_up) >= HALF)
 #endif
 
+#ifdef OMIT_FOUNDING_MAJORITY
+#define FOUNDER_COUNT 1
+#else
+#define FOUNDER_COUNT MAJORITY
+#endif
+
 inline finish_catch_up(catch_up) {
 #ifndef OMIT_WAIT_OF_OWNER
   wait_for_silent_nodes(catch_up, catch_up.owner);
@@ -168,7 +174,7 @@ inline finish_catch_up(catch_up) {
      ADD(ready_nodes, catch_up.owner)
   :: else ->
      if /* Founding. */
-     :: catch_up.waits_for_silent_nodes && catch_up.source_count + 1 >= MAJORITY &&
+     :: catch_up.waits_for_silent_nodes && catch_up.source_count + 1 >= FOUNDER_COUNT &&
         IS_EMPTY(catch_up.owner) ->
 #ifndef OMIT_BOOT_RECORDS
         WHEN((marked_nodes & catch_up.owner) && MARKED_COUNT(catch_up) >= MAJORITY,

@@ -205,7 +205,7 @@ void Clients::import_job(NodeId node_id, std::size_t index) {
       {encode_record(fields, RecordState::kSubmitted)},
       [this, &job](const ServiceResult<std::size_t>& result) {
         if (std::holds_alternative<ServiceError>(result)) return;
-        job.reported_state = std::max(job.reported_state, RecordState::kSubmitted);
+        job.record_report(RecordState::kSubmitted, cluster_.simulator.get_time());
         check_durability(cluster_, job);
       });
 }

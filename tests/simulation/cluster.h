@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -41,6 +42,7 @@ class Cluster {
   std::string violation;
   // The nodes that have lost records and are not known to have caught up.
   std::set<NodeId> stale_nodes;
+  std::map<NodeId, Duration> record_loss_times;  // The last one of each node.
   bool have_all_disks_failed = false;  // At one time. Only then may a job fail for capacity.
   // A round that lacks a run of known positions expands some again before its digests differ.
   bool has_lost_parcel = false;

@@ -49,7 +49,9 @@ void FaultBudget::record_fault_start(const std::vector<NodeId>& nodes, RecordLos
   for (const NodeId node_id : nodes) {
     fault_end_times_[node_id] = Duration::max();
     affected_nodes_.insert(node_id);
-    if (loss != RecordLoss::kNone) cluster_.stale_nodes.insert(node_id);
+    if (loss == RecordLoss::kNone) continue;
+    cluster_.stale_nodes.insert(node_id);
+    cluster_.record_loss_times[node_id] = cluster_.simulator.get_time();
     if (loss == RecordLoss::kRollback) rolled_back_nodes_.insert(node_id);
   }
 }

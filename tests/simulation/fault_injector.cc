@@ -15,8 +15,9 @@
 namespace neroli::simulation {
 namespace {
 
-// A node must notice within this time that its job store hangs, is unreadable or is damaged.
-constexpr Duration kStoreDamageDetectionTimeout = 5s;
+// The times within which a node must notice a fault of its job store.
+constexpr Duration kStoreDamageDetectionTimeout = 1s;
+constexpr Duration kStoreHangDetectionTimeout = 5s;
 
 std::vector<NodeId> list_nodes_except(std::size_t node_count, const std::vector<NodeId>& excluded) {
   std::vector<NodeId> nodes(node_count);
@@ -174,7 +175,7 @@ void FaultInjector::inject_fault(NodeId node_id, NodeId peer_id) {
 }
 
 void FaultInjector::schedule_detection_check(std::uint64_t fault_id) {
-  simulator_.schedule_action(kStoreDamageDetectionTimeout, [this, fault_id] {
+  simulator_.schedule_action(kStoreHangDetectionTimeout, [this, fault_id] {
     if (!active_faults_.contains(fault_id)) return;
     for (const NodeId node_id : active_faults_[fault_id].nodes) {
       cluster_.expect_true(!cluster_.is_healthy(node_id),

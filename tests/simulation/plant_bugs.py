@@ -39,9 +39,15 @@ def detect_bug(directory: Path, name: str, max_seed: int, process_count: int) ->
         print(f"{name}: STALE: the original text does not occur exactly once in {bug['file']}")
         return False
     path.write_text(source.replace(bug["original"], bug["replacement"]))
-    build_command = ["ninja", "--quiet", "-C", "build", f"-j{process_count}", "simulate_cluster"]
+    target = "job_protocols_test" if "test" in bug else "simulate_cluster"
+    build_command = ["ninja", "--quiet", "-C", "build", f"-j{process_count}", target]
     subprocess.run(build_command, cwd=directory, check=True)
     path.write_text(source)
+    if "test" in bug:
+        command = ["build/job_protocols_test", f"--gtest_filter={bug['test']}"]
+        process = subprocess.run(command, cwd=directory, capture_output=True, check=False)
+        print(f"{name}: {'found' if process.returncode else 'NOT FOUND'} by {bug['test']}")
+        return process.returncode != 0
     failure = find_first_failure(directory / "build/simulate_cluster", max_seed, process_count)
     print(f"{name}: {failure or f'NOT FOUND in {max_seed} seeds'}", flush=True)
     return failure is not None

@@ -100,6 +100,11 @@ void check_durability(Cluster& cluster, const TrackedJob& job) {
   cluster.expect_true(holders.size() >= cluster.get_majority_size(),
                       "durability: the reported state={} of {} has holder_count={}",
                       static_cast<int>(job.reported_state), job.submission.name, holders.size());
+  for (const auto& [node_id, loss_time] : cluster.record_loss_times) {
+    cluster.expect_true(loss_time <= job.report_time || holders.contains(node_id),
+                        "durability: node {} has caught up without {}", node_id,
+                        job.submission.name);
+  }
 }
 
 void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
@@ -108,7 +113,7 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
   const RecordState state = get_record_state(reply);
   cluster.expect_true(state >= state_at_request, "monotonicity: {} has state={} after state={}",
                       name, static_cast<int>(state), static_cast<int>(state_at_request));
-  job.reported_state = std::max(job.reported_state, state);
+  job.record_report(state, cluster.simulator.get_time());
   if (reply == nullptr) return;
 
   cluster.expect_true(reply->id == job.id && reply->options == job.submission.options &&

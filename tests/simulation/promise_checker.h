@@ -18,9 +18,15 @@ struct TrackedJob {
   bool is_cancellation_requested = false;
   bool is_imported = false;
   RecordState reported_state = RecordState::kAbsent;  // The highest in any reply so far.
+  Duration report_time{};                             // When reported_state was first reported.
   std::size_t early_submission_count = 0;  // Those that started before any reply showed the job.
   std::optional<std::chrono::system_clock::time_point> submitted_at = std::nullopt;
 
+  void record_report(RecordState state, Duration time) {
+    if (state <= reported_state) return;
+    reported_state = state;
+    report_time = time;
+  }
   [[nodiscard]] bool has_ended() const { return reported_state > RecordState::kSubmitted; }
 };
 
@@ -28,7 +34,8 @@ struct TrackedJob {
 std::set<NodeId> find_holders(Cluster& cluster, const TrackedJob& job);
 
 // Promise 1, which holds at all times: the holders are a majority, so any minority may lose its
-// disks. A stale node counts as a holder, because it catches up before it is healthy.
+// disks. A stale node counts as a holder, because it catches up before it is healthy: it must then
+// hold every state that was reported before its loss.
 void check_durability(Cluster& cluster, const TrackedJob& job);
 
 // Checks one reply against the five promises, reports violations to `cluster`, and updates
