@@ -214,6 +214,10 @@ paths:
         - $ref: "#/components/parameters/target"
         - $ref: "#/components/parameters/board_size"
         - $ref: "#/components/parameters/name"
+        - name: estimate
+          in: query
+          description: Add `estimated_positions` to the first 10 puzzles. Each takes about 0.1 s.
+          schema: {type: boolean}
       requestBody: {$ref: "#/components/requestBodies/Puzzle"}
       responses:
         "200":
@@ -558,6 +562,10 @@ components:
         native:
           type: object
           description: Only from `POST /v1/check`. The puzzle as a body for `POST /v1/jobs`.
+        estimated_positions:
+          type: number
+          nullable: true
+          description: Only with `estimate`. At most about this many positions are reachable.
     Job:
       type: object
       additionalProperties: false

@@ -9,7 +9,9 @@
 #include "api/batch_submission.h"
 #include "api/job_json.h"
 #include "api/request_parser.h"
+#include "design/forecast/placement_count.h"
 #include "jobs/record_validation.h"
+#include "puzzle/result_json.h"
 #include "render/svg.h"
 
 namespace neroli {
@@ -120,6 +122,20 @@ const std::vector<Move>& get_solution(const Job& job) {
   const std::optional<std::vector<Move>>& solution = get_result(job).solution;
   if (!solution) throw ApiError(ErrorCode::kNoResult, "the puzzle has no solution");
   return *solution;
+}
+
+HttpResponse create_check_response(const HttpRequest& request, bool has_estimate) {
+  constexpr int kMaxEstimateCount = 10;
+  int estimate_count = 0;
+  return create_list_response(
+      "entries", parse_puzzle_request(request), [&](const PuzzleEntry& entry) {
+        auto object = encode_puzzle_entry(entry);
+        if (has_estimate && entry.parsed && estimate_count++ < kMaxEstimateCount) {
+          object["puzzle"]["estimated_positions"] =
+              encode_estimated_count(estimate_position_count(entry.parsed->puzzle));
+        }
+        return object;
+      });
 }
 
 }  // namespace
@@ -242,16 +258,21 @@ void serve_puzzle_check(const ApiCallPointer& call) {
   constexpr std::size_t kBytesPerBodyByte = 200;
   const std::string& body = call->request->body;
   const std::size_t entry_bytes = std::min(kBytesPerBodyByte * body.size(), std::size_t{12} << 20);
-  reserve_memory(call, estimate_parse_bytes(body) + entry_bytes,
-                 [](const ApiCallPointer& admitted) {
-                   run_in_background(
-                       admitted,
-                       [request = admitted->request] {
-                         return create_list_response("entries", parse_puzzle_request(*request),
-                                                     encode_puzzle_entry);
-                       },
-                       admitted->respond);
-                 });
+  const bool has_estimate = is_estimate_requested(*call->request);
+  const auto check_call = std::make_shared<const ApiCall>(
+      ApiCall{call->service, has_estimate ? call->bulk_executor : call->executor,
+              call->bulk_executor, call->reply_budget, call->request, call->job_id, call->respond});
+  reserve_memory(
+      check_call,
+      estimate_parse_bytes(body) + entry_bytes + (has_estimate ? kEstimateMemoryBytes : 0),
+      [has_estimate](const ApiCallPointer& admitted) {
+        run_in_background(
+            admitted,
+            [request = admitted->request, has_estimate] {
+              return create_check_response(*request, has_estimate);
+            },
+            admitted->respond);
+      });
 }
 
 void serve_record_export(const ApiCallPointer& call) {

@@ -258,17 +258,21 @@ json parse_list(const HttpRequest& request, const std::string& key) {
 
 }  // namespace
 
-std::vector<std::string_view> list_read_parameters() {
-  std::vector<std::string_view> names;
+std::vector<std::string_view> list_check_parameters() {
+  std::vector<std::string_view> names{"estimate"};
   std::ranges::transform(kReadParameters, std::back_inserter(names), &ParameterType::name);
   return names;
 }
 
 std::vector<std::string_view> list_submission_parameters() {
-  std::vector<std::string_view> names = list_read_parameters();
+  std::vector<std::string_view> names{"wait"};
+  std::ranges::transform(kReadParameters, std::back_inserter(names), &ParameterType::name);
   std::ranges::transform(kJobParameters, std::back_inserter(names), &ParameterType::name);
-  names.emplace_back("wait");
   return names;
+}
+
+bool is_estimate_requested(const HttpRequest& request) {
+  return parse_flag(request.query, "estimate");
 }
 
 Duration parse_wait_timeout(const HttpRequest& request) {

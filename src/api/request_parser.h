@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxBatchEntryCount = 1000;
 inline constexpr std::size_t kMaxBatchBodySize = std::size_t{4} << 20;
 
 // Returns the names of the parameters that say how to read a puzzle.
-std::vector<std::string_view> list_read_parameters();
+std::vector<std::string_view> list_check_parameters();
 // Returns those, the job's options and `wait`.
 std::vector<std::string_view> list_submission_parameters();
 
@@ -53,5 +53,7 @@ std::vector<std::string> parse_string_list(const HttpRequest& request, const std
 
 // Reads POST /v1/records, and validates each record.
 std::vector<Record> parse_import(const HttpRequest& request);
+
+bool is_estimate_requested(const HttpRequest& request);
 
 }  // namespace neroli

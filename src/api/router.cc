@@ -52,7 +52,7 @@ std::vector<Route> list_job_routes() {
       {"GET", "/v1/jobs/{id}/histogram.svg", serve_histogram_image},
       {"POST", "/v1/batch/submit", serve_batch_submission, {"wait"}, kMaxBatchBodySize},
       {"POST", "/v1/batch/get", serve_batch_read, {"wait"}, kMaxBatchBodySize},
-      {"POST", "/v1/check", serve_puzzle_check, list_read_parameters(), kMaxPuzzleBytes, false},
+      {"POST", "/v1/check", serve_puzzle_check, list_check_parameters(), kMaxPuzzleBytes, false},
       {"POST", "/v1/batch/cancel", serve_batch_cancellation, {}, kMaxBatchBodySize},
       {"GET", "/v1/records", serve_record_export, {"cursor"}},
       {"POST", "/v1/records", serve_record_import, {}, kMaxBatchBodySize},

@@ -187,6 +187,12 @@ std::string format_puzzle(const Puzzle& puzzle) {
   return text;
 }
 
+std::string format_size_estimate(std::optional<double> position_count) {
+  return format_field("Positions", position_count
+                                       ? "at most about " + format_rounded_count(*position_count)
+                                       : "unknown");
+}
+
 std::string format_result(const Puzzle& puzzle, const PuzzleResult& result) {
   std::string text =
       format_field("Optimal moves", result.optimal_moves ? fmt::to_string(*result.optimal_moves)

@@ -12,6 +12,9 @@ namespace neroli::cli {
 // How the puzzle was read: its rules, start, goals and identical pieces.
 std::string format_puzzle(const Puzzle& puzzle);
 
+// An upper estimate of the reachable positions.
+std::string format_size_estimate(std::optional<double> position_count);
+
 // The figures, the histogram and the moves.
 std::string format_result(const Puzzle& puzzle, const PuzzleResult& result);
 

@@ -99,6 +99,19 @@ std::vector<CellIndex> get_covered_cells(const Puzzle& puzzle, const PieceClass&
   return std::move(*cells);
 }
 
+std::optional<CellIndex> step_anchor(const Puzzle& puzzle, const PieceClass& piece_class,
+                                     CellIndex anchor, CellOffset step) {
+  const bool has_axis =
+      step.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically;
+  const std::optional<CellIndex> destination = offset_cell(puzzle, anchor, step);
+  if (!has_axis || !destination) return std::nullopt;
+  for (const CellOffset offset : piece_class.shape) {
+    const std::optional<CellIndex> cell = offset_cell(puzzle, *destination, offset);
+    if (!cell || !piece_class.is_cell_allowed[*cell]) return std::nullopt;
+  }
+  return destination;
+}
+
 std::vector<PieceStep> list_legal_steps(const Puzzle& puzzle, const PieceAnchors& anchors) {
   constexpr std::array<std::pair<char, CellOffset>, 4> kDirections{
       {{'U', {-1, 0}}, {'D', {1, 0}}, {'L', {0, -1}}, {'R', {0, 1}}}};
@@ -108,13 +121,10 @@ std::vector<PieceStep> list_legal_steps(const Puzzle& puzzle, const PieceAnchors
   for (std::size_t index = 0; index < pieces.size(); ++index) {
     const PieceClass& piece_class = *pieces[index].piece_class;
     for (const auto& [direction, step] : kDirections) {
-      if (!(step.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically))
-        continue;
-      const std::optional<CellIndex> destination = offset_cell(puzzle, anchors[index], step);
+      const std::optional<CellIndex> destination =
+          step_anchor(puzzle, piece_class, anchors[index], step);
       const auto is_free = [&](CellOffset offset) {
-        const std::optional<CellIndex> cell = offset_cell(puzzle, *destination, offset);
-        return cell && piece_class.is_cell_allowed[*cell] &&
-               occupants[*cell].value_or(index) == index;
+        return occupants[*offset_cell(puzzle, *destination, offset)].value_or(index) == index;
       };
       if (destination && std::ranges::all_of(piece_class.shape, is_free)) {
         steps.push_back(

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -35,6 +36,12 @@ std::optional<std::vector<CellIndex>> find_covered_cells(const Puzzle& puzzle,
 // Like find_covered_cells. Precondition: the piece is on the board.
 std::vector<CellIndex> get_covered_cells(const Puzzle& puzzle, const PieceClass& piece_class,
                                          CellIndex anchor);
+
+inline constexpr std::array<CellOffset, 4> kStepOffsets{{{0, -1}, {0, 1}, {-1, 0}, {1, 0}}};
+
+// Returns the anchor after `step`, or nullopt if that is illegal even without other pieces.
+std::optional<CellIndex> step_anchor(const Puzzle& puzzle, const PieceClass& piece_class,
+                                     CellIndex anchor, CellOffset step);
 
 // A move of one piece by one cell.
 struct PieceStep {

@@ -7,7 +7,7 @@ import re
 import sqlite3
 from contextlib import closing
 
-from support import HUARONG_DAO, LARGE_PUZZLE, REPOSITORY, WORKLOADS, CommandTest, run_tests
+from support import HUARONG_DAO, LARGE_PUZZLE, REPOSITORY, WORKLOADS, CommandTest, run_tests, wait_until
 
 LOTS = """name,board
 first,BoooCCBoDDEoAAFGEHIIFGoHJJooKoLLLoKo
@@ -68,6 +68,25 @@ class PackDesignTest(CommandTest):
         self.assertEqual(analyzed["analysis"]["removable_pieces"], [])
         self.assertTrue(reused["from_stored_result"])
         self.assertEqual(reused["analysis"], analyzed["analysis"])
+
+    def test_progress_has_a_forecast(self):
+        config = ("--config", self.start_cluster("cluster", 3))
+        (job,) = self.run_json("submit", LARGE_PUZZLE, *config)
+
+        def has_remaining_time():
+            job.update(self.run_json("status", job["id"], *config)[0])
+            return job.get("progress", {}).get("estimated_remaining_seconds")
+
+        wait_until(has_remaining_time, "the job has a forecast")
+        progress = job["progress"]
+        self.assertGreater(progress["elapsed_seconds"], 0)
+        self.assertGreater(progress["estimated_positions"], progress["positions_so_far"])
+
+    def test_check_estimates_the_position_count(self):
+        small, large = self.run_json("check", HUARONG_DAO, LARGE_PUZZLE)
+        self.assertEqual(small["estimated_positions"], 25955)
+        self.assertAlmostEqual(large["estimated_positions"] / 38.8e9, 1, delta=0.3)
+        self.assertIn("at most about 26,000", self.run_neroli("check", HUARONG_DAO).stdout)
 
     def generate_pack(self, *arguments):
         range_options = ("--count", 6, "--min-moves", 8, "--max-moves", 16)

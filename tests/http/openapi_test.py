@@ -270,6 +270,15 @@ class OpenApiTest(ClusterTestCase):
         job = self.submit_job(valid["puzzle"]["native"], wait=60)
         self.assertEqual(job["result"]["optimal_moves"], 60)
 
+    def test_check_estimates_the_size_only_on_request(self):
+        (plain,) = self.call_api("POST", "/v1/check", 200, SMALL_PUZZLE)["entries"]
+        (entry,) = self.call_api("POST", "/v1/check", 200, SMALL_PUZZLE, estimate="true")["entries"]
+        job = self.submit_job(SMALL_PUZZLE, wait=60, analyze="true")
+        self.assertNotIn("estimated_positions", plain["puzzle"])
+        expected_count = job["result"]["reachable_positions"]
+        self.assertEqual(entry["puzzle"]["estimated_positions"], expected_count)
+        self.assertIn("component_id", job["analysis"])
+
     def test_exported_jobs_are_listed_by_another_cluster(self):
         jobs = [self.submit_job(SMALL_PUZZLE, wait=60) for _ in range(3)]
         records = self.call_api("GET", "/v1/records", 200)["records"]

@@ -6,11 +6,16 @@
 #include <utility>
 
 #include "design/forecast/growth_model.h"
+#include "design/forecast/placement_count.h"
+#include "puzzle/canonical_form.h"
 
 namespace neroli {
 namespace {
 
 constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
+// The count takes about 30 ms of one thread, so a shorter job omits it.
+constexpr double kPlacementCountDelaySeconds = 0.5;
+constexpr std::size_t kJobStateBudget = 100'000;
 
 }  // namespace
 
@@ -48,6 +53,9 @@ void JobForecaster::record_sample() {
   const SearchProgress progress = get_search_progress_();
   elapsed_seconds_ = get_elapsed_seconds(progress);
   schedule_sample();
+  if (!placement_count_ && elapsed_seconds_ >= kPlacementCountDelaySeconds &&
+      progress.positions_so_far > 0)
+    request_placement_count();
   const double position_count =
       std::accumulate(progress.distance_histogram.begin(), progress.distance_histogram.end(),
                       static_cast<double>(progress.positions_so_far));
@@ -59,6 +67,17 @@ void JobForecaster::record_sample() {
   while (samples_.size() > 2 && 2 * samples_[1].position_count <= position_count) {
     samples_.pop_front();
   }
+}
+
+void JobForecaster::request_placement_count() {
+  placement_count_ = std::make_shared<std::optional<double>>();
+  const auto count = std::make_shared<std::optional<double>>();
+  environment_.compute_executor->submit_short_work(
+      [count, text = request_.canonical_puzzle, accountant = environment_.memory_accountant] {
+        const MemoryReservation reservation = accountant.charge_bytes(kEstimateMemoryBytes);
+        *count = count_placements(deserialize_puzzle(text), kJobStateBudget);
+      },
+      [count, published_count = placement_count_] { *published_count = *count; });
 }
 
 double JobForecaster::get_elapsed_seconds(const SearchProgress& progress) const {

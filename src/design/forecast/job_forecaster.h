@@ -30,6 +30,7 @@ class JobForecaster {
 
   void schedule_sample();
   void record_sample();
+  void request_placement_count();
   [[nodiscard]] double get_elapsed_seconds(const SearchProgress& progress) const;
   [[nodiscard]] std::optional<double> estimate_end_seconds(double position_count) const;
 

@@ -1,0 +1,80 @@
+#include "design/forecast/piece_groups.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "puzzle/cell_grid.h"
+#include "puzzle/position.h"
+
+namespace neroli {
+namespace {
+
+// Returns the row, or row_count plus the column, that a straight piece cannot leave.
+std::optional<int> find_lane(const Puzzle& puzzle, const PieceView& view) {
+  const PieceClass& piece_class = *view.piece_class;
+  if (!piece_class.moves_vertically && is_horizontal_line(piece_class.shape)) {
+    return view.piece->start_anchor / puzzle.column_count;
+  }
+  if (!piece_class.moves_horizontally && is_vertical_line(piece_class.shape)) {
+    return puzzle.row_count + (view.piece->start_anchor % puzzle.column_count);
+  }
+  return std::nullopt;
+}
+
+// Returns one ID per piece. Identical pieces of one group receive the union of their `anchors`.
+std::vector<std::size_t> assign_group_ids(const Puzzle& puzzle, std::vector<BoardMask>& anchors) {
+  const std::vector<PieceView> pieces = list_pieces(puzzle);
+  std::vector<std::size_t> group_ids;
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    const std::optional<int> lane = find_lane(puzzle, pieces[index]);
+    group_ids.push_back(lane ? pieces.size() + *lane : index);
+    for (std::size_t other = 0; other < index && !lane; ++other) {
+      if (pieces[other].class_index == pieces[index].class_index &&
+          (anchors[other] & anchors[index]).any()) {
+        anchors[index] |= anchors[other];
+        std::ranges::replace(group_ids, other, index);
+      }
+    }
+  }
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    if (group_ids[index] < pieces.size()) anchors[index] = anchors[group_ids[index]];
+  }
+  return group_ids;
+}
+
+void count_completions(std::size_t cell_count, PieceGroup& group) {
+  group.emplace_back().completion_counts.assign(cell_count + 1, 1);
+  for (std::size_t index = group.size() - 1; index-- > 0;) {
+    std::vector<double>& counts = group[index].completion_counts;
+    counts.resize(cell_count + 1);
+    for (std::size_t cell = cell_count; cell-- > 0;) {
+      counts[cell] =
+          counts[cell + 1] +
+          (group[index].anchors[cell] ? group[index + 1].completion_counts[cell + 1] : 0);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<PieceGroup> create_piece_groups(const Puzzle& puzzle) {
+  std::vector<BoardMask> anchors = find_reachable_anchors(puzzle);
+  const std::vector<std::size_t> group_ids = assign_group_ids(puzzle, anchors);
+  const std::vector<PieceView> pieces = list_pieces(puzzle);
+  std::map<std::size_t, std::map<CellIndex, std::size_t>> piece_indices;
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    piece_indices[group_ids[index]][pieces[index].piece->start_anchor] = index;
+  }
+  std::vector<PieceGroup> groups;
+  for (const auto& [group_id, indices] : piece_indices) {
+    PieceGroup& group = groups.emplace_back();
+    for (const auto& [start_anchor, index] : indices) {
+      group.push_back({create_shape_mask(puzzle, *pieces[index].piece_class), anchors[index], {}});
+    }
+    count_completions(puzzle.terrain.size(), group);
+  }
+  return groups;
+}
+
+}  // namespace neroli

@@ -1,0 +1,44 @@
+#include "design/forecast/placement_count.h"
+
+#include <gtest/gtest.h>
+
+#include "design/test_helpers.h"
+#include "testing/puzzle_generator/random_puzzle.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kLargeStateBudget = 1'000'000;
+
+Puzzle read_workload(const std::string& name) {
+  return read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+}
+
+TEST(PlacementCountTest, CountsThePlacementsOfHuarongDao) {
+  const Puzzle puzzle = read_workload("small-huarong-dao-piece");
+  EXPECT_EQ(count_placements(puzzle, kLargeStateBudget), 65880);
+  EXPECT_EQ(estimate_position_count(puzzle), 25955);
+}
+
+TEST(PlacementCountTest, KeepsTheOrderOfALaneAndGridlockedPieces) {
+  const Puzzle puzzle =
+      parse_test_puzzle("kind = 'parking'\nstart = ['AA.BBB.', 'CCDDEEE']").puzzle;
+  EXPECT_EQ(count_placements(puzzle, kLargeStateBudget), 6);
+}
+
+TEST(PlacementCountTest, IsAnUpperBoundOnRandomPuzzles) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    const Puzzle puzzle = generate_random_puzzle(seed, BoardSize::kSmall);
+    EXPECT_GE(count_placements(puzzle, kLargeStateBudget),
+              static_cast<double>(solve_reference(puzzle, {.thread_count = 1}).reachable_positions))
+        << "seed=" << seed;
+  }
+}
+
+TEST(PlacementCountTest, SamplesLargeDesigns) {
+  EXPECT_NEAR(estimate_position_count(read_workload("sliding-step-40g")).value() / 38.8e9, 1, 0.3);
+  EXPECT_NEAR(estimate_position_count(read_workload("parking-slide-2g")).value() / 1.6e9, 1, 0.3);
+}
+
+}  // namespace
+}  // namespace neroli
