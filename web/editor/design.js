@@ -12,10 +12,12 @@ const DEFAULT_DESIGN = {
   metric: "",
   text: "",
   textName: "",
+  fileStem: "", // Of the opened file: the default name.
   selectedLine: 0, // Of the selected puzzle of a pack.
   ...DEFAULT_READ_OPTIONS,
   drawingName: "Drawing",
   drawingKind: "sliding",
+  drawingMetric: "", // Of the puzzle that the drawing began as.
   drawingTarget: "",
   drawingExit: "right",
   rowCount: "5",

@@ -7,13 +7,14 @@ import { exportDrawing, findDrawingProblem, getGrids, listLabels } from "./drawi
 
 const CHECK_DELAY_MS = 150;
 
-// Returns {body, query} for /v1/check, or {problem} if the drawing is not ready for it.
+// Returns {body, query, name} for /v1/check, or {problem} if the drawing is not ready for it.
 export function createCheckRequest(design) {
   const { metric } = design;
   if (design.mode === "paste") {
     const options = Object.keys(DEFAULT_READ_OPTIONS).map((key) => [key, design[key].trim()]);
     const name = design.textName.trim();
-    return { body: design.text, query: { ...Object.fromEntries(options), metric, name } };
+    const query = { ...Object.fromEntries(options), metric, name: name || design.fileStem };
+    return { body: design.text, query, name };
   }
   const problem = findDrawingProblem(design);
   if (problem) return { problem };
@@ -22,7 +23,7 @@ export function createCheckRequest(design) {
 }
 
 // Returns the entries of `request`, after a delay in which the next keystroke can abort `signal`.
-export async function fetchEntries({ problem, body, query }, signal) {
+export async function fetchEntries({ problem, body, query, name }, signal) {
   if (problem) return [{ error: { message: problem } }];
   if (body.trim() === "") return [];
   await sleep(CHECK_DELAY_MS);
@@ -33,8 +34,8 @@ export async function fetchEntries({ problem, body, query }, signal) {
     body,
     signal,
   });
-  // To the node, `name` is only a default for a text that has none.
+  // To the node, `query.name` is only a default for a text that has none.
   const puzzle = entries.length === 1 && entries[0].puzzle;
-  if (puzzle && query.name) puzzle.name = puzzle.native.name = query.name;
+  if (puzzle && name) puzzle.name = puzzle.native.name = name;
   return entries;
 }

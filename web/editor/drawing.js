@@ -113,6 +113,7 @@ export function findDrawingProblem(design) {
 export function exportDrawing(design) {
   const { start, goal } = getGrids(design);
   const native = { name: design.drawingName, kind: design.drawingKind, start: formatGrid(start) };
+  if (design.drawingMetric) native.metric = design.drawingMetric;
   if (needsTarget(design))
     return { ...native, target: design.drawingTarget, exit: design.drawingExit };
   return isBlankGrid(goal) ? native : { ...native, goal: formatGrid(goal) };
@@ -128,7 +129,8 @@ export function importDrawing(native) {
   const startRows = start.trim().split("\n");
   return {
     mode: "draw",
-    metric: native.metric,
+    metric: "",
+    drawingMetric: native.metric,
     drawingName: native.name ?? "",
     drawingKind: native.kind,
     drawingTarget: native.target ?? "",

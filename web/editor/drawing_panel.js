@@ -96,5 +96,5 @@ export function markDrawingError(error) {
 
 getElement("goal-tool").addEventListener("change", showGoalToolHint);
 handleClicks("clear-drawing", () =>
-  updateDesign({ startRows: [], goalRows: [], drawingTarget: "" }),
+  updateDesign({ startRows: [], goalRows: [], drawingTarget: "", drawingMetric: "" }),
 );

@@ -80,9 +80,7 @@ export function watchDesign(signal) {
   showDesign();
 }
 
-function loadText(text) {
-  updateDesign({ ...createFileChanges(text), metric: "" });
-}
+const loadText = (text, changes = {}) => updateDesign({ ...createFileChanges(text), ...changes });
 
 // Opens a resolved puzzle in the editor: as a drawing if the tools can express it, or else as text.
 export function editPuzzle(puzzle) {
@@ -110,7 +108,10 @@ function bindPuzzleAction(buttonId, action) {
 }
 
 bindCheckedAction("submit-pack", () => {
-  const pack = { name: getDesign().textName.trim() || "Pack", entries: check.entries };
+  const pack = {
+    name: getDesign().textName.trim() || getDesign().fileStem || "Pack",
+    entries: check.entries,
+  };
   return solvePack(pack, readJobOptions(), idempotencyKey);
 });
 bindPuzzleAction("submit-puzzle", ({ native }) =>
@@ -125,13 +126,16 @@ bindPuzzleAction("edit-as-drawing", (puzzle) => {
   updateDesign(changes);
 });
 handleClicks("edit-as-text", () =>
-  updateDesign(createFileChanges(formatToml(exportDrawing(getDesign())))),
+  loadText(formatToml(exportDrawing(getDesign())), { metric: getDesign().metric }),
 );
 handleClicks("load-example", () => loadText(formatToml(EXAMPLE)));
 handleClicks("open-file", () => getElement("puzzle-file").click());
 getElement("puzzle-file").addEventListener("change", async ({ target: input }) => {
   const [file] = input.files;
   // A <textarea> has only line feeds.
-  if (file) loadText((await file.text()).replace(/\r\n?/g, "\n"));
+  if (file)
+    loadText((await file.text()).replace(/\r\n?/g, "\n"), {
+      fileStem: file.name.replace(/\.\w+$/, ""),
+    });
   input.value = "";
 });

@@ -30,6 +30,8 @@ export const createFileChanges = (text) => ({
   mode: "paste",
   text,
   textName: "",
+  fileStem: "",
+  metric: "",
   selectedLine: 0,
 });
 

@@ -57,7 +57,9 @@ function watchPage() {
   pageController = new AbortController();
   const signal = AbortSignal.any([viewSignal, pageController.signal]);
   getElement("show-table").href = formatUrl("#/table", readFilter());
-  poll({ signal, intervalMs: 2000, update: () => loadPage(signal), showError });
+  // A search can make the node read every job.
+  const intervalMs = Object.values(readFilter()).some(Boolean) ? 10_000 : 2000;
+  poll({ signal, intervalMs, update: () => loadPage(signal), showError });
 }
 
 function selectPage(newCursors) {

@@ -17,6 +17,7 @@ import { COLUMNS, formatCell, hasValue, markDuplicates, sortRows } from "./table
 
 const MAX_ROW_COUNT = 2000;
 
+let shownQuery = null;
 let table = null; // {name, rows, isTruncated}
 let ordering = null; // {column, isDescending}, or null for the order of table.rows.
 
@@ -72,7 +73,9 @@ function showTable() {
 
 // Shows the table that the query string `query` selects, until its jobs end or `signal` aborts.
 export function watchJobTable(signal, query) {
-  [table, ordering] = [{ name: "Jobs", rows: [] }, null];
+  if (query !== shownQuery) ordering = null;
+  shownQuery = query;
+  table = { name: "Jobs", rows: [] };
   for (const id of ["table-request-error", "table-action-error"]) updateText(getElement(id), "");
   showTable();
   let loadedTable = null;
