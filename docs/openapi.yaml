@@ -582,6 +582,8 @@ components:
         kind: {type: string, enum: [sliding, parking]}
         metric: {$ref: "#/components/schemas/Metric"}
         max_positions: {type: integer}
+        hardest_start_requested: {type: boolean}
+        representation: {type: string, description: Only if the submission forced one.}
         driver_id: {type: integer, description: The node that drives a queued or running job.}
         waiting_reason: {type: string, description: Why a queued job cannot proceed.}
         progress:

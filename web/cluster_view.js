@@ -32,7 +32,7 @@ function showHealth(health, summary, problem) {
   updateChildren(getElement("cluster-error"), problem ? [problem, ...links] : []);
 }
 
-function showNodes({ nodes, coordinator_id: coordinatorId }) {
+function showNodes({ nodes, workers = [], coordinator_id: coordinatorId }) {
   const createRow = (node) =>
     createTableRow([
       node.id === coordinatorId ? `${node.id} (coordinator)` : node.id,
@@ -41,7 +41,12 @@ function showNodes({ nodes, coordinator_id: coordinatorId }) {
       node.peer_address,
       createNodeLink(node),
     ]);
-  updateChildren(getElement("node-rows"), nodes.map(createRow));
+  const createWorkerRow = ({ id, address }) =>
+    createTableRow([`${id} (worker)`, createBadge("up"), "", address, ""]);
+  updateChildren(getElement("node-rows"), [
+    ...nodes.map(createRow),
+    ...workers.map(createWorkerRow),
+  ]);
 }
 
 function showCluster(cluster) {
@@ -54,6 +59,7 @@ function showCluster(cluster) {
   showHealth(health, `${health}, ${nodeRatio} up`, cluster.is_healthy ? "" : problem);
   updateDefinitions(getElement("cluster-figures"), [
     ["Nodes up", nodeRatio],
+    ["Workers", cluster.workers?.length],
     ["Coordinator", cluster.coordinator_id ?? "none"],
     ["As seen by node", cluster.node_id],
     ["Version", cluster.version],

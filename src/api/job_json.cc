@@ -136,6 +136,10 @@ Json encode_job(const Job& job, JobDetail detail) {
   object["metric"] = get_metric_name(puzzle.metric);
   if (job.options.max_positions != 0) object["max_positions"] = job.options.max_positions;
   if (job.options.analyze) object["analyze"] = true;
+  if (job.options.find_hardest_start) object["hardest_start_requested"] = true;
+  if (job.options.representation != RepresentationKind::kAuto) {
+    object["representation"] = get_representation_name(job.options.representation);
+  }
   if (job.driver_id) object["driver_id"] = *job.driver_id;
   if (!job.waiting_reason.empty()) object["waiting_reason"] = job.waiting_reason;
   if (job.progress) object["progress"] = encode_progress(*job.progress);

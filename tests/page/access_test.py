@@ -42,6 +42,12 @@ class AccessTest(PageTest):
         self.assertIn("down", self.browser.get_text("#node-rows tr:nth-child(3)"))
         self.browser.save_screenshot("cluster")
 
+    def test_cluster_view_lists_workers(self):
+        self.rewrite_replies("v1/cluster", r"}\s*$", ',"workers":[{"id":9,"address":"host:1"}]}')
+        self.browser.click_element("#cluster-summary")
+        self.browser.wait_for_text("#node-rows tr:nth-child(4)", "9 (worker)")
+        self.assertEqual(self.get_figures("#cluster-figures")["Workers"], "1")
+
     def test_paused_node_is_reported_with_links_to_other_nodes(self):
         browser = self.browser
         browser.click_element("#cluster-summary")

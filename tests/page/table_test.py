@@ -1,7 +1,8 @@
 """The job list, and the table of a pack."""
 
 from page_case import LOTS, PageTest
-from support import PARKING, run_tests
+from selenium.webdriver import Keys
+from support import HUARONG_DAO, LARGE_PUZZLE, PARKING, run_tests
 
 
 class TableTest(PageTest):
@@ -36,6 +37,53 @@ class TableTest(PageTest):
         browser.save_screenshot("pack")
         browser.click_element("#table-rows a")
         browser.wait_for_text("#job-figures", f"Optimal moves\n{expected_moves[0]}")
+
+    def test_analysis_shows_duplicates_and_removable_pieces(self):
+        boards = [
+            "BoooCCBoDDEoAAFGEHIIFGoHJJooKoLLLoKo",
+            "BBoCDoEFFCDoEoGAAoooGHHIJJooKILLLoKo",
+            "BBooooooooooAAoooooooooooooooooooooo",
+        ]
+        self.browser.paste_text("#puzzle-text", "\n".join(boards))
+        self.browser.click_element("[name=analyze]")
+        self.browser.click_element("#submit-pack")
+        self.browser.wait_for_text("#table-summary", "3 of 3 complete, 1 duplicate")
+        self.assertEqual(self.get_column("Duplicate of"), ["", "Untitled:1", ""])
+        self.assertEqual(self.get_column("Removable")[2], "B")
+        self.browser.click_element("#table-rows tr:last-child a")
+        self.browser.wait_for_text("#job-details", "Removable pieces, each by itself\nB")
+
+    def test_job_list_is_searched_filtered_and_sorted(self):
+        browser = self.browser
+        self.run_neroli("solve", HUARONG_DAO, "--config", self.config_path, "--tag", "a&b c")
+        self.run_neroli("solve", *[LOTS] * 20, "--config", self.config_path)
+        self.wait_for_listed_count(50)
+        for field, text in (("name", "huarong"), ("tag", "a&b c")):
+            browser.type_text(f"#job-filter [name={field}]", text)
+            self.wait_for_listed_count(1)
+            browser.type_text(f"#job-filter [name={field}]", Keys.DELETE)
+            self.wait_for_listed_count(50)
+        browser.select_option("[name=ordering]", "optimal_moves desc")
+        browser.wait_for_text("#job-list li:first-child", "81 moves")
+        browser.click_element("#show-table")
+        browser.wait_for_text("#table-summary", "61 of 61 complete")
+        browser.select_option("[name=state]", "failed")
+        self.wait_for_listed_count(0)
+
+    def test_jobs_of_a_tag_are_cancelled_together(self):
+        browser = self.browser
+        self.submit_files(LARGE_PUZZLE, "--tag", "other")
+        self.submit_files(LARGE_PUZZLE, "--tag", "a&b c")
+        browser.click_element("#job-options summary")
+        browser.type_text("#job-options [name=tag]", "a&b c")
+        browser.paste_text("#puzzle-text", LARGE_PUZZLE.read_text())
+        browser.click_element("#submit-puzzle")
+        browser.click_element("#job-details a")
+        browser.click_element("#cancel-table")
+        browser.driver.switch_to.alert.accept()
+        browser.wait_for_value(lambda: self.get_column("State"), ["cancelled"] * 2)
+        jobs = self.run_json("jobs", "--config", self.config_path)
+        self.assertEqual([job["tag"] for job in jobs if job["state"] != "cancelled"], ["other"])
 
     def test_job_list_is_paged(self):
         self.submit_files(*[PARKING] * 51)

@@ -37,6 +37,9 @@ export function showDesignForm(design) {
     else if (control.type === "radio") control.checked = control.value === value;
     else if (control.value !== value) control.value = value;
   }
+  // A stored option must not apply unseen.
+  const details = form.querySelector("details");
+  details.open ||= [...details.querySelectorAll("[name]")].some(({ name }) => design[name]);
   getElement("paste-panel").hidden = design.mode !== "paste";
   getElement("draw-panel").hidden = design.mode !== "draw";
   const { canUndo, canRedo, isStored } = getHistoryStatus();

@@ -10,6 +10,7 @@ import { createCheckRequest, fetchEntries } from "./design_check.js";
 import { handleHistoryKey, readJobOptions, showDesignForm } from "./design_form.js";
 import { exportDrawing, importDrawing } from "./drawing.js";
 import { showDrawing } from "./drawing_panel.js";
+import { showForecast } from "./forecast.js";
 import { showPreview } from "./preview.js";
 import { createFileChanges } from "./text_edits.js";
 
@@ -36,6 +37,7 @@ function showCheck() {
   for (const id of PUZZLE_BUTTON_IDS) getElement(id).disabled = isInvalid;
   getElement("preview-board").ariaBusy = check.entries === null;
   if (check.entries) showPreview(check.entries, getSelectedEntry());
+  showForecast(check.entries ? getSelectedEntry()?.puzzle : undefined);
 }
 
 function startCheck(request, requestText) {

@@ -10,7 +10,15 @@ import { getProvenSolution, isActiveJob } from "./job_figures.js";
 import { createIdempotencyKey, getJobPath, solvePuzzle } from "./job_requests.js";
 
 // The options that a job reports under the name with which they are submitted.
-const REPORTED_OPTIONS = ["max_positions", "max_seconds", "priority", "solution_only", "tag"];
+const REPORTED_OPTIONS = [
+  "analyze",
+  "representation",
+  "max_positions",
+  "max_seconds",
+  "priority",
+  "solution_only",
+  "tag",
+];
 
 let subject = null; // {job, puzzle}
 let idempotencyKey = null;
@@ -42,8 +50,7 @@ bindJobAction("cancel-job", async ({ job }) => {
 bindJobAction("repeat-job", ({ job, puzzle }) => {
   const options = {
     ...Object.fromEntries(REPORTED_OPTIONS.map((name) => [name, job[name]])),
-    hardest_start: job.hardest_start && true,
-    analyze: job.analysis && true,
+    hardest_start: job.hardest_start_requested,
     force: true,
   };
   return solvePuzzle(deriveNativePuzzle(puzzle), options, idempotencyKey);

@@ -37,6 +37,18 @@ export function summarizeJob(job) {
   return parts.filter(Boolean).join(", ");
 }
 
+// Returns the positions that the hardest-start search has reached, or undefined before it starts.
+const countSecondSearchPositions = (progress) =>
+  progress.unfinished_distance_histogram?.reduce((sum, count) => sum + BigInt(count), 0n);
+
+// Returns how much of the current search is done, from 0 to 1, or NaN if that is unknown.
+export function estimateProgressFraction(progress) {
+  const secondCount = countSecondSearchPositions(progress);
+  return secondCount === undefined
+    ? Number(progress.positions_so_far) / Number(progress.estimated_positions || NaN)
+    : Number(secondCount) / Number(progress.positions_so_far);
+}
+
 // The functions below return [term, value] pairs for updateDefinitions.
 
 export function listResultFigures(job) {
@@ -61,6 +73,10 @@ export function listProgressFigures({ state, progress }) {
   const figures = [
     ["Positions so far", formatCount(progress.positions_so_far)],
     ["Depth so far", formatCount(progress.depth)],
+    [
+      "Searched for the hardest start",
+      formatOptional(countSecondSearchPositions(progress), formatCount),
+    ],
     ["Elapsed", formatOptional(progress.elapsed_seconds, formatDuration)],
   ];
   if (state !== "running") return figures;

@@ -14,6 +14,7 @@ import { formatCount, formatQuantity } from "../common/format.js";
 import { Histogram } from "./histogram.js";
 import { getHardestPuzzle, resetJobActions, showJobActions } from "./job_actions.js";
 import {
+  estimateProgressFraction,
   getProvenSolution,
   isActiveJob,
   listJobDetails,
@@ -47,7 +48,7 @@ function getStateNote(job) {
 
 // Shows the note with a link for each job ID in it.
 function showStateNote(job) {
-  const parts = getStateNote(job) ? getStateNote(job).split(/\b([0-9a-f]{32})\b/) : [];
+  const parts = getStateNote(job) ? getStateNote(job).split(/\b([0-9a-f]{64})\b/) : [];
   const createLink = (jobId) => createElement("a", { href: `#/jobs/${jobId}` }, jobId);
   updateChildren(
     getElement("job-note"),
@@ -62,7 +63,7 @@ function showProgress(job, maxDepth) {
   if (!progress) return;
   const bar = getElement("progress-bar");
   bar.hidden = job.state !== "running";
-  const fraction = Number(progress.positions_so_far) / Number(progress.estimated_positions);
+  const fraction = estimateProgressFraction(progress);
   if (Number.isFinite(fraction)) bar.value = fraction;
   else bar.removeAttribute("value");
   const recoveryNote =

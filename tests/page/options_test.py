@@ -1,0 +1,87 @@
+"""The options of a job, the forecast, and what an unfinished job shows."""
+
+from page_case import PageTest
+from support import HUARONG_DAO, LARGE_PUZZLE, run_tests
+
+
+class OptionsTest(PageTest):
+    def setUp(self):
+        super().setUp()
+        self.browser.click_element("#job-options summary")
+
+    def start_long_search(self):
+        self.browser.select_option("[name=representation]", "positions")
+        self.submit_text(LARGE_PUZZLE.read_text(), "running")
+
+    def test_position_limit_is_validated_and_applied(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", HUARONG_DAO.read_text())
+        browser.type_text("[name=max_positions]", "-1")
+        browser.click_element("#submit-puzzle")
+        browser.wait_for_text("#editor-error", "Position limit")
+        browser.type_text("[name=max_positions]", "1e3")
+        browser.driver.refresh()
+        self.assertEqual(browser.get_value("[name=max_positions]"), "1e3")
+        self.solve_design("failed")
+        self.assertEqual(self.get_figures("#job-details")["Position limit"], "1,000")
+
+    def test_repeated_job_has_the_same_options(self):
+        browser = self.browser
+        browser.select_option("[name=representation]", "positions")
+        browser.type_text("[name=max_positions]", "10")
+        browser.click_element("#find-hardest-start")
+        self.submit_text(HUARONG_DAO.read_text(), "failed")
+        browser.click_element("#repeat-job")
+        browser.wait_for_value(lambda: len(browser.find_all("#job-list li")), 2)
+        for job in self.run_json("jobs", "--config", self.config_path):
+            options = [job["representation"], job["max_positions"], job["hardest_start_requested"]]
+            self.assertEqual(options, ["positions", 10, True])
+
+    def test_forecast_follows_the_design(self):
+        for count, expected_text in (
+            ("1.94e9", "at most about 1.9 billion"),
+            ("null", "No forecast"),
+        ):
+            self.rewrite_replies(
+                "estimate=true", ".*", f'{{"entries":[{{"estimated_positions":{count}}}]}}'
+            )
+            self.browser.paste_text("#puzzle-text", f'name = "{count}"\nstart = "A."')
+            self.browser.wait_for_text("#preview-forecast", expected_text)
+
+    def test_proven_solution_is_shown_apart_from_unfinished_counts(self):
+        solution = '{"optimal_moves":1,"solution":[{"piece":"A","path":"RRD"}]}'
+        self.rewrite_replies(r"jobs/\w+$", '"state"', f'"proven_solution":{solution},"state"')
+        self.start_long_search()
+        self.assertEqual(self.get_figures(), {"Optimal moves": "1"})
+        self.assertEqual(self.browser.get_text("#move-list"), "1. AR2D1")
+        self.browser.wait_for_text("#progress-card", "Positions so far")
+
+    def test_queued_job_links_to_the_job_that_it_waits_for(self):
+        self.start_long_search()
+        job_id = self.browser.driver.current_url.rpartition("/")[2]
+        self.rewrite_replies(r"jobs/\w+$", '"running"', f'"queued","waiting_reason":"job {job_id}"')
+        link = self.browser.find_visible("#job-note a")
+        self.assertEqual(link.get_property("hash"), f"#/jobs/{job_id}")
+
+    def test_progress_has_a_bar_and_times(self):
+        browser = self.browser
+        forecast = '"estimated_positions":4e10,"estimated_remaining_seconds":125'
+        self.rewrite_replies(r"jobs/\w+$", r'"estimated_positions".*?_seconds":[^,}]*', forecast)
+        self.start_long_search()
+        for text in ("Elapsed", "40 billion", "2 min 5 s"):
+            browser.wait_for_text("#progress-figures", text)
+        bar = browser.find_visible("#progress-bar")
+        browser.wait_until(lambda: bar.get_property("position") > 0, "a determinate progress bar")
+        browser.save_screenshot("progress")
+
+        second_search = '"positions_so_far":40,"unfinished_distance_histogram":[4,6]'
+        self.rewrite_replies(r"jobs/\w+$", r'"positions_so_far":\d+', second_search)
+        browser.wait_for_text("#distance-heading", "Unfinished")
+        self.assertEqual(
+            self.get_figures("#progress-figures")["Searched for the hardest start"], "10"
+        )
+        self.assertEqual(bar.get_property("position"), 0.25)
+
+
+if __name__ == "__main__":
+    run_tests()

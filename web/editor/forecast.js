@@ -1,0 +1,41 @@
+// The node's estimate of how many positions the previewed puzzle has.
+
+import { requestJson, sleep } from "../common/api.js";
+import { getElement } from "../common/dom.js";
+import { formatEstimate } from "../common/format.js";
+
+// An estimate costs the node far more than a check, so it waits for a longer pause in editing.
+const FORECAST_DELAY_MS = 500;
+
+let forecastPuzzle = undefined;
+let controller = new AbortController();
+
+async function fetchForecast(puzzle, signal) {
+  await sleep(FORECAST_DELAY_MS);
+  const { entries } = await requestJson("v1/check", {
+    method: "POST",
+    query: { estimate: true },
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(puzzle.native),
+    signal,
+  });
+  const count = entries[0].estimated_positions;
+  return count === null
+    ? "No forecast is possible."
+    : `Forecast: at most about ${formatEstimate(count)} positions`;
+}
+
+// `puzzle` is undefined while there is none.
+export async function showForecast(puzzle) {
+  if (puzzle === forecastPuzzle) return;
+  forecastPuzzle = puzzle;
+  controller.abort();
+  controller = new AbortController();
+  const { signal } = controller;
+  getElement("preview-forecast").textContent = "";
+  if (!puzzle) return;
+  const text = await fetchForecast(puzzle, signal).catch(
+    (error) => `No forecast: ${error.message}`,
+  );
+  if (!signal.aborted) getElement("preview-forecast").textContent = text;
+}
