@@ -28,7 +28,8 @@ void PositionLimit::allocate_bitmap() {
 
 void PositionLimit::add_successors(std::span<const KeyWord> keys) {
   // The bitmap costs a cache miss per key, and most rounds have too few successors to need it.
-  if ((successor_count_ += keys.size() / key_word_count_) <= max_position_count_) return;
+  successor_count_ += keys.size() / key_word_count_;
+  if (successor_count_ <= max_position_count_) return;
   std::call_once(allocation_flag_, [this] { allocate_bitmap(); });
   if (bitmap_.empty()) return;
   std::uint64_t new_bit_count = 0;
