@@ -2,6 +2,8 @@
 #include <fmt/core.h>
 #include <utility>
 #include "base/errors.h"
+#include "search/labels/label_choice.h"
+#include "search/labels/label_representation.h"
 #include "search/positions/position_representation.h"
 
 namespace neroli {
@@ -12,6 +14,13 @@ RepresentationCatalog::RepresentationCatalog(Puzzle puzzle,
     : puzzle_(std::move(puzzle)), space_(std::move(space)), accountant_(std::move(accountant)) {}
 
 RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requested_kind) {
+  if (requested_kind == RepresentationKind::kLabels) {
+    return {requested_kind, labels::choose_label_parameters(puzzle_)};
+  }
+  if (requested_kind == RepresentationKind::kAuto) {
+    const std::optional<std::uint32_t> parameters = labels::propose_label_parameters(puzzle_);
+    if (parameters) return {RepresentationKind::kLabels, *parameters};
+  }
   if (requested_kind <= RepresentationKind::kPositions) return {};
   throw RepresentationError(
       fmt::format("representation={} is not available", get_representation_name(requested_kind)));
@@ -30,6 +39,10 @@ RepresentationChoice RepresentationCatalog::choose_next(
 const Representation& RepresentationCatalog::get_representation(RepresentationChoice choice) {
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<const Representation>& representation = representations_[choice];
+  if (!representation && choice.kind == RepresentationKind::kLabels) {
+    representation =
+        labels::create_label_representation(puzzle_, choice.parameters, space_, accountant_);
+  }
   if (!representation) representation = create_position_representation(space_);
   return *representation;
 }

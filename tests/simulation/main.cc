@@ -6,11 +6,27 @@
 #include <cstdio>
 
 #include "base/probe.h"
+#include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/simulation/representation_check.h"
 #include "tests/simulation/seed_run.h"
 #include "tests/support/run_main.h"
 
 namespace neroli::simulation {
 namespace {
+
+// Prints the failures, and returns their number.
+std::size_t check_lots(std::uint64_t first_seed, std::uint64_t seed_count) {
+  std::size_t failure_count = 0;
+  for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {
+    const RepresentationCheck check =
+        check_representation(generate_random_lot(seed), RepresentationKind::kLabels, seed);
+    if (check.error.empty() && check.difference.empty()) continue;
+    fmt::print("seed={} FAILED {}{}\n", seed, check.error, check.difference);
+    ++failure_count;
+  }
+  fmt::print("lots={} failures={}\n", seed_count, failure_count);
+  return failure_count;
+}
 
 int run_program(int argument_count, char** arguments) {
   std::uint32_t first_seed = 1;
@@ -18,6 +34,7 @@ int run_program(int argument_count, char** arguments) {
   std::optional<std::size_t> node_count;
   bool is_logged = false;
   bool stops_at_failure = false;
+  bool checks_lots = false;
   CLI::App app("Simulates a cluster under faults, and prints one line per seed and per probe.");
   app.add_option("first_seed", first_seed, "The first seed")->required();
   app.add_option("seed_count", seed_count, "The number of consecutive seeds");
@@ -25,7 +42,10 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 1000));
   app.add_flag("--log", is_logged, "Prints the scenario and the log of all nodes");
   app.add_flag("--stop-at-failure", stops_at_failure, "Runs no seed after one that fails");
+  app.add_flag("--lots", checks_lots,
+               "Compares lane labels with the reference on random lots instead");
   CLI11_PARSE(app, argument_count, arguments);
+  if (checks_lots) return check_lots(first_seed, seed_count) == 0 ? 0 : 1;
 
   bool has_failed = false;
   for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {

@@ -1,5 +1,6 @@
 #include "tests/simulation/representation_check.h"
 #include <gtest/gtest.h>
+#include <hwy/targets.h>
 #include "testing/puzzle_generator/random_puzzle.h"
 
 namespace neroli::simulation {
@@ -12,6 +13,17 @@ TEST(RepresentationCheckTest, PositionsEqualTheReference) {
         check_representation(generate_random_puzzle(seed), RepresentationKind::kPositions, seed);
     EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
   }
+}
+
+TEST(RepresentationCheckTest, LabelsEqualTheReferenceWithEachInstructionSet) {
+  const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  for (std::uint64_t seed = 0; seed < 70; ++seed) {
+    hwy::SetSupportedTargetsForTest(targets[seed % targets.size()]);
+    const RepresentationCheck check =
+        check_representation(generate_random_lot(seed), RepresentationKind::kLabels, seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 }  // namespace

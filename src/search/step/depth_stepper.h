@@ -33,6 +33,8 @@ struct StepInput {
   // since, and any of their successors as keys of the PositionSpace. It throws to end the step.
   std::function<void(std::uint64_t position_count, std::span<const KeyWord> successor_keys)>
       report_progress = [](std::uint64_t, std::span<const KeyWord>) {};
+  // A step that counts positions late then adds any that it holds uncounted to that progress.
+  bool has_position_limit = false;
   std::stop_token stop_token = {};  // After a stop request, the caller discards the output.
 
   // For long work that has no progress to report.

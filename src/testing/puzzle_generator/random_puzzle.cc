@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <random>
 
 #include "puzzle/cell_grid.h"
@@ -35,17 +36,39 @@ std::vector<Shape> list_sliding_shapes() {
           {{0, 0}, {1, -1}}};
 }
 
+struct LotFamily {
+  std::array<int, 4> bounds;  // Minimum and maximum row count, then column count.
+  int min_covered_percent;
+  int max_covered_percent;
+};
+
 class Generator {
  public:
   explicit Generator(std::uint64_t seed) : random_(seed) {}
 
   PuzzleDefinition generate_definition(BoardSize size) && {
-    is_parking_ = draw_chance(28);
+    draw_rules(draw_chance(28));
+    draw_dimensions(size);
+    fill_board(size);
+    return complete_definition();
+  }
+
+  PuzzleDefinition generate_lot(const LotFamily& family) && {
+    draw_rules(/*is_parking=*/true);
+    draw_grid(family.bounds);
+    scatter_cars(draw_integer(family.min_covered_percent, family.max_covered_percent));
+    return complete_definition();
+  }
+
+ private:
+  void draw_rules(bool is_parking) {
+    is_parking_ = is_parking;
     if (is_parking_) definition_.kind = PuzzleKind::kParking;
     if (draw_chance(85)) definition_.metric = static_cast<Metric>(draw_integer(0, 2));
     definition_.distinct = draw_chance(15);
-    draw_dimensions(size);
-    fill_board(size);
+  }
+
+  PuzzleDefinition complete_definition() {
     definition_.start = format_grid_text(grid_);
     draw_axes();
     draw_masks();
@@ -58,7 +81,6 @@ class Generator {
     return std::move(definition_);
   }
 
- private:
   // Unlike the standard distributions, the engine's output is the same on every platform.
   int draw_integer(int minimum, int maximum) {
     return minimum + static_cast<int>(random_() % static_cast<unsigned>(maximum - minimum + 1));
@@ -74,6 +96,10 @@ class Generator {
     if (size == BoardSize::kLarge) {
       bounds = draw_chance(40) ? std::array{4, 6, 24, 32} : std::array{11, 15, 11, 15};
     }
+    draw_grid(bounds);
+  }
+
+  void draw_grid(const std::array<int, 4>& bounds) {
     grid_.row_count = draw_integer(bounds[0], bounds[1]);
     grid_.column_count = draw_integer(bounds[2], bounds[3]);
     if (grid_.row_count > 1 && draw_chance(50)) std::swap(grid_.row_count, grid_.column_count);
@@ -137,6 +163,20 @@ class Generator {
       }
     }
     std::ranges::replace(grid_.cells, std::string("_"), std::string("."));
+  }
+
+  void scatter_cars(int covered_percent) {
+    for (const char* terrain : {"#", "-"}) {
+      for (int count = draw_chance(35) ? draw_integer(1, 3) : 0; count > 0; --count) {
+        grid_.cells[draw_index(grid_.cells.size())] = terrain;
+      }
+    }
+    const auto empty_count = std::ssize(grid_.cells) * (100 - covered_percent) / 100;
+    while (labels_.empty() || std::ranges::count(grid_.cells, ".") > empty_count) {
+      std::size_t anchor = draw_index(grid_.cells.size());
+      while (grid_.cells[anchor] != ".") anchor = draw_index(grid_.cells.size());
+      try_place_piece(static_cast<int>(anchor), draw_shape(), /*has_token_labels=*/true);
+    }
   }
 
   void draw_axes() {
@@ -257,6 +297,25 @@ class Generator {
   std::vector<std::vector<CellIndex>> piece_cells_;
 };
 
+struct SizeBounds {
+  std::uint64_t min_positions;
+  std::uint64_t max_positions;
+  std::uint64_t min_moves;
+};
+
+PuzzleDefinition draw_until_accepted(std::uint64_t seed, const SizeBounds& bounds,
+                                     const std::function<PuzzleDefinition()>& draw_definition) {
+  while (true) {
+    ParsedPuzzle candidate = resolve_puzzle(draw_definition());
+    const auto result = try_solve_reference(candidate.puzzle, bounds.max_positions);
+    if (result && result->reachable_positions >= bounds.min_positions &&
+        result->optimal_moves.value_or(bounds.min_moves) >= bounds.min_moves) {
+      candidate.definition.name = fmt::format("random-{}", seed);
+      return std::move(candidate.definition);
+    }
+  }
+}
+
 }  // namespace
 
 PuzzleDefinition generate_random_definition(std::uint64_t seed, BoardSize size) {
@@ -268,15 +327,26 @@ PuzzleDefinition generate_random_definition(std::uint64_t seed, BoardSize size) 
   const std::uint64_t min_positions = random() % 12 == 0 ? 1 : max_positions / 100;
   const std::uint64_t min_moves =
       size == BoardSize::kSmall ? kMinMoves[random() % kMinMoves.size()] : 0;
-  while (true) {
-    ParsedPuzzle candidate = resolve_puzzle(Generator(random()).generate_definition(size));
-    const auto result = try_solve_reference(candidate.puzzle, max_positions);
-    if (result && result->reachable_positions >= min_positions &&
-        result->optimal_moves.value_or(min_moves) >= min_moves) {
-      candidate.definition.name = fmt::format("random-{}", seed);
-      return std::move(candidate.definition);
-    }
-  }
+  return draw_until_accepted(seed, {min_positions, max_positions, min_moves},
+                             [&] { return Generator(random()).generate_definition(size); });
+}
+
+Puzzle generate_random_lot(std::uint64_t seed) {
+  constexpr std::array<LotFamily, 7> kFamilies{{{{4, 6, 4, 6}, 35, 65},
+                                                {{5, 6, 5, 7}, 50, 75},
+                                                {{3, 5, 6, 9}, 35, 70},
+                                                {{6, 8, 6, 8}, 68, 85},
+                                                {{1, 3, 10, 32}, 15, 50},
+                                                {{9, 15, 9, 15}, 90, 96},
+                                                {{3, 4, 20, 32}, 85, 94}}};
+  std::mt19937_64 random(seed);
+  const std::uint64_t max_positions = random() % 3 == 0 ? kMaxRandomPositionCount : 2000;
+  const std::uint64_t min_positions = random() % 12 == 0 ? 1 : max_positions / 20;
+  const LotFamily& family = kFamilies[seed % kFamilies.size()];
+  const auto draw_lot = [&] { return Generator(random()).generate_lot(family); };
+  return resolve_puzzle(
+             draw_until_accepted(seed, {min_positions, max_positions, random() % 4}, draw_lot))
+      .puzzle;
 }
 
 PuzzleDefinition generate_random_definition(std::uint64_t seed) {

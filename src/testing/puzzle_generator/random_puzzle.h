@@ -28,4 +28,8 @@ PuzzleDefinition generate_random_definition(std::uint64_t seed);
 Puzzle generate_random_puzzle(std::uint64_t seed, BoardSize size);
 Puzzle generate_random_puzzle(std::uint64_t seed);
 
+// Returns a parking puzzle with scattered cars, from sparse to nearly full, and up to 32 cells
+// long.
+Puzzle generate_random_lot(std::uint64_t seed);
+
 }  // namespace neroli

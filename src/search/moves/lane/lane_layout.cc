@@ -6,92 +6,13 @@
 #include <map>
 #include <tuple>
 
+#include "search/moves/lane/confined_piece.h"
+
 namespace neroli {
 namespace {
 
-// A piece and the interval of its anchors. Anchors are cell indices, `cell_stride` apart.
-struct ConfinedPiece {
-  LanePiece piece;
-  int first_lane_cell = 0;
-  int last_lane_cell = 0;
-  int first_anchor = 0;
-  int last_anchor = 0;
-
-  [[nodiscard]] int get_extent() const { return piece.length * piece.cell_stride; }
-};
-
 // The anchors of a group's pieces.
 using State = std::vector<int>;
-
-bool is_confined_to_lane(const PieceClass& piece_class) {
-  if (piece_class.moves_horizontally == piece_class.moves_vertically) return false;
-  for (int index = 0; index < std::ssize(piece_class.shape); ++index) {
-    const CellOffset expected =
-        piece_class.moves_horizontally ? CellOffset{0, index} : CellOffset{index, 0};
-    if (piece_class.shape[index] != expected) return false;
-  }
-  return true;
-}
-
-// Returns the piece with its start as its only anchor.
-ConfinedPiece place_piece(const Puzzle& puzzle, std::size_t class_index, int start_anchor) {
-  const PieceClass& piece_class = puzzle.classes[class_index];
-  const bool is_horizontal = piece_class.moves_horizontally;
-  const int row = start_anchor / puzzle.column_count;
-  const int column = start_anchor % puzzle.column_count;
-  const int stride = is_horizontal ? 1 : puzzle.column_count;
-  const int first_cell = is_horizontal ? start_anchor - column : column;
-  const int cell_count = is_horizontal ? puzzle.column_count : puzzle.row_count;
-  return {.piece = {.class_index = class_index,
-                    .lane = is_horizontal ? row : puzzle.row_count + column,
-                    .length = static_cast<int>(piece_class.shape.size()),
-                    .cell_stride = stride},
-          .first_lane_cell = first_cell,
-          .last_lane_cell = first_cell + (stride * (cell_count - 1)),
-          .first_anchor = start_anchor,
-          .last_anchor = start_anchor};
-}
-
-// Widens the intervals until they contain every reachable anchor. A step out of an interval is
-// ruled out only if some piece blocks it from all anchors of its own, so gridlocked pieces get no
-// key bits. Precondition: `pieces` is sorted by lane and anchor.
-void widen_intervals(const Puzzle& puzzle, std::vector<ConfinedPiece>& pieces) {
-  for (bool is_changed = true; is_changed;) {
-    is_changed = false;
-    std::vector<bool> is_always_covered(puzzle.terrain.size());
-    for (const ConfinedPiece& confined : pieces) {
-      for (int cell = confined.last_anchor; cell < confined.first_anchor + confined.get_extent();
-           cell += confined.piece.cell_stride) {
-        is_always_covered[cell] = true;
-      }
-    }
-    for (std::size_t index = 0; index < pieces.size(); ++index) {
-      ConfinedPiece& confined = pieces[index];
-      const auto can_enter = [&](int cell) {
-        return cell >= confined.first_lane_cell && cell <= confined.last_lane_cell &&
-               !is_always_covered[cell] &&
-               puzzle.classes[confined.piece.class_index].is_cell_allowed[cell];
-      };
-      const auto is_in_lane = [&](std::size_t other_index) {
-        return other_index < pieces.size() && pieces[other_index].piece.lane == confined.piece.lane;
-      };
-      const int stride = confined.piece.cell_stride;
-      const int lower_cell = confined.first_anchor - stride;
-      if (can_enter(lower_cell) &&
-          (!is_in_lane(index - 1) ||
-           pieces[index - 1].first_anchor + pieces[index - 1].get_extent() <= lower_cell)) {
-        confined.first_anchor -= stride;
-        is_changed = true;
-      }
-      const int upper_cell = confined.last_anchor + confined.get_extent();
-      if (can_enter(upper_cell) &&
-          (!is_in_lane(index + 1) || upper_cell < pieces[index + 1].last_anchor)) {
-        confined.last_anchor += stride;
-        is_changed = true;
-      }
-    }
-  }
-}
 
 // Returns each of `states` with each anchor of `next` that is `min_distance` or more past its end.
 std::vector<State> extend_states(const std::vector<State>& states, const ConfinedPiece& next,
@@ -244,20 +165,13 @@ void assign_fields(LaneLayout& layout, int word_bit_limit) {
 }  // namespace
 
 std::optional<LaneLayout> plan_lane_layout(const Puzzle& puzzle, int word_bit_limit) {
-  if (!std::ranges::all_of(puzzle.classes, is_confined_to_lane)) return std::nullopt;
+  const std::vector<ConfinedPiece> pieces = list_confined_pieces(puzzle);
+  if (pieces.empty()) return std::nullopt;
   LaneLayout layout;
   layout.column_count = puzzle.column_count;
-  std::vector<ConfinedPiece> pieces;
-  for (std::size_t index = 0; index < puzzle.classes.size(); ++index) {
-    layout.class_piece_counts.push_back(puzzle.classes[index].pieces.size());
-    for (const Piece& piece : puzzle.classes[index].pieces) {
-      pieces.push_back(place_piece(puzzle, index, piece.start_anchor));
-    }
+  for (const PieceClass& piece_class : puzzle.classes) {
+    layout.class_piece_counts.push_back(piece_class.pieces.size());
   }
-  std::ranges::sort(pieces, {}, [](const ConfinedPiece& confined) {
-    return std::pair(confined.piece.lane, confined.first_anchor);
-  });
-  widen_intervals(puzzle, pieces);
   for (std::span<const ConfinedPiece> remaining_pieces = pieces; !remaining_pieces.empty();) {
     LaneGroup& group = layout.groups.emplace_back(take_group(remaining_pieces));
     if (group.pieces.empty()) return std::nullopt;

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "search/labels/column_automaton.h"
+#include "search/labels/payload_bytes.h"
+
+// A label payload means the same in every process, because it defines the state IDs that it uses:
+//
+//   state count (4 bytes), the writer's state IDs (2 bytes each), their definitions, the labels.
+//
+// Its size depends only on the labels' number and on the set of states.
+
+namespace neroli::labels {
+
+// Not thread-safe.
+class LabelDecoder {
+ public:
+  explicit LabelDecoder(ColumnAutomaton& automaton);
+
+  // Appends the labels of `payload`, with the automaton's state IDs. Throws CorruptDataError if the
+  // structure is malformed. The files and connections that carry a payload verify its content.
+  template <typename Label>
+  void decode_labels(std::string_view payload, Buffer<Label>& labels) {
+    const bool has_foreign_ids = parse_dictionary(payload);
+    if (payload.empty() || payload.size() % sizeof(Label) != 0) {
+      throw CorruptDataError("a label payload does not end with a whole label");
+    }
+    const std::size_t first_index = labels.size();
+    resize_buffer(labels, first_index + (payload.size() / sizeof(Label)));
+    std::memcpy(&labels[first_index], payload.data(), payload.size());
+    if (!has_foreign_ids) return;
+    for (std::size_t index = first_index; index < labels.size(); ++index) {
+      for (StateId& state : labels[index].states) state = local_ids_[state];
+    }
+  }
+
+  // Returns the states that the last payload has defined.
+  [[nodiscard]] std::span<const StateId> get_states() const { return get_span(states_); }
+
+ private:
+  // Returns true if some ID of the writer differs from the automaton's.
+  bool parse_dictionary(std::string_view& payload);
+
+  ColumnAutomaton& automaton_;
+  Buffer<StateId> states_;
+  std::vector<StateId> local_ids_;  // By the writer's ID.
+};
+
+// Not thread-safe.
+class LabelEncoder {
+ public:
+  explicit LabelEncoder(const ColumnAutomaton& automaton);
+
+  // Empties the dictionary.
+  void clear_states();
+  // Includes `states` in the dictionary.
+  void add_states(std::span<const StateId> states) {
+    StateId* const added_states = states_.data();
+    bool* const is_added = is_added_.data();
+    std::size_t count = state_count_;
+    for (const StateId state : states) {
+      added_states[count] = state;
+      count += is_added[state] ? 0 : 1;
+      is_added[state] = true;
+    }
+    state_count_ = count;
+  }
+
+  // The result is valid until the next call. Precondition: the labels' states have been added.
+  template <typename Label>
+  std::string_view encode_labels(std::span<const Label> labels) {
+    return encode_payload(std::as_bytes(labels));
+  }
+
+ private:
+  std::string_view encode_payload(std::span<const std::byte> label_bytes);
+
+  const ColumnAutomaton& automaton_;
+  Buffer<StateId> states_;
+  std::size_t state_count_ = 0;
+  Buffer<bool> is_added_;  // By state. State 0 needs no definition.
+  Buffer<char> payload_;
+};
+
+}  // namespace neroli::labels

@@ -1,0 +1,285 @@
+#include "search/labels/label_stepper.h"
+
+#include <algorithm>
+#include <array>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "search/labels/candidate_writer.h"
+#include "search/labels/label_expander.h"
+#include "search/labels/record_retirer.h"
+
+namespace neroli::labels {
+namespace {
+
+// Removes the records of `prefix` from the front of the ascending `records`.
+std::span<const RecordView> take_bucket(std::span<const RecordView>& records, KeyWord prefix) {
+  std::size_t count = 0;
+  while (count < records.size() && records[count].prefix == prefix) ++count;
+  return std::exchange(records, records.subspan(count)).first(count);
+}
+
+template <typename Label>
+class LabelStepper final : public DepthStepper {
+ public:
+  LabelStepper(const LabelContext& context, std::size_t scratch_byte_limit)
+      : space_(context.space),
+        automaton_(context.automaton),
+        scratch_byte_limit_(scratch_byte_limit),
+        excess_memory_(context.accountant.charge_bytes(0)),
+        decoder_(automaton_),
+        encoder_(automaton_),
+        joiner_(automaton_),
+        retirer_(automaton_, table_, tombstones_),
+        expander_(create_label_expander<Label>(context.row_moves, automaton_)),
+        candidate_writer_(automaton_) {}
+
+  StepOutput run_step(const StepInput& input) override {
+    Task task(input);
+    RoleArray<std::span<const RecordView>> records;
+    for (const RunRole role : kStepInputRoles) {
+      task.output.read_digests[role] =
+          list_records(input.slices[role], input.intervals, input_records_[role]);
+      records[role] = input_records_[role];
+    }
+    retirer_.begin_step(input.depth, input.collect_goals);
+    remote_candidates_.clear();
+    while (const std::optional<KeyWord> prefix = find_first_prefix(records)) {
+      load_bucket(*prefix, records);
+      finish_bucket(task, *prefix);
+    }
+    flush_output(task, 0);
+    complete_output(task);
+    return std::move(task.output);
+  }
+
+ private:
+  static constexpr std::size_t kMaxUnsentBytes = std::size_t{1} << 20;
+  static constexpr std::size_t kLabelsPerReport = 32768;
+  // Beside a label and its copy in a payload: the table, the filter and the views.
+  static constexpr std::size_t kScratchBytesPerLabel = (2 * sizeof(Label)) + 96;
+
+  struct Task {
+    explicit Task(const StepInput& step_input)
+        : input(step_input),
+          label_writer(*input.partition_map, output.runs[kPreviousRole]),
+          tombstone_writer(*input.partition_map, output.runs[kPrivateRole]) {}
+
+    const StepInput& input;
+    StepOutput output;
+    RecordWriter label_writer;
+    RecordWriter tombstone_writer;
+    std::optional<Position> smallest_goal;
+    std::size_t unreported_label_count = 0;
+    std::uint64_t min_uncounted_positions = 0;
+    std::uint64_t reported_position_count = 0;
+    std::size_t undrained_bytes = 0;
+  };
+
+  static std::optional<KeyWord> find_first_prefix(
+      const RoleArray<std::span<const RecordView>>& records) {
+    std::optional<KeyWord> prefix;
+    for (const RunRole role : {kPreviousRole, kCandidateRole, kPrivateRole}) {
+      if (!records[role].empty()) keep_smaller(prefix, records[role].front().prefix);
+    }
+    return prefix;
+  }
+
+  void load_bucket(KeyWord prefix, RoleArray<std::span<const RecordView>>& records) {
+    table_.labels.clear();
+    table_.candidates.clear();
+    encoder_.clear_states();
+    for (const RecordView& record : take_bucket(records[kPreviousRole], prefix)) {
+      decoder_.decode_labels(record.payload, table_.labels);
+      encoder_.add_states(decoder_.get_states());
+    }
+    for (const RecordView& record : take_bucket(records[kCandidateRole], prefix)) {
+      decoder_.decode_labels(record.payload, table_.candidates);
+    }
+    const std::span<const RecordView> tombstones = take_bucket(records[kPrivateRole], prefix);
+    tombstones_.load_keys(tombstones.empty() ? std::string_view() : tombstones.front().payload);
+    loaded_label_count_ = table_.labels.size();
+    table_.index_labels();
+    joiner_.join_candidates(&table_);
+  }
+
+  void finish_bucket(Task& task, KeyWord prefix) {
+    // Earlier steps have compared the other labels with the tombstones.
+    table_.select_labels(unexpanded_indices_, [depth = task.input.depth](const Label& label) {
+      return label.get_relative_depth(depth) >= 0;
+    });
+    tombstones_.remove_labels(table_, get_span(unexpanded_indices_));
+    retirer_.retire_final_records();
+    if (task.input.has_position_limit) bound_uncounted_positions(task);
+    if (task.input.find_smallest_goal) find_smallest_goal(task);
+    expand_labels(task);
+    const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
+    if (scratch_bytes > (scratch_byte_limit_ / 2) + excess_memory_.get_byte_count()) {
+      excess_memory_.set_byte_count(scratch_bytes);
+    }
+    task.unreported_label_count += table_.labels.size();
+    write_bucket(task, prefix);
+    flush_output(task, std::min(kMaxUnsentBytes, scratch_byte_limit_ / 8) / sizeof(Label));
+    if (task.unreported_label_count > kLabelsPerReport) report_progress(task);
+  }
+
+  // The last labels of different chains belong to different records.
+  void bound_uncounted_positions(Task& task) const {
+    for (std::size_t index = 0; index < table_.labels.size(); ++index) {
+      if (table_.is_removed[index] || table_.next_indices[index] != kNoLabel) continue;
+      task.min_uncounted_positions = add_counts(
+          task.min_uncounted_positions, count_positions(automaton_, table_.labels[index].states));
+    }
+  }
+
+  // No goal position has a smaller depth than the step's, so one label proves a goal's depth.
+  void find_smallest_goal(Task& task) const {
+    for (std::size_t index = 0; index < table_.labels.size(); ++index) {
+      const Label& label = table_.labels[index];
+      for (GoalMask goals = match_goals(automaton_, label); goals != 0; goals &= goals - 1) {
+        const GoalMask term = goals & -goals;
+        if (!table_.is_removed[index] &&
+            compute_goal_depth(automaton_, label.get_view(task.input.depth), term) == 0) {
+          keep_smaller(task.smallest_goal,
+                       find_nearest_position(automaton_, label.key, label.states.data(), term));
+        }
+      }
+    }
+  }
+
+  void expand_labels(Task& task) {
+    std::array<Label, kExpansionGroupSize> group;
+    std::size_t group_size = 0;
+    for (const LabelIndex index : get_span(unexpanded_indices_)) {
+      const Label& label = table_.labels[index];
+      group[group_size] = label;
+      group_size += (label.get_relative_depth(task.input.depth) == 0) & !table_.is_removed[index];
+      if (group_size == group.size())
+        expand_group(task, {group.data(), std::exchange(group_size, 0)});
+    }
+    if (group_size > 0) expand_group(task, {group.data(), group_size});
+    joiner_.join_candidates(&table_);
+  }
+
+  void expand_group(Task& task, std::span<const Label> group) {
+    constexpr std::size_t kMinJoinedCount = 64;
+    StepOutput& output = task.output;
+    const auto count_candidates = [&] {
+      return table_.candidates.size() + remote_candidates_.size();
+    };
+    const std::size_t earlier_count = count_candidates();
+    expander_->expand_labels(group, table_.candidates, remote_candidates_);
+    output.expanded_record_count += group.size();
+    output.successor_count += count_candidates() - earlier_count;
+    if (table_.candidates.size() >= kMinJoinedCount) joiner_.join_candidates(&table_);
+    task.input.throw_if_stopped();
+    if (task.input.collect_sample && output.sample_keys.empty()) {
+      output.sample_keys = space_.encode_position(
+          find_nearest_position(automaton_, group[0].key, group[0].states.data(), 0));
+    }
+  }
+
+  void write_bucket(Task& task, KeyWord prefix) {
+    const auto write_payload = [&](RecordWriter& writer, std::string_view payload) {
+      if (!payload.empty()) writer.append_record(prefix, payload);
+      task.undrained_bytes += payload.size();
+    };
+    // The neighbors of a retired record expand their last labels within one diameter.
+    write_payload(
+        task.tombstone_writer,
+        tombstones_.encode_keys(task.input.depth, std::max(1, automaton_.get_layout().diameter)));
+    for (std::size_t index = loaded_label_count_; index < table_.labels.size(); ++index) {
+      if (!table_.is_removed[index]) encoder_.add_states(table_.labels[index].states);
+    }
+    const std::span<const Label> labels = compact_labels(task);
+    if (!labels.empty()) write_payload(task.label_writer, encoder_.encode_labels(labels));
+  }
+
+  // Returns the labels that are not removed, and invalidates the table.
+  std::span<const Label> compact_labels(Task& task) {
+    const std::span<Label> labels(table_.labels.data(), table_.labels.size());
+    const bool* const is_removed = table_.is_removed.data();
+    const std::uint64_t depth = task.input.depth;
+    std::size_t count = 0;
+    int min_depth = 1;
+    for (std::size_t index = 0; index < labels.size(); ++index) {
+      min_depth = std::min(min_depth, labels[index].get_relative_depth(depth));
+      labels[count] = labels[index];
+      count += !is_removed[index];
+    }
+    StepOutput& output = task.output;
+    output.pending_record_count += count;
+    if (count > 0) {
+      output.unfinished_depth_count =
+          std::max<std::uint64_t>(output.unfinished_depth_count, 1 - min_depth);
+    }
+    return labels.first(count);
+  }
+
+  void flush_output(Task& task, std::size_t max_unsent_count) {
+    const auto flush_labels = [&](Buffer<Label>& labels, RunRole role) {
+      if (labels.size() <= max_unsent_count) return;
+      task.undrained_bytes += labels.size() * sizeof(Label);
+      candidate_writer_.write_labels(labels, *task.input.partition_map, task.output.runs[role]);
+    };
+    flush_labels(remote_candidates_, kCandidateRole);
+    flush_labels(retirer_.get_goal_labels(), kGoalRole);
+    if (task.undrained_bytes <= task.input.output_byte_limit) return;
+    for (const RunRole role : kRunRoles) task.input.drain_runs(role, task.output.runs[role]);
+    task.undrained_bytes = 0;
+  }
+
+  void report_progress(Task& task) const {
+    const std::vector<std::uint64_t>& histogram = retirer_.get_histogram();
+    const std::uint64_t count = std::accumulate(histogram.begin(), histogram.end(),
+                                                task.min_uncounted_positions, add_counts);
+    task.unreported_label_count = 0;
+    task.input.report_progress(count - std::exchange(task.reported_position_count, count), {});
+  }
+
+  void complete_output(Task& task) const {
+    task.label_writer.finish_runs();
+    task.tombstone_writer.finish_runs();
+    report_progress(task);
+    StepOutput& output = task.output;
+    output.position_counts = retirer_.get_histogram();
+    output.first_counted_depth = task.input.depth - output.position_counts.size();
+    output.goal_count = retirer_.get_goal_count();
+    if (task.smallest_goal) output.smallest_goal = space_.encode_position(*task.smallest_goal);
+  }
+
+  const PositionSpace& space_;
+  ColumnAutomaton& automaton_;
+  std::size_t scratch_byte_limit_;
+  MemoryReservation excess_memory_;
+  RoleArray<std::vector<RecordView>> input_records_;
+  LabelDecoder decoder_;
+  LabelEncoder encoder_;
+  LabelTable<Label> table_;
+  std::size_t loaded_label_count_ = 0;  // The encoder already has the states of these labels.
+  Buffer<LabelIndex> unexpanded_indices_;
+  LabelJoiner joiner_;
+  TombstoneList<Label> tombstones_;
+  RecordRetirer<Label> retirer_;
+  std::unique_ptr<LabelExpander<Label>> expander_;
+  Buffer<Label> remote_candidates_;
+  CandidateWriter<Label> candidate_writer_;
+};
+
+}  // namespace
+
+template <typename Label>
+std::unique_ptr<DepthStepper> create_label_stepper(const LabelContext& context,
+                                                   std::size_t scratch_byte_limit) {
+  return std::make_unique<LabelStepper<Label>>(context, scratch_byte_limit);
+}
+
+template std::unique_ptr<DepthStepper> create_label_stepper<NarrowLabel>(const LabelContext&,
+                                                                         std::size_t);
+template std::unique_ptr<DepthStepper> create_label_stepper<MediumLabel>(const LabelContext&,
+                                                                         std::size_t);
+template std::unique_ptr<DepthStepper> create_label_stepper<WideLabel>(const LabelContext&,
+                                                                       std::size_t);
+
+}  // namespace neroli::labels

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "search/labels/depth_counter.h"
+#include "search/labels/record_queries.h"
+#include "search/labels/tombstone_list.h"
+
+namespace neroli::labels {
+
+// Counts the records of one step whose depths are final, and replaces them with tombstones.
+// Not thread-safe.
+template <typename Label>
+class RecordRetirer {
+ public:
+  // The arguments must outlive this object.
+  RecordRetirer(ColumnAutomaton& automaton, LabelTable<Label>& table,
+                TombstoneList<Label>& tombstones)
+      : automaton_(automaton),
+        table_(table),
+        tombstones_(tombstones),
+        counter_(create_depth_counter(automaton)) {}
+
+  void begin_step(std::uint64_t depth, bool collects_goals) {
+    depth_ = depth;
+    collects_goals_ = collects_goals;
+    const auto max_age = static_cast<std::uint64_t>(automaton_.get_layout().diameter) + 1;
+    histogram_.assign(std::min(depth, max_age), 0);
+    goal_count_ = 0;
+    goal_labels_.clear();
+  }
+
+  // Retires each record in which one label gives every position less than the step's depth. If the
+  // bucket has no position of that depth or more, it retires all records, so that the search ends
+  // with its last depth. Precondition: the step's candidates are joined.
+  void retire_final_records() {
+    table_.select_labels(indices_, [depth = depth_](const Label& label) {
+      return label.get_relative_depth(depth) + label.max_cost < 0;
+    });
+    retire_selected_records();
+    if (has_unfinished_record()) return;
+    table_.select_labels(indices_, [](const Label& /*label*/) { return true; });
+    retire_selected_records();
+  }
+
+  // The last element counts the depth before the step's.
+  [[nodiscard]] const std::vector<std::uint64_t>& get_histogram() const { return histogram_; }
+  [[nodiscard]] std::uint64_t get_goal_count() const { return goal_count_; }
+  // One label of depth 0 per record and goal term, whose costs are distances from the goal.
+  [[nodiscard]] Buffer<Label>& get_goal_labels() { return goal_labels_; }
+
+ private:
+  [[nodiscard]] int get_first_depth() const { return -static_cast<int>(histogram_.size()); }
+
+  void retire_selected_records() {
+    if (indices_.empty()) return;
+    resize_buffer(views_, table_.labels.size());
+    records_.clear();
+    LabelView* next_view = views_.data();
+    for (const LabelIndex index : get_span(indices_)) {
+      if (table_.is_removed[index]) continue;
+      const Label& label = table_.labels[index];
+      next_view += records_.emplace_back(table_.remove_record(label.key, depth_, next_view)).size();
+      tombstones_.add_key(label.key);
+      if (const GoalMask goals = match_goals(automaton_, label)) record_goals(label, goals);
+    }
+    counter_->count_records(records_, get_first_depth(), histogram_);
+  }
+
+  void record_goals(const Label& label, GoalMask goals) {
+    goal_count_ =
+        add_counts(goal_count_, count_goal_positions(automaton_, label.states.data(), goals));
+    for (; collects_goals_ && goals != 0; goals &= goals - 1) {
+      Label goal_label{label.states, 0, 0, 0, 0, label.key};
+      automaton_.convert_to_goal_states(goal_label.states, goals & -goals);
+      goal_labels_.push_back(goal_label);
+    }
+  }
+
+  // The newest label almost always decides.
+  bool has_unfinished_record() {
+    for (std::size_t index = table_.labels.size(); index-- > 0;) {
+      if (table_.is_removed[index]) continue;
+      views_.clear();
+      table_.visit_record(table_.labels[index].key, [&](LabelIndex member) {
+        views_.push_back(table_.labels[member].get_view(depth_));
+      });
+      const bool is_newest_label = views_[0].states == table_.labels[index].states.data();
+      if (is_newest_label && is_unfinished(get_span(views_))) return true;
+    }
+    return false;
+  }
+
+  bool is_unfinished(RecordLabels labels) {
+    if (labels.size() == 1 || std::ranges::min(labels, {}, &LabelView::depth).depth >= 0)
+      return true;
+    trial_histogram_.assign(histogram_.size() + automaton_.get_layout().diameter, 0);
+    counter_->count_records({&labels, 1}, get_first_depth(), trial_histogram_);
+    return std::ranges::any_of(std::span(trial_histogram_).subspan(histogram_.size()),
+                               [](std::uint64_t count) { return count > 0; });
+  }
+
+  ColumnAutomaton& automaton_;
+  LabelTable<Label>& table_;
+  TombstoneList<Label>& tombstones_;
+  std::unique_ptr<DepthCounter> counter_;
+  std::uint64_t depth_ = 0;
+  bool collects_goals_ = false;
+  std::vector<std::uint64_t> histogram_;
+  std::uint64_t goal_count_ = 0;
+  Buffer<Label> goal_labels_;
+  Buffer<LabelIndex> indices_;
+  Buffer<LabelView> views_;
+  std::vector<RecordLabels> records_;
+  std::vector<std::uint64_t> trial_histogram_;
+};
+
+}  // namespace neroli::labels
