@@ -8,13 +8,14 @@ function(add_fault_scenario scenario workload)
   set(name faults_${scenario}_${workload})
   neroli_add_python_test(
     ${name} run_faults.py ${scenario} --seed 1 --nodes 5 --workload ${workload} --small 2
-    --timeout 120)
+    --timeout 120 ${ARGN})
   set_tests_properties(${name} PROPERTIES PROCESSORS 2)
 endfunction()
 
 add_fault_scenario(no-fault sliding-slide-30m)
-add_fault_scenario(slow-worker parking-slide-70m)
-add_fault_scenario(slow-driver parking-slide-70m)
+add_fault_scenario(slow-worker parking-slide-70m --representation positions)
+add_fault_scenario(slow-driver parking-slide-70m --representation positions)
+add_fault_scenario(lose-minority parking-slide-2g --representation labels --memory 128)
 add_fault_scenario(cut-briefly sliding-step-100m)
 add_fault_scenario(kill-lookahead sliding-step-100m)
 add_fault_scenario(kill-lookahead sliding-piece-150m)

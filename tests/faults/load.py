@@ -32,6 +32,7 @@ class LoadOptions:
     small_puzzle_count: int = 30
     medium_puzzle_count: int = 2
     large_puzzles: tuple[puzzles.Puzzle, ...] = ()
+    representation: str = "auto"  # of a scenario's large job
 
 
 class Load:
@@ -40,6 +41,7 @@ class Load:
     def __init__(self, client: RecordingClient, options: LoadOptions) -> None:
         self._client = client
         self._options = options
+        self.representation = options.representation
         self._name_prefix = f"load-{options.seed}-{secrets.token_hex(3)}"
         self._submission_numbers = itertools.count()
         self._submissions: list[Submission] = []

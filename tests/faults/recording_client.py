@@ -29,9 +29,11 @@ class Submission:
     force: bool = True
     max_positions: int = 0
     hardest_start: bool = False
+    representation: str = "auto"
 
     def get_options(self) -> Record:
-        return {name: vars(self)[name] for name in ("force", "max_positions", "hardest_start")}
+        names = ("force", "max_positions", "hardest_start", "representation")
+        return {name: vars(self)[name] for name in names if vars(self)[name] != "auto"}
 
     def get_definition(self) -> Record:
         return self.puzzle.definition | {"name": self.name}
@@ -106,7 +108,7 @@ class RecordingClient:
 
     def submit_job(self, node_id: int, submission: Submission, wait_seconds: float = 0) -> Reply:
         options = submission.get_options() | {"wait": wait_seconds}
-        query = {name: json.dumps(value) for name, value in options.items()}
+        query = {name: json.dumps(value).strip('"') for name, value in options.items()}
         start = get_time()
         reply = self.send_request(
             node_id,

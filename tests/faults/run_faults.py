@@ -45,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=1, help="per node")
     parser.add_argument("--memory", type=int, default=64, help="MiB per node")
     parser.add_argument("--workload", default="sliding-step-2g", help="a name or an absolute stem")
+    parser.add_argument("--representation", default="auto", help="of a scenario's large job")
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--delay", type=float, default=0.1, help="mean seconds between operations")
     parser.add_argument("--small", type=int, default=10, help="count of new small puzzles")
@@ -80,6 +81,7 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
         small_puzzle_count=arguments.small,
         medium_puzzle_count=arguments.medium if is_random else 0,
         large_puzzles=(puzzle,) if is_random else (),
+        representation=arguments.representation,
     )
     load = Load(cluster.client, options)
     cluster.start_nodes(cluster.node_ids)

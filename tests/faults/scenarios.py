@@ -41,7 +41,8 @@ class LargeJob:
         # The accepting node is not the coordinator, so that each role can fail by itself.
         wait_until(lambda: cluster.get_coordinator_id() is not None, timeout=30)
         node_id = generator.choice(sorted({*cluster.node_ids} - {cluster.get_coordinator_id()}))
-        reply = cluster.client.submit_job(node_id, load.create_submission(puzzle))
+        submission = load.create_submission(puzzle, representation=load.representation)
+        reply = cluster.client.submit_job(node_id, submission)
         if reply.status != 202:
             raise ScenarioError(f"the submission was not accepted: {reply}")
         self.job: Record = reply.body
