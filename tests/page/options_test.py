@@ -37,16 +37,19 @@ class OptionsTest(PageTest):
             options = [job["representation"], job["max_positions"], job["hardest_start_requested"]]
             self.assertEqual(options, ["positions", 10, True])
 
+    def test_growing_preview_does_not_move_the_solve_button(self):
+        browser = self.browser
+        script = "return document.getElementById('submit-puzzle').getBoundingClientRect().y"
+        browser.run_script("scrollTo(0, document.body.scrollHeight)")
+        expected_y = browser.run_script(script)
+        browser.paste_text("#puzzle-text", HUARONG_DAO.read_text())
+        browser.find_visible("#preview-board .board")
+        self.assertAlmostEqual(browser.run_script(script), expected_y, delta=1)
+
     def test_forecast_follows_the_design(self):
-        for count, expected_text in (
-            ("1.94e9", "at most about 1.9 billion"),
-            ("null", "No forecast"),
-        ):
-            self.rewrite_replies(
-                "estimate=true", ".*", f'{{"entries":[{{"estimated_positions":{count}}}]}}'
-            )
-            self.browser.paste_text("#puzzle-text", f'name = "{count}"\nstart = "A."')
-            self.browser.wait_for_text("#preview-forecast", expected_text)
+        for start, expected_count in (("A....", 5), ("A........", 9)):
+            self.browser.paste_text("#puzzle-text", f'start = "{start}"')
+            self.browser.wait_for_text("#preview-forecast", f"at most about {expected_count} pos")
 
     def test_proven_solution_is_shown_apart_from_unfinished_counts(self):
         solution = '{"optimal_moves":1,"solution":[{"piece":"A","path":"RRD"}]}'

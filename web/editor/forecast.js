@@ -19,7 +19,7 @@ async function fetchForecast(puzzle, signal) {
     body: JSON.stringify(puzzle.native),
     signal,
   });
-  const count = entries[0].estimated_positions;
+  const count = entries[0].puzzle.estimated_positions;
   return count === null
     ? "No forecast is possible."
     : `Forecast: at most about ${formatEstimate(count)} positions`;
