@@ -38,6 +38,18 @@ paths:
           in: query
           description: Also compute `analysis`. The job fails if the puzzle is too large for that.
           schema: {type: boolean}
+        - name: solution_only
+          in: query
+          description: Stop at the optimal solution. Needs a goal, and excludes `hardest_start`.
+          schema: {type: boolean}
+        - name: max_seconds
+          in: query
+          description: The job fails after this much search time. 0 is no limit.
+          schema: {type: number, minimum: 0, maximum: 1000000000}
+        - name: priority
+          in: query
+          description: The job's share of a busy cluster. It does not enter the job ID.
+          schema: {$ref: "#/components/schemas/Priority"}
         - name: representation
           in: query
           description: Any other value than `auto` forces that representation, and implies `force`.
@@ -498,9 +510,13 @@ components:
         max_positions: {type: integer, minimum: 0}
         hardest_start: {type: boolean}
         analyze: {type: boolean}
+        solution_only: {type: boolean}
+        max_seconds: {type: number, minimum: 0, maximum: 1000000000}
+        priority: {$ref: "#/components/schemas/Priority"}
         force: {type: boolean}
         tag: {type: string}
         representation: {type: string, enum: [auto, positions, matrices, labels]}
+    Priority: {type: string, enum: [low, normal, high], default: normal}
     ResolvedPuzzle:
       type: object
       description: Cells are row-major indices.
@@ -588,7 +604,7 @@ components:
         waiting_reason: {type: string, description: Why a queued job cannot proceed.}
         progress:
           type: object
-          description: Only while running. It is not a result.
+          description: While running; a failed or cancelled job keeps its last. It is not a result.
           additionalProperties: false
           required: [depth, positions_so_far]
           properties:
@@ -620,6 +636,17 @@ components:
           type: array
           description: The solution in the notation of the cards, such as `XR3`.
           items: {type: string}
+        solution_only: {type: boolean, description: Present if it was requested.}
+        max_seconds: {type: number}
+        priority: {$ref: "#/components/schemas/Priority"}
+        proven_solution:
+          type: object
+          description: On a job that is not complete. It never changes, and equals the result's.
+          additionalProperties: false
+          required: [optimal_moves, solution]
+          properties:
+            optimal_moves: {type: integer}
+            solution: {type: array, items: {$ref: "#/components/schemas/Move"}}
         analyze: {type: boolean, description: Present if it was requested.}
         analysis:
           type: object
@@ -655,26 +682,27 @@ components:
         error: {type: string, description: Only when failed. The cause and what to change.}
     Result:
       type: object
-      description: Only when complete.
+      description: Only when complete. With `solution_only`, the three counts are null.
       additionalProperties: false
       required: [reachable_positions, goal_positions, depth_histogram, solvable, optimal_moves,
                  solution]
       properties:
-        reachable_positions: {type: integer}
-        goal_positions: {type: integer}
-        depth_histogram: {$ref: "#/components/schemas/Histogram"}
+        reachable_positions: {type: integer, nullable: true}
+        goal_positions: {type: integer, nullable: true}
+        depth_histogram: {type: array, items: {type: integer}, nullable: true}
         solvable: {type: boolean, nullable: true}
         optimal_moves: {type: integer, nullable: true}
         solution:
           type: array
           nullable: true
-          items:
-            type: object
-            additionalProperties: false
-            required: [piece, path]
-            properties:
-              piece: {type: string}
-              path: {type: string, pattern: "^[UDLR]+$"}
+          items: {$ref: "#/components/schemas/Move"}
+    Move:
+      type: object
+      additionalProperties: false
+      required: [piece, path]
+      properties:
+        piece: {type: string}
+        path: {type: string, pattern: "^[UDLR]+$"}
     Statistics:
       type: object
       description: Only when complete.

@@ -140,9 +140,16 @@ Json encode_job(const Job& job, JobDetail detail) {
   if (job.options.representation != RepresentationKind::kAuto) {
     object["representation"] = get_representation_name(job.options.representation);
   }
+  if (job.options.solution_only) object["solution_only"] = true;
+  if (job.options.max_seconds != 0) object["max_seconds"] = job.options.max_seconds;
+  if (job.priority != JobPriority::kNormal) object["priority"] = get_priority_name(job.priority);
   if (job.driver_id) object["driver_id"] = *job.driver_id;
   if (!job.waiting_reason.empty()) object["waiting_reason"] = job.waiting_reason;
   if (job.progress) object["progress"] = encode_progress(*job.progress);
+  if (job.proven_solution) {
+    object["proven_solution"] = encode_proven_solution(*job.proven_solution);
+    add_solution_fields(puzzle, *job.proven_solution, object);
+  }
   if (job.state == JobState::kFailed) object["error"] = job.error;
   if (const std::optional<SearchOutcome>& outcome = job.outcome) {
     object["result"] = encode_result(outcome->result);

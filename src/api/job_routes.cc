@@ -118,7 +118,14 @@ const PuzzleResult& get_result(const Job& job) {
   return job.outcome->result;
 }
 
+const PuzzleResult& get_counted_result(const Job& job) {
+  if (job.options.solution_only)
+    throw ApiError(ErrorCode::kNoResult, "a job with solution_only has no histogram");
+  return get_result(job);
+}
+
 const std::vector<Move>& get_solution(const Job& job) {
+  if (job.proven_solution) return *job.proven_solution;
   const std::optional<std::vector<Move>>& solution = get_result(job).solution;
   if (!solution) throw ApiError(ErrorCode::kNoResult, "the puzzle has no solution");
   return *solution;
@@ -217,7 +224,9 @@ void serve_solution_image(const ApiCallPointer& call) {
 void serve_histogram_image(const ApiCallPointer& call) {
   serve_image(
       call,
-      [](const Job& job) { return render_histogram_svg(decode_job_puzzle(job), get_result(job)); },
+      [](const Job& job) {
+        return render_histogram_svg(decode_job_puzzle(job), get_counted_result(job));
+      },
       /*extra_bytes=*/estimate_job_bytes(*call, call->job_id));
 }
 

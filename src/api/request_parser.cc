@@ -49,6 +49,9 @@ constexpr auto kJobParameters = std::to_array<ParameterType>({
     {"hardest_start", json::value_t::boolean},
     {"force", json::value_t::boolean},
     {"analyze", json::value_t::boolean},
+    {"solution_only", json::value_t::boolean},
+    {"max_seconds", json::value_t::number_float},
+    {"priority", json::value_t::string},
     {"representation", json::value_t::string},
     {"tag", json::value_t::string},
 });
@@ -162,11 +165,27 @@ RepresentationKind parse_representation(std::string_view name) {
 }
 
 JobOptions parse_job_options(Parameters values) {
-  return {.max_positions = parse_count(values, "max_positions"),
-          .find_hardest_start = parse_flag(values, "hardest_start"),
-          .force = parse_flag(values, "force"),
-          .representation = parse_representation(values["representation"]),
-          .analyze = parse_flag(values, "analyze")};
+  const JobOptions options{.max_positions = parse_count(values, "max_positions"),
+                           .find_hardest_start = parse_flag(values, "hardest_start"),
+                           .force = parse_flag(values, "force"),
+                           .representation = parse_representation(values["representation"]),
+                           .analyze = parse_flag(values, "analyze"),
+                           .solution_only = parse_flag(values, "solution_only"),
+                           .max_seconds = parse_seconds(values, "max_seconds")};
+  if (options.solution_only && options.find_hardest_start) {
+    reject_request("`solution_only` excludes `hardest_start`, which needs the whole search");
+  }
+  if (options.max_seconds > kMaxSearchSeconds) {
+    reject_request(fmt::format("`max_seconds` must be at most {}, not {}", kMaxSearchSeconds,
+                               options.max_seconds));
+  }
+  return options;
+}
+
+JobPriority parse_priority(std::string_view name) {
+  if (name.empty()) return JobPriority::kNormal;
+  return static_cast<JobPriority>(
+      static_cast<int>(parse_choice("priority", kJobPriorityNames, name)) - 1);
 }
 
 JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::string>& key,
@@ -179,11 +198,15 @@ JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::s
   if (tag.size() > kMaxTagBytes || tag != replace_invalid_utf8(tag)) {
     reject_request(fmt::format("`tag` must be UTF-8 of at most {} bytes", kMaxTagBytes));
   }
+  if (puzzle.goals.empty() && parse_flag(values, "solution_only")) {
+    reject_request("`solution_only` needs a puzzle with a goal");
+  }
   return {.name = puzzle.name,
           .canonical_puzzle = serialize_puzzle(puzzle),
           .idempotency_key = key.value_or(""),
           .options = parse_job_options(values),
-          .tag = tag};
+          .tag = tag,
+          .priority = parse_priority(values["priority"])};
 }
 
 json::value_t get_parameter_type(const std::string& name) {

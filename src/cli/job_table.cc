@@ -79,6 +79,7 @@ std::string format_notes(const Json& job, const std::string& original_name) {
   if (!job.contains("analysis")) add_note("not moved by this solution: ", "/unmoved_pieces");
   if (job.value("from_stored_result", false)) notes.emplace_back("stored result");
   add_note("tag: ", "/tag");
+  add_note("proven optimal moves: ", "/proven_solution/optimal_moves");
   add_note("at depth ", "/progress/depth");
   add_note("", "/waiting_reason");
   add_note("", "/error");
@@ -132,7 +133,8 @@ std::string JobTable::format_row(const Json& job) {
         escape_for_csv(original_name));
   }
   const auto format_result_count = [&](const char* key) {
-    return job.contains("result") ? format_count(job.at("result").at(key)) : "";
+    const bool has_count = job.contains("result") && !job.at("result").at(key).is_null();
+    return has_count ? format_count(job.at("result").at(key)) : "";
   };
   return format_text_row(
       *this, {get_cell(job, "/id"), get_cell(job, "/name"), get_cell(job, "/state"),

@@ -64,6 +64,9 @@ struct Options {
   std::string representation = "auto";
   bool finds_hardest_start = false;
   bool analyzes = false;
+  bool is_solution_only = false;
+  double max_search_seconds = 0;
+  std::string priority = "normal";
   bool forces_search = false;
   bool waits = false;
   std::size_t job_limit = 100;

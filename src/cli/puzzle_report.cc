@@ -86,10 +86,14 @@ std::string format_histogram(std::string_view title, std::span<const std::uint64
   return text;
 }
 
-std::string format_solution(const Puzzle& puzzle, const std::vector<Move>& moves) {
+std::string format_moves(const std::vector<Move>& moves) {
   std::vector<std::string> card_moves(moves.size());
   std::ranges::transform(moves, card_moves.begin(), format_card_move);
-  std::string text = "\nSolution (piece, direction, cells)\n" + format_wrapped_words(card_moves);
+  return "\nSolution (piece, direction, cells)\n" + format_wrapped_words(card_moves);
+}
+
+std::string format_solution(const Puzzle& puzzle, const std::vector<Move>& moves) {
+  std::string text = format_moves(moves);
   const std::vector<std::string> unmoved_pieces = find_unmoved_pieces(puzzle, moves);
   if (!unmoved_pieces.empty()) {
     text += "\nPieces that this solution does not move (they can still be obstacles)\n" +
@@ -198,19 +202,31 @@ std::string format_result(const Puzzle& puzzle, const PuzzleResult& result) {
       format_field("Optimal moves", result.optimal_moves ? fmt::to_string(*result.optimal_moves)
                                     : result.solvable    ? "none: unsolvable"
                                                          : "none: there is no goal");
-  text += format_field("Reachable positions", format_count(result.reachable_positions));
-  text += format_field("Goal positions", format_count(result.goal_positions));
-  text += format_field("Greatest depth", fmt::to_string(result.depth_histogram.size() - 1));
-  text += format_histogram("Positions by depth", result.depth_histogram, result.optimal_moves);
+  if (result.has_counts()) {
+    text += format_field("Reachable positions", format_count(result.reachable_positions));
+    text += format_field("Goal positions", format_count(result.goal_positions));
+    text += format_field("Greatest depth", fmt::to_string(result.depth_histogram.size() - 1));
+    text += format_histogram("Positions by depth", result.depth_histogram, result.optimal_moves);
+  } else {
+    text += format_field("Reachable positions", "not counted (--solution-only)");
+  }
   if (result.solution && !result.solution->empty()) {
     text += format_solution(puzzle, *result.solution);
   }
   return text;
 }
 
+std::string format_proven_solution(const Json& job) {
+  if (!job.contains("proven_solution")) return "";
+  const std::vector<Move> moves = decode_proven_solution(job.at("proven_solution"));
+  return format_field("Optimal moves", fmt::format("{} (proven)", moves.size())) +
+         (moves.empty() ? "" : format_moves(moves));
+}
+
 std::string format_job(const Puzzle& puzzle, const Json& job) {
   if (!job.contains("result")) {
-    return format_field("State", escape_for_terminal(describe_job_state(job)));
+    return format_field("State", escape_for_terminal(describe_job_state(job))) +
+           format_proven_solution(job);
   }
   std::string text = format_result(puzzle, decode_result(job.at("result")));
   if (job.contains("hardest_start")) {
@@ -221,12 +237,13 @@ std::string format_job(const Puzzle& puzzle, const Json& job) {
 }
 
 std::string describe_job_state(const Json& job) {
-  std::string state = job.at("state");
+  const std::string state = job.at("state");
+  std::vector<std::string> details;
   for (const char* key : {"error", "waiting_reason"}) {
-    if (job.contains(key)) return fmt::format("{}: {}", state, job.at(key).get<std::string>());
+    if (job.contains(key)) details.push_back(job.at(key));
   }
-  if (!job.contains("progress")) return state;
-  return fmt::format("{}: {}", state, format_progress(job.at("progress")));
+  if (job.contains("progress")) details.push_back(format_progress(job.at("progress")));
+  return details.empty() ? state : fmt::format("{}: {}", state, fmt::join(details, "; "));
 }
 
 }  // namespace neroli::cli

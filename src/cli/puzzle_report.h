@@ -18,7 +18,11 @@ std::string format_size_estimate(std::optional<double> position_count);
 // The figures, the histogram and the moves.
 std::string format_result(const Puzzle& puzzle, const PuzzleResult& result);
 
-// The result, hardest start and statistics of a complete job; the state of any other.
+// The proven_solution of a job, or "" if it has none.
+std::string format_proven_solution(const client::Json& job);
+
+// The result, hardest start and statistics of a complete job; the state and the proven solution of
+// any other.
 std::string format_job(const Puzzle& puzzle, const client::Json& job);
 
 // Returns the state with its progress or cause, such as "running: depth 7, ...", without a newline

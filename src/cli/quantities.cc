@@ -36,4 +36,13 @@ std::uint64_t parse_count(std::string_view text, std::uint64_t min_value, std::u
       fmt::format("{} is not an integer from {} to {}", quote_text(text), min_value, max_value));
 }
 
+double parse_positive_seconds(std::string_view text, double max_value) {
+  double seconds = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seconds);
+  if (error == std::errc() && end == text.end() && seconds > 0 && seconds <= max_value)
+    return seconds;
+  throw InputError(fmt::format("expected a number of seconds above 0 and up to {}, found {}",
+                               max_value, quote_text(text)));
+}
+
 }  // namespace neroli::cli

@@ -38,6 +38,9 @@ std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std
     } else {
       result = decode_result(object.contains("result") ? object.at("result") : object);
       violations = verify_result(puzzle, *result);
+      if (!state.empty() && !result->has_counts() && !object.contains("solution_only")) {
+        violations.emplace_back("the counts are null, but the job does not have solution_only");
+      }
     }
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path, error.what()));

@@ -105,11 +105,15 @@ void JobListing::read_page(PageQuery page, std::size_t max_bytes,
     // Nodes with different records of one job supply different keys.
     std::ranges::sort(ids);
     ids.erase(std::ranges::unique(ids).begin(), ids.end());
-    replicator_.read_records(ids, [=, this](const std::optional<std::vector<Record>>& records) {
+    const auto select_page = [=, this](const std::optional<std::vector<Record>>& records) {
       if (!records) return callback(create_unavailable_error(context_));
       auto [selected_keys, selected_records] = select_records(page, last_key, *records);
+      selected_records.insert(selected_records.end(), records->begin() + std::ssize(ids),
+                              records->end());
       callback(Page{std::move(selected_keys), std::move(selected_records), last_key});
-    });
+    };
+    page.query.includes_solution_records ? replicator_.read_records(ids, select_page)
+                                         : reader_.read_records(ids, select_page);
   });
 }
 
@@ -137,8 +141,8 @@ void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std
   };
   read_page(page, max_bytes,
             forward_errors<Page>(callback, [this, filter_jobs](const Page& result) {
-              scheduler_.add_progress(convert_to_jobs(result.records),
-                                      std::bind_front(filter_jobs, result.keys, result.last_key));
+              reader_.add_progress(convert_to_jobs(result.records),
+                                   std::bind_front(filter_jobs, result.keys, result.last_key));
             }));
 }
 

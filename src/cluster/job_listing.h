@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/scheduling/scheduler.h"
+#include "cluster/job_reader.h"
 #include "jobs/job_service.h"
 
 namespace neroli {
@@ -14,8 +14,8 @@ namespace neroli {
 // The methods of JobService that page through the records of a majority.
 class JobListing {
  public:
-  JobListing(RecordContext context, Replicator& replicator, Scheduler& scheduler)
-      : context_(context), replicator_(replicator), scheduler_(scheduler) {}
+  JobListing(RecordContext context, Replicator& replicator, JobReader& reader)
+      : context_(context), replicator_(replicator), reader_(reader) {}
 
   [[nodiscard]] ReplyPart select_reply_part(std::span<const JobId> ids,
                                             std::size_t max_bytes) const;
@@ -28,7 +28,7 @@ class JobListing {
  private:
   struct Page {
     std::vector<ListKey> keys;
-    std::vector<Record> records;      // One per key.
+    std::vector<Record> records;      // One per key, followed by solution records or nulls.
     std::optional<ListKey> last_key;  // Where the next page starts; absent on the last page.
   };
 
@@ -40,7 +40,7 @@ class JobListing {
 
   RecordContext context_;
   Replicator& replicator_;
-  Scheduler& scheduler_;
+  JobReader& reader_;
 };
 
 }  // namespace neroli

@@ -45,7 +45,8 @@ class ReplicatedJobService final : public JobService {
         assignments_(context_, membership_, replicator_),
         scheduler_(context_, membership_, replicator_, assignments_, create_search),
         admission_(context_, membership_, replicator_, assignments_, scheduler_, validator),
-        listing_(context_, replicator_, scheduler_) {}
+        reader_(context_, replicator_, scheduler_),
+        listing_(context_, replicator_, reader_) {}
 
   void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                    ServiceCallback<std::vector<Job>> callback) override {
@@ -53,7 +54,7 @@ class ReplicatedJobService final : public JobService {
                           forward_errors<std::vector<Record>>(
                               callback, [this, callback](const std::vector<Record>& records) {
                                 std::vector<Job> jobs = convert_to_jobs(records);
-                                scheduler_.add_local_progress(jobs);
+                                reader_.add_local_progress(jobs);
                                 callback(std::move(jobs));
                               }));
   }
@@ -129,16 +130,7 @@ class ReplicatedJobService final : public JobService {
     });
     replicator_.read_records(
         ids, require_majority(callback, [this, callback](const std::vector<Record>& records) {
-          std::vector<Record> cancellations;
-          std::vector<std::string> cancelled_ids;
-          for (const Record& record : records) {
-            if (get_version(record).state != RecordState::kSubmitted) continue;
-            cancellations.push_back(encode_record(parse_fields(*record), RecordState::kCancelled));
-            cancelled_ids.push_back(format_job_id(record->id));
-          }
-          replicator_.write_records(cancellations, {}, require_majority(callback, [=](const auto&) {
-                                      callback(cancelled_ids);
-                                    }));
+          cancel_records(records, callback);
         }));
   }
 
@@ -156,7 +148,9 @@ class ReplicatedJobService final : public JobService {
   void export_records(std::string cursor, std::size_t max_bytes,
                       ServiceCallback<RecordPage> callback) override {
     if (!validate_cursor(cursor, callback)) return;
-    listing_.export_records({{.order = JobOrder::kId}, parse_cursor(cursor), kMaxPageSize},
+    listing_.export_records({{.order = JobOrder::kId, .includes_solution_records = true},
+                             parse_cursor(cursor),
+                             kMaxPageSize},
                             max_bytes, callback);
   }
 
@@ -178,7 +172,10 @@ class ReplicatedJobService final : public JobService {
       }
       replicator_.write_records(
           records, {}, require_majority(callback, [callback](const std::vector<Record>& committed) {
-            callback(committed.size());
+            callback(
+                static_cast<std::size_t>(std::ranges::count_if(committed, [](const Record& record) {
+                  return record && !record->summary.is_solution_record;
+                })));
           }));
     };
     replicator_.read_records(changed_ids, require_majority(callback, write_records));
@@ -231,19 +228,39 @@ class ReplicatedJobService final : public JobService {
                                                       std::move(message)}] { callback(error); });
   }
 
+  void cancel_records(std::vector<Record> records,
+                      const ServiceCallback<std::vector<std::string>>& callback) {
+    std::erase_if(records, [](const Record& record) {
+      return get_version(record).state != RecordState::kSubmitted;
+    });
+    reader_.gather_progress(convert_to_jobs(records), [=, this](const auto& progress_by_id) {
+      std::vector<Record> cancellations;
+      std::vector<std::string> ids;
+      for (const Record& record : records) {
+        const std::string& id = ids.emplace_back(format_job_id(record->id));
+        stored::JobRecord fields = parse_fields(*record);
+        if (progress_by_id.contains(id)) set_last_progress(progress_by_id.at(id), fields);
+        cancellations.push_back(encode_record(std::move(fields), RecordState::kCancelled));
+      }
+      replicator_.write_records(cancellations, {},
+                                require_majority(callback, [=](const auto&) { callback(ids); }));
+    });
+  }
+
   void read_jobs(const std::vector<JobId>& ids,
                  const ServiceCallback<std::vector<std::optional<Job>>>& callback) {
-    replicator_.read_records(
-        ids, require_majority(callback, [this, callback](const std::vector<Record>& records) {
-          scheduler_.add_progress(convert_to_jobs(records),
-                                  [records, callback](std::vector<Job> jobs) {
-                                    std::vector<std::optional<Job>> results(records.size());
-                                    auto next_job = jobs.begin();
-                                    for (std::size_t index = 0; index < records.size(); ++index) {
-                                      if (records[index]) results[index] = std::move(*next_job++);
-                                    }
-                                    callback(std::move(results));
-                                  });
+    const auto send_jobs = [callback, count = ids.size()](const std::vector<Record>& records,
+                                                          std::vector<Job> jobs) {
+      std::vector<std::optional<Job>> results(count);
+      auto next_job = jobs.begin();
+      for (std::size_t index = 0; index < count; ++index) {
+        if (records[index]) results[index] = std::move(*next_job++);
+      }
+      callback(std::move(results));
+    };
+    reader_.read_records(
+        ids, require_majority(callback, [this, send_jobs](const std::vector<Record>& records) {
+          reader_.add_progress(convert_to_jobs(records), std::bind_front(send_jobs, records));
         }));
   }
 
@@ -270,6 +287,7 @@ class ReplicatedJobService final : public JobService {
   Assignments assignments_;
   Scheduler scheduler_;
   Admission admission_;
+  JobReader reader_;
   JobListing listing_;
 };
 

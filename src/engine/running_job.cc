@@ -1,5 +1,8 @@
 #include "engine/running_job.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "design/analysis/puzzle_analyzer.h"
@@ -9,9 +12,10 @@ namespace {
 
 // The search must not run to its end for an analysis that will be refused.
 SearchRequest apply_analysis_limit(SearchRequest request) {
-  if (request.analyze &&
-      (request.max_positions == 0 || request.max_positions > kMaxAnalysisPositions)) {
-    request.max_positions = kMaxAnalysisPositions;
+  JobOptions& options = request.options;
+  if (options.analyze &&
+      (options.max_positions == 0 || options.max_positions > kMaxAnalysisPositions)) {
+    options.max_positions = kMaxAnalysisPositions;
   }
   return request;
 }
@@ -26,7 +30,27 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
       handle_end_(std::move(handle_end)),
       driver_(std::make_shared<JobDriver>(node, host, exclusions, request_,
                                           std::bind_front(&RunningJob::handle_search_end, this))),
-      forecaster_(environment_, request_, [this] { return driver_->get_progress(); }) {}
+      forecaster_(environment_, request_, [this] { return driver_->get_progress(); }) {
+  if (request_.options.max_seconds > 0) {
+    time_limit_timer_ = environment_.clock->start_timer({}, [this] { enforce_time_limit(); });
+  }
+}
+
+// The search time stops while the job waits, so the timer can expire early.
+void RunningJob::enforce_time_limit() {
+  constexpr Duration kMinCheckInterval = std::chrono::milliseconds(20);
+  const double max_seconds = request_.options.max_seconds;
+  const std::chrono::duration<double> remaining(max_seconds - get_progress().elapsed_seconds);
+  if (remaining.count() > 0) {
+    time_limit_timer_ = environment_.clock->start_timer(
+        std::max(std::chrono::ceil<Duration>(remaining), kMinCheckInterval),
+        [this] { enforce_time_limit(); });
+    return;
+  }
+  driver_->stop_job();
+  end_job(fmt::format("the search needs more than max_seconds={}; raise or remove that limit",
+                      max_seconds));
+}
 
 SearchProgress RunningJob::get_progress() const {
   SearchProgress progress = forecaster_.get_progress();
@@ -40,7 +64,7 @@ SearchProgress RunningJob::get_progress() const {
 
 void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outcome) {
   const SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
-  if (searched == nullptr || !request_.analyze) return end_job(std::move(outcome));
+  if (searched == nullptr || !request_.options.analyze) return end_job(std::move(outcome));
   auto complete_job = [this, analyzed = *searched](PuzzleAnalysis analysis) mutable {
     analyzed.analysis = std::move(analysis);
     end_job(std::move(analyzed));
@@ -53,9 +77,11 @@ void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outc
 void RunningJob::end_job(std::variant<SearchOutcome, std::string> outcome) {
   SearchHost& host = host_;
   const std::string job_id = request_.job_id;
+  auto* const error = std::get_if<std::string>(&outcome);
+  const SearchProgress progress = error != nullptr ? get_progress() : SearchProgress{};
   std::exchange(handle_end_, nullptr)();
-  if (auto* const error = std::get_if<std::string>(&outcome)) {
-    host.fail_search(job_id, std::move(*error));
+  if (error != nullptr) {
+    host.fail_search(job_id, std::move(*error), progress);
   } else {
     host.complete_search(job_id, std::get<SearchOutcome>(std::move(outcome)));
   }

@@ -23,6 +23,7 @@ class RunningJob {
   [[nodiscard]] SearchProgress get_progress() const;
 
  private:
+  void enforce_time_limit();
   void handle_search_end(std::variant<SearchOutcome, std::string> outcome);
   void end_job(std::variant<SearchOutcome, std::string> outcome);
 
@@ -33,6 +34,7 @@ class RunningJob {
   std::shared_ptr<JobDriver> driver_;
   JobForecaster forecaster_;
   std::optional<AnalysisTask> analysis_;
+  std::unique_ptr<Timer> time_limit_timer_;
 };
 
 }  // namespace neroli

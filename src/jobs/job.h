@@ -14,18 +14,13 @@ namespace neroli {
 
 inline constexpr std::size_t kMaxTagBytes = 128;
 
-struct JobOptions {
-  std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
-  bool find_hardest_start = false;
-  bool force = false;  // Search even if a stored result exists.
-  RepresentationKind representation = RepresentationKind::kAuto;
-  bool analyze = false;
+enum class JobPriority : std::int8_t { kLow = -1, kNormal = 0, kHigh = 1 };
+// From kLow to kHigh.
+inline constexpr std::array<std::string_view, 3> kJobPriorityNames{"low", "normal", "high"};
 
-  [[nodiscard]] bool needs_search() const {
-    return force || representation != RepresentationKind::kAuto;
-  }
-  bool operator==(const JobOptions&) const = default;
-};
+inline std::string_view get_priority_name(JobPriority priority) {
+  return kJobPriorityNames.at(static_cast<int>(priority) + 1);
+}
 
 // Submissions with the same nonempty key, puzzle and options are the same job.
 struct JobSubmission {
@@ -34,6 +29,7 @@ struct JobSubmission {
   std::string idempotency_key;   // Empty: a random key.
   JobOptions options;
   std::string tag{};  // Empty: none. Like the name, it does not enter the ID.
+  JobPriority priority = JobPriority::kNormal;  // Does not enter the ID.
 };
 
 // Only kComplete is final: a search that races with a failure or a cancellation can overtake it.
@@ -49,14 +45,18 @@ struct Job {
   std::string tag;
   std::string canonical_puzzle;
   JobOptions options;
+  JobPriority priority = JobPriority::kNormal;
   std::chrono::system_clock::time_point submitted_at;
   JobState state = JobState::kQueued;
 
-  std::optional<NodeId> driver_id;         // While queued or running.
-  std::string waiting_reason;              // While queued; can be empty.
-  std::optional<SearchProgress> progress;  // Set if and only if running.
-  std::optional<SearchOutcome> outcome;    // Set if and only if complete.
-  double elapsed_seconds = 0;              // When complete: from submission to result.
+  std::optional<NodeId> driver_id;  // While queued or running.
+  std::string waiting_reason;       // While queued; can be empty.
+  // While running. A failed or cancelled job keeps its last one, if it had started.
+  std::optional<SearchProgress> progress;
+  // Unless complete: the optimal solution, once a majority stores it.
+  std::optional<std::vector<Move>> proven_solution;
+  std::optional<SearchOutcome> outcome;  // Set if and only if complete.
+  double elapsed_seconds = 0;            // When complete: from submission to result.
   // When complete without a search: the ID of the job whose result and counters `outcome` repeats.
   std::string reused_job_id;
   std::string error;  // When failed.

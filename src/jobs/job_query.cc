@@ -49,7 +49,8 @@ ListedJob view_record(const StoredRecord& record) {
           summary.optimal_moves,
           summary.reachable_positions,
           summary.name,
-          summary.tag};
+          summary.tag,
+          summary.is_solution_record};
 }
 
 bool PageSelector::precedes_page(const ListedJob& job) const {
@@ -61,6 +62,7 @@ void PageSelector::add_job(const ListedJob& job) {
   const JobQuery& query = page_.query;
   if (!includes_record_state(query, job.state) || (!query.tag.empty() && job.tag != query.tag))
     return;
+  if (job.is_solution_record && !query.includes_solution_records) return;
   const KeyView key = compute_key(query.order, job);
   if (last_key_ && !is_before(query, key, view_key(*last_key_))) return;
   if (precedes_page(job) || job.name.find(query.name_part) == std::string_view::npos) return;

@@ -27,6 +27,7 @@ struct JobQuery {
   std::bitset<kJobStateNames.size()> states{};  // Indexed by JobState.
   JobOrder order = JobOrder::kSubmittedAt;
   bool is_descending = true;
+  bool includes_solution_records = false;
 
   [[nodiscard]] bool includes_state(JobState state) const {
     return states.none() || states[static_cast<std::size_t>(state)];
@@ -53,6 +54,7 @@ struct ListedJob {
   std::int64_t reachable_positions = 0;
   std::string_view name;
   std::string_view tag;
+  bool is_solution_record = false;
 };
 ListedJob view_record(const StoredRecord& record);
 

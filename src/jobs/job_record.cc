@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
+#include <map>
 #include <utility>
 
 #include "base/check.h"
@@ -29,6 +30,7 @@ JobId compute_sha256(std::string_view bytes) {
 JobSummary summarize_job(const stored::JobRecord& fields) {
   JobSummary summary{convert_to_lowercase(fields.name().substr(0, kMaxNameBytes)),
                      fields.tag().substr(0, kMaxTagBytes)};
+  summary.is_solution_record = !fields.solved_job_id().empty();
   if (static_cast<RecordState>(fields.state()) != RecordState::kComplete) return summary;
   const stored::Result& result = fields.outcome().result();
   if (result.has_optimal_moves())
@@ -36,14 +38,6 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
   if (result.reachable_positions() > 0)
     summary.reachable_positions = static_cast<std::int64_t>(result.reachable_positions());
   return summary;
-}
-
-JobOptions decode_options(const stored::JobRecord& fields) {
-  return {.max_positions = fields.max_positions(),
-          .find_hardest_start = fields.find_hardest_start(),
-          .force = fields.force(),
-          .representation = static_cast<RepresentationKind>(fields.representation()),
-          .analyze = fields.analyze()};
 }
 
 Record index_record(const stored::JobRecord& fields, std::string bytes) {
@@ -168,6 +162,9 @@ JobId compute_job_id(const JobSubmission& submission) {
         fmt::format("representation={},", get_representation_name(options.representation));
   }
   if (options.analyze) named_options += "analyze=1,";
+  if (options.solution_only) named_options += "solution_only=1,";
+  if (options.max_seconds != 0)
+    named_options += fmt::format("max_seconds={},", options.max_seconds);
   return compute_sha256(fmt::format("{}{:d},{:d},{:d},{}:{}{}", named_options,
                                     options.max_positions, options.find_hardest_start,
                                     options.force, submission.idempotency_key.size(),
@@ -176,7 +173,7 @@ JobId compute_job_id(const JobSubmission& submission) {
 
 std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options) {
   return compute_record_digest(canonical_puzzle) ^ (options.find_hardest_start ? 1U : 0U) ^
-         (options.analyze ? 2U : 0U);
+         (options.analyze ? 2U : 0U) ^ (options.solution_only ? 4U : 0U);
 }
 
 std::uint64_t compute_record_digest(std::string_view bytes) {
@@ -233,6 +230,9 @@ Record decode_record(std::string bytes) {
       kRepresentationNames.size()) {
     throw CorruptDataError("job record has an unknown representation");
   }
+  if (fields.priority() < -1 || fields.priority() > 1) {
+    throw CorruptDataError(fmt::format("job record has unknown priority={}", fields.priority()));
+  }
   return index_record(fields, std::move(bytes));
 }
 
@@ -270,6 +270,64 @@ Record merge_record_pair(const Record& first, const Record& second) {
   return encode_record(std::move(fields), RecordState::kQuarantined);
 }
 
+JobId compute_solution_record_id(const JobId& job_id) {
+  return compute_sha256("proven_solution:" + encode_job_id(job_id));
+}
+
+Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution) {
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(compute_solution_record_id(job_record.id)));
+  fields.set_solved_job_id(encode_job_id(job_record.id));
+  fields.set_canonical_puzzle(parse_fields(job_record).canonical_puzzle());
+  fields.set_solution_only(true);
+  encode_result({.depth_histogram = {},
+                 .solvable = true,
+                 .optimal_moves = solution.size(),
+                 .solution = solution},
+                *fields.mutable_outcome()->mutable_result());
+  return encode_record(std::move(fields), RecordState::kComplete);
+}
+
+void encode_progress(const SearchProgress& progress, stored::Progress& encoded) {
+  encoded.mutable_depth_histogram()->Add(progress.depth_histogram.begin(),
+                                         progress.depth_histogram.end());
+  encoded.set_positions_so_far(progress.positions_so_far);
+  encoded.set_node_count(progress.node_count);
+  encoded.set_waiting_reason(progress.waiting_reason);
+  encoded.mutable_distance_histogram()->Add(progress.distance_histogram.begin(),
+                                            progress.distance_histogram.end());
+  encoded.set_elapsed_seconds(progress.elapsed_seconds);
+  if (progress.estimated_positions) encoded.set_estimated_positions(*progress.estimated_positions);
+  if (progress.estimated_remaining_seconds) {
+    encoded.set_estimated_remaining_seconds(*progress.estimated_remaining_seconds);
+  }
+}
+
+SearchProgress decode_progress(const stored::Progress& encoded) {
+  SearchProgress progress{
+      .depth_histogram = {encoded.depth_histogram().begin(), encoded.depth_histogram().end()},
+      .positions_so_far = encoded.positions_so_far(),
+      .node_count = encoded.node_count(),
+      .waiting_reason = encoded.waiting_reason(),
+      .distance_histogram = {encoded.distance_histogram().begin(),
+                             encoded.distance_histogram().end()},
+      .elapsed_seconds = encoded.elapsed_seconds()};
+  if (encoded.has_estimated_positions())
+    progress.estimated_positions = encoded.estimated_positions();
+  if (encoded.has_estimated_remaining_seconds()) {
+    progress.estimated_remaining_seconds = encoded.estimated_remaining_seconds();
+  }
+  return progress;
+}
+
+void set_last_progress(const SearchProgress& progress, stored::JobRecord& fields) {
+  if (progress.depth_histogram.empty()) return;
+  stored::Progress& encoded = *fields.mutable_last_progress();
+  encode_progress(progress, encoded);
+  encoded.clear_waiting_reason();
+  encoded.clear_estimated_remaining_seconds();
+}
+
 stored::Outcome encode_outcome(const SearchOutcome& outcome) {
   stored::Outcome encoded;
   encode_result(outcome.result, *encoded.mutable_result());
@@ -296,6 +354,8 @@ Job convert_to_job(const StoredRecord& record) {
   job.tag = fields.tag();
   job.canonical_puzzle = fields.canonical_puzzle();
   job.options = decode_options(fields);
+  job.priority = static_cast<JobPriority>(fields.priority());
+  if (fields.has_last_progress()) job.progress = decode_progress(fields.last_progress());
   job.submitted_at += std::chrono::microseconds(fields.submitted_at_us());
   switch (record.version.state) {
     case RecordState::kAbsent:
@@ -321,9 +381,20 @@ Job convert_to_job(const StoredRecord& record) {
 }
 
 std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
+  std::map<JobId, Record> solution_records;
+  for (const Record& record : records) {
+    if (get_version(record).state == RecordState::kComplete && record->summary.is_solution_record) {
+      solution_records[record->id] = record;
+    }
+  }
   std::vector<Job> jobs;
   for (const Record& record : records) {
-    if (record) jobs.push_back(convert_to_job(*record));
+    if (!record || record->summary.is_solution_record) continue;
+    Job& job = jobs.emplace_back(convert_to_job(*record));
+    if (solution_records.empty() || record->version.state >= RecordState::kComplete) continue;
+    const auto found = solution_records.find(compute_solution_record_id(record->id));
+    if (found == solution_records.end()) continue;
+    job.proven_solution = decode_result(parse_fields(*found->second).outcome().result()).solution;
   }
   return jobs;
 }

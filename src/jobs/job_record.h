@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -43,10 +44,20 @@ stored::JobRecord parse_fields(const StoredRecord& record);
 // their results differ. Commutative; either record may be null.
 Record merge_record_pair(const Record& first, const Record& second);
 
+// A solution record holds the proven solution of one job. It is complete from its creation and has
+// an ID of its own, so no change of the job's record can replace it.
+JobId compute_solution_record_id(const JobId& job_id);
+Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution);
+
+void encode_progress(const SearchProgress& progress, stored::Progress& encoded);
+SearchProgress decode_progress(const stored::Progress& encoded);
+// Keeps `progress` in the record of a job that ends without a result, if it has counted a depth.
+void set_last_progress(const SearchProgress& progress, stored::JobRecord& fields);
+
 stored::Outcome encode_outcome(const SearchOutcome& outcome);
 // A submitted record becomes a queued job: only its driver knows whether it runs.
 Job convert_to_job(const StoredRecord& record);
-// Skips null records.
+// Skips null records. A solution record becomes the proven_solution of its job.
 std::vector<Job> convert_to_jobs(const std::vector<Record>& records);
 
 // The text form of a record in an export. parse_exported_record throws InputError.

@@ -38,6 +38,7 @@ struct JobSummary {
   std::string tag;
   std::int64_t optimal_moves = -1;  // Both are -1 if the job has none.
   std::int64_t reachable_positions = -1;
+  bool is_solution_record = false;
 };
 
 // An immutable encoded record. Every other field is derived from `bytes`.

@@ -60,6 +60,8 @@ void validate_distances(const PuzzleResult& result, const std::vector<std::uint6
 void validate_outcome(const Puzzle& puzzle, const JobOptions& options,
                       const SearchOutcome& outcome) {
   const PuzzleResult& result = outcome.result;
+  require_condition(result.has_counts() != options.solution_only,
+                    "the counts must be absent if and only if solution_only is requested");
   const std::vector<std::string> violations = verify_result(puzzle, result);
   if (!violations.empty()) throw InputError(violations.front());
   require_condition(result.reachable_positions <= kMaxCount, "reachable_positions exceeds 2^63-1");
@@ -69,6 +71,12 @@ void validate_outcome(const Puzzle& puzzle, const JobOptions& options,
   if (outcome.hardest_start) validate_distances(result, outcome.hardest_start->distance_histogram);
   require_condition(outcome.analysis.has_value() == options.analyze,
                     "analysis must be present if and only if it is requested");
+}
+
+bool is_valid_solution_record(const JobId& id, const stored::JobRecord& fields) {
+  return fields.solved_job_id().size() == sizeof(JobId) &&
+         id == compute_solution_record_id(decode_job_id(fields.solved_job_id())) &&
+         fields.outcome().result().has_solution();
 }
 
 void validate_metadata(const StoredRecord& record) {
@@ -88,6 +96,15 @@ void validate_metadata(const StoredRecord& record) {
                         (fields.has_outcome() && fields.reused_job_id().size() == sizeof(JobId)),
                     "source_job_id is not the ID of a reused result");
   require_condition(fields.tag().size() <= kMaxTagBytes, "the tag is too long");
+  require_condition(fields.max_seconds() >= 0 && fields.max_seconds() <= kMaxSearchSeconds,
+                    "max_seconds is not a number from 0 to 1e9");
+  require_condition(!fields.solution_only() || !fields.find_hardest_start(),
+                    "solution_only excludes hardest_start");
+  require_condition(!fields.has_last_progress() || record.version.state == RecordState::kFailed ||
+                        record.version.state == RecordState::kCancelled,
+                    "only a failed or cancelled job can keep its progress");
+  require_condition(fields.solved_job_id().empty() || is_valid_solution_record(record.id, fields),
+                    "the solution record has no solution, or the ID of another job");
   // A malformed ID in a request is looked up as this one.
   require_condition(record.id != JobId{}, "the ID is zero");
 }

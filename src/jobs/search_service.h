@@ -7,19 +7,16 @@
 #include <vector>
 
 #include <memory>
-#include "puzzle/representation_kind.h"
+#include "jobs/job_options.h"
 #include "puzzle/result.h"
 #include "runtime/environment.h"
 
 namespace neroli {
 
 struct SearchRequest {
-  std::string job_id;               // Lowercase hexadecimal.
-  std::string canonical_puzzle;     // From serialize_puzzle (puzzle/canonical_form.h).
-  std::uint64_t max_positions = 0;  // The job fails beyond this count. 0: no limit.
-  bool find_hardest_start = false;
-  RepresentationKind representation = RepresentationKind::kAuto;
-  bool analyze = false;
+  std::string job_id;            // Lowercase hexadecimal.
+  std::string canonical_puzzle;  // From serialize_puzzle (puzzle/canonical_form.h).
+  JobOptions options{};
   // If not 0, the search looks for checkpoints, and reports at least this many recoveries.
   std::uint32_t earlier_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
@@ -92,9 +89,12 @@ class SearchHost {
                               std::uint64_t attempt_id) = 0;
   // Returns true if this node has a complete, cancelled or failed record of the job.
   virtual bool is_job_ended(const std::string& job_id) = 0;
+  // Publishes the optimal solution of a search that continues. Only the first call counts.
+  virtual void report_solution(const std::string& job_id, std::vector<Move> solution) = 0;
   // Exactly one of these two ends each search that is not stopped.
   virtual void complete_search(const std::string& job_id, SearchOutcome outcome) = 0;
-  virtual void fail_search(const std::string& job_id, std::string error) = 0;
+  virtual void fail_search(const std::string& job_id, std::string error,
+                           const SearchProgress& progress) = 0;
 };
 
 // Runs searches on one node: as the driver of the jobs that the scheduler starts here, and as a

@@ -21,6 +21,16 @@ struct PuzzleResult {
   std::optional<bool> solvable;
   std::optional<std::uint64_t> optimal_moves;
   std::optional<std::vector<Move>> solution;
+
+  // The result of a search that has stopped at the solution lacks the first three fields.
+  [[nodiscard]] bool has_counts() const {
+    return reachable_positions > 0 || goal_positions > 0 || !depth_histogram.empty();
+  }
+  void clear_counts() {
+    reachable_positions = 0;
+    goal_positions = 0;
+    depth_histogram.clear();
+  }
   bool operator==(const PuzzleResult&) const = default;
 };
 

@@ -37,6 +37,12 @@ std::vector<std::uint64_t> decode_counts(const Json& object, const char* field) 
   return counts;
 }
 
+Json encode_moves(const std::vector<Move>& moves) {
+  Json list = Json::array();
+  for (const Move& move : moves) list.push_back({{"piece", move.piece}, {"path", move.path}});
+  return list;
+}
+
 std::vector<Move> decode_moves(const Json& list) {
   require_field(list.is_array(), "solution", "a list or null");
   std::vector<Move> moves;
@@ -52,26 +58,28 @@ std::vector<Move> decode_moves(const Json& list) {
 }  // namespace
 
 Json encode_result(const PuzzleResult& result) {
-  Json solution = result.solution ? Json::array() : Json();
-  if (result.solution) {
-    for (const Move& move : *result.solution) {
-      solution.push_back({{"piece", move.piece}, {"path", move.path}});
-    }
-  }
-  return {{"reachable_positions", result.reachable_positions},
-          {"goal_positions", result.goal_positions},
-          {"depth_histogram", result.depth_histogram},
+  const auto encode_count = [&](const auto& value) {
+    return result.has_counts() ? Json(value) : Json();
+  };
+  return {{"reachable_positions", encode_count(result.reachable_positions)},
+          {"goal_positions", encode_count(result.goal_positions)},
+          {"depth_histogram", encode_count(result.depth_histogram)},
           {"solvable", result.solvable ? Json(*result.solvable) : Json()},
           {"optimal_moves", result.optimal_moves ? Json(*result.optimal_moves) : Json()},
-          {"solution", std::move(solution)}};
+          {"solution", result.solution ? encode_moves(*result.solution) : Json()}};
 }
 
 PuzzleResult decode_result(const Json& object) {
   PuzzleResult result;
-  result.reachable_positions =
-      decode_count(get_field(object, "reachable_positions"), "reachable_positions");
-  result.goal_positions = decode_count(get_field(object, "goal_positions"), "goal_positions");
-  result.depth_histogram = decode_counts(object, "depth_histogram");
+  const auto is_null = [&](const char* field) { return get_field(object, field).is_null(); };
+  if (!is_null("reachable_positions") || !is_null("goal_positions") ||
+      !is_null("depth_histogram")) {
+    result.reachable_positions =
+        decode_count(get_field(object, "reachable_positions"), "reachable_positions");
+    result.goal_positions = decode_count(get_field(object, "goal_positions"), "goal_positions");
+    result.depth_histogram = decode_counts(object, "depth_histogram");
+    require_field(result.has_counts(), "reachable_positions", "positive");
+  }
   if (const Json& solvable = get_field(object, "solvable"); !solvable.is_null()) {
     require_field(solvable.is_boolean(), "solvable", "true, false or null");
     result.solvable = solvable.get<bool>();
@@ -83,6 +91,14 @@ PuzzleResult decode_result(const Json& object) {
     result.solution = decode_moves(solution);
   }
   return result;
+}
+
+Json encode_proven_solution(const std::vector<Move>& solution) {
+  return {{"optimal_moves", solution.size()}, {"solution", encode_moves(solution)}};
+}
+
+std::vector<Move> decode_proven_solution(const Json& object) {
+  return decode_moves(get_field(object, "solution"));
 }
 
 Json encode_hardest_start(const Puzzle& puzzle, const HardestStart& hardest) {

@@ -7,12 +7,18 @@
 
 namespace neroli {
 
-// Returns the object with the six result fields.
+// Returns the object with the six result fields. Absent counts are null.
 nlohmann::ordered_json encode_result(const PuzzleResult& result);
 
 // The inverse of encode_result; it ignores other fields. Throws InputError, naming the field, if
 // one of the six is absent or has the wrong type.
 PuzzleResult decode_result(const nlohmann::ordered_json& object);
+
+// Returns {"optimal_moves", "solution"}.
+nlohmann::ordered_json encode_proven_solution(const std::vector<Move>& solution);
+
+// The inverse of encode_proven_solution. Throws InputError.
+std::vector<Move> decode_proven_solution(const nlohmann::ordered_json& object);
 
 // Returns {"optimal_moves", "distance_histogram", "position", "start"}; "start" is the position as
 // a grid of the native format.

@@ -45,7 +45,9 @@ void check_goal_fields(const Puzzle& puzzle, const PuzzleResult& result, Violati
     if (is_present == result.solvable.value_or(false)) return;
     violations.push_back(fmt::format("{} if and only if solvable is true", requirement));
   };
-  check_agreement(result.goal_positions > 0, "goal_positions must be positive");
+  if (result.has_counts()) {
+    check_agreement(result.goal_positions > 0, "goal_positions must be positive");
+  }
   check_agreement(result.optimal_moves.has_value(), "optimal_moves must be an integer");
   check_agreement(result.solution.has_value(), "solution must be a list");
   if (!result.optimal_moves) {
@@ -93,7 +95,7 @@ void check_solution(const Puzzle& puzzle, const PuzzleResult& result, Violations
 
 std::vector<std::string> verify_result(const Puzzle& puzzle, const PuzzleResult& result) {
   Violations violations;
-  check_histogram(puzzle, result, violations);
+  if (result.has_counts()) check_histogram(puzzle, result, violations);
   check_goal_fields(puzzle, result, violations);
   check_solution(puzzle, result, violations);
   return violations;

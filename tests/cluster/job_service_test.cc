@@ -181,7 +181,7 @@ TEST(JobServiceTest, ReusesAStoredResultUnlessTheOptionsForbidIt) {
     const Job job = get_value(cluster.submit_jobs(1, {{"", "small", "", options}})).at(0);
     EXPECT_EQ(get_value(cluster.get_job(1, job.id, 5s)).reused_job_id, "");
     EXPECT_EQ(cluster.searches.back().request.job_id, job.id);
-    EXPECT_EQ(cluster.searches.back().request.max_positions, options.max_positions);
+    EXPECT_EQ(cluster.searches.back().request.options.max_positions, options.max_positions);
   }
 }
 
@@ -199,7 +199,7 @@ TEST(JobServiceTest, CancellationStopsTheSearchButNotAResult) {
 TEST(JobServiceTest, ReportsAFailedSearch) {
   TestCluster cluster(3);
   const std::string id = cluster.submit_job(0, "held").id;
-  cluster.get_host(0).fail_search(id, "too many positions");
+  cluster.get_host(0).fail_search(id, "too many positions", {});
   const Job job = get_value(cluster.get_job(1, id, 5s));
   EXPECT_EQ(job.state, JobState::kFailed);
   EXPECT_EQ(job.error, "too many positions");

@@ -20,6 +20,7 @@ from oracle import DEFAULT_BINARY, Oracle
 from promises import Promise, Violation
 
 STATE_RANKS = {"queued": 0, "running": 0, "failed": 1, "cancelled": 2, "complete": 3}
+COUNT_FIELDS = ("reachable_positions", "depth_histogram", "goal_positions")
 DOCUMENTED_STATUSES = {
     "submit": (202, 429, 503),
     "get": (200, 404, 503),
@@ -88,6 +89,16 @@ class History:
             self._expected_results[puzzle_name] = result
         return self._expected_results[puzzle_name]
 
+    def count_searched_positions(self, submission: Record, state: str) -> int:
+        """Returns the least positions of a complete job's search, or the most of a failed one's.
+
+        A search with labels counts some positions beyond the depth at which it stops.
+        """
+        expected = self.get_expected_result(submission["puzzle"])
+        if state == "complete" and submission["solution_only"] and expected["solvable"]:
+            return sum(expected["depth_histogram"][: expected["optimal_moves"] + 1])
+        return expected["reachable_positions"]
+
     def has_second_search(self, submission: Record) -> bool:
         goal_count = self.get_expected_result(submission["puzzle"])["goal_positions"]
         return submission["hardest_start"] and goal_count > 0
@@ -109,15 +120,18 @@ def check_durability(history: History) -> Iterator[Violation]:
 
 
 def check_results(history: History) -> Iterator[Violation]:
-    digests_by_puzzle: dict[str, set[str]] = collections.defaultdict(set)
+    digests_by_puzzle: dict[tuple[str, bool], set[str]] = collections.defaultdict(set)
     for observation, submission in history.iterate_observations():
         digest, puzzle_name = observation.job.get("result_digest"), submission["puzzle"]
-        if digest is None or digest in digests_by_puzzle[puzzle_name]:
+        digests = digests_by_puzzle[puzzle_name, submission["solution_only"]]
+        if digest is None or digest in digests:
             continue
-        digests_by_puzzle[puzzle_name].add(digest)
+        digests.add(digest)
         result, expected = history.results[digest], history.get_expected_result(puzzle_name)
+        if submission["solution_only"]:
+            expected = expected | dict.fromkeys(COUNT_FIELDS)
         for promise, fields in (
-            (Promise.EXACT_RESULT, ("reachable_positions", "depth_histogram", "goal_positions")),
+            (Promise.EXACT_RESULT, COUNT_FIELDS),
             (Promise.OPTIMAL_SOLUTION, ("solvable", "optimal_moves", "solution")),
         ):
             for field in fields:
@@ -126,10 +140,38 @@ def check_results(history: History) -> Iterator[Violation]:
                     yield Violation(promise, f"{observation} of {puzzle_name} with {difference}")
         if error := history.oracle.find_replay_error(history.puzzles[puzzle_name], result):
             yield Violation(Promise.OPTIMAL_SOLUTION, f"{observation}, but verify says: {error}")
-    for puzzle_name, digests in digests_by_puzzle.items():
+    for (puzzle_name, _), digests in digests_by_puzzle.items():
         if len(digests) > 1:
             message = f"puzzle {puzzle_name} has different results: {sorted(digests)}"
             yield Violation(Promise.FINAL_RESULT, message)
+
+
+def get_solution(history: History, job: Record) -> Record | None:
+    """Returns the job's proven_solution, or the same fields of its result."""
+    if "result_digest" not in job:
+        return job.get("proven_solution")
+    result = history.results[job["result_digest"]]
+    return {field: result[field] for field in ("optimal_moves", "solution")}
+
+
+def check_proven_solutions(history: History) -> Iterator[Violation]:
+    for observations in history.observations.values():
+        first = next((item for item in observations if "proven_solution" in item.job), None)
+        if first is None:
+            continue
+        solution = first.job["proven_solution"]
+        puzzle_name = history.submissions[first.job["name"]]["puzzle"]
+        expected_moves = history.get_expected_result(puzzle_name)["optimal_moves"]
+        result = dict.fromkeys(COUNT_FIELDS) | {"solvable": True} | solution
+        error = history.oracle.find_replay_error(history.puzzles[puzzle_name], result)
+        if error or solution["optimal_moves"] != expected_moves:
+            message = f"{first} with {error=}, {expected_moves=} and {solution}"
+            yield Violation(Promise.OPTIMAL_SOLUTION, message)
+        for observation in observations:
+            other = get_solution(history, observation.job)
+            if other != solution and (other or first.request["end"] < observation.request["start"]):
+                message = f"{first} with a proven solution, but {observation} with {other}"
+                yield Violation(Promise.PROVEN_SOLUTION, message)
 
 
 def check_hardest_starts(history: History) -> Iterator[Violation]:
@@ -173,8 +215,11 @@ def check_job_fields(history: History) -> Iterator[Violation]:
             if (field in job) != (job["state"] == "complete"):
                 message = f"{observation} {'with' if field in job else 'without'} {field}"
                 yield Violation(Promise.FINAL_RESULT, message)
-        for field, state in (("progress", "running"), ("error", "failed")):
-            if field in job and job["state"] != state:
+        for field, states in (
+            ("progress", ("running", "failed", "cancelled")),
+            ("error", ("failed",)),
+        ):
+            if field in job and job["state"] not in states:
                 yield Violation(Promise.DOCUMENTED_REPLY, f"{observation} with {field}")
         if job.get("from_stored_result") and submission["force"]:
             message = f"{observation} from a stored result, despite force"
@@ -211,7 +256,11 @@ def check_expansions(history: History) -> Iterator[Violation]:
         checked.add((observation.job["id"], expanded, recoveries))
         reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
         minimum = reachable * (2 if history.has_second_search(submission) else 1)
-        is_bounded = minimum <= expanded <= minimum * (recoveries + 1)
+        is_bounded = (
+            (0 if submission["solution_only"] else minimum)
+            <= expanded
+            <= minimum * (recoveries + 1)
+        )
         if not is_bounded or (is_fault_free and recoveries):
             figures = f"{expanded=}, {minimum=}, {recoveries=}, {is_fault_free=}"
             yield Violation(Promise.SINGLE_EXPANSION, f"{observation} with {figures}")
@@ -303,7 +352,7 @@ def check_state_causes(history: History) -> Iterator[Violation]:
             yield Violation(Promise.JUSTIFIED_STATE, f"{observation}, expected an ended job")
         if state in ("failed", "complete"):
             limit = submission["max_positions"]
-            reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
+            reachable = history.count_searched_positions(submission, state)
             if (state == "failed") != (0 < limit < reachable):
                 figures = f"max_positions={limit}, {reachable=}, error={job.get('error')!r}"
                 yield Violation(Promise.JUSTIFIED_STATE, f"{observation} with {figures}")
@@ -371,6 +420,7 @@ def check_driver_findings(history: History) -> Iterator[Violation]:
 CHECKS = (
     check_durability,
     check_results,
+    check_proven_solutions,
     check_hardest_starts,
     check_progress,
     check_job_fields,

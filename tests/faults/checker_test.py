@@ -54,7 +54,7 @@ def create_request(operation, start, status, job=None, **fields):
 
 def create_submission(name, max_positions=0, force=True, hardest_start=False):
     options = {"max_positions": max_positions, "force": force, "hardest_start": hardest_start}
-    return {"type": "submission", "name": name, "puzzle": "row", **options}
+    return {"type": "submission", "name": name, "puzzle": "row", "solution_only": False, **options}
 
 
 def create_base_records():
@@ -253,6 +253,22 @@ class CheckerTest(unittest.TestCase):
         ):
             with self.subTest(request=request):
                 self.assert_violations([request], Promise.JUSTIFIED_STATE)
+
+    def test_checks_proven_solutions(self):
+        def create_read(start, state, moves):
+            solution = {"optimal_moves": len(moves), "solution": moves}
+            return create_request("get", start, 200, create_job(state, proven_solution=solution))
+
+        correct_read = create_read(20, "running", RESULT["solution"])
+        self.assert_violations([correct_read])
+        later_read = create_request("get", 30, 200, create_job("running"))
+        self.assert_violations([correct_read, later_read], Promise.PROVEN_SOLUTION)
+        short_read = create_read(20, "running", RESULT["solution"][:1])
+        self.assert_violations([short_read], Promise.PROVEN_SOLUTION, Promise.OPTIMAL_SOLUTION)
+
+    def test_rejects_counts_of_a_solution_only_job(self):
+        submission = create_submission("a") | {"solution_only": True}
+        self.assert_violations([submission], Promise.EXACT_RESULT)
 
     def test_accepts_failure_over_max_positions(self):
         self.assert_violations([create_request("get", 20, 200, create_job("failed", "limited"))])

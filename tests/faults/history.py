@@ -2,7 +2,8 @@
 
 header        seed, is_fault_free
 puzzle        name, definition, expected (null if the reference must compute it)
-submission    name, key, puzzle, max_positions, force, hardest_start; the job gets the same name
+submission    name, key, puzzle, max_positions, force, hardest_start, solution_only; the job gets
+              the same name
 request       operation, node_id, start, end, status (null without a reply), jobs, and arguments;
               each entry of a batch is one request, and an export has only `job_ids`
 result        digest, result; a job in a request record has only `result_digest`, and its

@@ -144,6 +144,8 @@ class Load:
             with contextlib.suppress(IndexError):
                 puzzle = self._shared_key_puzzles.pop()
                 options["key"] = self._name_prefix
+        if "goal" in puzzle.definition and not options["hardest_start"]:
+            options["solution_only"] = generator.random() < 0.15
         submission = self.create_submission(puzzle, **options)
         self._submissions.append(submission)
         return submission

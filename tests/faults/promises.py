@@ -9,6 +9,7 @@ class Promise(enum.Enum):
     EXACT_RESULT = "A complete job has the count and histogram of the reference."
     OPTIMAL_SOLUTION = "A solution replays, is optimal and is the canonical one."
     FINAL_RESULT = "A result never changes, and only a complete job has one."
+    PROVEN_SOLUTION = "A proven solution equals that of the result, and later replies show it."
     SINGLE_EXPANSION = "Each position is expanded once; only a counted recovery repeats work."
     MONOTONIC_STATE = "States only ascend: queued or running, failed, cancelled, complete."
     IDEMPOTENCY = "One key and puzzle give one job and submission time; another pair, another job."

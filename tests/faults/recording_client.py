@@ -30,9 +30,10 @@ class Submission:
     max_positions: int = 0
     hardest_start: bool = False
     representation: str = "auto"
+    solution_only: bool = False
 
     def get_options(self) -> Record:
-        names = ("force", "max_positions", "hardest_start", "representation")
+        names = ("force", "max_positions", "hardest_start", "representation", "solution_only")
         return {name: vars(self)[name] for name in names if vars(self)[name] != "auto"}
 
     def get_definition(self) -> Record:

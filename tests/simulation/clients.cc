@@ -101,6 +101,11 @@ std::size_t Clients::create_job() {
     submission.options.max_positions =
         random_.draw_element(std::array{count / 2, count - 1, count});
   }
+  submission.options.solution_only = puzzle.result.solvable.has_value() &&
+                                     !submission.options.find_hardest_start &&
+                                     random_.draw_boolean(0.1);
+  submission.priority =
+      random_.draw_element(std::array{JobPriority::kLow, JobPriority::kNormal, JobPriority::kHigh});
   const std::string id = format_job_id(compute_job_id(submission));
   spdlog::info("CLIENT creates {} with id={}: {} positions, {} depths, find_hardest_start={}",
                submission.name, id, puzzle.result.reachable_positions,
@@ -112,8 +117,11 @@ std::size_t Clients::create_job() {
 template <typename Value>
 ServiceCallback<Value> Clients::start_request(NodeId node_id, const JobIndices& indices,
                                               const JobFinder<Value>& find_job) {
-  std::vector<RecordState> states_at_request;
-  for (const std::size_t index : indices) states_at_request.push_back(jobs_[index].reported_state);
+  std::vector<ReportedState> states_at_request;
+  for (const std::size_t index : indices) {
+    states_at_request.push_back(
+        {jobs_[index].reported_state, jobs_[index].solution_report_time.has_value()});
+  }
   const std::uint64_t request_id = next_request_id_++;
   pending_requests_[request_id] = {node_id, cluster_.simulator.get_environment(node_id).boot_id};
   return [=, this](const ServiceResult<Value>& result) {
@@ -196,9 +204,7 @@ void Clients::import_job(NodeId node_id, std::size_t index) {
   fields.set_id(encode_job_id(compute_job_id(job.submission)));
   fields.set_name(job.submission.name);
   fields.set_canonical_puzzle(job.submission.canonical_puzzle);
-  fields.set_max_positions(job.submission.options.max_positions);
-  fields.set_find_hardest_start(job.submission.options.find_hardest_start);
-  fields.set_force(job.submission.options.force);
+  encode_options(job.submission.options, fields);
   fields.set_driver_id(random_.draw_integer(0, 2 * cluster_.get_node_count()));
   fields.set_driver_boot_id(random_.draw_bits());
   cluster_.get_service(node_id).import_records(

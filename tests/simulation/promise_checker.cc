@@ -1,6 +1,8 @@
 #include "tests/simulation/promise_checker.h"
 
 #include <algorithm>
+#include <numeric>
+#include <span>
 #include <utility>
 
 #include "jobs/job_record.h"
@@ -23,14 +25,19 @@ RecordState get_record_state(const Job* reply) {
   }
 }
 
-bool exceeds_position_limit(const TrackedJob& job) {
+// A search with labels counts some positions beyond the depth at which it stops.
+bool exceeds_position_limit(const TrackedJob& job, bool stops_at_goal) {
   const std::uint64_t max_positions = job.submission.options.max_positions;
-  return max_positions != 0 && job.puzzle->result.reachable_positions > max_positions;
+  const PuzzleResult& result = job.puzzle->result;
+  std::span<const std::uint64_t> counts = result.depth_histogram;
+  if (stops_at_goal && result.optimal_moves) counts = counts.first(*result.optimal_moves + 1);
+  return max_positions != 0 && std::reduce(counts.begin(), counts.end()) > max_positions;
 }
 
 // Promises 2 and 3. The reference solution is the canonical one, and has been replayed.
 void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& outcome) {
-  const PuzzleResult& expected = job.puzzle->result;
+  PuzzleResult expected = job.puzzle->result;
+  if (job.submission.options.solution_only) expected.clear_counts();
   cluster.expect_true(outcome.result == expected,
                       "result: {} differs from the reference: reachable_positions={} of {}, "
                       "goal_positions={} of {}, has_equal_solution={}",
@@ -41,18 +48,19 @@ void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& 
       outcome.hardest_start ==
           (job.submission.options.find_hardest_start ? job.puzzle->hardest_start : std::nullopt),
       "result: the hardest start of {} differs from the reference", job.submission.name);
-  cluster.expect_true(!exceeds_position_limit(job), "result: {} is complete beyond max_positions",
-                      job.submission.name);
+  cluster.expect_true(!exceeds_position_limit(job, job.submission.options.solution_only),
+                      "result: {} is complete beyond max_positions", job.submission.name);
 }
 
 // Promise 5. Each attempt expands a position at most once per search.
 void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& job,
                       const SearchOutcome& outcome) {
   const SearchStatistics& statistics = outcome.statistics;
-  const std::uint64_t minimum =
-      outcome.result.reachable_positions * (outcome.hardest_start ? 2 : 1);
+  const std::uint64_t whole_count =
+      job.puzzle->result.reachable_positions * (outcome.hardest_start ? 2 : 1);
+  const std::uint64_t minimum = job.submission.options.solution_only ? 0 : whole_count;
   const std::uint64_t maximum =
-      minimum * (statistics.recoveries * (cluster.has_lost_parcel ? 2 : 1) + 1);
+      whole_count * (statistics.recoveries * (cluster.has_lost_parcel ? 2 : 1) + 1);
   cluster.expect_true(
       statistics.positions_expanded >= minimum && statistics.positions_expanded <= maximum,
       "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
@@ -70,6 +78,17 @@ void check_progress(Cluster& cluster, const TrackedJob& job, const SearchProgres
       "progress: the histogram of {} is not a prefix of the reference's", job.submission.name);
 }
 
+// A proven solution is that of the result, and every later reply shows it.
+void check_proven_solution(Cluster& cluster, TrackedJob& job, bool was_reported, const Job& reply) {
+  cluster.expect_true(!was_reported || reply.proven_solution || reply.outcome,
+                      "monotonicity: {} has lost its proven solution", job.submission.name);
+  if (!reply.proven_solution) return;
+  cluster.expect_true(reply.proven_solution == job.puzzle->result.solution,
+                      "result: the proven solution of {} differs from the reference",
+                      job.submission.name);
+  if (!job.solution_report_time) job.solution_report_time = cluster.simulator.get_time();
+}
+
 // In a full mesh, a submission that starts after a reply has shown the job finds its record.
 void check_submission_time(Cluster& cluster, bool is_fault_free, TrackedJob& job,
                            const Job& reply) {
@@ -82,37 +101,48 @@ void check_submission_time(Cluster& cluster, bool is_fault_free, TrackedJob& job
                       "identity: the submission time of {} has changed", job.submission.name);
 }
 
-}  // namespace
-
-std::set<NodeId> find_holders(Cluster& cluster, const TrackedJob& job) {
-  const JobId id = parse_job_id(job.id).value();
+std::set<NodeId> find_record_holders(Cluster& cluster, const JobId& id, RecordState state) {
   std::set<NodeId> holders;
   for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
     const StoredRecord record = cluster.stores[node_id].read_record(id).value_or(StoredRecord{});
-    if (record.version.state >= job.reported_state) holders.insert(node_id);
+    if (record.version.state >= state) holders.insert(node_id);
   }
   return holders;
 }
 
-void check_durability(Cluster& cluster, const TrackedJob& job) {
-  std::set<NodeId> holders = find_holders(cluster, job);
+void check_record_durability(Cluster& cluster, const JobId& id, RecordState state,
+                             Duration report_time, const std::string& name) {
+  std::set<NodeId> holders = find_record_holders(cluster, id, state);
   holders.insert(cluster.stale_nodes.begin(), cluster.stale_nodes.end());
   cluster.expect_true(holders.size() >= cluster.get_majority_size(),
                       "durability: the reported state={} of {} has holder_count={}",
-                      static_cast<int>(job.reported_state), job.submission.name, holders.size());
+                      static_cast<int>(state), name, holders.size());
   for (const auto& [node_id, loss_time] : cluster.record_loss_times) {
-    cluster.expect_true(loss_time <= job.report_time || holders.contains(node_id),
-                        "durability: node {} has caught up without {}", node_id,
-                        job.submission.name);
+    cluster.expect_true(loss_time <= report_time || holders.contains(node_id),
+                        "durability: node {} has caught up without {}", node_id, name);
   }
 }
 
-void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
-                 RecordState state_at_request, const Job* reply) {
+}  // namespace
+
+std::set<NodeId> find_holders(Cluster& cluster, const TrackedJob& job) {
+  return find_record_holders(cluster, parse_job_id(job.id).value(), job.reported_state);
+}
+
+void check_durability(Cluster& cluster, const TrackedJob& job) {
+  const JobId id = parse_job_id(job.id).value();
+  check_record_durability(cluster, id, job.reported_state, job.report_time, job.submission.name);
+  if (!job.solution_report_time) return;
+  check_record_durability(cluster, compute_solution_record_id(id), RecordState::kComplete,
+                          *job.solution_report_time, "the solution of " + job.submission.name);
+}
+
+void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job, ReportedState at_request,
+                 const Job* reply) {
   const std::string& name = job.submission.name;
   const RecordState state = get_record_state(reply);
-  cluster.expect_true(state >= state_at_request, "monotonicity: {} has state={} after state={}",
-                      name, static_cast<int>(state), static_cast<int>(state_at_request));
+  cluster.expect_true(state >= at_request.state, "monotonicity: {} has state={} after state={}",
+                      name, static_cast<int>(state), static_cast<int>(at_request.state));
   job.record_report(state, cluster.simulator.get_time());
   if (reply == nullptr) return;
 
@@ -124,9 +154,11 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
                       reply->outcome.has_value());
   cluster.expect_true(state != RecordState::kCancelled || job.is_cancellation_requested,
                       "state: {} is cancelled without a request", name);
-  cluster.expect_true(
-      state != RecordState::kFailed || exceeds_position_limit(job) || cluster.have_all_disks_failed,
-      "state: {} has failed: {}", name, reply->error);
+  cluster.expect_true(state != RecordState::kFailed ||
+                          exceeds_position_limit(job, /*stops_at_goal=*/false) ||
+                          cluster.have_all_disks_failed,
+                      "state: {} has failed: {}", name, reply->error);
+  check_proven_solution(cluster, job, at_request.has_solution, *reply);
   check_durability(cluster, job);
   check_submission_time(cluster, is_fault_free, job, *reply);
   if (reply->progress) check_progress(cluster, job, *reply->progress);

@@ -19,6 +19,7 @@ struct TrackedJob {
   bool is_imported = false;
   RecordState reported_state = RecordState::kAbsent;  // The highest in any reply so far.
   Duration report_time{};                             // When reported_state was first reported.
+  std::optional<Duration> solution_report_time{};     // When a reply first showed proven_solution.
   std::size_t early_submission_count = 0;  // Those that started before any reply showed the job.
   std::optional<std::chrono::system_clock::time_point> submitted_at = std::nullopt;
 
@@ -30,6 +31,12 @@ struct TrackedJob {
   [[nodiscard]] bool has_ended() const { return reported_state > RecordState::kSubmitted; }
 };
 
+// What the replies before a request have shown.
+struct ReportedState {
+  RecordState state = RecordState::kAbsent;
+  bool has_solution = false;
+};
+
 // Returns the nodes whose store has job.reported_state or a higher one.
 std::set<NodeId> find_holders(Cluster& cluster, const TrackedJob& job);
 
@@ -39,9 +46,8 @@ std::set<NodeId> find_holders(Cluster& cluster, const TrackedJob& job);
 void check_durability(Cluster& cluster, const TrackedJob& job);
 
 // Checks one reply against the five promises, reports violations to `cluster`, and updates
-// job.reported_state. `reply` is null if the job was not found. `state_at_request` is
-// job.reported_state at the start of the request.
-void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job,
-                 RecordState state_at_request, const Job* reply);
+// job.reported_state. `reply` is null if the job was not found.
+void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job, ReportedState at_request,
+                 const Job* reply);
 
 }  // namespace neroli::simulation

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <future>
 #include <thread>
@@ -25,10 +26,10 @@ constexpr std::size_t kImportConnectionCount = 4;
 constexpr unsigned kMaxValidationThreadCount = 16;
 
 // Calls `process_batch` with consecutive records, on up to `thread_count` threads, and rethrows its
-// first exception. Returns the number of records.
-std::size_t process_record_batches(
-    BackupReader& backup, std::size_t thread_count, const char* progress_verb,
-    const std::function<void(const std::vector<Json>&)>& process_batch) {
+// first exception.
+void process_record_batches(BackupReader& backup, std::size_t thread_count,
+                            const char* progress_verb,
+                            const std::function<void(const std::vector<Json>&)>& process_batch) {
   std::deque<std::future<void>> tasks;
   std::vector<Json> batch;
   std::size_t batch_bytes = 0;
@@ -48,7 +49,6 @@ std::size_t process_record_batches(
   });
   start_task(0);
   clear_progress();
-  return record_count;
 }
 
 bool has_backup_records(const std::string& path) {
@@ -69,8 +69,9 @@ ExitStatus run_export(const Options& options) {
   const auto write_backup = [&](const ByteSink& write_bytes) {
     BackupWriter backup(write_bytes);
     client.export_records([&](const Json& record) {
-      backup.add_record(record.get_ref<const std::string&>());
-      ++record_count;
+      const auto& line = record.get_ref<const std::string&>();
+      backup.add_record(line);
+      if (!parse_exported_record(line)->summary.is_solution_record) ++record_count;
       return true;
     });
     // A cluster deletes no job, so it is another one, or it has lost its data.
@@ -93,17 +94,21 @@ ExitStatus run_export(const Options& options) {
 ExitStatus run_import(const Options& options) {
   require_config_file(options);
   BackupReader backup(options.path);
+  std::atomic<std::size_t> job_count = 0;
   // No part of a truncated or invalid backup is imported.
   process_record_batches(
       backup, std::clamp(std::thread::hardware_concurrency(), 1U, kMaxValidationThreadCount),
-      "checked", [](const std::vector<Json>& records) {
-        for (const Json& record : records) parse_valid_record(record.get_ref<const std::string&>());
+      "checked", [&job_count](const std::vector<Json>& records) {
+        for (const Json& line : records) {
+          const Record record = parse_valid_record(line.get_ref<const std::string&>());
+          if (!record->summary.is_solution_record) ++job_count;
+        }
       });
-  const std::size_t record_count = process_record_batches(
-      backup, kImportConnectionCount, "imported", [&](const std::vector<Json>& records) {
-        connect_to_cluster(options).import_records(records);
-      });
-  fmt::print(stderr, "Imported {} jobs.\n", record_count);
+  process_record_batches(backup, kImportConnectionCount, "imported",
+                         [&](const std::vector<Json>& records) {
+                           connect_to_cluster(options).import_records(records);
+                         });
+  fmt::print(stderr, "Imported {} jobs.\n", job_count.load());
   return ExitStatus::kSuccess;
 }
 

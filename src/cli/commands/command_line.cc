@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "cli/quantities.h"
+#include "jobs/job.h"
 #include "puzzle/definition.h"
 #include "puzzle/representation_kind.h"
 
@@ -180,6 +181,9 @@ class CommandLineParser {
       add_table_flags(*app);
       app->add_flag("--hardest-start", options_.finds_hardest_start,
                     "Also find the position that is farthest from the goal");
+      app->add_flag("--solution-only", options_.is_solution_only,
+                    "Stop at the optimal solution, without counting the positions")
+          ->excludes("--hardest-start");
       app->add_flag("--analyze", options_.analyzes, "Also find duplicates and removable pieces");
       app->add_flag("--force", options_.forces_search, "Search even if a stored result exists");
       app->add_option("--representation", options_.representation,
@@ -189,6 +193,14 @@ class CommandLineParser {
       add_count_option(*app, "--max-positions", options_.max_positions, 1,
                        std::numeric_limits<std::int64_t>::max(),
                        "Fail a job that has more positions");
+      add_parsed_option(*app, "--max-seconds", "S", "Fail a job after this much search time",
+                        [this](const std::string& text) {
+                          options_.max_search_seconds =
+                              parse_positive_seconds(text, kMaxSearchSeconds);
+                        });
+      app->add_option("--priority", options_.priority, "The job's share of a busy cluster")
+          ->check(CLI::IsMember(
+              std::vector<std::string>(kJobPriorityNames.begin(), kJobPriorityNames.end())));
       app->add_option("--tag", options_.tag, "A label by which `jobs` and `cancel` select")
           ->check(check_not_empty)
           ->check(check_utf8);

@@ -7,6 +7,7 @@
 #include <boost/uuid/uuid_io.hpp>
 #include <chrono>
 #include <iterator>
+#include <utility>
 
 #include "base/errors.h"
 #include "cli/cluster_access.h"
@@ -98,6 +99,9 @@ std::vector<JobReply> submit_entries(client::JobClient& client,
          {"max_positions", options.max_positions},
          {"hardest_start", options.finds_hardest_start},
          {"analyze", options.analyzes},
+         {"solution_only", options.is_solution_only},
+         {"max_seconds", options.max_search_seconds},
+         {"priority", options.priority},
          {"representation", options.representation},
          {"force", options.forces_search}});
     if (!options.tag.empty()) submissions.back()["tag"] = options.tag;
@@ -120,6 +124,7 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
                         const PackProgress& pack) {
   const std::size_t job_count = pack.preceding_count + replies.size() + pack.following_count;
   std::size_t ended_count = 0;
+  bool has_shown_solution = false;
   const auto on_update = [&] {
     for (; ended_count < replies.size() && !replies[ended_count].is_pending(); ++ended_count) {
       clear_progress();
@@ -130,6 +135,12 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
     const std::chrono::duration<double> elapsed =
         std::chrono::steady_clock::now() - pack.start_time;
     const client::Json& job = replies[ended_count].job;
+    if (job_count == 1 && is_progress_visible() && job.contains("proven_solution") &&
+        !std::exchange(has_shown_solution, true)) {
+      clear_progress();
+      fmt::print(stderr, "{}\nThe search continues for the counts; --solution-only stops here.\n",
+                 format_proven_solution(job));
+    }
     show_progress(fmt::format(
         "{:.1f} s  {}{}  {}", elapsed.count(),
         job_count > 1 ? fmt::format("{}/{}  ", pack.preceding_count + ended_count + 1, job_count)

@@ -37,7 +37,7 @@ class OutcomePrinter {
       fmt::print("{}", table_.format_row(row));
     } else if (!reply.job.is_null() && table_.shows_id) {
       fmt::print("{}\n", row.at("id").get<std::string>());
-    } else if (row.contains("result")) {
+    } else if (row.contains("result") || row.contains("proven_solution")) {
       const Puzzle& puzzle = entry.parsed->puzzle;
       fmt::print("{}{}", format_puzzle(puzzle), format_job(puzzle, row));
     }
@@ -81,6 +81,9 @@ void compare_stated_figures(const PuzzleEntry& entry, const Json& job) {
   for (const auto& [key, stated] : {std::pair("optimal_moves", entry.stated_moves),
                                     std::pair("reachable_positions", entry.stated_positions)}) {
     const Json& found = job.at("result").at(key);
+    if (found.is_null() && job.contains("solution_only") &&
+        std::string_view(key) != "optimal_moves")
+      continue;
     // Databases write 0 moves for an unsolvable puzzle.
     if (!stated || *stated == (found.is_null() ? 0 : found.get<std::uint64_t>())) continue;
     print_warning(fmt::format("{}: {} is {}, but the row states {}", format_entry_source(entry),

@@ -85,15 +85,17 @@ inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
   encoded.set_states(page.query.states.to_ulong());
   encoded.set_order(static_cast<std::uint32_t>(page.query.order));
   encoded.set_is_descending(page.query.is_descending);
+  encoded.set_includes_solution_records(page.query.includes_solution_records);
 }
 
 // Throws CorruptDataError.
 inline PageQuery decode_page_query(const wire::PageQuery& encoded) {
-  return {{encoded.tag(), encoded.name_part(), encoded.states(),
-           static_cast<JobOrder>(encoded.order()), encoded.is_descending()},
-          encoded.has_previous_key() ? std::optional(decode_list_key(encoded.previous_key()))
-                                     : std::nullopt,
-          std::max(encoded.max_count(), 1U)};
+  return {
+      {encoded.tag(), encoded.name_part(), encoded.states(), static_cast<JobOrder>(encoded.order()),
+       encoded.is_descending(), encoded.includes_solution_records()},
+      encoded.has_previous_key() ? std::optional(decode_list_key(encoded.previous_key()))
+                                 : std::nullopt,
+      std::max(encoded.max_count(), 1U)};
 }
 
 }  // namespace neroli

@@ -34,7 +34,8 @@ ListedJob RecordIndex::Bucket::view_entry(const Entry& entry) const {
           entry.optimal_moves,
           entry.reachable_positions,
           {name, entry.name_size},
-          {name + entry.name_size, entry.tag_size}};
+          {name + entry.name_size, entry.tag_size},
+          entry.is_solution_record};
 }
 
 RecordIndex::Entry& RecordIndex::Bucket::find_or_add_entry(const JobId& id) {
@@ -69,6 +70,7 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   entry.optimal_moves = static_cast<std::int32_t>(summary.optimal_moves);
   entry.record_size = record.bytes.size();
   entry.is_committed = false;
+  entry.is_solution_record = summary.is_solution_record;
   const RecordVersion previous = std::exchange(entry.version, record.version);
   if (previous.state == RecordState::kAbsent) ++record_count_;
   bucket_digests_[get_bucket(record.id)] ^= previous.digest ^ record.version.digest;

@@ -56,7 +56,8 @@ class RecordIndex {
     std::uint32_t text_offset = 0;  // Of the name, which the tag follows, in Bucket::text.
     std::uint16_t name_size = 0;
     std::uint8_t tag_size = 0;
-    bool is_committed = false;
+    bool is_committed : 1 = false;
+    bool is_solution_record : 1 = false;
   };
   static_assert(sizeof(Entry) == 80);
 

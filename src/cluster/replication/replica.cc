@@ -253,7 +253,8 @@ void Replica::read_records(const std::vector<JobId>& ids, RecordsCallback callba
       std::move(callback));
 }
 
-void Replica::find_complete_records(std::vector<std::uint64_t> puzzle_hashes, std::size_t max_bytes,
+void Replica::find_complete_records(std::vector<std::vector<std::uint64_t>> puzzle_hashes,
+                                    std::size_t max_bytes,
                                     std::function<void(std::vector<Record>)> callback) {
   const std::size_t count = puzzle_hashes.size();
   store_queue_.submit_work(
@@ -262,9 +263,12 @@ void Replica::find_complete_records(std::vector<std::uint64_t> puzzle_hashes, st
         std::vector<Record> records;
         records.reserve(hashes.size());
         std::size_t byte_count = 0;
-        for (const auto hash : hashes) {
-          records.push_back(verify_row(store.find_complete_record(hash)));
-          if (records.back()) byte_count += records.back()->bytes.size();
+        for (const std::vector<std::uint64_t>& alternatives : hashes) {
+          Record& record = records.emplace_back();
+          for (const std::uint64_t hash : alternatives) {
+            if (!record) record = verify_row(store.find_complete_record(hash));
+          }
+          if (record) byte_count += record->bytes.size();
           if (byte_count > max_bytes) break;
         }
         return records;

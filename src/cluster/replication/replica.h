@@ -90,9 +90,10 @@ class Replica {
   // Passes true once every record, or a higher one, is synced. Precondition: a load has succeeded.
   void merge_records(std::vector<Record> records, SyncCallback callback);
   void read_records(const std::vector<JobId>& ids, RecordsCallback callback);
-  // Passes one complete record, or null, per hash. Stops after the hash at which the records
-  // exceed `max_bytes` in total.
-  void find_complete_records(std::vector<std::uint64_t> puzzle_hashes, std::size_t max_bytes,
+  // Passes one complete record, or null, per list: that of its first hash that has one. Stops after
+  // the list at which the records exceed `max_bytes` in total.
+  void find_complete_records(std::vector<std::vector<std::uint64_t>> puzzle_hashes,
+                             std::size_t max_bytes,
                              std::function<void(std::vector<Record>)> callback);
 
  private:

@@ -20,13 +20,41 @@ constexpr Duration kGridSubmissionDelay = std::chrono::milliseconds(25);
 // each job store.
 constexpr std::size_t kJobsPerBlock = 16;
 
+// The jobs of a larger batch form a pack, and other jobs of their priority precede them.
+constexpr std::size_t kMaxSingleBatchSize = 8;
+
+// Returns the hashes of the stored results that can answer `submission`, the most useful first.
+std::vector<std::uint64_t> list_puzzle_hashes(const JobSubmission& submission) {
+  JobOptions counting_options = submission.options;
+  counting_options.solution_only = false;
+  std::vector hashes{compute_puzzle_hash(submission.canonical_puzzle, counting_options)};
+  if (submission.options.solution_only) {
+    hashes.push_back(compute_puzzle_hash(submission.canonical_puzzle, submission.options));
+  }
+  return hashes;
+}
+
 bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& submission) {
   const JobOptions& options = submission.options;
   return source.canonical_puzzle() == submission.canonical_puzzle &&
          source.find_hardest_start() == options.find_hardest_start &&
          source.analyze() == options.analyze &&
+         (!source.solution_only() || (options.solution_only && options.max_positions == 0)) &&
          (options.max_positions == 0 ||
           source.outcome().result().reachable_positions() <= options.max_positions);
+}
+
+void copy_stored_result(const stored::JobRecord& source, stored::JobRecord& fields) {
+  stored::Outcome& outcome = *fields.mutable_outcome();
+  outcome = source.outcome();
+  outcome.mutable_statistics()->clear_timeline();
+  if (fields.solution_only()) {
+    outcome.mutable_result()->clear_reachable_positions();
+    outcome.mutable_result()->clear_goal_positions();
+    outcome.mutable_result()->clear_depth_histogram();
+  }
+  const std::string& job_id = source.solved_job_id().empty() ? source.id() : source.solved_job_id();
+  fields.set_reused_job_id(source.reused_job_id().empty() ? job_id : source.reused_job_id());
 }
 
 void clear_invalid_records(RecordValidator validator, std::vector<Record>& records) {
@@ -65,7 +93,7 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
     return;
   }
   const Environment& environment = context_.environment;
-  std::vector<std::uint64_t> puzzle_hashes;
+  std::vector<std::vector<std::uint64_t>> puzzle_hashes;
   bool has_client_key = false;
   for (JobSubmission& submission : submissions) {
     has_client_key |= !submission.idempotency_key.empty();
@@ -74,7 +102,7 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
       submission.idempotency_key = fmt::format("{:x}-{:x}-{:x}", environment.boot_id, first_half,
                                                environment.generate_random());
     }
-    puzzle_hashes.push_back(compute_puzzle_hash(submission.canonical_puzzle, submission.options));
+    puzzle_hashes.push_back(list_puzzle_hashes(submission));
   }
   const auto wall_time = std::chrono::floor<std::chrono::microseconds>(
       environment.clock->get_wall_time().time_since_epoch());
@@ -118,11 +146,9 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   fields.set_name(submission.name);
   fields.set_tag(submission.tag);
   fields.set_canonical_puzzle(submission.canonical_puzzle);
-  fields.set_max_positions(submission.options.max_positions);
-  fields.set_find_hardest_start(submission.options.find_hardest_start);
-  fields.set_representation(static_cast<std::uint32_t>(submission.options.representation));
-  fields.set_analyze(submission.options.analyze);
-  fields.set_force(submission.options.force);
+  encode_options(submission.options, fields);
+  fields.set_priority(static_cast<int>(submission.priority));
+  fields.set_is_in_pack(batch.submissions.size() > kMaxSingleBatchSize);
   // The offset keeps a batch in its input order, in the queue and in the list.
   fields.set_submitted_at_us(batch.submitted_at_us + static_cast<std::int64_t>(index));
   fields.set_driver_id(driver.node_id);
@@ -133,9 +159,7 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   if (!can_reuse_result(source, submission)) {
     return encode_record(std::move(fields), RecordState::kSubmitted);
   }
-  *fields.mutable_outcome() = source.outcome();
-  fields.mutable_outcome()->mutable_statistics()->clear_timeline();
-  fields.set_reused_job_id(source.reused_job_id().empty() ? source.id() : source.reused_job_id());
+  copy_stored_result(source, fields);
   const Duration elapsed = context_.environment.clock->get_time() - batch.submission_time;
   fields.set_elapsed_seconds(std::chrono::duration<double>(elapsed).count());
   return encode_record(std::move(fields), RecordState::kComplete);
@@ -191,6 +215,7 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
 void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_records,
                              const std::vector<Record>& selected_records) {
   std::map<JobId, Record> records_by_id;
+  std::set<JobId> created_ids;
   std::size_t job_count = 0;
   for (std::size_t index = 0; index < new_records.size(); ++index) {
     // Another record of the job can have arrived during the claim.
@@ -198,22 +223,30 @@ void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_record
     const Record record = assignment != nullptr ? assignment->record : selected_records[index];
     records_by_id[record->id] = record;
     if (record->version != new_records[index]->version) continue;
+    created_ids.insert(record->id);
     ++context_.metrics.jobs_submitted;
     ++(record->version.state == RecordState::kSubmitted ? job_count
                                                         : context_.metrics.results_reused);
     // The searches of this node start now, concurrently with the replication.
     scheduler_.observe_record(record, batch.submission_time);
   }
+  std::vector<Proposal> solution_reads;
   for (Proposal& proposal : batch.proposals) {
     if (!proposal.record) proposal.record = records_by_id[proposal.id];
+    if (!created_ids.contains(proposal.id) &&
+        context_.replica.get_stored_version(proposal.id).state < RecordState::kComplete) {
+      solution_reads.push_back({compute_solution_record_id(proposal.id), nullptr});
+    }
   }
+  batch.proposals.insert(batch.proposals.end(), solution_reads.begin(), solution_reads.end());
 
   const bool awaits_result = job_count == 1 && !is_full_mesh(context_.environment);
   replicator_.commit_proposals(
       std::move(batch.proposals), awaits_result ? kGridSubmissionDelay : Duration::zero(),
-      [this, callback = batch.callback](std::optional<std::vector<Record>> records) {
+      [this, callback = batch.callback,
+       count = std::ssize(batch.submissions)](std::optional<std::vector<Record>> records) {
         // A stored record reads as absent if its row is corrupt and no majority holds it.
-        if (!records || std::ranges::find(*records, Record{}) != records->end()) {
+        if (!records || std::ranges::find(*records, Record{}) - records->begin() < count) {
           return callback(create_unavailable_error(context_));
         }
         callback(std::move(*records));

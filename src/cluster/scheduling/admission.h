@@ -23,7 +23,8 @@ class Admission {
         validator_(validator),
         claims_(context, membership, replicator, assignments) {}
 
-  // Passes one record per submission. The callback never runs inside the call.
+  // Passes one record per submission, followed by the solution records of repeated ones, or nulls.
+  // The callback never runs inside the call.
   // Admits only a prefix of `submissions` if their stored results exceed `max_result_bytes`.
   void admit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                   ServiceCallback<std::vector<Record>> callback);

@@ -1,7 +1,5 @@
 #include "cluster/scheduling/scheduler.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -22,67 +20,12 @@ constexpr std::size_t kMaxExemptSearchCount = 64;
 constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
 constexpr std::size_t kSearchBytesPerRecordByte = 5;
 constexpr Duration kCommitRetryDelay = milliseconds(250);
-// While this node works through a backlog, an outcome waits this long for the others.
+// While this node works through a backlog, the outcome of a job in a pack waits this long for the
+// others.
 constexpr Duration kOutcomeBatchDelay = milliseconds(500);
 constexpr std::size_t kMinBacklogSize = 8;
-constexpr Duration kProgressTimeout = milliseconds(500);
-
-void encode_progress(const SearchProgress& progress, wire::SearchProgress& encoded) {
-  encoded.mutable_depth_histogram()->Add(progress.depth_histogram.begin(),
-                                         progress.depth_histogram.end());
-  encoded.set_positions_so_far(progress.positions_so_far);
-  encoded.set_node_count(progress.node_count);
-  encoded.set_waiting_reason(progress.waiting_reason);
-  encoded.mutable_distance_histogram()->Add(progress.distance_histogram.begin(),
-                                            progress.distance_histogram.end());
-  encoded.set_elapsed_seconds(progress.elapsed_seconds);
-  if (progress.estimated_positions) encoded.set_estimated_positions(*progress.estimated_positions);
-  if (progress.estimated_remaining_seconds) {
-    encoded.set_estimated_remaining_seconds(*progress.estimated_remaining_seconds);
-  }
-}
-
-SearchProgress decode_progress(const wire::SearchProgress& encoded) {
-  SearchProgress progress{
-      .depth_histogram = {encoded.depth_histogram().begin(), encoded.depth_histogram().end()},
-      .positions_so_far = encoded.positions_so_far(),
-      .node_count = encoded.node_count(),
-      .waiting_reason = encoded.waiting_reason(),
-      .distance_histogram = {encoded.distance_histogram().begin(),
-                             encoded.distance_histogram().end()},
-      .elapsed_seconds = encoded.elapsed_seconds()};
-  if (encoded.has_estimated_positions())
-    progress.estimated_positions = encoded.estimated_positions();
-  if (encoded.has_estimated_remaining_seconds()) {
-    progress.estimated_remaining_seconds = encoded.estimated_remaining_seconds();
-  }
-  return progress;
-}
-
-void apply_progress(Job& job, SearchProgress progress) {
-  job.waiting_reason = progress.waiting_reason;
-  if (!job.waiting_reason.empty()) return;
-  job.state = JobState::kRunning;
-  job.progress = std::move(progress);
-}
-
-void apply_progress_replies(std::vector<Job>& jobs, NodeId node_id, const GatherReplies& replies) {
-  std::map<std::pair<NodeId, std::string>, SearchProgress> searches;
-  for (const auto& [node, reply] : replies) {
-    const auto message = parse_message<wire::ProgressReply>(reply.payload);
-    for (const wire::SearchProgress& search : message.searches()) {
-      searches[{node, search.job_id()}] = decode_progress(search);
-    }
-  }
-  for (Job& job : jobs) {
-    if (!job.driver_id || job.driver_id == node_id) continue;
-    if (const auto found = searches.find({*job.driver_id, job.id}); found != searches.end()) {
-      apply_progress(job, found->second);
-    } else if (!replies.contains(*job.driver_id)) {
-      job.waiting_reason = fmt::format("its driver, node {}, does not answer", *job.driver_id);
-    }
-  }
-}
+// A search that completes within this time after its solution needs no solution record.
+constexpr Duration kSolutionDelay = milliseconds(50);
 
 }  // namespace
 
@@ -114,13 +57,15 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
       if (submission_time) found->second.submission_time = submission_time;
       return;
     }
-    jobs_.emplace(id, DrivenJob{assignment->record, submission_time, std::nullopt, {}, {}});
+    const JobRank rank = compute_job_rank(*assignment->record);
+    jobs_.emplace(id, DrivenJob{assignment->record, rank, submission_time});
     if (is_full_mesh(context_.environment)) commit_submission(assignment->record);
-    queue_.insert({assignment->record->submitted_at_us, id});
+    queue_.insert(rank);
     return schedule_starts();
   }
   if (found == jobs_.end()) return;
-  queue_.erase({found->second.record->submitted_at_us, id});
+  queue_.erase(found->second.rank);
+  if (found->second.solution_timer) commit_solution(found->second);
   jobs_.erase(found);
   cluster_lock_.release_lock(id);
   if (running_ids_.erase(id) == 0) return;
@@ -160,35 +105,35 @@ void Scheduler::schedule_starts() {
   start_timer_ = context_.environment.clock->start_timer({}, [this] { start_searches(); });
 }
 
-bool Scheduler::can_start_search() const {
+// The searches of a higher class do not count, so that a pack does not delay a single job.
+bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
+  const std::size_t running_count = std::ranges::count_if(running_ids_, [&](const JobId& id) {
+    return jobs_.at(id).rank.scheduling_class <= scheduling_class;
+  });
   const Environment& environment = context_.environment;
-  if (running_ids_.size() < kMinSearchCount) return true;
+  if (running_count < kMinSearchCount) return true;
   if (search_memory_.get_byte_count() > environment.memory_accountant.get_capacity_bytes() / 6)
     return false;
   const std::size_t slot_count = std::max(
       kMinSearchCount, kSearchesPerThread * environment.compute_executor->get_thread_count());
-  return running_ids_.size() <
+  return running_count <
          slot_count + std::min(cluster_lock_.get_request_count(), kMaxExemptSearchCount);
 }
 
 void Scheduler::start_searches() {
   start_timer_.reset();
-  while (!queue_.empty() && can_start_search()) {
-    const JobId id = queue_.extract(queue_.begin()).value().second;
+  while (!queue_.empty() && can_start_search(queue_.begin()->scheduling_class)) {
+    const JobId id = queue_.extract(queue_.begin()).value().id;
     const DrivenJob& job = jobs_.at(id);
     const stored::JobRecord fields = parse_fields(*job.record);
     running_ids_.insert(id);
     record_search_count();
     ++context_.metrics.searches_started;
-    search_->start_search(
-        {.job_id = format_job_id(id),
-         .canonical_puzzle = fields.canonical_puzzle(),
-         .max_positions = fields.max_positions(),
-         .find_hardest_start = fields.find_hardest_start(),
-         .representation = static_cast<RepresentationKind>(fields.representation()),
-         .analyze = fields.analyze(),
-         .earlier_driver_count = fields.generation(),
-         .lost_driver_id = job.lost_driver_id});
+    search_->start_search({.job_id = format_job_id(id),
+                           .canonical_puzzle = fields.canonical_puzzle(),
+                           .options = decode_options(fields),
+                           .earlier_driver_count = fields.generation(),
+                           .lost_driver_id = job.lost_driver_id});
   }
   has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;
 }
@@ -225,6 +170,23 @@ bool Scheduler::is_job_ended(const std::string& job_id) {
   return id && context_.replica.is_job_ended(*id);
 }
 
+void Scheduler::report_solution(const std::string& job_id, std::vector<Move> solution) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  if (!id || !running_ids_.contains(*id) || jobs_.at(*id).solution) return;
+  DrivenJob& job = jobs_.at(*id);
+  job.solution = std::move(solution);
+  job.solution_timer = context_.environment.clock->start_timer(
+      job.rank.scheduling_class.is_in_pack ? kOutcomeBatchDelay : kSolutionDelay,
+      [this, &job] { commit_solution(job); });
+}
+
+void Scheduler::commit_solution(DrivenJob& job, const std::function<void()>& on_committed) {
+  if (!job.solution) return;
+  record_probe("scheduler_solution_written");
+  commit_record(create_solution_record(*job.record, *job.solution), {}, on_committed);
+  job.solution_timer.reset();
+}
+
 void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome) {
   ++context_.metrics.searches_completed;
   finish_search(job_id, RecordState::kComplete, [&](stored::JobRecord& fields) {
@@ -232,10 +194,13 @@ void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome
   });
 }
 
-void Scheduler::fail_search(const std::string& job_id, std::string error) {
+void Scheduler::fail_search(const std::string& job_id, std::string error,
+                            const SearchProgress& progress) {
   ++context_.metrics.searches_failed;
-  finish_search(job_id, RecordState::kFailed,
-                [&](stored::JobRecord& fields) { fields.set_error(error); });
+  finish_search(job_id, RecordState::kFailed, [&](stored::JobRecord& fields) {
+    fields.set_error(error);
+    set_last_progress(progress, fields);
+  });
 }
 
 void Scheduler::finish_search(const std::string& job_id, RecordState state,
@@ -256,6 +221,20 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
     has_backlog_ = false;
   }
   const Record outcome = encode_record(std::move(fields), state);
+  if (state == RecordState::kFailed && job.solution) {
+    // A client that stops polling at the failure must have seen the solution.
+    commit_solution(job, [this, outcome] { store_outcome(outcome); });
+  } else {
+    job.solution_timer.reset();
+    store_outcome(outcome);
+  }
+  schedule_starts();
+}
+
+void Scheduler::store_outcome(const Record& outcome) {
+  const auto found = jobs_.find(outcome->id);
+  if (found == jobs_.end()) return;
+  DrivenJob& job = found->second;
   if (!is_full_mesh(context_.environment)) {
     // On a grid, the outcome of a small job shares one write with its submission.
     commit_outcome(outcome, job.record);
@@ -264,7 +243,6 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
   } else {
     job.pending_outcome = outcome;
   }
-  schedule_starts();
 }
 
 // The outcome of a submission that only a minority holds could replace the complete record of
@@ -284,7 +262,8 @@ void Scheduler::commit_submission(const Record& record) {
 }
 
 void Scheduler::commit_outcome(const Record& outcome, const Record& committed_record) {
-  const Duration max_delay = has_backlog_ ? kOutcomeBatchDelay : Duration::zero();
+  const bool is_in_pack = jobs_.at(outcome->id).rank.scheduling_class.is_in_pack;
+  const Duration max_delay = has_backlog_ && is_in_pack ? kOutcomeBatchDelay : Duration::zero();
   if (outcome->submitted_at_us == committed_record->submitted_at_us) {
     return commit_record(outcome, max_delay);
   }
@@ -295,11 +274,14 @@ void Scheduler::commit_outcome(const Record& outcome, const Record& committed_re
   commit_record(encode_record(std::move(fields), outcome->version.state), max_delay);
 }
 
-void Scheduler::commit_record(const Record& record, Duration max_delay) {
-  replicator_.write_records({record}, max_delay, [this, record](const auto& committed) {
+void Scheduler::commit_record(const Record& record, Duration max_delay,
+                              const std::function<void()>& on_committed) {
+  replicator_.write_records({record}, max_delay, [=, this](const auto& committed) {
+    if (committed && on_committed) on_committed();
     if (committed) return;
     record_probe("scheduler_outcome_commit_retried");
-    context_.timers.run_after(kCommitRetryDelay, [this, record] { commit_record(record, {}); });
+    context_.timers.run_after(kCommitRetryDelay,
+                              [=, this] { commit_record(record, {}, on_committed); });
   });
 }
 
@@ -315,41 +297,10 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
     const std::string job_id = format_job_id(id);
     wire::SearchProgress& search = *message.add_searches();
     search.set_job_id(job_id);
-    encode_progress(search_->get_progress(job_id).value_or(SearchProgress{}), search);
+    encode_progress(search_->get_progress(job_id).value_or(SearchProgress{}),
+                    *search.mutable_progress());
   }
   reply(message.SerializeAsString());
-}
-
-void Scheduler::add_local_progress(std::vector<Job>& jobs) const {
-  for (Job& job : jobs) {
-    if (job.driver_id != context_.environment.node_id) continue;
-    if (auto progress = search_->get_progress(job.id)) apply_progress(job, std::move(*progress));
-  }
-}
-
-void Scheduler::add_progress(std::vector<Job> jobs,
-                             std::function<void(std::vector<Job>)> callback) {
-  const NodeId self = context_.environment.node_id;
-  add_local_progress(jobs);
-  std::set<NodeId> drivers;
-  for (const Job& job : jobs) {
-    if (job.driver_id && job.driver_id != self &&
-        job.driver_id < context_.environment.get_node_count()) {
-      drivers.insert(*job.driver_id);
-    }
-  }
-  if (drivers.empty()) return callback(std::move(jobs));
-  wire::SchedulerRequest request;
-  request.mutable_progress();
-  context_.gatherer.gather_replies({GatherService::kScheduler,
-                                    {drivers.begin(), drivers.end()},
-                                    request.SerializeAsString(),
-                                    kProgressTimeout},
-                                   [self, jobs = std::move(jobs), callback = std::move(callback)](
-                                       const GatherReplies& replies) mutable {
-                                     apply_progress_replies(jobs, self, replies);
-                                     callback(std::move(jobs));
-                                   });
 }
 
 }  // namespace neroli

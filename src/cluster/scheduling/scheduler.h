@@ -11,12 +11,13 @@
 #include "cluster/scheduling/assignments.h"
 #include "cluster/scheduling/cluster_lock.h"
 #include "cluster/scheduling/driver_handover.h"
+#include "cluster/scheduling/job_rank.h"
 #include "jobs/job_service.h"
 #include "jobs/search_service.h"
 
 namespace neroli {
 
-// Runs the searches of the jobs whose records name this process as their driver, oldest first and
+// Runs the searches of the jobs whose records name this process as their driver, by JobRank and
 // a bounded number at a time, and commits their outcomes.
 class Scheduler final : public SearchHost {
  public:
@@ -28,10 +29,9 @@ class Scheduler final : public SearchHost {
   void observe_record(const Record& record, std::optional<TimePoint> submission_time);
   void handle_view_update();
 
-  // Turns the queued ones of `jobs` into running ones, as far as this node drives them.
-  void add_local_progress(std::vector<Job>& jobs) const;
-  // Does the same for all drivers. The callback may run inside the call.
-  void add_progress(std::vector<Job> jobs, std::function<void(std::vector<Job>)> callback);
+  [[nodiscard]] std::optional<SearchProgress> get_progress(const std::string& job_id) const {
+    return search_->get_progress(job_id);
+  }
 
   std::vector<NodeId> list_live_nodes() override;
   void request_cluster(const std::string& job_id, std::function<void()> on_granted) override;
@@ -39,16 +39,21 @@ class Scheduler final : public SearchHost {
   void replace_driver(const std::string& job_id, NodeId driver_id,
                       std::uint64_t attempt_id) override;
   bool is_job_ended(const std::string& job_id) override;
+  void report_solution(const std::string& job_id, std::vector<Move> solution) override;
   void complete_search(const std::string& job_id, SearchOutcome outcome) override;
-  void fail_search(const std::string& job_id, std::string error) override;
+  void fail_search(const std::string& job_id, std::string error,
+                   const SearchProgress& progress) override;
 
  private:
   struct DrivenJob {
     Record record;
+    JobRank rank;
     std::optional<TimePoint> submission_time;
-    std::optional<NodeId> lost_driver_id;
-    Record committed_record;  // What the commit of `record` has returned; null until then.
-    Record pending_outcome;   // Waits for `committed_record`.
+    std::optional<NodeId> lost_driver_id{};
+    Record committed_record{};  // What the commit of `record` has returned; null until then.
+    Record pending_outcome{};   // Waits for `committed_record`.
+    std::optional<std::vector<Move>> solution{};
+    std::unique_ptr<Timer> solution_timer{};  // Until the commit of `solution` starts.
   };
 
   void handle_request(NodeId origin, const std::string& payload,
@@ -56,13 +61,17 @@ class Scheduler final : public SearchHost {
   void take_over_job(const Record& record, NodeId lost_driver_id);
   void record_search_count();
   void schedule_starts();
-  [[nodiscard]] bool can_start_search() const;
+  [[nodiscard]] bool can_start_search(SchedulingClass scheduling_class) const;
   void start_searches();
+
   void finish_search(const std::string& job_id, RecordState state,
                      const std::function<void(stored::JobRecord&)>& set_outcome);
+  void store_outcome(const Record& outcome);
+  void commit_solution(DrivenJob& job, const std::function<void()>& on_committed = nullptr);
   void commit_submission(const Record& record);
   void commit_outcome(const Record& outcome, const Record& committed_record);
-  void commit_record(const Record& record, Duration max_delay);
+  void commit_record(const Record& record, Duration max_delay,
+                     const std::function<void()>& on_committed = nullptr);
 
   RecordContext context_;
   Membership& membership_;
@@ -71,7 +80,7 @@ class Scheduler final : public SearchHost {
   ClusterLock cluster_lock_;
   DriverHandover handover_;
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
-  std::set<std::pair<std::int64_t, JobId>> queue_;
+  std::set<JobRank> queue_;
   std::set<JobId> running_ids_;
   MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.

@@ -59,6 +59,17 @@ DepthTiming describe_depth(const wire::SearchState& state, const wire::RoundSumm
   return timing;
 }
 
+std::vector<Move> build_solution(const AttemptContext& context,
+                                 std::span<const KeyWord> solution_keys) {
+  const PositionSpace& space = *context.space;
+  std::vector<Position> positions;
+  for (; !solution_keys.empty();
+       solution_keys = solution_keys.subspan(space.get_key_word_count())) {
+    positions.push_back(space.decode_key(solution_keys.first(space.get_key_word_count())));
+  }
+  return derive_solution_moves(context.puzzle, positions);
+}
+
 SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchState& state,
                             std::span<const KeyWord> solution_keys,
                             std::vector<DepthTiming> timeline) {
@@ -71,17 +82,14 @@ SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchSta
   result.reachable_positions =
       std::reduce(result.depth_histogram.begin(), result.depth_histogram.end());
   result.goal_positions = state.goal_count();
+  if (context.invite.solution_only()) result.clear_counts();
   if (!context.puzzle.goals.empty()) result.solvable = state.goal_count() > 0;
   if (state.goal_count() == 0) return outcome;
 
   const PositionSpace& space = *context.space;
-  std::vector<Position> positions;
-  for (; !solution_keys.empty();
-       solution_keys = solution_keys.subspan(space.get_key_word_count())) {
-    positions.push_back(space.decode_key(solution_keys.first(space.get_key_word_count())));
-  }
+
   result.optimal_moves = state.goal_depth();
-  result.solution = derive_solution_moves(context.puzzle, positions);
+  result.solution = build_solution(context, solution_keys);
   if (!state.hardest_key().empty()) {
     outcome.hardest_start =
         HardestStart{{state.distance_histogram().begin(), state.distance_histogram().end()},

@@ -13,6 +13,10 @@ namespace neroli {
 DepthTiming describe_depth(const wire::SearchState& state, const wire::RoundSummary& summary,
                            Duration elapsed);
 
+// Returns the moves between the positions of `solution_keys`.
+std::vector<Move> build_solution(const AttemptContext& context,
+                                 std::span<const KeyWord> solution_keys);
+
 // Precondition: the search is complete, and `solution_keys` is empty only if no goal was reached.
 SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchState& state,
                             std::span<const KeyWord> solution_keys,

@@ -136,6 +136,8 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
   if (!state.is_measuring_distance() &&
       state.progress() > get_position_limit(context.invite.max_positions())) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
+  } else if (context.invite.solution_only() && !state.goal_key().empty()) {
+    state.set_action(wire::ROUND_ACTION_COMPLETE);
   } else if (!has_next_depth) {
     end_exhausted_search(state, context);
   } else if (summary.representation_id() != 0) {

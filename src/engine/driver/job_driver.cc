@@ -18,8 +18,8 @@ constexpr std::size_t kMaxTimelineSize = 1000;
 constexpr const char* kWaitingForTurn = "another large job is using the cluster";
 
 std::string describe_position_limit(const SearchRequest& request) {
-  const std::uint64_t max_positions = request.max_positions;
-  if (request.analyze && max_positions == kMaxAnalysisPositions) {
+  const std::uint64_t max_positions = request.options.max_positions;
+  if (request.options.analyze && max_positions == kMaxAnalysisPositions) {
     return describe_analysis_limit("the puzzle", max_positions);
   }
   if (get_position_limit(max_positions) == kMaxPositionCount) {
@@ -287,10 +287,6 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   if (solution_keys_.empty()) {
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
   }
-  if (state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT) {
-    fail_job(describe_position_limit(request_));
-    return true;
-  }
   if (state.action() == wire::ROUND_ACTION_UNREPRESENTABLE) {
     handle_representation_error(state.representation_error());
     return true;
@@ -310,7 +306,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
 }
 
 void JobDriver::handle_representation_error(const std::string& error) {
-  if (request_.representation != RepresentationKind::kAuto) {
+  if (request_.options.representation != RepresentationKind::kAuto) {
     fail_job(error + "; submit the puzzle with representation=auto");
     return;
   }
@@ -394,8 +390,16 @@ void JobDriver::schedule_recovery(Duration delay) {
 }
 
 void JobDriver::complete_if_ready() {
-  const bool lacks_solution = state_.goal_count() > 0 && solution_keys_.empty();
-  if (state_.action() != wire::ROUND_ACTION_COMPLETE || lacks_solution) return;
+  if (!state_.goal_key().empty() && solution_keys_.empty()) return;
+  if (state_.action() != wire::ROUND_ACTION_COMPLETE) {
+    if (!solution_keys_.empty()) {
+      host_.report_solution(request_.job_id,
+                            build_solution(*attempt_->member->get_context(), solution_keys_));
+    }
+    if (state_.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT)
+      fail_job(describe_position_limit(request_));
+    return;
+  }
   add_sums(*state_.mutable_counters(), node_.get_counters(request_.job_id)->pending);
   SearchOutcome outcome =
       build_outcome(*attempt_->member->get_context(), state_, solution_keys_, std::move(timeline_));

@@ -97,7 +97,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   SearchHost& host_;
   ExclusionList& exclusions_;
   SearchRequest request_;
-  RepresentationKind representation_ = request_.representation;  // Of the next attempt.
+  RepresentationKind representation_ = request_.options.representation;  // Of the next attempt.
   EndHandler handle_end_;
 
   std::shared_ptr<Attempt> attempt_;

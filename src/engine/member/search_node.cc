@@ -60,8 +60,9 @@ wire::Invite SearchNode::create_invite(const SearchRequest& request) {
   invite.set_driver_boot_id(environment_.boot_id);
   invite.set_attempt_number(++attempt_count_);
   invite.set_canonical_puzzle(request.canonical_puzzle);
-  invite.set_max_positions(request.max_positions);
-  invite.set_find_hardest_start(request.find_hardest_start);
+  invite.set_max_positions(request.options.max_positions);
+  invite.set_find_hardest_start(request.options.find_hardest_start);
+  invite.set_solution_only(request.options.solution_only);
   return invite;
 }
 

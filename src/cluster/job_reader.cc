@@ -1,0 +1,111 @@
+#include "cluster/job_reader.h"
+
+#include <fmt/core.h>
+
+#include <memory>
+#include <set>
+#include <utility>
+
+namespace neroli {
+namespace {
+
+constexpr Duration kProgressTimeout = std::chrono::milliseconds(500);
+
+void apply_progress(const JobReader::ProgressByJobId& progress_by_id, std::vector<Job>& jobs) {
+  for (Job& job : jobs) {
+    const auto found = progress_by_id.find(job.id);
+    if (found == progress_by_id.end()) continue;
+    job.waiting_reason = found->second.waiting_reason;
+    if (!job.waiting_reason.empty()) continue;
+    job.state = JobState::kRunning;
+    job.progress = found->second;
+  }
+}
+
+void add_driver_progress(NodeId driver_id, const std::set<std::string>& job_ids,
+                         const GatherReplies& replies, JobReader::ProgressByJobId& progress_by_id) {
+  if (!replies.contains(driver_id)) {
+    for (const std::string& job_id : job_ids) {
+      progress_by_id[job_id].waiting_reason =
+          fmt::format("its driver, node {}, does not answer", driver_id);
+    }
+    return;
+  }
+  const auto message = parse_message<wire::ProgressReply>(replies.at(driver_id).payload);
+  for (const wire::SearchProgress& search : message.searches()) {
+    if (!job_ids.contains(search.job_id())) continue;
+    progress_by_id[search.job_id()] = decode_progress(search.progress());
+  }
+}
+
+}  // namespace
+
+void JobReader::read_records(const std::vector<JobId>& ids, const RecordsCallback& callback) {
+  std::vector<JobId> record_ids = ids;
+  for (const JobId& id : ids) {
+    // A committed result must stay readable without a majority.
+    if (context_.replica.get_stored_version(id).state >= RecordState::kComplete) continue;
+    record_ids.push_back(compute_solution_record_id(id));
+  }
+  replicator_.read_records(
+      record_ids, [callback, job_count = ids.size()](std::optional<std::vector<Record>> records) {
+        for (std::size_t index = 0; records && index < job_count; ++index) {
+          Record& record = (*records)[index];
+          if (record && record->summary.is_solution_record) record = nullptr;
+        }
+        callback(std::move(records));
+      });
+}
+
+JobReader::ProgressByJobId JobReader::get_local_progress(const std::vector<Job>& jobs) const {
+  ProgressByJobId progress_by_id;
+  for (const Job& job : jobs) {
+    if (job.driver_id != context_.environment.node_id) continue;
+    if (auto progress = scheduler_.get_progress(job.id))
+      progress_by_id[job.id] = std::move(*progress);
+  }
+  return progress_by_id;
+}
+
+void JobReader::gather_progress(const std::vector<Job>& jobs,
+                                const std::function<void(const ProgressByJobId&)>& callback) {
+  std::map<NodeId, std::set<std::string>> job_ids_by_driver;
+  std::vector<NodeId> driver_ids;
+  for (const Job& job : jobs) {
+    if (!job.driver_id || job.driver_id == context_.environment.node_id ||
+        job.driver_id >= context_.environment.get_node_count()) {
+      continue;
+    }
+    if (!job_ids_by_driver.contains(*job.driver_id)) driver_ids.push_back(*job.driver_id);
+    job_ids_by_driver[*job.driver_id].insert(job.id);
+  }
+  if (driver_ids.empty()) return callback(get_local_progress(jobs));
+  wire::SchedulerRequest request;
+  request.mutable_progress();
+  context_.gatherer.gather_replies(
+      {GatherService::kScheduler, std::move(driver_ids), request.SerializeAsString(),
+       kProgressTimeout},
+      [callback, job_ids_by_driver = std::move(job_ids_by_driver),
+       progress_by_id = get_local_progress(jobs)](const GatherReplies& replies) mutable {
+        for (const auto& [driver_id, job_ids] : job_ids_by_driver) {
+          add_driver_progress(driver_id, job_ids, replies, progress_by_id);
+        }
+        callback(progress_by_id);
+      });
+}
+
+void JobReader::add_progress(std::vector<Job> jobs,
+                             std::function<void(std::vector<Job>)> callback) {
+  const auto shared_jobs = std::make_shared<std::vector<Job>>(std::move(jobs));
+  gather_progress(*shared_jobs, [shared_jobs, callback = std::move(callback)](
+                                    const ProgressByJobId& progress_by_id) {
+    apply_progress(progress_by_id, *shared_jobs);
+    callback(std::move(*shared_jobs));
+  });
+}
+
+void JobReader::add_local_progress(std::vector<Job>& jobs) const {
+  apply_progress(get_local_progress(jobs), jobs);
+}
+
+}  // namespace neroli

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "cluster/scheduling/scheduler.h"
+
+namespace neroli {
+
+// Collects what clients see of a job: its record, its solution record and its driver's progress.
+class JobReader {
+ public:
+  // A driver that does not answer yields only a waiting_reason.
+  using ProgressByJobId = std::map<std::string, SearchProgress>;
+
+  JobReader(RecordContext context, Replicator& replicator, const Scheduler& scheduler)
+      : context_(context), replicator_(replicator), scheduler_(scheduler) {}
+
+  // Passes one record or null per ID, followed by the solution records, in one read of a majority.
+  void read_records(const std::vector<JobId>& ids, const RecordsCallback& callback);
+
+  // Passes the progress of those of `jobs` that have started and not ended. In these two methods,
+  // the callback may run inside the call.
+  void gather_progress(const std::vector<Job>& jobs,
+                       const std::function<void(const ProgressByJobId&)>& callback);
+  // Turns the queued ones of `jobs` into running ones, as their drivers report.
+  void add_progress(std::vector<Job> jobs, std::function<void(std::vector<Job>)> callback);
+  // Does the same as far as this node drives them.
+  void add_local_progress(std::vector<Job>& jobs) const;
+
+ private:
+  [[nodiscard]] ProgressByJobId get_local_progress(const std::vector<Job>& jobs) const;
+
+  RecordContext context_;
+  Replicator& replicator_;
+  const Scheduler& scheduler_;
+};
+
+}  // namespace neroli

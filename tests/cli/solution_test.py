@@ -1,0 +1,118 @@
+"""proven_solution, --solution-only and --max-seconds."""
+
+import json
+
+from support import (
+    HUARONG_DAO,
+    LARGE_PUZZLE,
+    WORKLOADS,
+    CommandTest,
+    read_expected,
+    run_tests,
+    wait_until,
+)
+
+NO_COUNTS = dict.fromkeys(("reachable_positions", "goal_positions", "depth_histogram"))
+# The Fifteen Puzzle, whose search never ends in a test, two moves from its goal.
+FIFTEEN_PUZZLE = {
+    "metric": "step",
+    "start": "ABCD\nEFGH\nIJKL\nM.NO",
+    "goal": "ABCD\nEFGH\nIJKL\nMNO.",
+}
+FIFTEEN_SOLUTION = {
+    "optimal_moves": 2,
+    "solution": [{"piece": "N", "path": "L"}, {"piece": "O", "path": "L"}],
+}
+
+
+class SolutionTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.puzzle = self.write_file("fifteen.json", json.dumps(FIFTEEN_PUZZLE))
+
+    def test_solution_only_returns_the_result_without_counts(self):
+        for name in ("huarong-dao-piece", "parking", "start-is-goal", "unsolvable"):
+            path = WORKLOADS / f"small-{name}.toml"
+            [expected] = self.run_json("reference", path)
+            [job] = self.run_json("solve", path, "--solution-only")
+            self.assertEqual((job["solution_only"], job["result"]), (True, expected | NO_COUNTS))
+            job_path = self.write_file("job.json", json.dumps(job))
+            self.run_neroli("verify", path, job_path)
+            self.run_neroli("render", path, job_path, "-o", "images")
+        output = self.run_neroli("solve", self.puzzle, "--solution-only").stdout
+        self.assertIn("not counted", output)
+        table = self.run_neroli("solve", self.puzzle, HUARONG_DAO, "--solution-only").stdout
+        self.assertRegex(table, r"complete +81 +piece")
+
+    def test_rejects_invalid_options(self):
+        for arguments, cause in (
+            ((HUARONG_DAO, "--solution-only", "--hardest-start"), "excludes"),
+            ((WORKLOADS / "small-no-goal.toml", "--solution-only"), "with a goal"),
+            ((HUARONG_DAO, "--max-seconds", "0"), "above 0"),
+            ((HUARONG_DAO, "--max-seconds", "nan"), "above 0"),
+            ((HUARONG_DAO, "--priority", "urgent"), "normal"),
+        ):
+            self.assertIn(cause, self.run_neroli("solve", *arguments, expected_status=2).stderr)
+
+    def test_failed_job_keeps_its_solution_and_progress(self):
+        [job] = self.run_json(
+            "solve", self.puzzle, "--max-seconds", 2, "--threads", 1, expected_status=1
+        )
+        self.assertIn("max_seconds=2", job["error"])
+        self.assertEqual(job["proven_solution"], FIFTEEN_SOLUTION)
+        self.assertEqual(job["progress"]["unfinished_histogram"][:2], [1, 3])
+        self.assertGreaterEqual(job["progress"]["elapsed_seconds"], 2)
+
+        [result] = self.run_json("reference", HUARONG_DAO)
+        arguments = ("solve", HUARONG_DAO, "--max-positions", sum(result["depth_histogram"][:82]))
+        [job] = self.run_json(*arguments, expected_status=1)
+        self.assertEqual(job["proven_solution"]["solution"], result["solution"])
+        self.assertIn("81 (proven)", self.run_neroli(*arguments, expected_status=1).stdout)
+
+    def test_job_that_fails_before_the_goal_has_no_solution(self):
+        [job] = self.run_json("solve", LARGE_PUZZLE, "--max-positions", 100, expected_status=1)
+        self.assertNotIn("proven_solution", job)
+        histogram = job["progress"]["unfinished_histogram"]
+        self.assertEqual(
+            histogram, read_expected(LARGE_PUZZLE)["depth_histogram"][: len(histogram)]
+        )
+
+    def test_solution_survives_cancellation_restart_and_backup(self):
+        config = self.start_cluster("first", 3)
+        self.environment["NEROLI_CONFIG"] = str(config)
+        submission = ("submit", self.puzzle, "--idempotency-key", "key", "--priority", "low")
+        job_id = self.run_json(*submission)[0]["id"]
+        wait_until(lambda: "(proven)" in self.run_neroli("status", job_id).stdout, "it is solved")
+        [job] = self.run_json("cancel", job_id)
+        self.assertEqual((job["state"], job["priority"]), ("cancelled", "low"))
+        self.assertEqual(job["proven_solution"], FIFTEEN_SOLUTION)
+        self.assertGreater(job["progress"]["depth"], 2)
+
+        self.run_neroli("cluster", "restart", "--dir", config.parent)
+        self.assertEqual(self.run_json("jobs"), [job])
+        self.assertEqual(self.run_json(*submission, expected_status=1), [job])
+        self.assertIn("Exported 1 jobs", self.run_neroli("export", "backup").stderr)
+
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("second", 1))
+        self.assertIn("Imported 1 jobs", self.run_neroli("import", "backup").stderr)
+        self.assertEqual(self.run_json("status", job_id), [job])
+        [reused] = self.run_json("submit", self.puzzle, "--solution-only")
+        self.assertEqual((reused["state"], reused["source_job_id"]), ("complete", job_id))
+
+    def test_stored_result_is_reused_only_with_every_requested_field(self):
+        config = self.start_cluster("cluster", 1)
+
+        def is_reused(path, *options):
+            [job] = self.run_json("solve", path, "--config", config, *options)
+            self.assertEqual(job["result"]["depth_histogram"] is None, bool(options))
+            return job["from_stored_result"]
+
+        self.assertFalse(is_reused(HUARONG_DAO, "--solution-only"))
+        self.assertTrue(is_reused(HUARONG_DAO, "--solution-only"))
+        self.assertFalse(is_reused(HUARONG_DAO))
+        self.assertFalse(is_reused(WORKLOADS / "small-parking.toml"))
+        self.assertTrue(is_reused(WORKLOADS / "small-parking.toml", "--solution-only"))
+
+
+if __name__ == "__main__":
+    run_tests()
