@@ -138,12 +138,12 @@ std::string format_progress(const Json& progress) {
       distances != progress.end()) {
     return text + fmt::format("hardest start: at least {} moves", distances->size() - 1);
   }
-  text += fmt::format("depth {}, ", progress.at("depth").get<std::uint64_t>());
-  const Json& found_count = progress.at("positions_so_far");
-  const Json estimate = progress.value("estimated_positions", Json());
-  if (!estimate.is_number()) return text + format_count(found_count) + " positions so far";
-  return text + fmt::format("{} positions so far, of at most about {}",
-                            format_rounded_count(found_count), format_rounded_count(estimate));
+  if (const Json estimate = progress.value("estimated_positions", Json()); estimate.is_number()) {
+    text += fmt::format("at most about {} in all, ", format_rounded_count(estimate));
+  }
+  return text + fmt::format("depth {}, {} positions so far",
+                            progress.at("depth").get<std::uint64_t>(),
+                            format_count(progress.at("positions_so_far")));
 }
 
 std::string format_statistics(const Json& job) {

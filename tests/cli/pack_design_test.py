@@ -7,7 +7,15 @@ import re
 import sqlite3
 from contextlib import closing
 
-from support import HUARONG_DAO, LARGE_PUZZLE, REPOSITORY, WORKLOADS, CommandTest, run_tests, wait_until
+from support import (
+    HUARONG_DAO,
+    LARGE_PUZZLE,
+    REPOSITORY,
+    WORKLOADS,
+    CommandTest,
+    run_tests,
+    wait_until,
+)
 
 LOTS = """name,board
 first,BoooCCBoDDEoAAFGEHIIFGoHJJooKoLLLoKo

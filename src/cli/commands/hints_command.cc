@@ -53,7 +53,7 @@ std::uint64_t count_hint_rows(const std::vector<PuzzleEntry>& entries) {
                                     format_board(puzzle, get_start_position(puzzle)).size();
     LocalSearch search(create_position_space(puzzle),
                        {.max_positions = free_bytes / row_bytes,
-                        .memory_accountant = MemoryAccountant(kMaxHintFileBytes)});
+                        .memory_accountant = MemoryAccountant(kMaxHintFileBytes / 4)});
     const bool is_solvable = !collect_goal_keys(search).empty();
     if (search.get_state() != LocalSearchState::kComplete) {
       throw InputError(fmt::format(

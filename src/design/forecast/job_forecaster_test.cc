@@ -1,0 +1,42 @@
+#include "design/forecast/job_forecaster.h"
+
+#include <gtest/gtest.h>
+
+#include "design/test_helpers.h"
+#include "puzzle/canonical_form.h"
+#include "testing/simulation/simulator.h"
+
+namespace neroli {
+namespace {
+
+TEST(JobForecasterTest, ExtrapolatesTheSpeedWithoutTheTimeSpentWaiting) {
+  constexpr double kPlacementCount = 362880;
+  constexpr double kPositionsPerSecond = 1000;
+  simulation::Simulator simulator({.node_count = 1}, [](Environment&) { return nullptr; });
+  SearchRequest request;
+  request.canonical_puzzle =
+      serialize_puzzle(parse_test_puzzle("start = ['123', '456', '78.']\ndistinct = true").puzzle);
+  SearchProgress progress;
+  JobForecaster forecaster(simulator.get_environment(0), request, [&] { return progress; });
+  EXPECT_EQ(forecaster.get_progress().estimated_positions, std::nullopt);
+
+  for (std::uint64_t count = 1; count <= 16384; count *= 2) {
+    simulator.run_for(std::chrono::milliseconds(count));
+    progress.depth_histogram.push_back(count);
+    progress.positions_so_far += count;
+    progress.waiting_reason = "another job is running";
+    simulator.run_for(std::chrono::seconds(100));
+    progress.waiting_reason.clear();
+  }
+
+  const SearchProgress forecast = forecaster.get_progress();
+  const double expected_seconds =
+      static_cast<double>(progress.positions_so_far) / kPositionsPerSecond;
+  EXPECT_NEAR(forecast.elapsed_seconds, expected_seconds, 2);
+  EXPECT_EQ(forecast.estimated_positions, kPlacementCount);
+  EXPECT_NEAR(forecast.estimated_remaining_seconds.value(),
+              (kPlacementCount / kPositionsPerSecond) - expected_seconds, 20);
+}
+
+}  // namespace
+}  // namespace neroli
