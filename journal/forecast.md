@@ -9,7 +9,7 @@ budget of states, it samples them. On 67 puzzles of up to 32×32, `check` took 0
 For `climb-24-pro` it gives 2.0e16, and the exact count is 1.876e16. The bit matrices' word graph counts
 placements too, but only exactly, up to 64 cells and without the order in a lane; it could not be used here.
 
-The count exceeds the reachable positions more than threefold on 12 of 51 workloads, by up to 3e7. Huarong Dao has
+The count exceeds the reachable positions more than threefold on 13 of 51 workloads, by up to 3e7. Huarong Dao has
 65,880 placements and 25,955 positions, so `check` first tries a short search. That makes it 0.57 ms per 6×6 lot
 instead of 0.12. A job counts once, after 0.5 s, with a quarter of the budget.
 
