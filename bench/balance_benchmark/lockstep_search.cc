@@ -90,7 +90,7 @@ void LockstepSearch::visit_slots(std::size_t width, const std::function<void(Slo
 
 void LockstepSearch::run_tasks(Member& member, MemberRound& record) {
   MemberTable& table = *member.table;
-  MemberTable::RoundPlan plan;
+  RoundPlan plan;
   measure_time(record.balancing_time, [&] { plan = table.plan_round(); });
   for (std::size_t index = 0; index < plan.tasks.size(); ++index) {
     TaskResult result;
@@ -120,7 +120,7 @@ void LockstepSearch::deliver_parcels(Slot source, MemberRound& record) {
       std::string_view run = take_suffix(rest, trailer.size);
       (trailer.role == kCandidateRole ? record.candidate_bytes : record.migrated_bytes) +=
           hop_count * (run.size() + sizeof(trailer));
-      members_[destination].table->add_run(kRunRoles[trailer.role],
+      members_[destination].table->add_run(trailer.tag, kRunRoles[trailer.role],
                                            context_->node.run_store->add_run(parse_run(run)));
     }
   }

@@ -181,6 +181,10 @@ class ReplicatedJobService final : public JobService {
     replicator_.read_records(changed_ids, require_majority(callback, write_records));
   }
 
+  void hand_over_searches(std::function<void()> completion) override {
+    scheduler_.hand_over_searches(std::move(completion));
+  }
+
   [[nodiscard]] bool is_healthy() const override {
     return replica_.is_ready() && !anti_entropy_.may_be_superseded() &&
            membership_.get_coordinator_id() &&

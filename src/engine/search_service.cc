@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "engine/driver/planned_stop.h"
 #include "engine/running_job.h"
 
 namespace neroli {
@@ -21,6 +22,13 @@ class NodeSearchService : public SearchService {
             environment.node_id, tuning.min_exclusion,
             [&environment] { return environment.clock->get_time(); },
             [&host] { return host.list_live_nodes(); }) {
+    node_.set_leave_handler([this](const std::string& job_id, NodeId node_id) {
+      const auto job = jobs_.find(job_id);
+      wire::LeaveReply reply;
+      reply.set_is_driver(job != jobs_.end() || host_.is_job_ended(job_id));
+      reply.set_is_needed(job != jobs_.end() && job->second.get_driver()->handle_leave(node_id));
+      return reply;
+    });
     schedule_sweep();
   }
 
@@ -39,6 +47,10 @@ class NodeSearchService : public SearchService {
     if (const auto job = jobs_.extract(job_id)) job.mapped().get_driver()->stop_job();
   }
 
+  void hand_over_searches(std::function<void()> completion) override {
+    planned_stop_ = std::make_unique<PlannedStop>(node_, std::move(completion));
+  }
+
   [[nodiscard]] std::optional<SearchProgress> get_progress(
       const std::string& job_id) const override {
     const auto job = jobs_.find(job_id);
@@ -53,8 +65,9 @@ class NodeSearchService : public SearchService {
         return !jobs_.contains(job_id) && host_.is_job_ended(job_id);
       };
       node_.remove_jobs(is_ended);
+      node_.check_disk();
       if (++sweep_count_ % kSweepsPerFileListing == 0) {
-        node_.get_shard_store().remove_orphaned_files(is_ended);
+        node_.remove_orphaned_files(is_ended);
       }
       schedule_sweep();
     });
@@ -64,6 +77,7 @@ class NodeSearchService : public SearchService {
   SearchNode node_;
   ExclusionList exclusions_;
   std::map<std::string, RunningJob> jobs_;
+  std::unique_ptr<PlannedStop> planned_stop_;
   std::uint64_t sweep_count_ = 0;
   std::unique_ptr<Timer> sweep_timer_;
 };

@@ -156,6 +156,9 @@ class JobService {
   [[nodiscard]] virtual bool is_healthy() const = 0;
   [[nodiscard]] virtual ClusterStatus get_cluster_status() const = 0;
   [[nodiscard]] virtual JobMetrics get_metrics() const = 0;
+
+  // See SearchService::hand_over_searches.
+  virtual void hand_over_searches(std::function<void()> completion) = 0;
 };
 
 }  // namespace neroli

@@ -17,7 +17,7 @@ struct SearchRequest {
   std::string job_id;            // Lowercase hexadecimal.
   std::string canonical_puzzle;  // From serialize_puzzle (puzzle/canonical_form.h).
   JobOptions options{};
-  // If not 0, the search looks for checkpoints, and reports at least this many recoveries.
+  // If not 0, the search looks for log entries, and reports at least this many recoveries.
   std::uint32_t earlier_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
   std::optional<NodeId> lost_driver_id = std::nullopt;
@@ -84,9 +84,10 @@ class SearchHost {
   virtual void request_cluster(const std::string& job_id, std::function<void()> on_granted) = 0;
   virtual void release_cluster(const std::string& job_id) = 0;
   // Asks for another driver than `driver_id`: it is silent toward a member of `attempt_id` on this
-  // node, or it is this node and keeps losing its members. The request may have no effect.
-  virtual void replace_driver(const std::string& job_id, NodeId driver_id,
-                              std::uint64_t attempt_id) = 0;
+  // node, or it is this node and keeps losing its members. With `is_planned`, it is this node,
+  // which works and has log entries for its successor. The request may have no effect.
+  virtual void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
+                              bool is_planned) = 0;
   // Returns true if this node has a complete, cancelled or failed record of the job.
   virtual bool is_job_ended(const std::string& job_id) = 0;
   // Publishes the optimal solution of a search that continues. Only the first call counts.
@@ -105,8 +106,12 @@ class SearchService {
   virtual ~SearchService() = default;
   // Does nothing if this node already drives the job.
   virtual void start_search(SearchRequest request) = 0;
-  // Stops driving the job. Its checkpoints stay until is_job_ended holds.
+  // Stops driving the job. Its log stays until is_job_ended holds.
   virtual void stop_search(const std::string& job_id) = 0;
+  // Moves this node's part of every distributed search to other nodes, and takes no new part. Runs
+  // `completion` when the node can stop without losing such work. Call it at most once.
+  virtual void hand_over_searches(std::function<void()> completion) = 0;
+
   // Returns std::nullopt unless this node drives the job.
   [[nodiscard]] virtual std::optional<SearchProgress> get_progress(
       const std::string& job_id) const = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -9,6 +10,9 @@
 #include "node/cluster_config.h"
 
 namespace neroli {
+
+// After SIGTERM, a node hands its part of the running searches over for at most this long.
+inline constexpr std::chrono::seconds kMaxHandoverDuration{60};
 
 inline constexpr std::size_t kMaxThreadCount = 1024;
 

@@ -122,8 +122,15 @@ NodeServer::~NodeServer() = default;
 
 void NodeServer::run_in_foreground() {
   boost::asio::signal_set signals(parts_->io_context, SIGTERM, SIGINT);
-  signals.async_wait(
-      [this](boost::system::error_code /*error*/, int /*signal*/) { request_stop(); });
+  std::unique_ptr<Timer> handover_timer;
+  signals.async_wait([&](boost::system::error_code /*error*/, int signal) {
+    if (signal != SIGTERM) return request_stop();
+    signals.async_wait(
+        [this](boost::system::error_code /*error*/, int /*signal*/) { request_stop(); });
+    handover_timer =
+        parts_->node.get_clock().start_timer(kMaxHandoverDuration, [this] { request_stop(); });
+    parts_->node.get_job_service().hand_over_searches([this] { request_stop(); });
+  });
   request_low_thread_latency();
   Node& node = parts_->node;
   node.start_protocols();

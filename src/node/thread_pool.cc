@@ -95,6 +95,7 @@ void ThreadPool::run_completions() {
   std::vector<Task> tasks = std::exchange(finished_tasks_, {});
   lock.unlock();
   for (Task& task : tasks) {
+    ++completed_count_;
     task.work = nullptr;
     if (task.completion) std::exchange(task.completion, nullptr)();
   }

@@ -37,6 +37,7 @@ class ThreadPool final : public Executor {
   [[nodiscard]] std::size_t get_thread_count() const override { return thread_count_; }
 
   [[nodiscard]] std::uint64_t get_submitted_count() const { return submitted_count_; }
+  [[nodiscard]] std::uint64_t get_completed_count() const override { return completed_count_; }
 
   // Waits for the work that has started, and destroys every task without its completion. Call it,
   // or the destructor, after the event loop has stopped.
@@ -61,6 +62,7 @@ class ThreadPool final : public Executor {
   std::string thread_name_;
   std::vector<std::thread> threads_;
   std::uint64_t submitted_count_ = 0;
+  std::uint64_t completed_count_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;

@@ -88,6 +88,7 @@ class Executor {
     submit_work(std::move(work), std::move(completion));
   }
   [[nodiscard]] virtual std::size_t get_thread_count() const = 0;
+  [[nodiscard]] virtual std::uint64_t get_completed_count() const = 0;
 };
 
 class PeerHealth;
@@ -113,5 +114,12 @@ struct Environment {
 
   [[nodiscard]] std::size_t get_node_count() const { return machines.size(); }
 };
+
+// Destroys `object` on a compute thread, because freeing much memory takes long.
+template <typename Object>
+void release_in_background(Environment& environment, Object object) {
+  environment.compute_executor->submit_short_work(
+      [owner = std::make_shared<Object>(std::move(object))]() mutable { owner = nullptr; }, [] {});
+}
 
 }  // namespace neroli

@@ -18,10 +18,14 @@ class File {
   // Throws CorruptDataError if the file ends before offset + size.
   [[nodiscard]] virtual std::string read_bytes(std::uint64_t offset, std::size_t size) const = 0;
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+  // Makes the appended bytes survive a power loss.
+  virtual void sync_file() = 0;
+  // Starts to write the appended bytes to the disk, and frees the memory of those that are written.
+  virtual void release_cache() = 0;
 };
 
-// One flat directory of position files. They can be recomputed, so nothing is synced: after a power
-// loss a file can be absent, truncated or corrupt. Thread-safe and blocking. Every method of both
+// One flat directory of position files. After a power loss, the part of a file that was not
+// synced can be absent, truncated or corrupt. Thread-safe and blocking. Every method of both
 // classes can throw StorageError or DiskFullError.
 class FileSystem {
  public:

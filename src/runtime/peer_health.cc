@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kHealthTickInterval = std::chrono::milliseconds(50);
 constexpr int kPingsPerTimeout = 6;
+// A peer that has answered throughout a long wait has much work to lose.
+constexpr int kWaitsPerExtraTimeout = 8;
+constexpr Duration kMaxExtraTimeout = std::chrono::seconds(10);
 // How long a node does not relay after it was silent, and after its connection failed.
 constexpr Duration kSilenceSuspicion = std::chrono::seconds(5);
 constexpr Duration kDisconnectSuspicion = std::chrono::milliseconds(300);
@@ -116,11 +119,14 @@ void PeerHealth::schedule_tick() {
 
 void PeerHealth::check_watch(PeerWatch& watch) {
   if (!watch.start_times_.empty()) schedule_tick();
-  const Duration ping_interval = watch.timeout_ / kPingsPerTimeout;
   for (const auto& [peer_id, start_time] : watch.start_times_) {
     const Peer& peer = peers_[peer_id];
     const Duration silence = tick_time_ - std::max(start_time, peer.contact_time);
-    if (silence >= watch.timeout_ + peak_round_trip_) {
+    const Duration timeout =
+        watch.timeout_ +
+        std::min((tick_time_ - silence - start_time) / kWaitsPerExtraTimeout, kMaxExtraTimeout);
+    const Duration ping_interval = timeout / kPingsPerTimeout;
+    if (silence >= timeout + peak_round_trip_) {
       record_probe("health.silent_peer");
       suspect_peer(peer_id);
       watch.report_failure(peer_id, "no answer to a ping");

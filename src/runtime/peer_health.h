@@ -79,8 +79,8 @@ class PeerWatch {
   using FailureHandler = std::function<void(NodeId peer_id, const std::string& reason)>;
 
   // Runs `handle_failure` for an awaited peer that refuses a new connection, or that answers
-  // neither directly nor through a third node for `timeout`. The timeout grows while other pings
-  // are slow.
+  // neither directly nor through a third node for `timeout`. The timeout grows with the wait,
+  // and while other pings are slow.
   PeerWatch(PeerHealth& health, Duration timeout, FailureHandler handle_failure);
   PeerWatch(const PeerWatch&) = delete;
   PeerWatch& operator=(const PeerWatch&) = delete;

@@ -75,6 +75,10 @@ void FileDescriptor::sync_file() const {
   if (::fsync(descriptor_.get()) != 0) throw_storage_error("sync", path_, errno);
 }
 
+void FileDescriptor::release_cache() const {
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 bool FileDescriptor::try_lock() const {
   if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
   if (errno != EWOULDBLOCK) throw_storage_error("lock", path_, errno);

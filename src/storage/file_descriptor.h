@@ -23,6 +23,8 @@ class FileDescriptor {
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const;
   [[nodiscard]] std::uint64_t get_size() const;
   void sync_file() const;
+  // Only speed depends on it, so it ignores errors.
+  void release_cache() const;
   // Takes an exclusive lock that ends with this object or the process. Returns false if it is held.
   [[nodiscard]] bool try_lock() const;
 

@@ -94,6 +94,8 @@ class PosixFile final : public File {
   }
 
   [[nodiscard]] std::uint64_t get_size() const override { return size_; }
+  void sync_file() override { get_descriptor()->sync_file(); }
+  void release_cache() override { get_descriptor()->release_cache(); }
 
   // Does nothing if the file is absent.
   void rename_file(std::string new_name) {

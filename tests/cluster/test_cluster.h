@@ -38,6 +38,7 @@ class ScriptedSearch final : public SearchService {
       : environment_(environment), host_(host), log_(log) {}
 
   void start_search(SearchRequest request) override;
+  void hand_over_searches(std::function<void()> completion) override { completion(); }
   void stop_search(const std::string& job_id) override { searches_.erase(job_id); }
   [[nodiscard]] std::optional<SearchProgress> get_progress(
       const std::string& job_id) const override;

@@ -20,6 +20,8 @@ add_fault_scenario(cut-briefly sliding-step-100m)
 add_fault_scenario(kill-lookahead sliding-step-100m)
 add_fault_scenario(kill-lookahead sliding-piece-150m)
 add_fault_scenario(kill-recovery sliding-step-100m)
+add_fault_scenario(lose-driver sliding-step-100m)
+add_fault_scenario(stop-minority sliding-step-100m)
 
 add_library(blocking_sync MODULE blocking_sync.cc)
 

@@ -31,7 +31,7 @@ EVENTS = {
     "link checks": "for their failed links",
     "retirements": "leaves the search",
     "handovers": "taking over",
-    "trace rollbacks": "retained depth is unreadable",
+    "lost trace entries": "a trace entry is lost",
 }
 
 
@@ -60,7 +60,7 @@ def parse_arguments() -> argparse.Namespace:
 def print_large_job(large: LargeJob, history: HistoryWriter) -> None:
     job = history.compact_job(large.job)
     if statistics := job.get("statistics"):
-        repeated = statistics["positions_expanded"] / large.expected["reachable_positions"] - 1
+        repeated = large.get_repeated_share()
         print(
             f"large job: {large.end_time - large.start_time:.1f} s, "
             f"{statistics['recoveries']} recoveries, {repeated:.1%} expanded again, "

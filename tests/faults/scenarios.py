@@ -99,16 +99,21 @@ class LargeJob:
         if recoveries < minimum:
             raise ScenarioError(f"the job is {self.job['state']} with {recoveries=}, {minimum=}")
 
-    def require_resumption(self) -> None:
-        """Waits for the job's end. Once it has resumed from a checkpoint, it always must."""
+    def require_resumption(self, max_repeated_share: float) -> None:
+        """Waits for the job's end, and checks that its recoveries have kept most of its work."""
         self.wait_for_end()
-        pattern = f"job {self.job['id']}: (resuming at depth|no whole checkpoint)"
-        lines = self.cluster.find_log_lines(pattern)
-        if not lines:
-            raise ScenarioError(f"no log line matches {pattern=}")
-        for earlier, later in itertools.pairwise(lines):
-            if "resuming" in earlier and "resuming" not in later:
-                self.cluster.report_violation(Promise.RESUMPTION, f"{earlier!r}, then {later!r}")
+        prefix = f"job {self.job['id']}: "
+        for line in self.cluster.find_log_lines(prefix + ".*starting at depth 0"):
+            self.cluster.report_violation(Promise.RESUMPTION, line)
+        if not self.cluster.find_log_lines(prefix + "resuming at depth"):
+            raise ScenarioError("the job has never resumed")
+        if (share := self.get_repeated_share()) > max_repeated_share:
+            message = f"{share:.1%} of the positions were expanded again, {max_repeated_share=}"
+            self.cluster.report_violation(Promise.RESUMPTION, message)
+
+    def get_repeated_share(self) -> float:
+        expanded_count = self.job["statistics"]["positions_expanded"]
+        return expanded_count / self.expected["reachable_positions"] - 1
 
     def destroy_nodes(self, node_ids: list[int]) -> None:
         self.cluster.kill_nodes(node_ids)
@@ -119,6 +124,9 @@ def lose_node(large: LargeJob, role: str) -> None:
     large.wait_for_progress("depth", large.widest_depth)
     large.destroy_nodes([large.get_role_id(role)])
     large.require_recovery()
+    # The lost node's share of the work, and three depths that were in progress.
+    histogram = large.expected["depth_histogram"]
+    large.require_resumption(1 / len(large.cluster.node_ids) + 3 * max(histogram) / sum(histogram))
 
 
 def lose_minority(large: LargeJob) -> None:
@@ -144,7 +152,17 @@ def kill_periodically(large: LargeJob) -> None:
         large.cluster.kill_nodes(node_ids)
         time.sleep(2)
         large.cluster.start_nodes(node_ids)
-    large.require_resumption()
+    large.require_resumption(max_repeated_share=1)
+
+
+def wipe_periodically(large: LargeJob) -> None:
+    """Wipes the disk of a random node every 2 s."""
+    large.wait_for_fraction(0.02)
+    while not large.has_ended():
+        start_time = get_time()
+        large.cluster.wipe_when_all_healthy([large.generator.choice(large.cluster.node_ids)])
+        large.wait_for_end(timeout=max(start_time + 2 - get_time(), 0))
+    large.require_resumption(max_repeated_share=1)
 
 
 def lose_node_before_commit(large: LargeJob, role: str) -> None:
@@ -311,7 +329,7 @@ def kill_during_recovery(large: LargeJob) -> None:
 
 
 def damage_spill_files(large: LargeJob) -> None:
-    """Repeats the damage, because most files are checkpoints that nobody reads."""
+    """Repeats the damage, because most files are logs that nobody reads."""
     node_ids = [large.get_role_id("worker")]
     for percentage in range(30, 50):
         large.wait_for_fraction(percentage / 100)
@@ -320,7 +338,7 @@ def damage_spill_files(large: LargeJob) -> None:
     large.destroy_nodes([large.get_role_id("worker")])
 
 
-def damage_shards(large: LargeJob) -> None:
+def damage_logs(large: LargeJob) -> None:
     """Three times, kills one node right after damaging the files of the rest of a minority."""
     cluster = large.cluster
     for fraction in (0.3, 0.5, 0.7):
@@ -368,7 +386,13 @@ def restart_each_node(large: LargeJob) -> None:
         large.cluster.start_nodes([node_id])
         large.cluster.wait_until_healthy([node_id])
         large.wait_for_end(timeout=1)
-    large.require_resumption()
+    large.require_resumption(max_repeated_share=0)
+
+
+def stop_minority(large: LargeJob) -> None:
+    large.wait_for_fraction(0.2)
+    large.cluster.kill_nodes(large.choose_largest_minority(), signal.SIGTERM)
+    large.require_resumption(max_repeated_share=0)
 
 
 SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
@@ -378,6 +402,7 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "lose-minority": lose_minority,
     "wipe-minorities": wipe_minorities_in_turn,
     "kill-periodically": kill_periodically,
+    "wipe-periodically": wipe_periodically,
     "coordinator-before-commit": functools.partial(lose_node_before_commit, role="coordinator"),
     "driver-before-commit": functools.partial(lose_node_before_commit, role="driver"),
     "coordinator-during-commit": functools.partial(lose_node_during_commit, role="coordinator"),
@@ -401,10 +426,11 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "kill-lookahead": kill_during_lookahead,
     "kill-recovery": kill_during_recovery,
     "damage-spill": damage_spill_files,
-    "damage-shards": damage_shards,
+    "damage-logs": damage_logs,
     "fail-writes": fail_writes_until_end,
     "damage-trace": functools.partial(interrupt_trace, fault="damage"),
     "kill-trace": functools.partial(interrupt_trace, fault="kill"),
     "layout-change": interrupt_layout_change,
     "rolling-restart": restart_each_node,
+    "stop-minority": stop_minority,
 }

@@ -30,8 +30,12 @@ Scenario create_large_job_scenario(std::size_t node_count, std::uint64_t seed) {
   scenario.options.connection_timeout = {20s, 30s, 0, 30s};
   scenario.tuning.positions_per_thread = 1;
   scenario.tuning.min_task_key_count = 16;
-  scenario.tuning.min_checkpoint_interval = 1ms;
-  scenario.tuning.checkpoint_interval_factor = 1ms;
+  return scenario;
+}
+
+Scenario create_long_job_scenario(std::size_t node_count, std::uint64_t seed) {
+  Scenario scenario = create_large_job_scenario(node_count, seed);
+  scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
   return scenario;
 }
 

@@ -12,6 +12,9 @@ namespace neroli::simulation {
 // Returns a scenario with the production timeouts, in which a small puzzle uses many nodes.
 Scenario create_large_job_scenario(std::size_t node_count, std::uint64_t seed);
 
+// The same, but the job takes over a minute.
+Scenario create_long_job_scenario(std::size_t node_count, std::uint64_t seed);
+
 // Returns a puzzle that uses many nodes for about a hundred depths in that scenario.
 const SolvedPuzzle& get_large_job_puzzle();
 

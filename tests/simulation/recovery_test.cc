@@ -15,16 +15,8 @@
 namespace neroli::simulation {
 namespace {
 
-// The job takes over a minute.
-Scenario create_long_job_scenario(std::size_t node_count, std::uint64_t seed) {
-  Scenario scenario = create_large_job_scenario(node_count, seed);
-  scenario.options.work_duration = {100ms, 200ms, 0, 200ms};
-  return scenario;
-}
-
-TEST(RecoveryTest, ReadsShardsOfAnExcludedNode) {
+TEST(RecoveryTest, ResumesAfterTheLossOfAnExcludedNodesNeighbor) {
   RunningJob job(create_long_job_scenario(9, 1));
-  // Nodes 3 and 4 hold the two copies of shard 3.
   job.simulator.crash_node(3);
   job.simulator.run_for(500ms);
   job.simulator.start_node(3);
@@ -34,9 +26,8 @@ TEST(RecoveryTest, ReadsShardsOfAnExcludedNode) {
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
-TEST(RecoveryTest, ReplicatesARetainedDepthAgainAfterItsTransferHasFailed) {
+TEST(RecoveryTest, RegeneratesTraceEntriesThatAFaultyDiskHasLost) {
   RunningJob job(create_long_job_scenario(5, 1));
-  // Node 2 stores the replicas of node 1.
   job.simulator.get_disk(2).set_faulty(true);
   job.wait_for_depth(0, kFaultDepth + 15);
   job.simulator.get_disk(2).set_faulty(false);
@@ -47,11 +38,10 @@ TEST(RecoveryTest, ReplicatesARetainedDepthAgainAfterItsTransferHasFailed) {
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
-TEST(RecoveryTest, DropsAShardThatItsOnlyHolderCannotCopy) {
+TEST(RecoveryTest, DropsEntriesThatTheirHolderCannotRead) {
   Scenario scenario = create_large_job_scenario(3, 1);
   scenario.tuning.run_memory_bytes = 1;
   RunningJob job(scenario);
-  // Nodes 0 and 1 hold the two copies of shard 0.
   job.simulator.get_disk(0).set_faulty(true);
   job.simulator.crash_node(1);
   const Duration start_time = job.simulator.get_time();
@@ -59,7 +49,7 @@ TEST(RecoveryTest, DropsAShardThatItsOnlyHolderCannotCopy) {
   EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 25) << "the job has waited for capacity";
 }
 
-TEST(RecoveryTest, KeepsCheckpointsUnderACrashEveryFiveSeconds) {
+TEST(RecoveryTest, KeepsItsProgressUnderACrashEveryFiveSeconds) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     RunningJob job(create_long_job_scenario(5, seed));

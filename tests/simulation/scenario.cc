@@ -40,10 +40,9 @@ SearchTuning draw_tuning(Random& random) {
   tuning.stage_cost = draw_log_uniform(random, 1000, 1'000'000);
   tuning.max_mesh_size = random.draw_element(std::array{4, 32, 64});
   tuning.max_frame_size = draw_log_uniform(random, 32, 8192);
-  tuning.max_repeated_percent = draw_log_uniform(random, 1, 100);
-  tuning.min_checkpoint_interval = draw_log_uniform(random, 100us, 50ms);
-  tuning.checkpoint_interval_factor = draw_log_uniform(random, 1us, 3ms);
-  tuning.solo_checkpoint_interval = draw_log_uniform(random, 1ms, 1s);
+  tuning.snapshot_interval = draw_log_uniform(random, 1ms, 2s);
+  tuning.solo_snapshot_interval = draw_log_uniform(random, 1ms, 1s);
+  tuning.retirement_duration = draw_log_uniform(random, 100ms, 60s);
   tuning.max_trace_interval = draw_log_uniform(random, 1, 8);
   tuning.acknowledgement_interval = draw_log_uniform(random, 200us, 10ms);
   tuning.min_hedge_timeout = draw_log_uniform(random, 10us, 20ms);

@@ -49,8 +49,8 @@ class SlowNetworkTest : public testing::TestWithParam<std::size_t> {
 TEST_P(SlowNetworkTest, StalledLinkIsBypassed) {
   bool is_stalled = false;
   const DelayedRun run = run_with_delays(GetParam(), [&](const Message& message) {
-    const bool is_delayed = message.channel == Channel::kSearchData && message.sender == 2 &&
-                            message.receiver == 3 && !std::exchange(is_stalled, true);
+    const bool is_delayed = message.channel == Channel::kSearchData && message.sender == 1 &&
+                            message.receiver == 2 && !std::exchange(is_stalled, true);
     return is_delayed ? 5s : 0s;
   });
   ASSERT_TRUE(is_stalled);
@@ -71,7 +71,7 @@ TEST_P(SlowNetworkTest, SlowMemberLeavesWithoutRecovery) {
 
 TEST_P(SlowNetworkTest, SlowDriverHandsItsJobOver) {
   const DelayedRun run = run_with_slow_node(0);
-  EXPECT_EQ(run.statistics.recoveries, 1);
+  EXPECT_EQ(run.statistics.recoveries, 0);
   EXPECT_LT(run.duration / 1ms, (measure_fault_free_duration() + 9s) / 1ms);
 }
 

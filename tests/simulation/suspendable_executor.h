@@ -28,6 +28,9 @@ class SuspendableExecutor final : public Executor {
   }
 
   [[nodiscard]] std::size_t get_thread_count() const override { return target_.get_thread_count(); }
+  [[nodiscard]] std::uint64_t get_completed_count() const override {
+    return target_.get_completed_count();
+  }
 
  private:
   Executor& target_;

@@ -11,6 +11,7 @@
 #include "cli/cluster_access.h"
 #include "cli/launch/node_launcher.h"
 #include "cli/process.h"
+#include "node/node_options.h"
 
 namespace neroli::cli {
 namespace {
@@ -18,7 +19,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kStartTimeout{120};
-constexpr std::chrono::seconds kStopTimeout{15};
+constexpr std::chrono::seconds kStopTimeout = kMaxHandoverDuration + std::chrono::seconds(15);
 constexpr std::chrono::milliseconds kPollInterval{10};
 
 std::string read_last_line(const std::filesystem::path& path) {

@@ -18,7 +18,7 @@ constexpr Duration kDriverPingTimeout = std::chrono::milliseconds(150);
 }  // namespace
 
 void DriverHandover::request_handover(const JobId& job_id, NodeId driver_id,
-                                      std::uint64_t attempt_id) {
+                                      std::uint64_t attempt_id, bool is_planned) {
   std::vector<NodeId> candidates = membership_.list_nodes(NodeState::kReady);
   std::erase(candidates, driver_id);
   if (candidates.empty()) return;
@@ -32,6 +32,7 @@ void DriverHandover::request_handover(const JobId& job_id, NodeId driver_id,
   wire::SchedulerRequest request;
   request.mutable_handover()->set_job_id(encode_job_id(job_id));
   request.mutable_handover()->set_driver_id(driver_id);
+  request.mutable_handover()->set_is_planned(is_planned);
   context_.gatherer.gather_replies(
       {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
       [](const GatherReplies&) {});
@@ -49,6 +50,7 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
   }
   const bool is_resignation = origin == request.driver_id();
   const auto pass_check = [this, id, suspect = *assignment, is_resignation,
+                           is_planned = request.is_planned(),
                            remaining_count = std::make_shared<int>(is_resignation ? 1 : 2)] {
     const Assignments::Assignment* current = assignments_.find_assignment(id);
     if (--*remaining_count > 0 || current == nullptr || current->record != suspect.record ||
@@ -61,7 +63,7 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
     ++context_.metrics.jobs_reassigned;
     const Environment& environment = context_.environment;
     take_over_job_(change_driver(*suspect.record, {environment.node_id, environment.boot_id}),
-                   suspect.driver.node_id);
+                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id));
   };
   replicator_.read_records({id}, [pass_check](const auto& records) {
     if (records) pass_check();

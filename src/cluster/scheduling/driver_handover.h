@@ -13,8 +13,9 @@ namespace neroli {
 // coordinator replaces a dead driver, and a live one repeats the failure.
 class DriverHandover {
  public:
-  // Receives the uncommitted record that names this node, and the driver that it replaces.
-  using TakeoverHandler = std::function<void(const Record&, NodeId lost_driver_id)>;
+  // Receives the uncommitted record that names this node, and the driver that it replaces
+  // unless that one still works.
+  using TakeoverHandler = std::function<void(const Record&, std::optional<NodeId> lost_driver_id)>;
 
   DriverHandover(RecordContext context, Membership& membership, Replicator& replicator,
                  const Assignments& assignments, TakeoverHandler take_over_job)
@@ -25,7 +26,8 @@ class DriverHandover {
         take_over_job_(std::move(take_over_job)) {}
 
   // Asks one node to replace `driver_id`. All members of one attempt ask the same node.
-  void request_handover(const JobId& job_id, NodeId driver_id, std::uint64_t attempt_id);
+  void request_handover(const JobId& job_id, NodeId driver_id, std::uint64_t attempt_id,
+                        bool is_planned);
   void handle_request(NodeId origin, const wire::Handover& request);
 
  private:

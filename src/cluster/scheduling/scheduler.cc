@@ -74,7 +74,7 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   schedule_starts();
 }
 
-void Scheduler::take_over_job(const Record& record, NodeId lost_driver_id) {
+void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_driver_id) {
   observe_record(record, std::nullopt);
   const auto found = jobs_.find(record->id);
   if (found != jobs_.end()) {
@@ -159,9 +159,9 @@ void Scheduler::release_cluster(const std::string& job_id) {
 }
 
 void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,
-                               std::uint64_t attempt_id) {
+                               std::uint64_t attempt_id, bool is_planned) {
   if (const std::optional<JobId> id = parse_job_id(job_id)) {
-    handover_.request_handover(*id, driver_id, attempt_id);
+    handover_.request_handover(*id, driver_id, attempt_id, is_planned);
   }
 }
 

@@ -33,11 +33,15 @@ class Scheduler final : public SearchHost {
     return search_->get_progress(job_id);
   }
 
+  void hand_over_searches(std::function<void()> completion) {
+    search_->hand_over_searches(std::move(completion));
+  }
+
   std::vector<NodeId> list_live_nodes() override;
   void request_cluster(const std::string& job_id, std::function<void()> on_granted) override;
   void release_cluster(const std::string& job_id) override;
-  void replace_driver(const std::string& job_id, NodeId driver_id,
-                      std::uint64_t attempt_id) override;
+  void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
+                      bool is_planned) override;
   bool is_job_ended(const std::string& job_id) override;
   void report_solution(const std::string& job_id, std::vector<Move> solution) override;
   void complete_search(const std::string& job_id, SearchOutcome outcome) override;
@@ -58,7 +62,7 @@ class Scheduler final : public SearchHost {
 
   void handle_request(NodeId origin, const std::string& payload,
                       const std::function<void(std::string)>& reply);
-  void take_over_job(const Record& record, NodeId lost_driver_id);
+  void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id);
   void record_search_count();
   void schedule_starts();
   [[nodiscard]] bool can_start_search(SchedulingClass scheduling_class) const;

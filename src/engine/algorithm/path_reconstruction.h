@@ -29,7 +29,7 @@ class PathReconstruction {
   // Returns the ascending keys to look up in get_query_layer(), or none if the trace has ended.
   // They are valid until the next call. Throws CorruptDataError if the results admit no path.
   std::span<const KeyWord> prepare_query();
-  [[nodiscard]] const wire::ShardSet& get_query_layer() const { return layers_.back(); }
+  [[nodiscard]] const wire::TraceLayer& get_query_layer() const { return layers_.back(); }
   // Takes those of the keys that the layer contains, in any order.
   void apply_query_result(std::vector<KeyWord> found_keys);
 
@@ -63,8 +63,8 @@ class PathReconstruction {
   std::size_t key_word_count_;
   KeySorter sorter_;
   std::uint64_t max_bytes_;
-  std::vector<wire::ShardSet> layers_;  // Those below depth_, ascending by depth.
-  std::vector<Key> path_;               // From the goal to the position of depth_.
+  std::vector<wire::TraceLayer> layers_;  // Those below depth_, ascending by depth.
+  std::vector<Key> path_;                 // From the goal to the position of depth_.
   std::uint64_t depth_;
   std::vector<DistanceLayer> distance_layers_;  // By distance.
   // The marks of the whole distance layers that have been popped, the farthest first.

@@ -25,7 +25,7 @@ SearchStatistics build_statistics(const wire::SearchState& state) {
   statistics.successors_sent = get_counter(kSentSuccessorCounter);
   statistics.messages_sent = get_counter(kMessageCounter);
   statistics.bytes_sent = get_counter(kByteCounter);
-  statistics.checkpoint_bytes_sent = get_counter(kShardByteCounter);
+  statistics.checkpoint_bytes_sent = get_counter(kCopiedByteCounter);
   statistics.spilled_bytes = get_counter(kSpilledByteCounter);
   statistics.recoveries = get_counter(kRecoveryCounter);
   statistics.peak_node_memory_bytes = state.peak_memory_bytes();

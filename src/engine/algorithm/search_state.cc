@@ -14,17 +14,6 @@
 namespace neroli {
 namespace {
 
-void verify_digest(const wire::SearchState& state, const wire::RoundSummary& summary,
-                   RunRole role) {
-  const KeyDigest expected = get_digest(state.expected_digests(), role);
-  const KeyDigest read = get_digest(summary.read_digests(), role);
-  if (read == expected) return;
-  record_probe("engine.digest_mismatch");
-  throw CorruptDataError(fmt::format(
-      "depth={} role={}: read {} keys with checksum={:x}, expected {} with {:x}", state.depth(),
-      static_cast<int>(role), read.count, read.checksum, expected.count, expected.checksum));
-}
-
 void accumulate_statistics(wire::SearchState& state, const wire::RoundSummary& summary) {
   SumList& counters = *state.mutable_counters();
   add_sums(counters, summary.counters());
@@ -66,11 +55,7 @@ void end_exhausted_search(wire::SearchState& state, const AttemptContext& contex
   if (state.is_measuring_distance()) {
     state.set_action(wire::ROUND_ACTION_SELECT_HARDEST);
   } else if (context.invite.find_hardest_start() && state.goal_count() > 0) {
-    const KeyDigest goals = get_digest(state.expected_digests(), kGoalRole);
-    state.clear_expected_digests();
-    add_digest(*state.mutable_expected_digests(), kCandidateRole, goals);
-    state.set_is_measuring_distance(true);
-    state.set_depth(0);
+    state.set_action(wire::ROUND_ACTION_START_AT_GOALS);
   } else {
     state.set_action(wire::ROUND_ACTION_COMPLETE);
   }
@@ -78,8 +63,18 @@ void end_exhausted_search(wire::SearchState& state, const AttemptContext& contex
 
 // Verifies the round's input, and returns its digests. The round's output replaces them.
 SumList exchange_digests(wire::SearchState& state, const wire::RoundSummary& summary) {
-  for (const RunRole role : kRunRoles) verify_digest(state, summary, role);
+  for (const RunRole role : kRunRoles) verify_digest(state, summary.read_digests(), role);
   return std::exchange(*state.mutable_expected_digests(), summary.written_digests());
+}
+
+void start_at_goals(wire::SearchState& state, const wire::RoundSummary& summary) {
+  verify_digest(state, summary.read_digests(), kGoalRole);
+  state.clear_expected_digests();
+  add_digest(*state.mutable_expected_digests(), kCandidateRole,
+             get_digest(summary.read_digests(), kGoalRole));
+  state.set_is_measuring_distance(true);
+  state.set_depth(0);
+  state.set_action(wire::ROUND_ACTION_STEP);
 }
 
 // Returns false if the step has found nothing left to do.
@@ -100,38 +95,56 @@ bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
   return true;
 }
 
-void schedule_saves(wire::SearchState& state, const wire::RoundSummary& summary,
-                    std::uint32_t shard_count, const AttemptContext& context) {
-  const auto describe_set = [&](wire::ShardSet& set, std::uint64_t id_offset) {
-    set.set_id(context.invite.attempt_id() + 2 * state.round() + id_offset);
-    set.set_shard_count(shard_count);
-    set.set_depth(state.depth() - 1);
-    set.set_progress(state.progress());
-    set.set_representation_id(state.representation_id());
-  };
-  if (!context.puzzle.goals.empty() && state.goal_key().empty()) {
-    const auto& layers = state.trace_layers();
-    const std::uint64_t retained_depth = layers.empty() ? 0 : layers.rbegin()->depth();
-    update_neighbor_count(state, summary);
-    const std::uint64_t interval = choose_trace_interval(
-        state.neighbor_count(), get_frontier_size(state), context.node.tuning);
-    state.set_saves_trace_layer(state.depth() > retained_depth + interval);
-    if (state.saves_trace_layer()) describe_set(*state.add_trace_layers(), 0);
+void schedule_trace_layer(wire::SearchState& state, const wire::RoundSummary& summary,
+                          const AttemptContext& context) {
+  if (context.puzzle.goals.empty() || !state.goal_key().empty()) return;
+  const auto& layers = state.trace_layers();
+  const std::uint64_t retained_depth = layers.empty() ? 0 : layers.rbegin()->depth();
+  update_neighbor_count(state, summary);
+  const std::uint64_t interval =
+      choose_trace_interval(state.neighbor_count(), get_frontier_size(state), context.node.tuning);
+  if (state.depth() <= retained_depth + interval) return;
+  wire::TraceLayer& layer = *state.add_trace_layers();
+  layer.set_step(state.step());
+  layer.set_depth(state.depth() - 1);
+  layer.set_representation_id(state.representation_id());
+}
+
+void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summary) {
+  const std::uint64_t pending_step = state.pending_checkpoint_step();
+  // The members begin to write the copies when the checkpoint's own step has ended.
+  if (pending_step != 0 && get_sum(summary.counters(), kFailedSaveCounter) > 0) {
+    record_probe("engine.checkpoint_failed");
+    state.clear_pending_checkpoint_step();
+  } else if (pending_step != 0 && state.step() > pending_step + 1 &&
+             get_sum(summary.counters(), kPendingSaveCounter) == 0) {
+    record_probe("engine.checkpoint_confirmed");
+    state.set_checkpoint_step(pending_step);
+    state.clear_pending_checkpoint_step();
   }
-  if (state.has_pending_checkpoint() && get_sum(summary.counters(), kPendingSaveCounter) == 0) {
-    auto& confirmed = *state.mutable_confirmed_checkpoints();
-    if (confirmed.size() == 2) confirmed.DeleteSubrange(0, 1);
-    *confirmed.Add() = state.pending_checkpoint();
-    state.clear_pending_checkpoint();
-  }
-  if (summary.requests_checkpoint() && !state.has_pending_checkpoint()) {
-    state.set_saves_checkpoint(true);
-    describe_set(*state.mutable_pending_checkpoint(), 1);
-  }
+  state.set_saves_snapshot(summary.requests_snapshot() && state.pending_checkpoint_step() == 0);
+  if (state.saves_snapshot() && summary.requests_checkpoint())
+    state.set_pending_checkpoint_step(state.step());
+}
+
+void record_step(wire::SearchState& state) {
+  const auto& spans = state.step_spans();
+  if (!spans.empty() && spans.rbegin()->action() == state.action()) return;
+  wire::StepSpan& span = *state.add_step_spans();
+  span.set_first_step(state.step());
+  span.set_first_depth(state.depth());
+  span.set_action(state.action());
+  span.set_representation_id(state.representation_id());
+  span.set_is_measuring_distance(state.is_measuring_distance());
+}
+
+const wire::StepSpan& find_step_span(const wire::SearchState& state, std::uint64_t step) {
+  return *std::prev(
+      std::ranges::upper_bound(state.step_spans(), step, {}, &wire::StepSpan::first_step));
 }
 
 void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
-                 std::uint32_t next_width, const AttemptContext& context) {
+                 const AttemptContext& context) {
   const bool has_next_depth = complete_depth(state, summary, context);
   if (!state.is_measuring_distance() &&
       state.progress() > get_position_limit(context.invite.max_positions())) {
@@ -145,7 +158,7 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
     state.set_representation_id(summary.representation_id());
     state.set_action(wire::ROUND_ACTION_CONVERT);
   } else {
-    schedule_saves(state, summary, next_width, context);
+    schedule_trace_layer(state, summary, context);
   }
 }
 
@@ -158,44 +171,80 @@ std::uint64_t get_position_limit(std::uint64_t max_positions) {
 wire::SearchState create_initial_state() {
   wire::SearchState state;
   state.set_action(wire::ROUND_ACTION_START);
+  record_step(state);
   return state;
 }
 
-wire::SearchState create_resumed_state(wire::SearchState manifest) {
-  wire::SearchState state = std::move(manifest);
-  state.set_round(0);
-  state.set_action(wire::ROUND_ACTION_LOAD);
-  state.set_saves_trace_layer(false);
-  state.set_saves_checkpoint(false);
-  state.clear_members();
-  state.clear_retiring_slot();
-  return state;
+wire::SearchState create_replay_state(const wire::SearchState& state, std::uint64_t step) {
+  const wire::StepSpan& span = find_step_span(state, step);
+  wire::SearchState earlier;
+  earlier.set_is_replay(true);
+  earlier.set_step(step);
+  earlier.set_depth(span.first_depth() + step - span.first_step());
+  earlier.set_action(span.action());
+  earlier.set_representation_id(span.representation_id());
+  earlier.set_is_measuring_distance(span.is_measuring_distance());
+  earlier.set_search_id(state.search_id());
+  earlier.set_epoch(state.epoch());
+  earlier.set_representation_kind(state.representation_kind());
+  earlier.set_output_bytes_per_key(state.output_bytes_per_key());
+  for (const wire::TraceLayer& layer :
+       std::ranges::equal_range(state.trace_layers(), step, {}, &wire::TraceLayer::step)) {
+    if (state.solution_keys().empty()) *earlier.add_trace_layers() = layer;
+  }
+  return earlier;
+}
+
+std::uint64_t get_input_representation_id(const wire::SearchState& state, std::uint64_t step) {
+  const wire::StepSpan& span = find_step_span(state, step);
+  return (span.action() == wire::ROUND_ACTION_CONVERT ? find_step_span(state, step - 1) : span)
+      .representation_id();
+}
+
+// The records of a conversion depend on how its keys were divided into runs.
+bool follows_completed_depth(const wire::SearchState& state) {
+  const wire::StepSpan& span = find_step_span(state, state.step() - 1);
+  return span.action() == wire::ROUND_ACTION_STEP && span.first_step() < state.step() - 1;
+}
+
+void verify_digest(const wire::SearchState& state, const SumList& digests, RunRole role) {
+  const KeyDigest expected = get_digest(state.expected_digests(), role);
+  const KeyDigest read = get_digest(digests, role);
+  if (read == expected) return;
+  record_probe("engine.digest_mismatch");
+  throw CorruptDataError(fmt::format(
+      "depth={} role={}: read {} keys with checksum={:x}, expected {} with {:x}", state.depth(),
+      static_cast<int>(role), read.count, read.checksum, expected.count, expected.checksum));
 }
 
 void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
                    std::uint32_t next_width, const AttemptContext& context) {
   accumulate_statistics(state, summary);
   state.set_round(state.round() + 1);
-  state.set_saves_trace_layer(false);
-  state.set_saves_checkpoint(false);
   state.mutable_members()->MergeFrom(summary.added_members());
   if (!summary.solution_keys().empty()) *state.mutable_solution_keys() = summary.solution_keys();
+
+  if (state.suspension() != wire::SUSPENSION_NONE || summary.requests_suspension()) {
+    state.set_suspension(static_cast<wire::Suspension>(state.suspension() + 1));
+    if (state.suspension() == wire::SUSPENSION_COMPLETE) return;
+  }
+  state.set_step(state.step() + 1);
+  state.set_width(next_width);
+  schedule_snapshot(state, summary);
 
   if (summary.exceeds_position_limit()) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
   } else if (!summary.representation_error().empty()) {
     state.set_representation_error(summary.representation_error());
     state.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
-  } else if (state.action() == wire::ROUND_ACTION_LOAD) {
-    state.set_action(wire::ROUND_ACTION_SPREAD);
-  } else if (state.action() == wire::ROUND_ACTION_SPREAD) {
-    state.set_action(wire::ROUND_ACTION_STEP);
+  } else if (state.action() == wire::ROUND_ACTION_START_AT_GOALS) {
+    start_at_goals(state, summary);
   } else if (state.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
-    verify_digest(state, summary, kOlderRole);
+    verify_digest(state, summary.read_digests(), kOlderRole);
     select_smallest_key(summary, *context.space, *state.mutable_hardest_key());
     state.set_action(wire::ROUND_ACTION_COMPLETE);
   } else if (state.action() == wire::ROUND_ACTION_STEP) {
-    finish_step(state, summary, next_width, context);
+    finish_step(state, summary, context);
   } else {
     if (state.action() == wire::ROUND_ACTION_START) {
       state.set_representation_id(summary.representation_id());
@@ -203,11 +252,15 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
     exchange_digests(state, summary);
     state.set_action(wire::ROUND_ACTION_STEP);
   }
+  record_step(state);
 }
 
 bool is_search_ended(const wire::SearchState& state) {
-  return state.action() == wire::ROUND_ACTION_COMPLETE ||
-         state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT ||
+  return state.action() == wire::ROUND_ACTION_COMPLETE || has_search_failed(state);
+}
+
+bool has_search_failed(const wire::SearchState& state) {
+  return state.action() == wire::ROUND_ACTION_EXCEEDED_LIMIT ||
          state.action() == wire::ROUND_ACTION_UNREPRESENTABLE;
 }
 
@@ -216,11 +269,6 @@ std::vector<NodeId> list_member_node_ids(const wire::SearchState& state) {
   node_ids.reserve(state.members_size());
   for (const wire::MemberId& member : state.members()) node_ids.push_back(member.node_id());
   return node_ids;
-}
-
-std::uint64_t get_confirmed_progress(const wire::SearchState& state) {
-  const auto& checkpoints = state.confirmed_checkpoints();
-  return checkpoints.empty() ? 0 : checkpoints.rbegin()->progress();
 }
 
 std::uint64_t forecast_frontier_size(const wire::SearchState& state) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "engine/protocol/engine.pb.h"
+#include "engine/protocol/round_summary.h"
 #include "engine/resources/attempt_context.h"
 
 namespace neroli {
@@ -14,8 +15,17 @@ std::uint64_t get_position_limit(std::uint64_t max_positions);
 // Returns the state before depth 0, without members.
 wire::SearchState create_initial_state();
 
-// Returns the state that loads the checkpoint of `manifest`.
-wire::SearchState create_resumed_state(wire::SearchState manifest);
+// Returns as much of the state of the earlier `step` as its tasks need.
+wire::SearchState create_replay_state(const wire::SearchState& state, std::uint64_t step);
+
+// Returns the representation of the runs that `step` reads. Precondition: step <= state.step.
+std::uint64_t get_input_representation_id(const wire::SearchState& state, std::uint64_t step);
+
+// Returns true if the input of state.step in kPreviousRole has the same digest in every execution.
+bool follows_completed_depth(const wire::SearchState& state);
+
+// Throws CorruptDataError unless `digests` has the expected digest of `role`.
+void verify_digest(const wire::SearchState& state, const SumList& digests, RunRole role);
 
 // Applies the merged reports of all members of a round. `next_width` is the number of members that
 // hold runs at the start of the next round. Performs no I/O.
@@ -25,15 +35,14 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
                    std::uint32_t next_width, const AttemptContext& context);
 
 bool is_search_ended(const wire::SearchState& state);
+// Returns true if the search has ended without a result, in the middle of a step.
+bool has_search_failed(const wire::SearchState& state);
 
 // Returns the key count of the last completed depth: its positions, or the weight of its records.
 std::uint64_t get_frontier_size(const wire::SearchState& state);
 
 // Returns the node IDs of the members, by slot.
 std::vector<NodeId> list_member_node_ids(const wire::SearchState& state);
-
-// Returns the progress of the newest confirmed checkpoint, or 0.
-std::uint64_t get_confirmed_progress(const wire::SearchState& state);
 
 // Returns the depth size to choose the width for. A new width takes effect three depths later, so a
 // frontier that has at least doubled is extrapolated.

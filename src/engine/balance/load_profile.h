@@ -38,9 +38,9 @@ class LoadProfile {
   [[nodiscard]] PrefixInterval cut_interval(const PrefixInterval& interval,
                                             std::uint64_t load) const;
 
- private:
   [[nodiscard]] std::span<const KeyWord> list_samples(const PrefixInterval& interval) const;
 
+ private:
   std::vector<KeyWord> prefixes_;  // Ascending.
   std::uint64_t sample_load_ = 1;
 };

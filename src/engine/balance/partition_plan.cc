@@ -66,18 +66,6 @@ std::shared_ptr<const PartitionMap> apply_assignments(const PartitionMap& map,
   return result;
 }
 
-std::shared_ptr<const PartitionMap> build_claimed_map(const wire::IntervalList& claims,
-                                                      std::uint32_t width) {
-  const std::vector<Assignment> assignments = list_assignments(claims);
-  KeyWord claimed_size = 0;  // All 2^64 prefixes wrap to zero.
-  for (const auto& [interval, slot] : assignments)
-    claimed_size += interval.last - interval.first + 1;
-  if (assignments.empty() || claimed_size != 0) {
-    throw CorruptDataError("the shards of the checkpoint do not cover all prefixes");
-  }
-  return apply_assignments({}, assignments, width);
-}
-
 std::uint64_t compute_total_share(const wire::RoundSummary& summary) {
   std::uint64_t total_share = 0;
   for (const std::uint32_t share : summary.retained_shares()) total_share += share;
@@ -134,7 +122,6 @@ std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
     capacities[slot] =
         std::min(speed, median * tuning.max_speed_percent / 100) * summary.worker_counts(slot);
   }
-  if (input.is_driver_diskless && width > 1) capacities[0] = 0;
 
   const std::uint64_t total = std::reduce(capacities.begin(), capacities.end());
   std::vector<std::uint32_t> shares(width);
@@ -149,11 +136,9 @@ std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
 PartitionPlan advance_partition_plan(const PartitionPlan& partition_plan,
                                      const wire::RoundSummary& summary,
                                      const PartitionPlanInput& input, const SearchTuning& tuning) {
-  if (input.member_count == 1 && !summary.has_claims()) return partition_plan;
+  if (input.member_count == 1) return partition_plan;
   PartitionPlan next;
-  next.input_map = summary.has_claims()
-                       ? build_claimed_map(summary.claims(), partition_plan.output_width)
-                       : partition_plan.output_map;
+  next.input_map = partition_plan.output_map;
   next.input_width = partition_plan.output_width;
   next.output_width = static_cast<std::uint32_t>(partition_plan.target_shares.size());
   next.total_share = compute_total_share(summary);
@@ -165,14 +150,14 @@ PartitionPlan advance_partition_plan(const PartitionPlan& partition_plan,
   return next;
 }
 
-PartitionPlan create_load_partition_plan(std::uint32_t width, std::size_t node_count,
-                                         const SearchTuning& tuning) {
+PartitionPlan create_even_partition_plan(std::uint32_t width, std::uint64_t bytes_per_member,
+                                         std::size_t node_count, const SearchTuning& tuning) {
   PartitionPlan partition_plan;
   partition_plan.input_width = width;
   partition_plan.output_width = width;
   partition_plan.target_shares.assign(width, kWholeShare / width);
   partition_plan.incoming_shares.assign(width, 0);
-  partition_plan.grid = choose_exchange_grid(width, 0, node_count, tuning);
+  partition_plan.grid = choose_exchange_grid(width, bytes_per_member, node_count, tuning);
   return partition_plan;
 }
 
@@ -213,7 +198,8 @@ PartitionPlan decode_partition_plan(const wire::PartitionPlanRecord& record) {
   partition_plan.output_width = record.output_width();
   partition_plan.target_shares = copy_field(record.target_shares());
   partition_plan.incoming_shares = copy_field(record.incoming_shares());
-  partition_plan.grid = ExchangeGrid(copy_field(record.radices()));
+  partition_plan.grid = ExchangeGrid(copy_field(record.radices()),
+                                     std::max(record.input_width(), record.output_width()));
   return partition_plan;
 }
 

@@ -41,19 +41,17 @@ struct PartitionPlanInput {
   std::size_t member_count = 1;
   std::size_t node_count = 1;
   std::uint32_t thread_count = 1;
-  bool is_driver_diskless = false;
 };
 
 // Returns the next round's partition plan: the offered ranges go to nearby slots that are below
 // their targets, and the targets follow the frontier's size and the members' capacities.
-// Throws CorruptDataError if the claims of a load round do not cover all prefixes.
 PartitionPlan advance_partition_plan(const PartitionPlan& partition_plan,
                                      const wire::RoundSummary& summary,
                                      const PartitionPlanInput& input, const SearchTuning& tuning);
 
-// Returns the partition plan of a round in which `width` members load a checkpoint.
-PartitionPlan create_load_partition_plan(std::uint32_t width, std::size_t node_count,
-                                         const SearchTuning& tuning);
+// Returns the partition plan of a round in which `width` members have equal targets.
+PartitionPlan create_even_partition_plan(std::uint32_t width, std::uint64_t bytes_per_member,
+                                         std::size_t node_count, const SearchTuning& tuning);
 
 // Returns the ranges of `slot`, ascending.
 std::vector<PrefixInterval> list_owned_intervals(const PartitionMap& map, Slot slot);

@@ -29,7 +29,7 @@ class PartitionPlanTest : public ::testing::Test {
     return advance_partition_plan(partition_plan, summary, input, kLayoutTuning);
   }
 
-  PartitionPlan partition_plan = create_load_partition_plan(3, 3, kLayoutTuning);
+  PartitionPlan partition_plan = create_even_partition_plan(3, 0, 3, kLayoutTuning);
   wire::RoundSummary summary;
   PartitionPlanInput input{.frontier_size = 300, .member_count = 3, .node_count = 3};
 };
@@ -86,19 +86,6 @@ TEST_F(PartitionPlanTest, TargetsAreProportionalToSpeedAndWorkerCount) {
   for (const std::uint32_t count : {2, 1, 2}) summary.add_worker_counts(count);
   EXPECT_THAT(compute_next_partition_plan().target_shares,
               ElementsAre(kWholeShare / 2, kWholeShare / 4, kWholeShare / 4));
-}
-
-TEST_F(PartitionPlanTest, DisklessDriverHasNoTarget) {
-  input.is_driver_diskless = true;
-  EXPECT_THAT(compute_next_partition_plan().target_shares,
-              ElementsAre(0, kWholeShare / 2, kWholeShare / 2));
-}
-
-TEST_F(PartitionPlanTest, ClaimsMustCoverAllPrefixes) {
-  append_interval(*summary.mutable_claims(), {50, kMaxPrefix}, 1);
-  EXPECT_THROW(std::ignore = compute_next_partition_plan(), CorruptDataError);
-  append_interval(*summary.mutable_claims(), {0, 49}, 2);
-  EXPECT_EQ(*compute_next_partition_plan().input_map, (PartitionMap{{0, 50}, {2, 1}}));
 }
 
 TEST_F(PartitionPlanTest, RecordPreservesEverythingButInputMap) {

@@ -43,7 +43,7 @@ class RangeOffersTest : public ::testing::Test {
 
   TestRunStore store;
   RunTable runs;
-  PartitionPlan partition_plan = create_load_partition_plan(2, 2, kOfferTuning);
+  PartitionPlan partition_plan = create_even_partition_plan(2, 0, 2, kOfferTuning);
 };
 
 TEST_F(RangeOffersTest, OffersExcessInSmallRanges) {

@@ -5,7 +5,6 @@
 #include "runtime/grid.h"
 
 namespace neroli {
-namespace {
 
 // A round's search time falls with 1 / width, and its exchange time grows with sqrt(width). Their
 // sum is least where the positions per thread are proportional to sqrt(width).
@@ -20,8 +19,6 @@ std::uint64_t find_fastest_width(const PartitionPlanInput& input, const SearchTu
   while (width < input.member_count && is_useful(width + 1)) ++width;
   return width;
 }
-
-}  // namespace
 
 std::uint32_t choose_width(std::uint32_t width, const PartitionPlanInput& input,
                            const SearchTuning& tuning) {
@@ -39,8 +36,9 @@ std::uint32_t choose_width(std::uint32_t width, const PartitionPlanInput& input,
     new_width =
         width < column_count ? std::min(2 * fastest_width, column_count) : 2 * fastest_width;
   }
-  new_width = std::max<std::uint64_t>(new_width, input.is_driver_diskless ? 2 : 1);
-  return round_down_width(std::min(new_width, input.member_count), input.node_count, tuning);
+  // An incomplete row needs links outside the grid, which only the last one is worth.
+  if (new_width >= input.member_count) return input.member_count;
+  return new_width == width ? width : round_down_width(new_width, input.node_count, tuning);
 }
 
 }  // namespace neroli

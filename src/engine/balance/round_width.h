@@ -6,6 +6,9 @@
 
 namespace neroli {
 
+// Returns the width, at most input.member_count, at which a round takes the least time.
+std::uint64_t find_fastest_width(const PartitionPlanInput& input, const SearchTuning& tuning);
+
 // Returns the number of slots that should share a depth of input.frontier_size positions, given
 // that `width` slots do so now. Uses integer arithmetic, so that all members agree.
 std::uint32_t choose_width(std::uint32_t width, const PartitionPlanInput& input,

@@ -31,7 +31,9 @@ ExclusionList::ExclusionList(NodeId driver_id, Duration min_exclusion,
 void ExclusionList::record_failure(const wire::Failure& failure) {
   if (failure.cause() == wire::FAILURE_CAUSE_LINK) {
     record_failed_links({{failure.reporter_id(), failure.suspect_id()}});
-  } else if (failure.cause() != wire::FAILURE_CAUSE_DISK && failure.suspect_id() != driver_id_) {
+  } else if (failure.cause() != wire::FAILURE_CAUSE_DISK &&
+             failure.cause() != wire::FAILURE_CAUSE_MISMATCH &&
+             failure.suspect_id() != driver_id_) {
     // A node that has restarted or has found corrupt data once can still work.
     NodeHistory& history = add_suspicion(failure.suspect_id());
     if (history.suspicion_count > 1) start_exclusion(history);
@@ -89,9 +91,10 @@ void ExclusionList::record_boot_id(NodeId node_id, BootId boot_id) {
   });
 }
 
-bool ExclusionList::is_excluded(NodeId node_id) const {
+bool ExclusionList::is_excluded(NodeId node_id, Duration max_age) const {
   const auto entry = histories_.find(node_id);
-  return entry != histories_.end() && get_time_() < entry->second.excluded_until;
+  return entry != histories_.end() && get_time_() < entry->second.excluded_until &&
+         get_time_() - entry->second.suspicion_time <= max_age;
 }
 
 bool ExclusionList::is_unverified(NodeId node_id) const {
@@ -108,11 +111,11 @@ bool ExclusionList::needs_link_check() const {
 ExclusionList::NodeHistory& ExclusionList::add_suspicion(NodeId node_id) {
   NodeHistory& history = histories_[node_id];
   const bool is_harmless_restart =
-      history.has_restarted && history.checkpoint_count < checkpoint_count_;
+      history.has_restarted && history.progress_count < progress_count_;
   if (is_harmless_restart || is_expired(history.suspicion_time)) history.suspicion_count = 0;
   ++history.suspicion_count;
   history.suspicion_time = get_time_();
-  history.checkpoint_count = checkpoint_count_;
+  history.progress_count = progress_count_;
   history.has_restarted = false;
   return history;
 }

@@ -20,7 +20,7 @@ struct FailedLink {
 // The nodes that this node, as a driver, leaves out of attempts, and the failed links that caused
 // it. Each further suspicion of a node doubles its exclusion, so a flapping node or a broken link
 // cannot cause endless recoveries. A node that has restarted begins again at `min_exclusion`, if a
-// checkpoint has been confirmed since its last suspicion.
+// search has advanced since its last suspicion.
 //
 // A node that was excluded for a link is also unverified, until it passes a link check.
 class ExclusionList {
@@ -37,9 +37,10 @@ class ExclusionList {
   void record_passed_link_check(NodeId node_id);
   // A changed `boot_id` clears the node's failed links.
   void record_boot_id(NodeId node_id, BootId boot_id);
-  void record_confirmed_checkpoint() { ++checkpoint_count_; }
+  void record_progress() { ++progress_count_; }
 
-  [[nodiscard]] bool is_excluded(NodeId node_id) const;
+  // Ignores a suspicion that is older than `max_age`.
+  [[nodiscard]] bool is_excluded(NodeId node_id, Duration max_age = Duration::max()) const;
   [[nodiscard]] bool is_unverified(NodeId node_id) const;
   // Returns true if the live nodes that are not excluded can have further failed links: one of them
   // is unverified, or several links of live nodes have failed.
@@ -51,8 +52,8 @@ class ExclusionList {
     std::uint32_t suspicion_count = 0;
     TimePoint suspicion_time;
     TimePoint excluded_until = TimePoint::min();
-    std::uint64_t checkpoint_count = 0;  // checkpoint_count_ at the last suspicion.
-    bool has_restarted = false;          // Since the last suspicion.
+    std::uint64_t progress_count = 0;  // progress_count_ at the last suspicion.
+    bool has_restarted = false;        // Since the last suspicion.
     bool is_unverified = false;
   };
 
@@ -68,7 +69,7 @@ class ExclusionList {
   std::function<std::vector<NodeId>()> list_live_nodes_;
   std::map<NodeId, NodeHistory> histories_;
   std::map<std::pair<NodeId, NodeId>, TimePoint> link_failure_times_;  // The smaller ID is first.
-  std::uint64_t checkpoint_count_ = 0;
+  std::uint64_t progress_count_ = 0;
 };
 
 }  // namespace neroli

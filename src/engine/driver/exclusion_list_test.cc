@@ -47,19 +47,19 @@ class ExclusionListTest : public ::testing::Test {
 TEST_F(ExclusionListTest, EachSuspicionOfOneProcessDoublesExclusion) {
   for (const seconds expected : {seconds(10), seconds(20), seconds(40)}) {
     exclusions.record_boot_id(2, 1);
-    exclusions.record_confirmed_checkpoint();
+    exclusions.record_progress();
     EXPECT_EQ(measure_exclusion(2), expected);
   }
 }
 
-TEST_F(ExclusionListTest, RestartsDoubleExclusionOnlyWhileNoCheckpointIsConfirmed) {
+TEST_F(ExclusionListTest, RestartsDoubleExclusionOnlyWhileNoProgressIsConfirmed) {
   BootId boot_id = 0;
   for (const seconds expected : {seconds(10), seconds(20), seconds(40)}) {
     exclusions.record_boot_id(2, ++boot_id);
     EXPECT_EQ(measure_exclusion(2), expected);
   }
   exclusions.record_boot_id(2, ++boot_id);
-  exclusions.record_confirmed_checkpoint();
+  exclusions.record_progress();
   EXPECT_EQ(measure_exclusion(2), seconds(10));
 }
 

@@ -12,11 +12,8 @@ namespace {
 
 // When the links to this many peers fail, the likelier cause is their common end.
 constexpr std::size_t kLostPeerCountToResign = 3;
-// A corrupt shard is removed when it is read, so two failures can be due to its two copies.
-constexpr std::uint32_t kCorruptionCountToReject = 3;
 constexpr Duration kRetryDelayStep = std::chrono::milliseconds(25);
 constexpr std::uint32_t kMaxBackoffFactor = 20;
-constexpr Duration kResignationDelay = std::chrono::seconds(1);
 constexpr Duration kCapacityRetryDelay = std::chrono::seconds(30);
 
 }  // namespace
@@ -25,18 +22,17 @@ bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count) 
   return unreachable_count >= kLostPeerCountToResign && unreachable_count > member_count;
 }
 
-void FailurePolicy::record_progress(std::uint64_t progress) {
-  if (progress <= max_progress_) return;
+bool FailurePolicy::record_progress(std::uint64_t progress) {
+  if (progress <= max_progress_) return false;
   max_progress_ = progress;
   recent_ = {};
+  return true;
 }
 
-FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure,
-                                              std::uint64_t checkpoint_id) {
+FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std::uint64_t step) {
   if (failure.cause() == wire::FAILURE_CAUSE_DISK) record_probe("engine.disk_failure");
-  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT &&
-      ++recent_.corruption_counts[checkpoint_id] >= kCorruptionCountToReject) {
-    rejected_checkpoint_ids_.insert(checkpoint_id);
+  if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH) {
+    recent_.first_rejected_step = std::min(recent_.first_rejected_step, step);
   }
   FailureResponse response;
   if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id) {
@@ -55,7 +51,8 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies,
                                            const NodeResources& node) {
   bool is_repeated = true;
   for (const auto& [node_id, reply] : replies) {
-    if (reply.storage_failure().empty()) return {.retry_delay = kResignationDelay, .resigns = true};
+    if (reply.storage_failure().empty())
+      return {.retry_delay = kResignationDelay, .hands_over = true};
     is_repeated &= reply.storage_failure_count() > 1;
   }
   const std::string cause = fmt::format(

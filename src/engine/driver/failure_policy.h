@@ -12,10 +12,14 @@
 
 namespace neroli {
 
+// A driver that has asked for a successor asks again after this time.
+inline constexpr Duration kResignationDelay = std::chrono::seconds(1);
+
 // How a job continues after a failed attempt.
 struct FailureResponse {
   Duration retry_delay{};
-  bool resigns = false;  // The driver is likely to be the faulty node.
+  bool resigns = false;     // The driver is likely to be the faulty node.
+  bool hands_over = false;  // Another node should drive, and can read the entries of this one.
   // If not empty, the job releases the cluster until the retry, and shows this reason.
   std::string waiting_reason = {};
   std::string error = {};  // If not empty, the job fails.
@@ -25,8 +29,8 @@ struct FailureResponse {
 // one, whose link check has found `unreachable_count` failed links of its own.
 bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count);
 
-// Returns the response of a driver that cannot store its part of the search: it resigns if another
-// node can, and otherwise retries once. `replies` include its own.
+// Returns the response of a driver that cannot store its part of the search: it hands over if
+// another node can, and otherwise retries once. `replies` include its own.
 FailureResponse respond_to_storage_failure(const InviteReplies& replies, const NodeResources& node);
 
 // Decides on the failures of one job, from those that have occurred since its search last advanced.
@@ -35,12 +39,14 @@ class FailurePolicy {
  public:
   explicit FailurePolicy(const NodeResources& node) : node_(node) {}
 
-  // `progress` is SearchState.progress after a round.
-  void record_progress(std::uint64_t progress);
-  // `checkpoint_id` is the checkpoint that the attempt resumed from.
-  FailureResponse handle_failure(const wire::Failure& failure, std::uint64_t checkpoint_id);
-  [[nodiscard]] const std::set<std::uint64_t>& get_rejected_checkpoint_ids() const {
-    return rejected_checkpoint_ids_;
+  // `progress` is SearchState.progress after a round. Returns true if it is the greatest so far.
+  bool record_progress(std::uint64_t progress);
+  // `step` is the last one that the driver has begun.
+  FailureResponse handle_failure(const wire::Failure& failure, std::uint64_t step);
+
+  // The search must not resume at this step or a later one.
+  [[nodiscard]] std::uint64_t get_first_rejected_step() const {
+    return recent_.first_rejected_step;
   }
 
  private:
@@ -48,14 +54,13 @@ class FailurePolicy {
   struct RecentFailures {
     std::uint32_t attempt_count = 0;
     std::set<NodeId> lost_peer_ids;  // Links between these and the driver have failed.
-    std::map<std::uint64_t, std::uint32_t> corruption_counts;  // By checkpoint ID.
+    std::uint64_t first_rejected_step = ~std::uint64_t{0};
   };
 
   const NodeResources& node_;
   std::uint64_t max_progress_ = 0;
   RecentFailures recent_;
   bool has_read_corrupt_data_ = false;  // On the driver, at any progress.
-  std::set<std::uint64_t> rejected_checkpoint_ids_;
 };
 
 }  // namespace neroli

@@ -5,18 +5,16 @@
 namespace neroli {
 namespace {
 
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-constexpr std::uint64_t kCheckpointId = 77;
+constexpr std::uint64_t kStep = 77;
 
 class FailurePolicyTest : public ::testing::Test {
  protected:
   FailurePolicyTest() { node.node_count = 9; }
 
   FailureResponse handle_failure(wire::FailureCause cause, NodeId reporter_id, NodeId suspect_id) {
-    return policy.handle_failure(create_failure(cause, reporter_id, suspect_id, "detail"),
-                                 kCheckpointId);
+    return policy.handle_failure(create_failure(cause, reporter_id, suspect_id, "detail"), kStep);
   }
 
   NodeResources node;  // The driver is node 0.
@@ -30,12 +28,13 @@ TEST_F(FailurePolicyTest, RetriesAtOnceAfterProgress) {
   EXPECT_EQ(handle_failure(wire::FAILURE_CAUSE_LINK, 1, 4).retry_delay, Duration::zero());
 }
 
-TEST_F(FailurePolicyTest, RejectsCheckpointOnlyAfterThreeReportsOfCorruptData) {
-  for (const NodeId suspect_id : {2, 3, 4}) handle_failure(wire::FAILURE_CAUSE_LINK, 1, suspect_id);
-  for (const NodeId node_id : {2, 3}) handle_failure(wire::FAILURE_CAUSE_CORRUPT, node_id, node_id);
-  EXPECT_THAT(policy.get_rejected_checkpoint_ids(), ElementsAre());
-  handle_failure(wire::FAILURE_CAUSE_CORRUPT, 4, 4);
-  EXPECT_THAT(policy.get_rejected_checkpoint_ids(), ElementsAre(kCheckpointId));
+TEST_F(FailurePolicyTest, RejectsTheStepOfADigestMismatchUntilTheSearchAdvances) {
+  handle_failure(wire::FAILURE_CAUSE_CORRUPT, 2, 2);
+  EXPECT_GT(policy.get_first_rejected_step(), kStep);
+  handle_failure(wire::FAILURE_CAUSE_MISMATCH, 4, 4);
+  EXPECT_EQ(policy.get_first_rejected_step(), kStep);
+  policy.record_progress(1);
+  EXPECT_GT(policy.get_first_rejected_step(), kStep);
 }
 
 TEST_F(FailurePolicyTest, ResignsWhenLinksToThreePeersFail) {
@@ -59,7 +58,7 @@ TEST_F(FailurePolicyTest, FailsJobWhenAllDisksFailTwice) {
     replies[node_id].set_storage_failure_count(replies[node_id].storage_failure_count() + 1);
     return respond_to_storage_failure(replies, node);
   };
-  EXPECT_TRUE(fail_disk(0).resigns);
+  EXPECT_TRUE(fail_disk(0).hands_over);
   EXPECT_THAT(fail_disk(1).waiting_reason, HasSubstr("2 of 2 nodes"));
   EXPECT_EQ(fail_disk(0).error, "");
   EXPECT_THAT(fail_disk(1).error, HasSubstr("2 of 2 nodes"));

@@ -45,18 +45,6 @@ JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusio
       handle_end_(std::move(handle_end)),
       failure_policy_(node.get_resources()) {}
 
-template <typename Callback>
-auto JobDriver::bind_to_attempt(Callback callback) {
-  return [weak_self = weak_from_this(), weak_attempt = std::weak_ptr(attempt_),
-          callback = std::move(callback)](auto&&... arguments) {
-    const std::shared_ptr<JobDriver> self = weak_self.lock();
-    const std::shared_ptr<Attempt> attempt = weak_attempt.lock();
-    if (self && attempt && attempt == self->attempt_ && !attempt->has_failed) {
-      callback(std::forward<decltype(arguments)>(arguments)...);
-    }
-  };
-}
-
 void JobDriver::start_job() { begin_attempt(request_.earlier_driver_count > 0); }
 
 void JobDriver::stop_job() {
@@ -84,10 +72,12 @@ SearchProgress JobDriver::get_progress() const {
 void JobDriver::begin_attempt(bool is_recovery) {
   end_attempt();
   waiting_reason_.clear();
-  attempt_ = std::make_shared<Attempt>(CheckpointSchedule(tuning_, environment_.clock->get_time()));
+  attempt_ = std::make_shared<Attempt>(SnapshotSchedule(tuning_, environment_.clock->get_time()));
   wire::Invite invite = node_.create_invite(request_);
-  invite.set_representation_kind(static_cast<std::uint32_t>(representation_));
   invite.set_retries_storage(std::exchange(is_waiting_for_storage_, false));
+  attempt_->omits_outputs = state_.suspension() == wire::SUSPENSION_COMPLETE;
+  invite.set_omits_outputs(attempt_->omits_outputs);
+  state_.clear_suspension();
   attempt_->id = invite.attempt_id();
   attempt_->selector =
       std::make_shared<MemberSelector>(node_, exclusions_, request_.job_id, invite);
@@ -101,13 +91,12 @@ void JobDriver::begin_attempt(bool is_recovery) {
     return;
   }
   if (is_recovery) {
-    invite_first_members();
-    return;
+    attempt_->selector->invite_first_members(
+        list_reachable_nodes(), list_usable_nodes(),
+        bind_to_attempt(std::bind_front(&JobDriver::plan_resumption, this)));
+  } else {
+    start_at_depth_zero(/*epoch=*/0);
   }
-  wire::MemberId own_id;
-  own_id.set_node_id(environment_.node_id);
-  own_id.set_boot_id(environment_.boot_id);
-  start_at_depth_zero({own_id});
 }
 
 void JobDriver::end_attempt() {
@@ -118,87 +107,6 @@ void JobDriver::end_attempt() {
                                       environment_.node_id, "the driver ended the attempt"));
 }
 
-void JobDriver::invite_first_members() {
-  // A node that is left out of the attempt can hold the only copy of a shard.
-  const auto find_holders = [this](const InviteReplies& replies) {
-    return may_lack_shards(replies, choose_manifest(replies), state_) ? host_.list_live_nodes()
-                                                                      : std::vector<NodeId>();
-  };
-  attempt_->selector->invite_first_members(
-      list_usable_nodes(), find_holders,
-      bind_to_attempt(std::bind_front(&JobDriver::resume_search, this)));
-}
-
-std::optional<wire::SearchState> JobDriver::choose_manifest(const InviteReplies& replies) const {
-  return choose_checkpoint(replies, !solution_keys_.empty(),
-                           failure_policy_.get_rejected_checkpoint_ids());
-}
-
-void JobDriver::resume_search(const MemberSelection& selection) {
-  if (selection.members.empty()) {
-    schedule_recovery({});
-    return;
-  }
-  if (!selection.replies.at(environment_.node_id).storage_failure().empty()) {
-    apply_response(respond_to_storage_failure(selection.replies, node_.get_resources()));
-    return;
-  }
-  if (is_driver_cut_off(selection.members.size(), selection.unreachable_ids.size())) {
-    resign_job();
-  }
-  *state_.mutable_counters() =
-      recover_counters(selection.replies, state_.counters(), request_.earlier_driver_count);
-  std::optional<wire::SearchState> manifest = choose_manifest(selection.replies);
-  if (!manifest) {
-    record_probe("engine.restart_at_depth_zero");
-    spdlog::info("job {}: no whole checkpoint; starting at depth 0", request_.job_id);
-    start_at_depth_zero({selection.members.front()});
-    return;
-  }
-  record_probe("engine.resume_from_checkpoint");
-  install_state(create_resumed_state(std::move(*manifest)), selection.members);
-  spdlog::info("job {}: resuming at depth {} with {} nodes", request_.job_id, state_.depth(),
-               state_.members_size());
-  attempt_->checkpoint_id = state_.pending_checkpoint().id();
-  LoadPlan plan = plan_checkpoint_load(state_, selection.replies, node_.get_resources());
-  plan.join.set_attempt_id(attempt_->id);
-  wait_for_turn([this, plan = std::move(plan)] { load_checkpoint(plan); });
-}
-
-void JobDriver::start_at_depth_zero(const std::vector<wire::MemberId>& members) {
-  install_state(create_initial_state(), members);
-  start_stall_detector();
-  attempt_->member->start_search(state_);
-}
-
-void JobDriver::load_checkpoint(const LoadPlan& plan) {
-  wire::SearchCall copy_call;
-  copy_call.set_job_id(request_.job_id);
-  wire::SearchCall join_call = copy_call;
-  *copy_call.mutable_copy_shards() = plan.copies;
-  *join_call.mutable_join() = plan.join;
-  std::set<NodeId> source_ids{environment_.node_id};
-  for (const wire::ShardCopy& copy : plan.copies.copies()) source_ids.insert(copy.source_id());
-  const auto check_own_join = [this, loader_count =
-                                         plan.loader_ids.size()](const GatherReplies& replies) {
-    if (replies.size() < loader_count) schedule_recovery({});
-  };
-  node_.call_nodes(
-      copy_call, {source_ids.begin(), source_ids.end()},
-      bind_to_attempt([=, this, loader_ids = plan.loader_ids](const GatherReplies& /*replies*/) {
-        start_stall_detector();
-        node_.call_nodes(join_call, loader_ids, bind_to_attempt(check_own_join));
-      }));
-}
-
-void JobDriver::install_state(wire::SearchState state, const std::vector<wire::MemberId>& members) {
-  *state.mutable_counters() = state_.counters();
-  state.set_peak_memory_bytes(std::max(state.peak_memory_bytes(), state_.peak_memory_bytes()));
-  state.set_thread_count(node_.get_resources().memory.worker_count);
-  state.mutable_members()->Add(members.begin(), members.end());
-  state_ = std::move(state);
-}
-
 void JobDriver::start_stall_detector() {
   attempt_->stall_detector = std::make_shared<StallDetector>(
       node_, request_.job_id, attempt_->id, state_,
@@ -207,9 +115,21 @@ void JobDriver::start_stall_detector() {
 }
 
 std::vector<NodeId> JobDriver::list_usable_nodes() const {
+  std::vector<NodeId> node_ids = list_reachable_nodes();
+  std::erase_if(node_ids, [this](NodeId node_id) { return exclusions_.is_excluded(node_id); });
+  return node_ids;
+}
+
+std::vector<NodeId> JobDriver::list_reachable_nodes() const {
+  // A suspect that is still listed as live after a while has probably restarted. Reading its log
+  // risks a timeout, which only a long search is worth.
+  const std::chrono::microseconds search_time(
+      get_sum(state_.counters(), kElapsedMicrosecondCounter));
+  const Duration max_suspicion_age =
+      search_time > 2 * tuning_.gather_timeout ? tuning_.gather_timeout : Duration::max();
   std::vector<NodeId> node_ids = host_.list_live_nodes();
   std::erase_if(node_ids, [&](NodeId node_id) {
-    return node_id == environment_.node_id || exclusions_.is_excluded(node_id);
+    return node_id == environment_.node_id || exclusions_.is_excluded(node_id, max_suspicion_age);
   });
   node_ids.push_back(environment_.node_id);
   return node_ids;
@@ -245,7 +165,7 @@ void JobDriver::wait_for_turn(std::function<void()> action) {
 }
 
 void JobDriver::invite_missing_nodes() {
-  const bool has_members = attempt_->stall_detector != nullptr;
+  const bool has_members = attempt_->stall_detector != nullptr && !attempt_->is_replaying;
   if (turn_ != Turn::kGranted || !has_members) return;
   attempt_->selector->invite_missing_members(
       list_usable_nodes(), state_, bind_to_attempt([this](const MemberSelection& selection) {
@@ -257,46 +177,62 @@ void JobDriver::invite_missing_nodes() {
 
 wire::RoundSummary JobDriver::take_directives() {
   wire::RoundSummary directives = std::exchange(attempt_->directives, {});
-  // The members ignore the request unless this round confirms the pending checkpoint.
-  directives.set_requests_checkpoint(
-      attempt_->checkpoint_schedule.is_checkpoint_due(state_, environment_.clock->get_time()));
+  attempt_->snapshot_schedule.add_directives(state_, environment_.clock->get_time(), directives);
   if (state_.solution_keys().empty()) {
     directives.mutable_solution_keys()->Add(solution_keys_.begin(), solution_keys_.end());
   }
   return directives;
 }
 
-bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::RoundSummary& summary,
-                                 Duration elapsed) {
-  const std::shared_ptr<JobDriver> self = shared_from_this();
+void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
+                             Duration elapsed) {
   width_ = std::max(summary.busy_microseconds_size(), 1);
-  if (width_ > 1 && timeline_.size() < kMaxTimelineSize) {
+  if (width_ > 1 && state.step() > state_.step() && timeline_.size() < kMaxTimelineSize) {
     timeline_.push_back(describe_depth(state_, summary, elapsed));
   }
   retire_straggler(summary, elapsed);
-  if (state.retiring_slot() != state_.retiring_slot() && state.retiring_slot() != 0) {
-    spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
-                 state.members(static_cast<int>(state.retiring_slot())).node_id());
-  }
-  if (get_confirmed_progress(state) > get_confirmed_progress(state_)) {
-    exclusions_.record_confirmed_checkpoint();
-  }
   state_ = state;
-  failure_policy_.record_progress(state.progress());
-  attempt_->checkpoint_schedule.add_round(state, summary, environment_.clock->get_time());
+  if (std::exchange(attempt_->may_need_leavers, attempt_->is_replaying)) leaving_ids_.clear();
+  if (std::exchange(attempt_->is_replaying, false)) {
+    spdlog::info("job {}: the replay took {} ms", request_.job_id,
+                 (environment_.clock->get_time() - recovery_time_) / std::chrono::milliseconds(1));
+  }
+  attempt_->holder_count = std::max<std::size_t>(attempt_->holder_count, width_);
+  add_sum(node_.get_counters(request_.job_id)->pending, kElapsedMicrosecondCounter,
+          elapsed / std::chrono::microseconds(1));
+  if (failure_policy_.record_progress(state.progress())) exclusions_.record_progress();
+  attempt_->snapshot_schedule.add_round(state, summary, environment_.clock->get_time());
   if (solution_keys_.empty()) {
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
   }
+}
+
+bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::RoundSummary& summary,
+                                 Duration elapsed) {
+  const std::shared_ptr<JobDriver> self = shared_from_this();
+  record_round(state, summary, elapsed);
   if (state.action() == wire::ROUND_ACTION_UNREPRESENTABLE) {
     handle_representation_error(state.representation_error());
     return true;
   }
-  if (!state.goal_key().empty() && solution_keys_.empty() && !attempt_->tracer) start_trace();
+  // The other members have added their entries of a step once the next one has ended.
+  const auto& layers = state.trace_layers();
+  const bool has_trace_entries =
+      layers.empty() || layers.rbegin()->step() + 1 < state.step() || is_search_ended(state);
+  if (!state.goal_key().empty() && has_trace_entries && solution_keys_.empty() &&
+      !attempt_->tracer) {
+    start_trace();
+  }
   if (is_search_ended(state)) {
     complete_if_ready();
     return true;
   }
 
+  if (state.suspension() == wire::SUSPENSION_COMPLETE) {
+    record_probe("engine.handover");
+    schedule_recovery({});
+    return true;
+  }
   if (forecast_frontier_size(state) >= tuning_.positions_per_thread) request_turn();
   invite_missing_nodes();
   if (turn_ == Turn::kGranted || get_frontier_size(state) < tuning_.max_waiting_frontier)
@@ -320,73 +256,29 @@ void JobDriver::handle_representation_error(const std::string& error) {
 void JobDriver::retire_straggler(const wire::RoundSummary& summary, Duration elapsed) {
   for (const auto& [node_id, duration] :
        attempt_->straggler_detector.add_round(state_, summary, elapsed)) {
-    if (node_id != environment_.node_id) {
-      if (duration >= tuning_.straggler_timeout) attempt_->directives.add_retired_node_ids(node_id);
-    } else if (duration >= tuning_.driver_straggler_timeout) {
-      spdlog::info("job {}: this node delays every depth, and hands the job over", request_.job_id);
-      attempt_->straggler_detector = {};
-      resign_job();
-    }
+    const Duration timeout = node_id == environment_.node_id ? tuning_.driver_straggler_timeout
+                                                             : tuning_.straggler_timeout;
+    if (duration < timeout || state_.suspension() != wire::SUSPENSION_NONE) continue;
+    spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
+                 node_id);
+    record_probe("engine.retire_member");
+    attempt_->straggler_detector = {};
+    attempt_->directives.add_retired_node_ids(node_id);
+    request_handover();
   }
 }
 
 void JobDriver::start_trace() {
   const auto finish_trace = [this](std::vector<KeyWord> keys) {
-    if (keys.empty()) {
-      record_probe("engine.trace_failed");
-      restart_attempt("a retained depth is unreadable");
-      return;
-    }
     solution_keys_ = std::move(keys);
-    node_.get_shard_store().remove_deferred_shards(request_.job_id);
+    node_.get_job(request_.job_id)->log->remove_deferred_entries();
     complete_if_ready();
   };
   attempt_->tracer = std::make_shared<TraceQueryRunner>(
-      node_, attempt_->member->get_context(), state_,
-      [&host = host_] { return host.list_live_nodes(); }, bind_to_attempt(finish_trace));
-  attempt_->tracer->start_trace();
-}
-
-void JobDriver::handle_failure(const wire::Failure& failure) {
-  // An ended search needs no member: only its trace, which reports as this node, can still fail.
-  const bool is_own_stop = failure.cause() == wire::FAILURE_CAUSE_STOPPED &&
-                           failure.reporter_id() == environment_.node_id;
-  if (attempt_->has_failed || (is_search_ended(state_) && !is_own_stop)) return;
-  spdlog::warn("job {}: attempt ended at depth {}: node {} reports on node {}: {}", request_.job_id,
-               state_.depth(), failure.reporter_id(), failure.suspect_id(), failure.detail());
-  exclusions_.record_failure(failure);
-  apply_response(failure_policy_.handle_failure(failure, attempt_->checkpoint_id));
-}
-
-void JobDriver::apply_response(const FailureResponse& response) {
-  if (!response.error.empty()) {
-    attempt_->has_failed = true;
-    timer_ =
-        environment_.clock->start_timer({}, [this, error = response.error] { fail_job(error); });
-    return;
-  }
-  if (response.resigns) resign_job();
-  if (!response.waiting_reason.empty()) {
-    waiting_reason_ = response.waiting_reason;
-    is_waiting_for_storage_ = true;
-    release_turn();
-  }
-  schedule_recovery(response.retry_delay);
-}
-
-void JobDriver::restart_attempt(const std::string& reason) {
-  handle_failure(create_failure(wire::FAILURE_CAUSE_STOPPED, environment_.node_id,
-                                environment_.node_id, reason));
-}
-
-void JobDriver::resign_job() {
-  host_.replace_driver(request_.job_id, environment_.node_id, attempt_->id);
-}
-
-void JobDriver::schedule_recovery(Duration delay) {
-  attempt_->has_failed = true;
-  attempt_->stall_detector = nullptr;
-  timer_ = environment_.clock->start_timer(delay, [this] { begin_attempt(true); });
+      node_, attempt_->member->get_context(), state_, attempt_->holder_count,
+      bind_to_attempt(finish_trace),
+      bind_to_attempt(std::bind_front(&JobDriver::recover_from_failure, this)));
+  attempt_->tracer->advance_trace();
 }
 
 void JobDriver::complete_if_ready() {

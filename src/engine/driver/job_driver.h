@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "engine/balance/straggler_detector.h"
-#include "engine/checkpoint/checkpoint_schedule.h"
 #include "engine/driver/exclusion_list.h"
 #include "engine/driver/failure_policy.h"
 #include "engine/driver/member_selector.h"
 #include "engine/driver/recovery_plan.h"
+#include "engine/driver/snapshot_schedule.h"
 #include "engine/driver/stall_detector.h"
 #include "engine/driver/trace_query_runner.h"
 #include "engine/member/search_node.h"
@@ -22,8 +22,8 @@
 namespace neroli {
 
 // Takes one job through as many attempts as it needs. It starts alone, invites the other nodes when
-// the frontier outgrows this one, requests checkpoints, traces the solution, and after a failure
-// resumes from the newest whole checkpoint.
+// the frontier outgrows this one, requests snapshots, traces the solution, and after a failure
+// plans the replay of what was lost.
 class JobDriver : public AttemptObserver, public std::enable_shared_from_this<JobDriver> {
  public:
   // Receives the outcome, or the error of a failed job. It may destroy the driver.
@@ -37,12 +37,18 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void stop_job();
   [[nodiscard]] SearchProgress get_progress() const;
 
+  // Continues the search on list_usable_nodes(), within two depths and without losing work.
+  void request_handover();
+
+  // Returns true while `node_id`, which is about to stop, has work to hand over.
+  bool handle_leave(NodeId node_id);
+
  private:
   enum class Turn : std::uint8_t { kNone, kRequested, kGranted };
 
   // Everything that ends with an attempt. Callbacks hold it weakly.
   struct Attempt {
-    CheckpointSchedule checkpoint_schedule;
+    SnapshotSchedule snapshot_schedule;
     std::uint64_t id = 0;
     std::shared_ptr<AttemptMember> member;
     std::shared_ptr<TraceQueryRunner> tracer;
@@ -50,7 +56,10 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::shared_ptr<StallDetector> stall_detector;  // While its members run.
     wire::RoundSummary directives;
     StragglerDetector straggler_detector;
-    std::uint64_t checkpoint_id = 0;  // The checkpoint that it resumed from.
+    std::size_t holder_count = 1;  // The members in later slots hold no trace entry.
+    bool omits_outputs = false;
+    bool is_replaying = false;
+    bool may_need_leavers = false;  // Until the round after the replay has ended.
     std::function<void()> continue_on_turn;
     bool has_failed = false;
   };
@@ -66,25 +75,29 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
 
   void begin_attempt(bool is_recovery);
   void end_attempt();
-  void invite_first_members();
-  [[nodiscard]] std::optional<wire::SearchState> choose_manifest(
-      const InviteReplies& replies) const;
-  void resume_search(const MemberSelection& selection);
-  // `members` starts with this node.
-  void start_at_depth_zero(const std::vector<wire::MemberId>& members);
-  void load_checkpoint(const LoadPlan& plan);
-  void install_state(wire::SearchState state, const std::vector<wire::MemberId>& members);
+  void plan_resumption(MemberSelection selection);
+  // Returns true if another node should drive, or none can.
+  bool declines_to_drive(const MemberSelection& selection);
+  void resume_search(RecoveryPlan plan);
+  void start_at_depth_zero(std::uint64_t epoch);
+  void start_replay(const wire::Join& join);
+  void record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
+                    Duration elapsed);
   void start_stall_detector();
   void request_turn();
   void release_turn();
   void wait_for_turn(std::function<void()> action);
   void invite_missing_nodes();
+  // The nodes whose log entries an attempt can read, and those of them that it may give work.
+  [[nodiscard]] std::vector<NodeId> list_reachable_nodes() const;
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
   void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
   void handle_representation_error(const std::string& error);
   void start_trace();
   void apply_response(const FailureResponse& response);
-  void resign_job();
+  void resign_job(bool is_planned);
+  void recover_from_failure(const wire::Failure& failure);
+  void wait_for_stable_nodes(std::size_t live_count, TimePoint deadline);
   void restart_attempt(const std::string& reason);
   void schedule_recovery(Duration delay);
   void complete_if_ready();
@@ -109,7 +122,23 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;
+  std::set<NodeId> leaving_ids_;  // Since the last replay.
+  bool is_every_node_leaving_ = false;
+  std::optional<TimePoint> outage_start_time_;  // Until the next attempt's members start.
+  TimePoint recovery_time_ = TimePoint::min();  // When they last did.
   std::unique_ptr<Timer> timer_;
 };
+
+template <typename Callback>
+auto JobDriver::bind_to_attempt(Callback callback) {
+  return [weak_self = weak_from_this(), weak_attempt = std::weak_ptr(attempt_),
+          callback = std::move(callback)](auto&&... arguments) {
+    const std::shared_ptr<JobDriver> self = weak_self.lock();
+    const std::shared_ptr<Attempt> attempt = weak_attempt.lock();
+    if (self && attempt && attempt == self->attempt_ && !attempt->has_failed) {
+      callback(std::forward<decltype(arguments)>(arguments)...);
+    }
+  };
+}
 
 }  // namespace neroli

@@ -12,10 +12,8 @@ namespace neroli {
 namespace {
 
 constexpr Duration kInviteInterval = std::chrono::seconds(1);
-// An excluded node is likely to be silent, so it gets little more than the time of its link check.
-constexpr double kExcludedNodeTimeoutFactor = 2.0 / 3;
 
-// A malformed reply counts as one without shards.
+// A malformed reply counts as one without entries.
 void parse_replies(const GatherReplies& replies, InviteReplies& parsed_replies) {
   for (const auto& [node_id, reply] : replies) {
     wire::InviteReply& parsed_reply = parsed_replies[node_id];
@@ -32,42 +30,19 @@ MemberSelector::MemberSelector(SearchNode& node, ExclusionList& exclusions,
   *invite_call_.mutable_invite() = invite;
 }
 
-void MemberSelector::invite_first_members(std::vector<NodeId> node_ids, HolderFinder find_holders,
+void MemberSelector::invite_first_members(std::vector<NodeId> node_ids,
+                                          const std::vector<NodeId>& usable_ids,
                                           Completion completion) {
-  auto ask_other_holders = [this, invited_ids = std::set(node_ids.begin(), node_ids.end()),
-                            find_holders = std::move(find_holders),
-                            completion = std::move(completion)](MemberSelection selection) {
-    std::vector<NodeId> holder_ids = find_holders(selection.replies);
-    std::erase_if(holder_ids, [&](NodeId node_id) { return invited_ids.contains(node_id); });
-    if (holder_ids.empty() || selection.members.empty()) {
-      completion(std::move(selection));
-    } else {
-      list_shards(std::move(holder_ids), std::move(selection), completion);
-    }
-  };
+  std::set<NodeId> unusable_ids(node_ids.begin(), node_ids.end());
+  for (const NodeId node_id : usable_ids) unusable_ids.erase(node_id);
+  const bool checks_links =
+      exclusions_.needs_link_check() ||
+      std::ranges::any_of(node_ids, std::bind_front(&ExclusionList::is_unverified, &exclusions_));
   send_invitation({.node_ids = std::move(node_ids),
-                   .lists_shards = true,
-                   .checks_links = exclusions_.needs_link_check(),
-                   .completion = std::move(ask_other_holders)});
-}
-
-void MemberSelector::list_shards(std::vector<NodeId> node_ids, MemberSelection selection,
-                                 Completion completion) {
-  record_probe("engine.list_excluded_shards");
-  wire::SearchCall call = invite_call_;
-  call.mutable_invite()->set_lists_shards(true);
-  auto& slot_order = *call.mutable_invite()->mutable_link_check_node_ids();
-  for (const wire::MemberId& member : selection.members) slot_order.Add(member.node_id());
-  slot_order.Add(node_ids.begin(), node_ids.end());
-  node_.call_nodes(
-      call, std::move(node_ids),
-      [weak_self = weak_from_this(), selection = std::move(selection),
-       completion = std::move(completion)](const auto& replies) mutable {
-        if (weak_self.expired()) return;
-        parse_replies(replies, selection.replies);
-        completion(std::move(selection));
-      },
-      {}, kExcludedNodeTimeoutFactor);
+                   .unusable_ids = std::move(unusable_ids),
+                   .lists_entries = true,
+                   .checks_links = checks_links,
+                   .completion = std::move(completion)});
 }
 
 void MemberSelector::invite_missing_members(const std::vector<NodeId>& node_ids,
@@ -103,7 +78,7 @@ void MemberSelector::invite_missing_members(const std::vector<NodeId>& node_ids,
 
 void MemberSelector::send_invitation(Invitation invitation) {
   wire::SearchCall call = invite_call_;
-  call.mutable_invite()->set_lists_shards(invitation.lists_shards);
+  call.mutable_invite()->set_lists_entries(invitation.lists_entries);
   if (invitation.checks_links) {
     record_probe("engine.check_links");
     auto& slot_order = *call.mutable_invite()->mutable_link_check_node_ids();
@@ -127,7 +102,7 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
   parse_replies(replies, invitation.selection.replies);
   for (const auto& [node_id, reply] : replies) exclusions_.record_boot_id(node_id, reply.boot_id);
   const std::size_t invited_count = invitation.node_ids.size();
-  if (invitation.lists_shards || invitation.checks_links) {
+  if (invitation.lists_entries || invitation.checks_links) {
     remove_unreachable_nodes(invitation, replies);
   }
   // The remaining nodes have other slots now, and so other links.
@@ -137,15 +112,23 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
     send_invitation(std::move(invitation));
     return;
   }
-  std::erase_if(invitation.node_ids, [&](NodeId node_id) {
-    return !replies.contains(node_id) ||
-           (node_id != environment_.node_id &&
-            !invitation.selection.replies.at(node_id).storage_failure().empty());
-  });
-  for (const NodeId node_id : arrange_invited_nodes(invitation)) {
-    wire::MemberId& member = invitation.selection.members.emplace_back();
+  const auto get_member_id = [&](NodeId node_id) {
+    wire::MemberId member;
     member.set_node_id(node_id);
     member.set_boot_id(replies.at(node_id).boot_id);
+    return member;
+  };
+  std::erase_if(invitation.node_ids, [&](NodeId node_id) {
+    if (!replies.contains(node_id)) return true;
+    const wire::InviteReply& reply = invitation.selection.replies.at(node_id);
+    const bool leaves = node_id != environment_.node_id &&
+                        (reply.is_leaving() || invitation.unusable_ids.contains(node_id));
+    if (leaves && !reply.entries().empty())
+      invitation.selection.leavers.push_back(get_member_id(node_id));
+    return leaves;
+  });
+  for (const NodeId node_id : arrange_invited_nodes(invitation)) {
+    invitation.selection.members.push_back(get_member_id(node_id));
     if (invitation.checks_links) exclusions_.record_passed_link_check(node_id);
   }
   invitation.completion(std::move(invitation.selection));

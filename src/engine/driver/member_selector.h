@@ -15,6 +15,7 @@ namespace neroli {
 // The outcome of an invitation.
 struct MemberSelection {
   std::vector<wire::MemberId> members;  // The new ones, in slot order.
+  std::vector<wire::MemberId> leavers;  // Further nodes, which only hand their log entries over.
   InviteReplies replies;                // Also those of nodes that are not members.
   std::set<NodeId> unreachable_ids;     // The link check excluded these for a link to the driver.
 };
@@ -25,16 +26,14 @@ struct MemberSelection {
 class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
  public:
   using Completion = std::function<void(MemberSelection)>;
-  // Returns the nodes that can hold shards which the replies lack.
-  using HolderFinder = std::function<std::vector<NodeId>(const InviteReplies&)>;
 
   MemberSelector(SearchNode& node, ExclusionList& exclusions, const std::string& job_id,
                  const wire::Invite& invite);
 
-  // Invites `node_ids` to resume the search, and lists their shards, then those of the other nodes
-  // from `find_holders`. There are no members if this node has not answered in time.
-  // Precondition: `node_ids` contains this node.
-  void invite_first_members(std::vector<NodeId> node_ids, HolderFinder find_holders,
+  // Invites `node_ids` to resume the search, and lists their log entries. Only those among
+  // `usable_ids` can become members. There are none if this node has not answered in time.
+  // Precondition: both lists contain this node.
+  void invite_first_members(std::vector<NodeId> node_ids, const std::vector<NodeId>& usable_ids,
                             Completion completion);
   // Invites those of `node_ids` that have never been in `state`. Runs `completion` up to twice.
   // Does nothing if the last invitation is unfinished or has just ended.
@@ -45,14 +44,13 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   struct Invitation {
     std::vector<NodeId> node_ids = {};
     std::vector<NodeId> member_ids = {};  // Those that the attempt has already, by slot.
-    bool lists_shards = false;
+    std::set<NodeId> unusable_ids = {};
+    bool lists_entries = false;
     bool checks_links = false;
     Completion completion;
     MemberSelection selection = {};
   };
 
-  // Adds the replies of `node_ids`, which check their links to the members, to `selection`.
-  void list_shards(std::vector<NodeId> node_ids, MemberSelection selection, Completion completion);
   void send_invitation(Invitation invitation);
   void handle_replies(Invitation invitation, const GatherReplies& replies);
   // Excludes an end of each failed link, and removes those nodes from the invitation.
@@ -64,7 +62,7 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   Environment& environment_;
   ExclusionList& exclusions_;
   wire::SearchCall invite_call_;
-  std::set<NodeId> added_node_ids_;  // Includes retired members.
+  std::set<NodeId> added_node_ids_;
   int pending_invitation_count_ = 0;
   TimePoint next_invite_time_ = TimePoint::min();
 };

@@ -1,70 +1,144 @@
 #include "engine/driver/recovery_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
 #include "base/probe.h"
-#include "engine/algorithm/search_state.h"
-#include "engine/balance/partition_plan.h"
+#include "engine/balance/load_profile.h"
+#include "engine/balance/round_width.h"
+#include "engine/replay/replay_plan.h"
 
 namespace neroli {
 namespace {
 
-// Returns the members of `state` by slot, then the other nodes that have replied.
-std::vector<NodeId> list_members_first(const wire::SearchState& state,
-                                       const InviteReplies& replies) {
-  std::vector<NodeId> node_ids = list_member_node_ids(state);
-  const std::set<NodeId> member_ids(node_ids.begin(), node_ids.end());
-  for (const auto& [node_id, reply] : replies) {
-    if (!member_ids.contains(node_id)) node_ids.push_back(node_id);
+// The sum of kRoleLoads over the keys that one position causes.
+constexpr std::uint64_t kLoadPerPosition = 12;
+constexpr Duration kMaxRecoveryDelay = std::chrono::seconds(60);
+
+// Returns the states of the snapshots, the best first.
+std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
+  constexpr auto kFallbackKind = static_cast<std::uint32_t>(RepresentationKind::kPositions);
+  using Rank = std::tuple<bool, std::uint64_t, std::uint64_t, std::uint64_t, int>;
+  std::map<Rank, const wire::SearchState*, std::greater<>> ranked_states;
+  for (const auto& [node_id, reply] : input.replies) {
+    for (const wire::EntryHeader& entry : reply.entries()) {
+      const wire::SearchState& state = entry.state();
+      const bool is_fallback = state.representation_kind() == kFallbackKind;
+      if (entry.has_state() && state.step() < input.first_rejected_step &&
+          (is_fallback || state.representation_kind() == input.representation_kind)) {
+        ranked_states[{is_fallback, state.step(), state.epoch(), state.search_id(),
+                       state.suspension()}] = &state;
+      }
+    }
   }
-  return node_ids;
+  std::vector<const wire::SearchState*> states;
+  states.reserve(ranked_states.size());
+  for (const auto& [rank, state] : ranked_states) states.push_back(state);
+  return states;
+}
+
+void choose_widths(const wire::SearchState& state, const RecoveryInput& input,
+                   const NodeResources& node, PlannedReplay& replay) {
+  wire::ReplayPlan& plan = replay.plan;
+  plan.set_member_count(input.members.size() - input.leaver_count);
+  plan.set_resume_width(std::clamp(state.width(), 1U, plan.member_count()));
+  const bool moves_snapshots =
+      std::ranges::any_of(plan.steps(0).snapshots(), [&](const wire::SnapshotSource& source) {
+        return source.is_copy() || source.holder() >= plan.resume_width();
+      });
+  const PartitionPlanInput lost{
+      .frontier_size = replay.replayed_load / kLoadPerPosition / plan.steps_size(),
+      .member_count = plan.resume_width(),
+      .thread_count = static_cast<std::uint32_t>(node.memory.worker_count)};
+  plan.set_replay_width(moves_snapshots ? plan.resume_width()
+                                        : find_fastest_width(lost, node.tuning));
+}
+
+// A checkpoint costs about as much as a step. It is worth that if failures recur and the next would
+// replay more, or if the leaving members take the logs of many steps with them.
+bool is_checkpoint_due(const wire::SearchState& state, const PlannedReplay& replay) {
+  constexpr std::uint64_t kMaxUnloggedStepCount = 16;
+  const std::uint64_t step_load = compute_total_load(state.expected_digests());
+  const std::uint64_t member_load = replay.unprotected_load / state.members_size();
+  const std::uint64_t leaver_count = state.members_size() - replay.plan.member_count();
+  // A lost node has taken one copy of two snapshots with it.
+  const bool is_damaged = state.checkpoint_step() > 0 && replay.plan.steps_size() > 1;
+  return is_damaged ||
+         (get_sum(state.counters(), kRecoveryCounter) > 1 && member_load > step_load) ||
+         member_load * leaver_count > kMaxUnloggedStepCount * step_load;
+}
+
+void count_recovery(SumList& counters, std::uint32_t earlier_driver_count) {
+  // The counters are not synced, but the count of drivers is.
+  const std::uint64_t count = get_sum(counters, kRecoveryCounter);
+  add_sum(counters, kRecoveryCounter,
+          std::max<std::uint64_t>(count + 1, earlier_driver_count) - count);
+}
+
+void complete_plan(const wire::SearchState& state, const RecoveryInput& input, PlannedReplay replay,
+                   RecoveryPlan& plan) {
+  const double holder_count = replay.plan.steps(0).snapshots_size();
+  const bool replays = replay.plan.steps_size() > 1;
+  plan.counters = recover_counters(
+      input.replies, input.known_counters,
+      replays ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0) : 0);
+  plan.is_handover = !replays && state.suspension() >= wire::SUSPENSION_BARRIER;
+  if (!plan.is_handover) count_recovery(plan.counters, input.earlier_driver_count);
+  plan.replayed_share =
+      static_cast<double>(replay.replayed_load) / static_cast<double>(replay.total_load + 1);
+
+  // After a power loss, the nodes return one by one. A lost minority may never return.
+  const bool have_all_restarted = std::ranges::all_of(
+      input.replies, [](const auto& entry) { return entry.second.counters().empty(); });
+  if (have_all_restarted || 2 * input.members.size() <= state.width()) {
+    const std::chrono::microseconds search_time(
+        get_sum(state.counters(), kElapsedMicrosecondCounter));
+    if (input.members.size() < state.width())
+      plan.max_delay = std::min(std::chrono::round<Duration>(search_time * plan.replayed_share),
+                                kMaxRecoveryDelay);
+  }
+
+  wire::Join& join = plan.join.emplace();
+  wire::SearchState& resumed = *join.mutable_state() = state;
+  *resumed.mutable_counters() = plan.counters;
+  resumed.mutable_members()->Assign(input.members.begin(), input.members.end());
+  resumed.set_round(0);
+  resumed.set_epoch(plan.epoch);
+  resumed.clear_suspension();
+  resumed.set_saves_snapshot(is_checkpoint_due(resumed, replay));
+  resumed.set_pending_checkpoint_step(resumed.saves_snapshot() ? state.step() : 0);
+  resumed.set_width(replay.plan.resume_width());
+  *join.mutable_replay() = std::move(replay.plan);
 }
 
 }  // namespace
 
-std::optional<wire::SearchState> choose_checkpoint(const InviteReplies& replies,
-                                                   bool is_solution_known,
-                                                   const std::set<std::uint64_t>& rejected_ids) {
-  std::map<std::uint64_t, std::set<std::uint32_t>> indices_by_set;
-  std::multimap<std::uint64_t, const wire::SearchState*, std::greater<>> manifests_by_progress;
-  for (const auto& [node_id, reply] : replies) {
-    for (const wire::ShardDescription& shard : reply.shards()) {
-      indices_by_set[shard.set().id()].insert(shard.index());
-      if (shard.has_manifest() && !rejected_ids.contains(shard.set().id())) {
-        manifests_by_progress.emplace(shard.set().progress(), &shard.manifest());
-      }
+RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node) {
+  RecoveryPlan plan;
+  std::vector<const wire::InviteReply*> listings;
+  for (const wire::MemberId& member : input.members) {
+    listings.push_back(&input.replies.at(member.node_id()));
+    for (const wire::EntryHeader& entry : listings.back()->entries())
+      plan.epoch = std::max(plan.epoch, entry.epoch() + 1);
+  }
+  for (const wire::SearchState* state : list_states(input)) {
+    std::optional<PlannedReplay> replay =
+        plan_replay(*state, listings, !input.is_solution_known && state->solution_keys().empty());
+    if (replay) {
+      choose_widths(*state, input, node, *replay);
+      complete_plan(*state, input, std::move(*replay), plan);
+      return plan;
     }
+    record_probe("engine.skip_unrecoverable_state");
   }
-  const auto is_whole = [&](const wire::ShardSet& set) {
-    return indices_by_set[set.id()].size() == set.shard_count();
-  };
-  for (const auto& [progress, manifest] : manifests_by_progress) {
-    const auto& layers = manifest->trace_layers();
-    const bool is_traceable = is_solution_known || !manifest->solution_keys().empty() ||
-                              std::all_of(layers.begin(), layers.end(), is_whole);
-    if (is_whole(manifest->pending_checkpoint()) && is_traceable) return *manifest;
-    record_probe("engine.skip_incomplete_checkpoint");
-  }
-  return std::nullopt;
+  plan.counters = recover_counters(input.replies, input.known_counters, 0);
+  count_recovery(plan.counters, input.earlier_driver_count);
+  return plan;
 }
 
-bool may_lack_shards(const InviteReplies& replies, const std::optional<wire::SearchState>& manifest,
-                     const wire::SearchState& state) {
-  const std::uint64_t progress = manifest ? manifest->pending_checkpoint().progress() : 0;
-  // A new driver knows the confirmed checkpoints only from the manifests.
-  const bool lacks_manifest = !manifest && state.progress() == 0;
-  for (const auto& [node_id, reply] : replies) {
-    for (const wire::ShardDescription& shard : reply.shards()) {
-      if (lacks_manifest || get_confirmed_progress(shard.manifest()) > progress) return true;
-    }
-  }
-  return get_confirmed_progress(state) > progress;
-}
-
-SumList recover_counters(const InviteReplies& replies, SumList known_counters,
-                         std::uint32_t earlier_driver_count) {
+SumList recover_counters(const InviteReplies& replies, SumList known_counters, double lost_share) {
   const auto get_expanded_count = [](const SumList& counters) {
     return get_sum(counters, kExpandedCounter);
   };
@@ -75,85 +149,30 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters,
     if (get_expanded_count(counters) > get_expanded_count(known_counters))
       known_counters = counters;
   };
+  // The nodes that saw newer totals than the snapshots have may all have restarted since.
+  std::uint64_t logged_count = 0;
   for (const auto& [node_id, reply] : replies) {
     keep_newer(reply.counters());
-    // The nodes that saw a checkpoint's totals may all have restarted since.
-    for (const wire::ShardDescription& shard : reply.shards()) {
-      keep_newer(shard.manifest().counters());
-    }
+    for (const wire::EntryHeader& entry : reply.entries()) keep_newer(entry.state().counters());
+    logged_count = std::max(logged_count, reply.logged_expanded_count());
   }
-  recovery_count = std::max<std::uint64_t>(recovery_count + 1, earlier_driver_count);
   add_sum(known_counters, kRecoveryCounter,
           recovery_count - get_sum(known_counters, kRecoveryCounter));
+
   // The report of a node with older totals is already part of the newest ones.
   const std::uint64_t expanded_count = get_expanded_count(known_counters);
+  SumList aborted;
   for (const auto& [node_id, reply] : replies) {
-    if (get_expanded_count(reply.counters()) == expanded_count) {
-      add_sums(known_counters, reply.unreported_counters());
-    }
+    if (get_expanded_count(reply.counters()) == expanded_count)
+      add_sums(aborted, reply.unreported_counters());
   }
+  add_sums(known_counters, aborted);
+  const double lost_count =
+      static_cast<double>(get_expanded_count(aborted)) * lost_share / (1 - lost_share);
+  add_sum(known_counters, kExpandedCounter,
+          static_cast<std::uint64_t>(lost_count) + logged_count -
+              std::min(logged_count, expanded_count));
   return known_counters;
-}
-
-LoadPlan plan_checkpoint_load(const wire::SearchState& state, const InviteReplies& replies,
-                              const NodeResources& node) {
-  const wire::ShardSet& checkpoint = state.pending_checkpoint();
-  const std::uint32_t min_width = state.is_driver_diskless() ? 2 : 1;
-  const std::uint32_t width = round_down_width(
-      std::min<std::uint32_t>(std::max(checkpoint.shard_count(), min_width), state.members_size()),
-      node.node_count, node.tuning);
-  const Slot first_slot = std::min(min_width, width) - 1;
-  const std::vector<NodeId> node_ids = list_members_first(state, replies);
-
-  std::vector<std::vector<Slot>> holders(checkpoint.shard_count());
-  for (Slot slot = 0; slot < node_ids.size(); ++slot) {
-    for (const wire::ShardDescription& shard : replies.at(node_ids[slot]).shards()) {
-      if (shard.set().id() == checkpoint.id()) holders.at(shard.index()).push_back(slot);
-    }
-  }
-
-  LoadPlan plan;
-  plan.copies.set_set_id(checkpoint.id());
-  plan.join.set_checkpoint_id(checkpoint.id());
-  *plan.join.mutable_state() = state;
-  *plan.join.mutable_partition_plan() =
-      encode_partition_plan(create_load_partition_plan(width, node.node_count, node.tuning));
-  plan.loader_ids.assign(node_ids.begin(), node_ids.begin() + width);
-  std::vector<std::uint32_t> shard_counts(node_ids.size());
-  const auto rank_loader = [&](Slot slot) {
-    return std::pair(slot < first_slot || slot >= width, shard_counts[slot]);
-  };
-  // Returns each source slot with each loader slot that it has reached.
-  const auto list_checked_links = [&](const std::vector<Slot>& sources) {
-    std::vector<std::pair<Slot, Slot>> links;
-    for (const Slot source : sources) {
-      for (const NodeId node_id : replies.at(node_ids[source]).reachable_node_ids()) {
-        const auto slot =
-            static_cast<Slot>(std::ranges::find(node_ids, node_id) - node_ids.begin());
-        if (slot >= first_slot && slot < width) links.emplace_back(source, slot);
-      }
-    }
-    return links;
-  };
-  for (std::uint32_t index = 0; index < holders.size(); ++index) {
-    Slot loader = std::ranges::min(holders[index], {}, rank_loader);
-    if (rank_loader(loader).first) {
-      // Without a link check, a slot in the source's column is best: their connection is open.
-      Slot source = loader;
-      loader = std::max(source % width, first_slot);
-      if (const auto links = list_checked_links(holders[index]); !links.empty()) {
-        std::tie(source, loader) = std::ranges::min(
-            links, {}, [&](const auto& link) { return shard_counts[link.second]; });
-      }
-      wire::ShardCopy& copy = *plan.copies.add_copies();
-      copy.set_index(index);
-      copy.set_source_id(node_ids[source]);
-      copy.set_destination_id(node_ids[loader]);
-    }
-    ++shard_counts[loader];
-    plan.join.add_shard_loaders(loader);
-  }
-  return plan;
 }
 
 }  // namespace neroli

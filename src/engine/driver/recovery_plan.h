@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "engine/protocol/round_summary.h"
@@ -13,32 +12,34 @@ namespace neroli {
 
 using InviteReplies = std::map<NodeId, wire::InviteReply>;
 
-// Returns the manifest of the newest checkpoint that is whole on the replying nodes, together with
-// the retained depths that its solution trace still needs.
-std::optional<wire::SearchState> choose_checkpoint(const InviteReplies& replies,
-                                                   bool is_solution_known,
-                                                   const std::set<std::uint64_t>& rejected_ids);
-
-// Returns true if the shards of further nodes may give a newer checkpoint than `manifest`, which
-// choose_checkpoint has returned for `replies`. `state` is the last one that the driver has seen.
-bool may_lack_shards(const InviteReplies& replies, const std::optional<wire::SearchState>& manifest,
-                     const wire::SearchState& state);
-
-// Returns the job's counters, including the work of the aborted round and this recovery. The
-// counters are not synced, so `earlier_driver_count`, which is, bounds the recoveries from below.
-SumList recover_counters(const InviteReplies& replies, SumList known_counters,
-                         std::uint32_t earlier_driver_count);
-
-struct LoadPlan {
-  wire::CopyShards copies;  // To be done before the join.
-  wire::Join join;
-  std::vector<NodeId> loader_ids;  // The receivers of the join.
+struct RecoveryInput {
+  InviteReplies replies;
+  std::vector<wire::MemberId> members;  // By slot.
+  std::size_t leaver_count = 0;         // The last members only hand their entries over.
+  SumList known_counters = {};
+  std::uint32_t earlier_driver_count = 0;
+  std::uint32_t representation_kind = 0;
+  bool is_solution_known = false;
+  // The input of this step and of later ones can be wrong.
+  std::uint64_t first_rejected_step = ~std::uint64_t{0};
 };
 
-// Assigns each shard of state.pending_checkpoint to a slot, where possible one that holds it. A
-// shard of a node that is not a member is copied, where possible over a link that passed its check.
-// Precondition: `state` comes from create_resumed_state, with its members set.
-LoadPlan plan_checkpoint_load(const wire::SearchState& state, const InviteReplies& replies,
-                              const NodeResources& node);
+struct RecoveryPlan {
+  std::optional<wire::Join> join;  // Absent if the search must start at depth 0.
+  SumList counters;  // They include the aborted work, and this recovery unless it is a handover.
+  bool is_handover = false;  // The last attempt was suspended, and nothing is lost.
+  std::uint64_t epoch = 0;
+  double replayed_share = 0;  // Of the work so far.
+  // How long the return of the missing nodes is worth waiting for.
+  Duration max_delay{};
+};
+
+// Chooses the newest state whose input the members can restore. Takes time in proportion to the
+// listed entries.
+RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node);
+
+// Returns the job's counters. They include the work of the aborted round, with an estimate for the
+// `lost_share` of its members that have not replied.
+SumList recover_counters(const InviteReplies& replies, SumList known_counters, double lost_share);
 
 }  // namespace neroli

@@ -1,93 +1,79 @@
 #include "engine/driver/trace_query_runner.h"
 
-#include <algorithm>
 #include <map>
-#include <set>
+#include <optional>
+#include <ranges>
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/algorithm/path_reconstruction.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/log/trace_lookup.h"
 
 namespace neroli {
+namespace {
+
+constexpr int kMaxRetryCount = 5;
+constexpr Duration kBehindRetryDelay = std::chrono::milliseconds(20);
+// Watching a node opens a connection to it.
+constexpr int kMaxWatchedCount = 16;
+
+}  // namespace
 
 // Belongs to a worker while advance_trace runs, and otherwise to the event thread.
 struct TraceQueryRunner::Work {
   Work(const AttemptContext& context, const wire::SearchState& state)
-      : puzzle(context.prepared),
-        key_word_count(context.space->get_key_word_count()),
-        trace(context.space, state, context.node.memory.trace_bytes) {
+      : puzzle(context.prepared), trace(context.space, state, context.node.memory.trace_bytes) {
     query.set_canonical_puzzle(context.invite.canonical_puzzle());
+    query.set_search_id(state.search_id());
+    query.set_attempt_id(context.invite.attempt_id());
   }
 
   // Continues until the trace ends or needs other nodes.
   void run_local_queries() {
     if (found_keys) trace.apply_query_result(*std::exchange(found_keys, std::nullopt));
     for (auto keys = trace.prepare_query(); !keys.empty(); keys = trace.prepare_query()) {
-      const wire::ShardSet& layer = trace.get_query_layer();
-      const auto shard = local_layers.find(layer.id());
-      if (shard != local_layers.end() && !capture_failure([&] {
-            trace.apply_query_result(find_shard_keys(*shard->second, keys, *puzzle));
-          })) {
+      const wire::TraceLayer& layer = trace.get_query_layer();
+      wire::FindKeysReply answer;
+      find_trace_keys(whole_layers[layer.step()], layer, keys, *puzzle, answer);
+      if (is_lookup_complete(answer)) {
+        trace.apply_query_result({answer.keys().begin(), answer.keys().end()});
         continue;
       }
       query.clear_run();
-      query.set_set_id(layer.id());
-      serialize_run(encode_run(keys, key_word_count), *query.mutable_run());
-      shard_count = layer.shard_count();
+      *query.mutable_layer() = layer;
+      serialize_run(encode_run(keys, puzzle->space->get_key_word_count()), *query.mutable_run());
       return;
     }
     solution_keys = trace.list_solution_keys();
   }
 
   std::shared_ptr<PreparedPuzzle> puzzle;
-  std::size_t key_word_count;
   PathReconstruction trace;
-  std::map<std::uint64_t, std::shared_ptr<const Shard>> local_layers;  // Those of one shard.
+  std::map<std::uint64_t, EntryList> whole_layers;  // This node's entries of all prefixes, by step.
   wire::FindKeys query;
-  std::uint32_t shard_count = 0;
   std::optional<std::vector<KeyWord>> found_keys;
   std::vector<KeyWord> solution_keys;
   bool has_failed = false;
 };
 
-namespace {
-
-constexpr int kMaxRetryCount = 5;
-
-// Returns the found keys, or std::nullopt unless all `shard_count` shards were searched.
-std::optional<std::vector<KeyWord>> merge_found_keys(const GatherReplies& replies,
-                                                     std::uint32_t shard_count) {
-  std::set<std::uint32_t> searched_indices;
-  std::vector<KeyWord> keys;
-  for (const auto& [node_id, reply] : replies) {
-    wire::FindKeysReply answer;
-    if (!answer.ParseFromString(reply.payload)) continue;
-    searched_indices.insert(answer.searched_indices().begin(), answer.searched_indices().end());
-    keys.insert(keys.end(), answer.keys().begin(), answer.keys().end());
-  }
-  if (searched_indices.size() < shard_count) return std::nullopt;
-  return keys;
-}
-
-}  // namespace
-
 TraceQueryRunner::TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
-                                   const wire::SearchState& state,
-                                   std::function<std::vector<NodeId>()> list_holders,
-                                   Completion completion)
+                                   const wire::SearchState& state, std::size_t holder_count,
+                                   Completion completion, FailureHandler handle_failure)
     : node_(node),
       context_(std::move(context)),
-      members_(list_member_node_ids(state)),
-      list_holders_(std::move(list_holders)),
+      holder_ids_(list_member_node_ids(state)),
       completion_(std::move(completion)),
-      work_(std::make_shared<Work>(*context_, state)) {}
-
-void TraceQueryRunner::start_trace() {
-  for (auto& shard : node_.get_shard_store().list_shards(context_->job_id)) {
-    const wire::ShardSet& set = shard->footer.description().set();
-    if (set.shard_count() == 1) work_->local_layers[set.id()] = shard;
+      handle_failure_(std::move(handle_failure)),
+      work_(std::make_shared<Work>(*context_, state)) {
+  holder_ids_.resize(std::min(holder_ids_.size(), holder_count));
+  const SearchLog& log = *node.get_job(context_->job_id)->log;
+  for (const wire::TraceLayer& layer : state.trace_layers()) {
+    for (const EntryPointer& entry : log.list_trace_entries(state.search_id(), layer.step())) {
+      if (decode_intervals(entry->header.covered()) == IntervalSet(1))
+        work_->whole_layers[layer.step()] = {entry};
+    }
   }
-  advance_trace();
 }
 
 void TraceQueryRunner::advance_trace() {
@@ -98,44 +84,82 @@ void TraceQueryRunner::advance_trace() {
       [this, weak_self = weak_from_this()] {
         const std::shared_ptr<TraceQueryRunner> self = weak_self.lock();
         if (!self) return;
-        if (work_->has_failed || !work_->solution_keys.empty()) {
+        if (work_->has_failed) {
+          report_failure(wire::FAILURE_CAUSE_MISMATCH, context_->node.node_id,
+                         "the trace layers admit no path");
+        } else if (work_->solution_keys.empty()) {
+          query_layer(0);
+        } else {
           completion_(std::move(work_->solution_keys));
-          return;
         }
-        // Unless the attempt has changed, shard i is on slot i.
-        std::vector<NodeId> targets = members_;
-        targets.resize(std::min<std::size_t>(targets.size(), work_->shard_count));
-        query_layer(std::move(targets), 0);
       });
 }
 
-void TraceQueryRunner::query_layer(std::vector<NodeId> targets, int retry_count) {
-  record_probe(retry_count > 0 ? "engine.trace_on_replicas" : "engine.trace_across_nodes");
+void TraceQueryRunner::query_layer(int retry_count) {
+  record_probe("engine.trace_across_nodes");
+  if (retry_count == 0) {
+    answer_.Clear();
+    silent_ids_ = {holder_ids_.begin(), holder_ids_.end()};
+  }
+  Environment& environment = node_.get_environment();
+  const Duration silence_timeout = context_->node.tuning.silence_timeout;
+  timer_ =
+      environment.clock->start_timer(silence_timeout / 4, [this, &environment, silence_timeout] {
+        watch_ = std::make_unique<PeerWatch>(
+            *environment.peer_health, silence_timeout,
+            std::bind_front(&TraceQueryRunner::report_failure, this, wire::FAILURE_CAUSE_LINK));
+        for (const NodeId node_id : silent_ids_ | std::views::take(kMaxWatchedCount))
+          watch_->set_awaited(node_id, node_id != environment.node_id);
+      });
+
   wire::SearchCall call;
   call.set_job_id(context_->job_id);
   *call.mutable_find_keys() = work_->query;
-  // A live node that has not answered can be merely slow. A rollback would count its shards as
-  // present, and the next trace would fail in the same way.
-  auto completion = [this, retry_count, target_count = targets.size(),
-                     weak_self = weak_from_this()](const GatherReplies& replies) {
-    const std::shared_ptr<TraceQueryRunner> self = weak_self.lock();
-    if (!self) return;
-    work_->found_keys = merge_found_keys(replies, work_->shard_count);
-    if (work_->found_keys) {
-      advance_trace();
-    } else if (retry_count == 0 ||
-               (replies.size() < target_count && retry_count < kMaxRetryCount)) {
-      query_layer(list_holders_(), retry_count + 1);
-    } else {
-      completion_({});
-    }
-  };
-  // The replicas make the answer of a slow node unnecessary.
-  auto is_sufficient = [shard_count = work_->shard_count](const GatherReplies& replies) {
-    return 2 * replies.size() >= shard_count && merge_found_keys(replies, shard_count);
-  };
-  node_.call_nodes(call, std::move(targets), std::move(completion), std::move(is_sufficient),
-                   1 << std::max(retry_count - 1, 0));
+  const std::weak_ptr<TraceQueryRunner> weak_self = weak_from_this();
+  node_.call_nodes(
+      call, {silent_ids_.begin(), silent_ids_.end()},
+      [weak_self, retry_count](const GatherReplies& replies) {
+        if (const auto self = weak_self.lock()) self->finish_query(replies, retry_count);
+      },
+      [weak_self](const GatherReplies& replies) {
+        const auto self = weak_self.lock();
+        return !self || self->merge_replies(replies);
+      },
+      1 << retry_count);
+}
+
+bool TraceQueryRunner::merge_replies(const GatherReplies& replies) {
+  for (const auto& [node_id, reply] : replies) {
+    wire::FindKeysReply answer;
+    if (silent_ids_.erase(node_id) > 0 && answer.ParseFromString(reply.payload))
+      answer_.MergeFrom(answer);
+  }
+  return silent_ids_.size() <= kMaxWatchedCount && is_lookup_complete(answer_);
+}
+
+// A node that has not answered can be merely slow.
+void TraceQueryRunner::finish_query(const GatherReplies& replies, int retry_count) {
+  timer_ = nullptr;
+  watch_ = nullptr;
+  if (merge_replies(replies)) {
+    work_->found_keys.emplace(answer_.keys().begin(), answer_.keys().end());
+    advance_trace();
+  } else if (answer_.is_behind()) {
+    timer_ =
+        node_.get_environment().clock->start_timer(kBehindRetryDelay, [this] { query_layer(0); });
+  } else if (silent_ids_.empty()) {
+    report_failure(wire::FAILURE_CAUSE_STOPPED, context_->node.node_id, "a trace entry is lost");
+  } else if (retry_count < kMaxRetryCount) {
+    query_layer(retry_count + 1);
+  } else {
+    report_failure(wire::FAILURE_CAUSE_LINK, *silent_ids_.rbegin(), "no answer to a trace query");
+  }
+}
+
+void TraceQueryRunner::report_failure(wire::FailureCause cause, NodeId suspect_id,
+                                      const std::string& detail) {
+  record_probe("engine.trace_failed");
+  handle_failure_(create_failure(cause, context_->node.node_id, suspect_id, detail));
 }
 
 }  // namespace neroli

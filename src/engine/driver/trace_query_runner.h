@@ -2,40 +2,51 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
+#include <set>
 #include <vector>
 
-#include "engine/algorithm/path_reconstruction.h"
 #include "engine/member/search_node.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 
-// Runs a PathReconstruction in the background, and answers its queries from the nodes' shards.
-// Destroying the last reference cancels it.
+// Runs a PathReconstruction in the background, and answers its queries from the members' trace
+// entries. Destroying the last reference cancels it.
 class TraceQueryRunner : public std::enable_shared_from_this<TraceQueryRunner> {
  public:
-  // Receives the solution's keys, or none if a retained depth is not wholly readable.
-  using Completion = std::function<void(std::vector<KeyWord>)>;
+  using Completion = std::function<void(std::vector<KeyWord> solution_keys)>;
+  using FailureHandler = std::function<void(const wire::Failure&)>;
 
-  // `list_holders` returns the nodes that can hold shards.
+  // Runs `handle_failure` instead of `completion` if a part of a trace layer is out of reach.
+  // Precondition: the first `holder_count` members of `state` hold all trace layers.
   TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
-                   const wire::SearchState& state,
-                   std::function<std::vector<NodeId>()> list_holders, Completion completion);
+                   const wire::SearchState& state, std::size_t holder_count, Completion completion,
+                   FailureHandler handle_failure);
 
-  void start_trace();
+  // The owner calls it once, to start the trace.
+  void advance_trace();
 
  private:
   struct Work;
 
-  void advance_trace();
-  void query_layer(std::vector<NodeId> targets, int retry_count);
+  void query_layer(int retry_count);
+  // Returns true once the replies cover the layer.
+  bool merge_replies(const GatherReplies& replies);
+  void finish_query(const GatherReplies& replies, int retry_count);
+  void report_failure(wire::FailureCause cause, NodeId suspect_id, const std::string& detail);
 
   SearchNode& node_;
   std::shared_ptr<const AttemptContext> context_;
-  std::vector<NodeId> members_;
-  std::function<std::vector<NodeId>()> list_holders_;
+  std::vector<NodeId> holder_ids_;
   Completion completion_;
+  FailureHandler handle_failure_;
   std::shared_ptr<Work> work_;
+
+  // Of the current query.
+  std::set<NodeId> silent_ids_;
+  wire::FindKeysReply answer_;
+  std::unique_ptr<Timer> timer_;
+  std::unique_ptr<PeerWatch> watch_;
 };
 
 }  // namespace neroli

@@ -28,10 +28,12 @@ struct FrameTrailer {
   std::uint64_t delivered_count = 0;  // The same, by any route.
   std::uint64_t credit_limit = 0;     // The payload bytes that the receiver may send in total.
   std::uint64_t round = 0;
+  std::uint64_t parcel_bytes =
+      0;  // Those of the round on this link, up to and including this frame.
   FrameKind kind = FrameKind::kCredit;
   std::uint32_t summary_size = 0;
 };
-static_assert(sizeof(FrameTrailer) == 72);
+static_assert(sizeof(FrameTrailer) == 80);
 
 struct Frame {
   FrameTrailer trailer;

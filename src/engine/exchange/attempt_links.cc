@@ -11,7 +11,7 @@
 namespace neroli {
 namespace {
 
-constexpr int kRoundsPerExtraSilence = 4;
+constexpr int kRoundsPerExtraSilence = 8;
 constexpr Duration kMaxExtraSilence = std::chrono::seconds(10);
 constexpr int kChecksPerDeliveryTimeout = 5;
 
@@ -37,7 +37,15 @@ AttemptLinks::AttemptLinks(Environment& environment, const NodeResources& node,
              }) {}
 
 void AttemptLinks::add_peer(const wire::MemberId& peer) {
-  get_link(peer.node_id()).boot_id = peer.boot_id();
+  set_boot_id(peer.node_id(), peer.boot_id());
+}
+
+// A node that has handed its work over can restart, and join the same attempt again.
+AttemptLinks::Link& AttemptLinks::set_boot_id(NodeId peer, BootId boot_id) {
+  Link& link = get_link(peer);
+  if (link.boot_id != 0 && link.boot_id != boot_id && !link.is_awaited()) link = Link(node_);
+  if (link.boot_id == 0) link.boot_id = boot_id;
+  return link;
 }
 
 void AttemptLinks::send_frame(NodeId peer, Frame frame) {
@@ -135,8 +143,7 @@ void AttemptLinks::schedule_acknowledgement_tick() {
 
 AttemptLinks::Receipt AttemptLinks::receive_frame(NodeId peer, const Frame& frame) {
   const FrameTrailer& trailer = frame.trailer;
-  Link& link = get_link(peer);
-  if (link.boot_id == 0) link.boot_id = trailer.sender_boot_id;
+  Link& link = set_boot_id(peer, trailer.sender_boot_id);
   const bool has_sequence = trailer.kind != FrameKind::kAcknowledgement;
   const bool is_direct = has_sequence && !frame.is_relayed;
   if ((is_direct && trailer.sequence != link.direct_frame_count) ||
@@ -178,6 +185,11 @@ Duration AttemptLinks::get_mean_delay(NodeId peer) const {
 
 std::uint64_t AttemptLinks::get_queued_bytes(NodeId peer) const {
   return links_.at(peer).queued_bytes;
+}
+
+bool AttemptLinks::has_undelivered_frames() const {
+  return std::ranges::any_of(
+      links_, [](const auto& entry) { return entry.second.has_undelivered_frames(); });
 }
 
 void AttemptLinks::set_awaited(NodeId peer, bool owes_frame) {

@@ -44,6 +44,7 @@ class AttemptLinks {
   [[nodiscard]] Duration get_mean_delay(NodeId peer) const;
   [[nodiscard]] std::uint64_t get_queued_bytes(NodeId peer) const;
   [[nodiscard]] std::uint64_t get_queued_bytes() const { return queued_bytes_; }
+  [[nodiscard]] bool has_undelivered_frames() const;
   [[nodiscard]] bool has_queued_frames() const { return queued_frame_count_ > 0; }
 
   // A peer is awaited while it owes a frame, credit or an acknowledgement.
@@ -88,6 +89,7 @@ class AttemptLinks {
   };
 
   Link& get_link(NodeId peer) { return links_.try_emplace(peer, node_).first->second; }
+  Link& set_boot_id(NodeId peer, BootId boot_id);
   std::string encode_link_frame(Link& link, Frame frame);
   void send_message(NodeId receiver, Channel channel, std::string message);
   void hedge_frames(NodeId peer, Link& link);

@@ -19,30 +19,43 @@ RoundExchange::RoundExchange(AttemptLinks& links, const NodeResources& node,
       handle_parcel_(std::move(handle_parcel)) {
   if (grid_.get_stage_count() > 1) record_probe("engine.multistage_round");
   for (std::size_t stage = 0; stage < grid_.get_stage_count(); ++stage) {
-    missing_marker_counts_.push_back(grid_.get_radices()[stage] - 1);
+    missing_marker_counts_.push_back(0);
     for (const Slot peer_slot : grid_.list_group(slot_, stage)) {
+      if (peer_slot != slot_) add_peer(state, peer_slot, stage).is_receiver = true;
+    }
+    for (const Slot peer_slot : grid_.list_senders(slot_, stage)) {
       if (peer_slot == slot_) continue;
-      const wire::MemberId& member = state.members(static_cast<int>(peer_slot));
-      peers_[peer_slot].node_id = member.node_id();
-      peers_[peer_slot].stage = stage;
-      slots_by_node_[member.node_id()] = peer_slot;
-      links_.add_peer(member);
-      links_.set_awaited(member.node_id(), true);
+      links_.set_awaited(add_peer(state, peer_slot, stage).node_id, true);
+      ++missing_marker_counts_.back();
     }
   }
+}
+
+RoundExchange::Peer& RoundExchange::add_peer(const wire::SearchState& state, Slot peer_slot,
+                                             std::size_t stage) {
+  const wire::MemberId& member = state.members(static_cast<int>(peer_slot));
+  slots_by_node_[member.node_id()] = peer_slot;
+  links_.add_peer(member);
+  Peer& peer = peers_[peer_slot];
+  peer.node_id = member.node_id();
+  peer.stage = stage;
+  return peer;
 }
 
 void RoundExchange::send_parcels(Slot destination, std::string_view parcels) {
   Peer& peer = peers_.at(grid_.get_next_hop(slot_, destination));
   peer.unsent_parcels += parcels;
+  peer.sent_parcel_bytes += parcels.size();
   if (peer.unsent_parcels.size() >= node_.memory.frame_size) {
     send_frame(peer, FrameKind::kParcels, 0);
   }
 }
 
 void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_size) {
-  const FrameTrailer trailer{
-      .round = round_, .kind = kind, .summary_size = static_cast<std::uint32_t>(summary_size)};
+  const FrameTrailer trailer{.round = round_,
+                             .parcel_bytes = peer.sent_parcel_bytes,
+                             .kind = kind,
+                             .summary_size = static_cast<std::uint32_t>(summary_size)};
   links_.send_frame(peer.node_id, {trailer, std::exchange(peer.unsent_parcels, {})});
 }
 
@@ -71,23 +84,29 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
 
   std::string_view payload = frame.payload;
   const std::string_view summary = take_suffix(payload, frame.trailer.summary_size);
-  while (!payload.empty()) {
-    const auto trailer = take_trailer<ParcelTrailer>(payload);
-    std::string_view run = take_suffix(payload, trailer.size);
+  // The digests would reveal a missing parcel only after the input has become a snapshot.
+  peer.received_parcel_bytes += payload.size();
+  if (peer.received_parcel_bytes != frame.trailer.parcel_bytes) {
+    record_probe("engine.missing_parcel");
+    throw CorruptDataError(fmt::format("round={}: {} of {} parcel bytes of node {} have arrived",
+                                       round_, peer.received_parcel_bytes,
+                                       frame.trailer.parcel_bytes, sender));
+  }
+  visit_parcels(payload, [&](const ParcelTrailer& trailer, std::string_view run) {
     const Slot destination = trailer.destination;
     const bool is_routable = destination == slot_ ||
                              (destination < grid_.get_width() &&
                               peers_.at(grid_.get_next_hop(slot_, destination)).stage > peer.stage);
-    if (!is_routable || trailer.role >= kRunRoles.size()) {
+    if (!is_routable) {
       throw CorruptDataError(fmt::format("round={}: node {} sent destination={}, role={}", round_,
                                          sender, destination, trailer.role));
     }
     if (destination == slot_) {
-      handle_parcel_(kRunRoles[trailer.role], parse_run(run));
+      handle_parcel_(trailer, run);
     } else {
       send_parcels(destination, {run.data(), run.size() + sizeof(trailer)});
     }
-  }
+  });
   if (frame.trailer.kind == FrameKind::kEndMarker) {
     peer.summary = parse_engine_message<wire::RoundSummary>(summary);
     --missing_marker_counts_[peer.stage];
@@ -116,14 +135,14 @@ std::optional<wire::RoundSummary> RoundExchange::advance_stages() {
     if (!std::exchange(has_sent_stage_markers_, true)) {
       const std::string summary = summary_->SerializeAsString();
       for (auto& [slot, peer] : peers_) {
-        if (peer.stage != stage_) continue;
+        if (peer.stage != stage_ || !peer.is_receiver) continue;
         peer.unsent_parcels += summary;
         send_frame(peer, FrameKind::kEndMarker, summary.size());
       }
     }
     if (missing_marker_counts_[stage_] > 0) return std::nullopt;
     wire::RoundSummary merged;
-    for (const Slot slot : grid_.list_group(slot_, stage_)) {
+    for (const Slot slot : grid_.list_senders(slot_, stage_)) {
       if (const auto& summary = slot == slot_ ? summary_ : peers_.at(slot).summary) {
         merge_summary(merged, *summary);
       }

@@ -10,6 +10,7 @@
 
 #include "engine/exchange/attempt_links.h"
 #include "engine/protocol/exchange_grid.h"
+#include "engine/protocol/routed_run.h"
 
 namespace neroli {
 
@@ -21,7 +22,7 @@ namespace neroli {
 // markers of the last stage, every parcel for it has arrived, and it has every member's report.
 class RoundExchange {
  public:
-  using ParcelHandler = std::function<void(RunRole role, Run run)>;
+  using ParcelHandler = std::function<void(const ParcelTrailer& trailer, std::string_view content)>;
 
   RoundExchange(AttemptLinks& links, const NodeResources& node, const wire::SearchState& state,
                 ExchangeGrid grid, Slot slot, ParcelHandler handle_parcel);
@@ -45,11 +46,15 @@ class RoundExchange {
   struct Peer {
     NodeId node_id = 0;
     std::size_t stage = 0;
+    bool is_receiver = false;
     std::string unsent_parcels;
+    std::uint64_t sent_parcel_bytes = 0;
+    std::uint64_t received_parcel_bytes = 0;
     std::uint64_t uncredited_bytes = 0;
     std::optional<wire::RoundSummary> summary;
   };
 
+  Peer& add_peer(const wire::SearchState& state, Slot peer_slot, std::size_t stage);
   void send_frame(Peer& peer, FrameKind kind, std::size_t summary_size);
 
   AttemptLinks& links_;

@@ -8,10 +8,10 @@
 #include <string>
 #include <utility>
 
-#include "engine/checkpoint/shard_store.h"
 #include "engine/exchange/attempt_links.h"
 #include "engine/exchange/round_exchange.h"
-#include "engine/round/member_table.h"
+#include "engine/member/round_log.h"
+#include "engine/replay/replay_table.h"
 #include "jobs/search_service.h"
 
 namespace neroli {
@@ -20,27 +20,38 @@ namespace neroli {
 class AttemptObserver {
  public:
   virtual ~AttemptObserver() = default;
+
   // Returns the fields of the next report that only the driver sets.
   virtual wire::RoundSummary take_directives() = 0;
-  // `summary` is empty after single-task rounds. Returns false to pause until
-  // AttemptMember::resume.
+
+  // `summary` is empty after single-task rounds and after a replay, whose other rounds are not
+  // reported. Returns false to pause until AttemptMember::resume.
   virtual bool handle_round_end(const wire::SearchState& state, const wire::RoundSummary& summary,
                                 Duration elapsed) = 0;
+
   virtual void handle_failure(const wire::Failure& failure) = 0;
 };
 
+// What a node keeps of one job across its attempts.
+struct MemberJob {
+  std::string job_id;
+  std::shared_ptr<JobCounters> counters;
+  std::shared_ptr<SearchLog> log;
+  std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
+};
+
 // One node's part in one attempt. It is idle until it joins, runs rounds while its slot is below
-// the partition plan's width, and is then idle again. Rounds need no coordinator: every member
-// derives the next state and partition plan from the same merged reports. Any failure ends the
-// attempt on all members.
+// the grid's width, and is then idle again. Rounds need no coordinator: every member derives the
+// next state and partition plan from the same merged reports. Any failure ends the attempt on all
+// members.
 class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
  public:
-  AttemptMember(Environment& environment, const NodeResources& node, ShardStore& shard_store,
-                SearchHost& host, std::string job_id, NodeId driver_id, wire::Invite invite,
-                std::shared_ptr<JobCounters> counters);
+  AttemptMember(Environment& environment, const NodeResources& node, SearchHost& host,
+                std::shared_ptr<MemberJob> job, NodeId driver_id, wire::Invite invite);
 
   // Throws InputError if the invitation's puzzle is invalid.
   std::shared_ptr<const AttemptContext> get_context();
+
   void set_observer(AttemptObserver* observer) { observer_ = observer; }
 
   // Starts at depth 0 as the only member. `state` comes from create_initial_state.
@@ -48,85 +59,116 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Ignores a repeated `join`.
   void accept_join(wire::Join join);
   void resume();
-  // Frees all runs and tells the other members. Only the first call has an effect.
+
+  // Stops the tasks and tells the other members. Only the first call has an effect.
   void fail_attempt(const wire::Failure& failure);
 
-  // Returns true if this member runs background work, or is paused, or has finished a task or
-  // received a round's frame within stall_timeout.
+  // Returns true if this member has background work or frames in transit, or is paused, or has
+  // finished a task or received a round's frame within stall_timeout.
   [[nodiscard]] bool is_active() const;
 
+  // Returns true if this member may yet add log entries of `step`.
+  [[nodiscard]] bool is_before_step_end(std::uint64_t step) const {
+    return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;
+  }
+  [[nodiscard]] bool has_ended_round() const { return next_round_ > 0; }
+
   void receive_frame(NodeId sender, Frame frame);
-  void handle_disconnect(NodeId peer);
+  void handle_disconnect(NodeId peer) { links_.handle_disconnect(peer); }
 
  private:
+  // A round takes the phases from kReady to kExchanging in this order. kFailed can follow any.
+  enum class Phase : std::uint8_t {
+    kIdle,        // Until a join arrives.
+    kPaused,      // Until resume.
+    kReady,       // Until the lookahead's running tasks have ended.
+    kPlanning,    // A worker has the table, to plan the round or to run single-task rounds.
+    kExecuting,   // Until the round's tasks have ended.
+    kExchanging,  // Until all reports have arrived. The lookahead runs meanwhile.
+    kFailed,
+  };
+
   // The progress of the current round.
   struct Round {
-    MemberTable::RoundPlan plan;
-    std::unique_ptr<RoundExchange> exchange;
     TimePoint start_time;
+    EntryPointer snapshot;
+    RoundPlan plan;
+    std::unique_ptr<RoundLog> log;
+    std::unique_ptr<RoundExchange> exchange;
     std::size_t started_task_count = 0;
     std::size_t finished_task_count = 0;
-    bool has_reported = false;
-    MemberTable::RoundPlan lookahead_plan;
+    RoundPlan lookahead_plan;
     std::size_t started_lookahead_count = 0;
   };
 
   struct TaskRun {
     RoundTask task;
     TaskResult result;
-    std::optional<wire::Failure> failure;
   };
+
+  // attempt_member.cc: the transitions between phases.
 
   // Runs `action`, then everything that has become possible. An error fails the attempt.
   void run_and_advance(const std::function<void()>& action);
-  // Returns true if a further call can make progress.
-  bool advance_once();
+  // Does what phase_ allows. Returns true if the phase has changed.
+  bool advance_phase();
+  [[nodiscard]] std::shared_ptr<RoundTable> get_table() const;
   void install_join(const wire::Join& join);
   void begin_round();
   void start_single_task_rounds();
+  void end_round(const wire::RoundSummary& summary);
+  void publish_round_end(const wire::RoundSummary& summary, Duration elapsed);
+  void keep_snapshot();
+  void record_aborted_work(const wire::Failure& failure);
+
+  // member_round.cc: the work of kExecuting and kExchanging.
+
+  void start_exchange(RoundPlan plan);
+  void advance_round();
   void read_frames();
   void start_tasks();
   void start_lookahead_tasks();
-  void submit_work(std::function<void()> work, std::function<void()> completion);
+  // Runs `completion` with the failure of `work`, also after the attempt has ended.
+  void submit_work(std::function<void()> work,
+                   std::function<void(const std::optional<wire::Failure>&)> completion);
   // Runs `handle_result` unless the task or the attempt has failed.
   void submit_task(std::shared_ptr<const RoundInput> input, RoundTask task,
                    std::function<void(TaskRun&)> handle_result);
-  void finish_task(TaskRun& run, const std::function<void(TaskRun&)>& handle_result);
-  void receive_parcel(RunRole role, Run run);
+  void remove_failed_input(const RoundTask& task, const wire::Failure& failure);
+  void send_parcels(TaskResult& result);
+  void receive_parcel(const ParcelTrailer& trailer, std::string_view content);
   void send_report();
   wire::RoundSummary collect_node_report();
-  void end_round(const wire::RoundSummary& summary);
-  void publish_round_end(const wire::RoundSummary& summary, Duration elapsed);
-  void save_shards(std::vector<Shard> shards);
 
   Environment& environment_;
   const NodeResources& node_;
-  ShardStore& shard_store_;
   SearchHost& host_;
-  std::string job_id_;
+  std::shared_ptr<MemberJob> job_;
+  JobCounters& counters_;
+  SearchLog& log_;
   NodeId driver_id_;
   wire::Invite invite_;
-  std::shared_ptr<JobCounters> counters_;
   AttemptObserver* observer_ = nullptr;
   std::shared_ptr<const AttemptContext> context_;
   AttemptLinks links_;
-  std::unique_ptr<wire::Failure> failure_;
+
+  Phase phase_ = Phase::kIdle;
+  wire::Failure failure_;  // In kFailed.
+  // Except in kIdle and kFailed, exactly one table is set.
+  std::shared_ptr<MemberTable> table_;
+  std::shared_ptr<ReplayTable> replay_;
+  std::unique_ptr<Round> round_;
 
   std::unique_ptr<wire::Join> pending_join_;
-  std::uint64_t next_round_ = 0;        // This member has ended all earlier rounds.
-  std::shared_ptr<MemberTable> table_;  // While the member is not idle.
-  std::vector<RoundTask> load_tasks_;
-  std::unique_ptr<Round> round_;
+  std::uint64_t next_round_ = 0;                        // This member has ended all earlier rounds.
   std::deque<std::pair<NodeId, Frame>> unread_frames_;  // Of this round or a later one.
-  bool is_table_in_use_ = false;  // A worker runs single-task rounds on table_.
-  bool is_paused_ = false;
-  std::size_t running_lookahead_count_ = 0;  // The next round begins when this is zero.
-  Duration lookahead_time_{};                // Of all workers, since the last report.
-  TimePoint round_end_time_;
-  TimePoint activity_time_;
+  std::uint64_t next_step_ = 0;
+  std::size_t running_work_count_ = 0;
   std::uint64_t unspilled_bytes_ = 0;
   std::uint64_t progress_ = 0;
-  std::uint64_t swept_checkpoint_id_ = 0;
+  Duration lookahead_time_{};  // Of all workers, since the last report.
+  TimePoint round_end_time_;
+  TimePoint activity_time_;
 };
 
 }  // namespace neroli

@@ -32,16 +32,4 @@ Slot find_own_slot(const wire::Join& join, const Environment& environment) {
   return static_cast<Slot>(member - members.begin());
 }
 
-std::vector<RoundTask> create_load_tasks(const wire::Join& join, Slot slot,
-                                         const std::string& job_id, ShardStore& shard_store) {
-  std::vector<RoundTask> tasks;
-  for (int index = 0; index < join.shard_loaders_size(); ++index) {
-    if (join.shard_loaders(index) != slot) continue;
-    auto shard = shard_store.find_shard(job_id, join.checkpoint_id(), index);
-    if (!shard) throw CorruptDataError(fmt::format("checkpoint shard {} is missing", index));
-    tasks.emplace_back(LoadTask{std::move(shard)});
-  }
-  return tasks;
-}
-
 }  // namespace neroli

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "engine/checkpoint/shard_store.h"
 #include "engine/exchange/attempt_links.h"
 #include "engine/round/member_table.h"
 
@@ -18,9 +17,5 @@ void send_joins(const MemberTable& table, std::uint32_t old_width, AttemptLinks&
 
 // Throws CorruptDataError if `join` does not list this node with its current boot ID.
 Slot find_own_slot(const wire::Join& join, const Environment& environment);
-
-// Returns the tasks that load the checkpoint shards of `slot`. Throws CorruptDataError.
-std::vector<RoundTask> create_load_tasks(const wire::Join& join, Slot slot,
-                                         const std::string& job_id, ShardStore& shard_store);
 
 }  // namespace neroli

@@ -3,9 +3,13 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/log/entry_listing.h"
+#include "engine/log/trace_lookup.h"
 
 namespace neroli {
 namespace {
+
+constexpr const char* kHungDiskDetail = "the disk does not respond";
 
 NodeResources create_resources(const Environment& environment, const SearchTuning& tuning) {
   const MemoryPlan memory =
@@ -31,8 +35,8 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, SearchHost&
     : environment_(environment),
       gatherer_(gatherer),
       host_(host),
-      resources_(create_resources(environment, tuning)),
-      shard_store_(environment, resources_) {
+      resources_(create_resources(environment, tuning)) {
+  read_files();
   for (const Channel channel : {Channel::kSearchControl, Channel::kSearchData}) {
     environment.network->set_message_handler(channel, [this](NodeId sender, std::string message) {
       handle_message(sender, std::move(message));
@@ -41,17 +45,51 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, SearchHost&
   environment.network->add_disconnect_handler([this](NodeId peer) {
     for (const auto& [attempt_id, member] : members_) member->handle_disconnect(peer);
   });
-  gatherer.set_handler(GatherService::kSearch,
-                       [this](NodeId origin, const std::string& payload, const Reply& reply) {
-                         auto call = parse_engine_message<wire::SearchCall>(payload);
-                         shard_store_.wait_until_ready([=, this, call = std::move(call)] {
-                           handle_call(origin, call, reply);
-                         });
-                       });
+  gatherer.set_handler(GatherService::kSearch, [this](NodeId origin, const std::string& payload,
+                                                      const Reply& reply) {
+    auto call = parse_engine_message<wire::SearchCall>(payload);
+    if (has_read_files_) return handle_call(origin, call, reply);
+    deferred_calls_.emplace_back([=, this] { handle_call(origin, call, reply); });
+  });
+}
+
+void SearchNode::read_files() {
+  const auto entries = std::make_shared<std::vector<LogEntry>>();
+  environment_.file_executor->submit_work(
+      [entries, file_system = environment_.file_system] {
+        *entries = read_log_files(*file_system);
+      },
+      [this, entries] {
+        for (LogEntry& entry : *entries) {
+          const std::string job_id = get_file_job_id(entry.content.file->get_name());
+          get_job(job_id)->log->adopt_entry(std::move(entry));
+        }
+        has_read_files_ = true;
+        for (const auto& handle_deferred_call : std::exchange(deferred_calls_, {}))
+          handle_deferred_call();
+      });
+}
+
+const std::shared_ptr<MemberJob>& SearchNode::get_job(const std::string& job_id) {
+  std::shared_ptr<MemberJob>& job = jobs_[job_id].shared;
+  if (!job) {
+    const auto counters = std::make_shared<JobCounters>();
+    job = std::make_shared<MemberJob>(MemberJob{
+        job_id, counters, std::make_shared<SearchLog>(environment_, resources_, job_id, counters)});
+  }
+  return job;
+}
+
+std::map<std::string, NodeId> SearchNode::list_drivers() const {
+  std::map<std::string, NodeId> driver_ids;
+  for (const auto& [job_id, job] : jobs_) {
+    if (job.driver_id) driver_ids[job_id] = *job.driver_id;
+  }
+  return driver_ids;
 }
 
 std::shared_ptr<JobCounters> SearchNode::get_counters(const std::string& job_id) {
-  return jobs_[job_id].counters;
+  return get_job(job_id)->counters;
 }
 
 wire::Invite SearchNode::create_invite(const SearchRequest& request) {
@@ -77,9 +115,9 @@ std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_
       return nullptr;
     }
     end_attempt(std::exchange(latest, invite).attempt_id());
-    members_[invite.attempt_id()] =
-        std::make_shared<AttemptMember>(environment_, resources_, shard_store_, host_, job_id,
-                                        driver_id, invite, get_counters(job_id));
+    jobs_[job_id].driver_id = driver_id;
+    members_[invite.attempt_id()] = std::make_shared<AttemptMember>(
+        environment_, resources_, host_, get_job(job_id), driver_id, invite);
   }
   return members_.at(invite.attempt_id());
 }
@@ -119,18 +157,55 @@ void SearchNode::call_nodes(const wire::SearchCall& call, std::vector<NodeId> ta
 }
 
 void SearchNode::remove_job(const std::string& job_id) {
-  if (const auto job = jobs_.extract(job_id)) {
-    for (const auto& [driver_id, invite] : job.mapped().invites) end_attempt(invite.attempt_id());
+  const auto job = jobs_.extract(job_id);
+  if (!job) return;
+  for (const auto& [driver_id, invite] : job.mapped().invites) end_attempt(invite.attempt_id());
+  MemberJob& shared = *job.mapped().shared;
+  shared.log->close_log();
+  if (shared.prepared) {
+    // The callers still hold the puzzle, and the last reference must not be theirs.
+    environment_.compute_executor->submit_short_work(
+        [] {},
+        [&environment = environment_, prepared = std::move(shared.prepared)]() mutable {
+          release_in_background(environment, std::move(prepared));
+        });
   }
-  shard_store_.remove_job(job_id);
 }
 
 void SearchNode::remove_jobs(const std::function<bool(const std::string&)>& is_ended) {
-  std::vector<std::string> job_ids = shard_store_.list_job_ids();
+  std::vector<std::string> job_ids;
+  job_ids.reserve(jobs_.size());
   for (const auto& [job_id, job] : jobs_) job_ids.push_back(job_id);
   for (const std::string& job_id : job_ids) {
     if (is_ended(job_id)) remove_job(job_id);
   }
+}
+
+void SearchNode::check_disk() {
+  const bool has_begun_to_hang = disk_watchdog_.check_progress();
+  if (!members_.empty() && resources_.node_count > 1) disk_watchdog_.start_probe();
+  if (!has_begun_to_hang) return;
+  record_probe("engine.hung_disk");
+  for (const auto& [attempt_id, member] : std::map(members_)) {
+    member->fail_attempt(create_failure(wire::FAILURE_CAUSE_STOPPED, resources_.node_id,
+                                        resources_.node_id, kHungDiskDetail));
+  }
+}
+
+void SearchNode::remove_orphaned_files(std::function<bool(const std::string&)> is_ended) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  FileSystem* file_system = environment_.file_system;
+  environment_.file_executor->submit_work(
+      [names, file_system] { capture_failure([&] { *names = file_system->list_files(); }); },
+      [this, names, file_system, is_ended = std::move(is_ended)] {
+        for (const std::string& name : *names) {
+          if (!is_ended(get_file_job_id(name))) continue;
+          record_probe("engine.orphaned_file");
+          environment_.file_executor->submit_work(
+              [file_system, name] { capture_failure([&] { file_system->remove_file(name); }); },
+              [] {});
+        }
+      });
 }
 
 void SearchNode::handle_message(NodeId sender, std::string message) {
@@ -139,8 +214,6 @@ void SearchNode::handle_message(NodeId sender, std::string message) {
     handle_frame(sender, std::move(message), false);
   } else if (type == SearchMessageType::kRelayedFrame) {
     handle_relayed_frame(std::move(message));
-  } else {
-    shard_store_.get_transfers().handle_message(sender, type, std::move(message));
   }
 }
 
@@ -177,8 +250,8 @@ void SearchNode::handle_frame(NodeId sender, std::string message, bool is_relaye
 void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
   if (call.has_invite()) {
     answer_invite(origin, call, reply);
-  } else if (call.has_copy_shards()) {
-    copy_shards(call, reply);
+  } else if (call.has_leave()) {
+    reply(handle_leave_(call.job_id(), origin).SerializeAsString());
   } else if (call.has_find_keys()) {
     find_keys(call, reply);
   } else if (call.has_query_activity()) {
@@ -195,92 +268,67 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
 void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply) {
   // The driver's own member exists already, unless its job has ended.
   if (origin != resources_.node_id && !accept_invite(call.job_id(), origin, call.invite())) return;
-  wire::InviteReply answer;
-  if (call.invite().lists_shards()) {
-    for (const auto& shard : shard_store_.list_shards(call.job_id())) {
-      *answer.add_shards() = shard->footer.description();
-    }
-    *answer.mutable_counters() = get_counters(call.job_id())->totals;
-    *answer.mutable_unreported_counters() = get_counters(call.job_id())->unreported;
-  }
-  StorageFailures& storage = get_counters(call.job_id())->storage_failures;
+  const MemberJob& job = *get_job(call.job_id());
+  StorageFailures& storage = job.counters->storage_failures;
   if (call.invite().retries_storage()) storage.detail.clear();
-  if (!storage.detail.empty()) answer.clear_shards();
-  answer.set_storage_failure(storage.detail);
-  answer.set_storage_failure_count(storage.count);
-  const auto& member_ids = call.invite().link_check_node_ids();
-  const std::set<NodeId> peer_ids =
-      list_exchange_peers(std::vector(member_ids.begin(), member_ids.end()), resources_.node_id,
-                          resources_.node_count, resources_.tuning);
-  environment_.peer_health->check_links(peer_ids, resources_.tuning.gather_timeout / 2,
-                                        [=](const std::set<NodeId>& unreachable_ids) mutable {
-                                          for (const NodeId peer_id : peer_ids) {
-                                            unreachable_ids.contains(peer_id)
-                                                ? answer.add_unreachable_node_ids(peer_id)
-                                                : answer.add_reachable_node_ids(peer_id);
-                                          }
-                                          reply(answer.SerializeAsString());
-                                        });
+  const auto answer = std::make_shared<wire::InviteReply>();
+  answer->set_storage_failure(disk_watchdog_.is_hung() ? kHungDiskDetail : storage.detail);
+  answer->set_storage_failure_count(storage.count);
+  answer->set_is_leaving(is_stopping_ || !answer->storage_failure().empty() ||
+                         environment_.clock->get_time() < job.counters->retired_until);
+  if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
+    return check_links(call.invite(), answer, reply);
+
+  *answer->mutable_counters() = job.counters->totals;
+  *answer->mutable_unreported_counters() = job.counters->unreported;
+  EntryList entries = job.log->list_entries();
+  std::erase_if(entries, [&](const EntryPointer& entry) {
+    return call.invite().omits_outputs() && entry->header.kind() == wire::ENTRY_KIND_OUTPUT;
+  });
+  environment_.compute_executor->submit_short_work(
+      [answer, entries = std::move(entries)] { encode_listing(entries, *answer); },
+      [this, answer, reply, invite = call.invite()] { check_links(invite, answer, reply); });
 }
 
-void SearchNode::copy_shards(const wire::SearchCall& call, const Reply& reply) {
-  const wire::CopyShards& copies = call.copy_shards();
-  // A failed copy needs no report: the member that lacks the shard fails the attempt.
-  const auto remaining_count = std::make_shared<std::size_t>(1);
-  const auto count_copy = [remaining_count, reply] {
-    if (--*remaining_count == 0) reply({});
-  };
-  for (const wire::ShardCopy& copy : copies.copies()) {
-    if (copy.source_id() != resources_.node_id) continue;
-    if (auto shard = shard_store_.find_shard(call.job_id(), copies.set_id(), copy.index())) {
-      ++*remaining_count;
-      shard_store_.copy_shard(shard, copy.destination_id(), get_counters(call.job_id()),
-                              [this, shard, count_copy](TransferOutcome outcome) {
-                                // The next attempt would otherwise choose the same source.
-                                if (outcome == TransferOutcome::kUnreadable)
-                                  shard_store_.remove_shard(*shard);
-                                count_copy();
-                              });
-    }
-  }
-  count_copy();
+void SearchNode::check_links(const wire::Invite& invite,
+                             const std::shared_ptr<wire::InviteReply>& answer, const Reply& reply) {
+  const std::vector<NodeId> member_ids(invite.link_check_node_ids().begin(),
+                                       invite.link_check_node_ids().end());
+  environment_.peer_health->check_links(
+      list_exchange_peers(member_ids, resources_.node_id, resources_.node_count, resources_.tuning),
+      resources_.tuning.gather_timeout / 2,
+      [answer, reply](const std::set<NodeId>& unreachable_ids) {
+        answer->mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());
+        reply(answer->SerializeAsString());
+      });
 }
 
 void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
-  struct Lookup {
-    ShardStore::ShardList shards;
-    ShardStore::ShardList unreadable_shards;
-    wire::FindKeysReply answer;
-  };
-  const auto lookup = std::make_shared<Lookup>();
-  for (auto& shard : shard_store_.list_shards(call.job_id())) {
-    if (shard->footer.description().set().id() != call.find_keys().set_id()) continue;
-    lookup->shards.push_back(std::move(shard));
-  }
-  // On the file thread, the lookup would wait behind every queued shard of a slow disk.
+  const wire::FindKeys& query = call.find_keys();
+  const std::shared_ptr<MemberJob> job = get_job(call.job_id());
+  if (!job->prepared)
+    job->prepared =
+        resources_.puzzles->prepare_puzzle(query.canonical_puzzle(), resources_.memory_accountant);
+  const auto answer = std::make_shared<wire::FindKeysReply>();
+  const auto member = members_.find(query.attempt_id());
+  answer->set_is_behind(member != members_.end() &&
+                        member->second->is_before_step_end(query.layer().step()));
+  const auto unreadable_entries = std::make_shared<EntryList>();
+  // On the file thread, the lookup would wait behind every queued write of a slow disk.
   environment_.compute_executor->submit_short_work(
-      [lookup, query = call.find_keys(), node = resources_] {
-        for (const auto& shard : lookup->shards) {
-          const auto failure = capture_failure([&] {
-            std::string_view input = query.run();
-            const Run run = parse_run(input);
-            std::vector<KeyWord> keys;
-            const auto puzzle =
-                node.puzzles->prepare_puzzle(query.canonical_puzzle(), node.memory_accountant);
-            decode_slice({run.chunks, run.payload}, puzzle->space->get_key_word_count(), keys);
-            keys = find_shard_keys(*shard, keys, *puzzle);
-            lookup->answer.mutable_keys()->Add(keys.begin(), keys.end());
-            lookup->answer.add_searched_indices(shard->footer.description().index());
-          });
-          if (failure) lookup->unreadable_shards.push_back(shard);
-        }
+      [=, puzzle = job->prepared,
+       entries = job->log->list_trace_entries(query.search_id(), query.layer().step())] {
+        capture_failure([&] {
+          std::string_view input = query.run();
+          const Run run = parse_run(input);
+          std::vector<KeyWord> keys;
+          decode_slice({run.chunks, run.payload}, puzzle->space->get_key_word_count(), keys);
+          *unreadable_entries = find_trace_keys(entries, query.layer(), keys, *puzzle, *answer);
+        });
       },
-      [this, lookup, reply] {
-        for (const auto& shard : lookup->unreadable_shards) {
-          record_probe("engine.corrupt_trace_shard");
-          shard_store_.remove_shard(*shard);
-        }
-        reply(lookup->answer.SerializeAsString());
+      [answer, unreadable_entries, reply, log = job->log] {
+        for (const EntryPointer& entry : *unreadable_entries) log->remove_damaged_entries(*entry);
+        reply(answer->SerializeAsString());
       });
 }
 

@@ -7,15 +7,15 @@
 #include <string>
 #include <vector>
 
-#include "engine/checkpoint/shard_store.h"
 #include "engine/member/attempt_member.h"
+#include "engine/member/disk_watchdog.h"
 #include "jobs/search_service.h"
 #include "runtime/gather/gatherer.h"
 
 namespace neroli {
 
 // The side of a node that serves drivers, its own included: it holds the members of attempts and
-// the shards, answers the drivers' calls and dispatches the members' frames.
+// the logs, answers the drivers' calls and dispatches the members' frames.
 class SearchNode {
  public:
   SearchNode(Environment& environment, Gatherer& gatherer, SearchHost& host,
@@ -23,7 +23,7 @@ class SearchNode {
 
   Environment& get_environment() { return environment_; }
   [[nodiscard]] const NodeResources& get_resources() const { return resources_; }
-  ShardStore& get_shard_store() { return shard_store_; }
+  const std::shared_ptr<MemberJob>& get_job(const std::string& job_id);
   std::shared_ptr<JobCounters> get_counters(const std::string& job_id);
 
   // Returns an invitation to a new attempt that this node drives.
@@ -42,23 +42,40 @@ class SearchNode {
                   std::function<bool(const GatherReplies&)> is_sufficient = {},
                   double timeout_factor = 1);
 
-  // Removes the members, counters and shards of a job, or of each job that satisfies `is_ended`.
+  // Removes the members, counters and log of a job, or of each job that satisfies `is_ended`.
   void remove_job(const std::string& job_id);
   void remove_jobs(const std::function<bool(const std::string&)>& is_ended);
+
+  // Removes the files of ended jobs that a failed listing or removal has left behind.
+  void remove_orphaned_files(std::function<bool(const std::string&)> is_ended);
+
+  // Ends this node's attempts if its disk hangs. Call it about once a second.
+  void check_disk();
+
+  // From now on, the node tells every driver that it only hands its entries over.
+  void begin_stop() { is_stopping_ = true; }
+  // Returns the node that has last invited this one, by job.
+  [[nodiscard]] std::map<std::string, NodeId> list_drivers() const;
+
+  using LeaveHandler = std::function<wire::LeaveReply(const std::string& job_id, NodeId node_id)>;
+  void set_leave_handler(LeaveHandler handler) { handle_leave_ = std::move(handler); }
 
  private:
   using Reply = std::function<void(std::string)>;
   struct Job {
-    std::shared_ptr<JobCounters> counters = std::make_shared<JobCounters>();
+    std::shared_ptr<MemberJob> shared;
+    std::optional<NodeId> driver_id;
     std::map<NodeId, wire::Invite> invites;  // The latest one of each driver.
   };
 
+  void read_files();
   void handle_message(NodeId sender, std::string message);
   void handle_relayed_frame(std::string message);
   void handle_frame(NodeId sender, std::string message, bool is_relayed);
   void handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply);
   void answer_invite(NodeId origin, const wire::SearchCall& call, const Reply& reply);
-  void copy_shards(const wire::SearchCall& call, const Reply& reply);
+  void check_links(const wire::Invite& invite, const std::shared_ptr<wire::InviteReply>& answer,
+                   const Reply& reply);
   void find_keys(const wire::SearchCall& call, const Reply& reply);
   void end_attempt(std::uint64_t attempt_id);
 
@@ -66,8 +83,12 @@ class SearchNode {
   Gatherer& gatherer_;
   SearchHost& host_;
   NodeResources resources_;
-  ShardStore shard_store_;
-  std::uint64_t attempt_count_ = 0;  // Those that this node has driven.
+  DiskWatchdog disk_watchdog_{*environment_.file_executor};
+  LeaveHandler handle_leave_;
+  bool is_stopping_ = false;
+  bool has_read_files_ = false;
+  std::vector<std::function<void()>> deferred_calls_;  // Until has_read_files_.
+  std::uint64_t attempt_count_ = 0;                    // Those that this node has driven.
   std::map<std::string, Job> jobs_;
   std::map<std::uint64_t, std::shared_ptr<AttemptMember>> members_;  // By attempt ID.
 };

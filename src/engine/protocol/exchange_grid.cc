@@ -1,6 +1,7 @@
 #include "engine/protocol/exchange_grid.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <numeric>
 #include <utility>
@@ -26,26 +27,46 @@ std::vector<Radices> list_factorizations(std::uint32_t size) {
 
 }  // namespace
 
-ExchangeGrid::ExchangeGrid(std::vector<std::uint32_t> radices) : radices_(std::move(radices)) {}
+ExchangeGrid::ExchangeGrid(std::vector<std::uint32_t> radices, std::uint32_t width)
+    : radices_(std::move(radices)), width_(width) {}
 
-std::uint32_t ExchangeGrid::get_width() const {
-  return std::accumulate(radices_.begin(), radices_.end(), 1U, std::multiplies<>());
+Slot ExchangeGrid::get_stride(std::size_t stage) const {
+  const auto earlier_radices = std::span(radices_).first(stage);
+  return std::accumulate(earlier_radices.begin(), earlier_radices.end(), 1U, std::multiplies<>());
+}
+
+// Returns a slot beyond the width if no slot has `digit` and the lower digits of `slot`.
+Slot ExchangeGrid::replace_digit(Slot slot, Slot stride, std::uint32_t radix, Slot digit) const {
+  const Slot peer = slot - slot / stride % radix * stride + digit * stride;
+  return peer < width_ || peer < stride * radix ? peer : peer - stride * radix;
 }
 
 std::vector<Slot> ExchangeGrid::list_group(Slot slot, std::size_t stage) const {
-  Slot stride = 1;
-  for (std::size_t earlier = 0; earlier < stage; ++earlier) stride *= radices_[earlier];
-  const Slot first = slot - slot / stride % radices_[stage] * stride;
-  std::vector<Slot> group(radices_[stage]);
-  for (Slot digit = 0; digit < group.size(); ++digit) group[digit] = first + digit * stride;
+  const Slot stride = get_stride(stage);
+  std::vector<Slot> group;
+  group.reserve(radices_[stage]);
+  for (Slot digit = 0; digit < radices_[stage]; ++digit) {
+    const Slot peer = replace_digit(slot, stride, radices_[stage], digit);
+    if (peer < width_) group.push_back(peer);
+  }
   return group;
+}
+
+std::vector<Slot> ExchangeGrid::list_senders(Slot slot, std::size_t stage) const {
+  const Slot stride = get_stride(stage);
+  const Slot span = stride * radices_[stage];
+  const Slot first = slot - slot % span + slot % stride;
+  std::vector<Slot> senders;
+  for (Slot peer = first; peer < (slot + span < width_ ? first + span : width_); peer += stride)
+    senders.push_back(peer);
+  return senders;
 }
 
 Slot ExchangeGrid::get_next_hop(Slot source, Slot destination) const {
   Slot stride = 1;
   Slot hop = source;
   for (auto radix = radices_.begin(); radix != radices_.end() && hop == source; ++radix) {
-    hop = source - source / stride % *radix * stride + destination / stride % *radix * stride;
+    hop = replace_digit(source, stride, *radix, destination / stride % *radix);
     stride *= *radix;
   }
   CHECK(hop != source, "no route from source={} to destination={}", source, destination);
@@ -62,14 +83,20 @@ std::uint32_t round_down_width(std::uint64_t limit, std::size_t node_count,
 ExchangeGrid choose_exchange_grid(std::uint32_t width, std::uint64_t bytes_per_member,
                                   std::size_t node_count, const SearchTuning& tuning) {
   const auto column_count = static_cast<std::uint32_t>(get_grid_column_count(node_count));
-  const std::uint32_t row_size = width % column_count == 0 ? column_count : width;
+  const bool is_mesh = node_count <= tuning.max_mesh_size;
+  const std::uint32_t row_size =
+      width < column_count || (is_mesh && width % column_count != 0) ? width : column_count;
   std::vector<Radices> candidates;
-  if (width > 1 && node_count <= tuning.max_mesh_size) candidates.push_back({width});
+  if (width > 1 && is_mesh) candidates.push_back({width});
   for (const Radices& row_radices : list_factorizations(row_size)) {
-    for (const Radices& column_radices : list_factorizations(width / row_size)) {
+    for (const Radices& column_radices : list_factorizations((width + row_size - 1) / row_size)) {
       Radices& radices = candidates.emplace_back(row_radices);
       radices.insert(radices.end(), column_radices.begin(), column_radices.end());
     }
+  }
+  if (width > 4 && is_mesh) {
+    const auto side = static_cast<std::uint32_t>(std::ceil(std::sqrt(width)));
+    candidates.push_back({side, (width + side - 1) / side});
   }
   const auto estimate_cost = [&](const Radices& radices) {
     std::uint64_t cost = 0;
@@ -79,7 +106,7 @@ ExchangeGrid choose_exchange_grid(std::uint32_t width, std::uint64_t bytes_per_m
     }
     return cost;
   };
-  return ExchangeGrid(*std::ranges::min_element(candidates, {}, estimate_cost));
+  return ExchangeGrid(*std::ranges::min_element(candidates, {}, estimate_cost), width);
 }
 
 std::vector<NodeId> arrange_members(NodeId driver_id, const std::vector<NodeId>& available,

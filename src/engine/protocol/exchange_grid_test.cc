@@ -21,14 +21,38 @@ constexpr SearchTuning kGridTuning = [] {
 }();
 
 TEST(ExchangeGridTest, GroupDiffersInOneDigit) {
-  const ExchangeGrid grid({3, 2});
+  const ExchangeGrid grid({3, 2}, 6);
   EXPECT_EQ(grid.get_width(), 6);
   EXPECT_THAT(grid.list_group(4, 0), ElementsAre(3, 4, 5));
   EXPECT_THAT(grid.list_group(4, 1), ElementsAre(1, 4));
 }
 
-TEST(ExchangeGridTest, EveryRouteUsesStagesInAscendingOrder) {
-  const ExchangeGrid grid({4, 3, 2});
+class IncompleteGridTest : public ::testing::TestWithParam<std::uint32_t> {
+ protected:
+  const ExchangeGrid grid{{4, 3, 2}, GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Widths, IncompleteGridTest, ::testing::Values(2, 7, 13, 17, 23, 24));
+
+TEST_P(IncompleteGridTest, EverySlotGetsEveryReportOnceAndInOrder) {
+  std::vector<Slot> slots(grid.get_width());
+  std::iota(slots.begin(), slots.end(), 0);
+  std::vector<std::vector<Slot>> reports(slots.size());
+  for (const Slot slot : slots) reports[slot] = {slot};
+  for (std::size_t stage = 0; stage < grid.get_stage_count(); ++stage) {
+    std::vector<std::vector<Slot>> merged(slots.size());
+    for (const Slot slot : slots) {
+      for (const Slot sender : grid.list_senders(slot, stage)) {
+        EXPECT_THAT(grid.list_group(sender, stage), Contains(slot));
+        std::ranges::copy(reports[sender], std::back_inserter(merged[slot]));
+      }
+    }
+    reports = merged;
+  }
+  EXPECT_THAT(reports, ::testing::Each(slots));
+}
+
+TEST_P(IncompleteGridTest, EveryRouteUsesStagesInAscendingOrder) {
   for (Slot source = 0; source < grid.get_width(); ++source) {
     for (Slot destination = 0; destination < grid.get_width(); ++destination) {
       Slot slot = source;
@@ -49,8 +73,7 @@ TEST(ExchangeGridTest, WidthFillsWholeRowsOnlyAboveMaxMeshSize) {
 
 TEST(ExchangeGridTest, ChosenGridHasRequestedWidth) {
   for (const std::size_t node_count : {1, 3, 32, 33, 64, 65, 600}) {
-    for (std::size_t limit = 1; limit <= node_count; ++limit) {
-      const std::uint32_t width = round_down_width(limit, node_count, kGridTuning);
+    for (std::uint32_t width = 1; width <= node_count; ++width) {
       EXPECT_EQ(choose_exchange_grid(width, 0, node_count, kGridTuning).get_width(), width)
           << "node_count=" << node_count;
     }

@@ -15,8 +15,6 @@ namespace neroli {
 // The last byte of every message on Channel::kSearchData and Channel::kSearchControl.
 enum class SearchMessageType : std::uint8_t {
   kAttemptFrame,
-  kShardBlock,
-  kShardAcknowledgement,
   kRelayedFrame,
 };
 

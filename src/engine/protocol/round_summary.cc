@@ -86,11 +86,15 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_busy_microseconds()->MergeFrom(later.busy_microseconds());
   summary.mutable_expanded_counts()->MergeFrom(later.expanded_counts());
   if (later.has_offers()) summary.mutable_offers()->MergeFrom(later.offers());
-  if (later.has_claims()) summary.mutable_claims()->MergeFrom(later.claims());
+  summary.mutable_samples()->MergeFrom(later.samples());
+  summary.set_source_count(summary.source_count() + later.source_count());
   summary.mutable_selected_keys()->MergeFrom(later.selected_keys());
   summary.mutable_added_members()->MergeFrom(later.added_members());
   summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
   summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
+  summary.mutable_total_counters()->MergeFrom(later.total_counters());
+  summary.set_requests_snapshot(summary.requests_snapshot() || later.requests_snapshot());
+  summary.set_requests_suspension(summary.requests_suspension() || later.requests_suspension());
   summary.set_requests_checkpoint(summary.requests_checkpoint() || later.requests_checkpoint());
 }
 

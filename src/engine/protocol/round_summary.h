@@ -19,10 +19,12 @@ enum Counter : std::uint8_t {
   kSentSuccessorCounter,
   kMessageCounter,
   kByteCounter,
-  kShardByteCounter,
+  kCopiedByteCounter,  // Log entries that were sent for checkpoints, replays and handovers.
   kSpilledByteCounter,
   kGoalCounter,
   kPendingSaveCounter,
+  kFailedSaveCounter,
+  kFullLogCounter,
   kSaveMicrosecondCounter,
   kSharedExpansionCounter,  // In rounds of several members.
   kPaddedExpansionCounter,  // The same, had every member expanded as much as the busiest.
@@ -32,7 +34,7 @@ enum Counter : std::uint8_t {
   kSampledNeighborCounter,
   kOutputByteCounter,  // The runs that the depth steps wrote.
   kLookaheadMicrosecondCounter,
-  kCheckpointCostCounter,  // Microseconds from a shard's start to its delivery, per worker.
+  kElapsedMicrosecondCounter,  // Of the rounds, on the driver.
 };
 
 // An absent element reads as zero.

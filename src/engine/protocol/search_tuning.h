@@ -45,15 +45,9 @@ struct SearchTuning {
   // A frame is sent when it reaches this size, or at the end of the depth.
   std::size_t max_frame_size = std::size_t{512} << 10;
 
-  // A checkpoint is due before a failure could repeat this share of the search's positions, but not
-  // while checkpoints have taken more than the second share of the attempt's time.
-  std::uint32_t max_repeated_percent = 10;
-  std::uint32_t max_checkpoint_cost_percent = 10;
-  // Checkpoints are min_checkpoint_interval + checkpoint_interval_factor * (sqrt(width) - 1) apart.
-  Duration min_checkpoint_interval = std::chrono::milliseconds(30);
-  Duration checkpoint_interval_factor = std::chrono::milliseconds(60);
-  // The interval while the driver is the only member, which no loss of another node can set back.
-  Duration solo_checkpoint_interval = std::chrono::seconds(20);
+  // The members write their input to their own disks at this interval, unless that takes too long.
+  Duration snapshot_interval = std::chrono::seconds(8);
+  Duration solo_snapshot_interval = std::chrono::seconds(20);
   // At most this many depths lie between two that are retained for the solution trace.
   std::uint32_t max_trace_interval = 8;
 
@@ -71,7 +65,8 @@ struct SearchTuning {
   // A member that delays every round for this long leaves the attempt. Machines on a shared host
   // are slow for up to a second at a time.
   Duration straggler_timeout = std::chrono::milliseconds(1200);
-  // The driver can leave only through a recovery, which costs more.
+  Duration retirement_duration = std::chrono::seconds(60);
+  // A change of the driver costs more.
   Duration driver_straggler_timeout = std::chrono::seconds(4);
   Duration gather_timeout = std::chrono::seconds(3);
   // An attempt ends if no member has run a task or received a round's frame for this long.

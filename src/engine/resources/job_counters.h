@@ -23,6 +23,7 @@ struct JobCounters {
   SumList unreported;  // This node's report on the round after that, if that round was aborted.
   SpeedEstimate speed;
   StorageFailures storage_failures;
+  TimePoint retired_until = TimePoint::min();  // The node was a straggler, and takes no work.
   // Not yet in any report. By driver, because a concurrent submission starts a second search.
   std::map<NodeId, std::uint64_t> late_expansion_counts;
 };

@@ -52,6 +52,7 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
   plan.link_window_bytes = std::min(available / 16 / peer_count, 16 * tuning.max_frame_size);
   plan.hedge_bytes = 2 * plan.frame_size;
   plan.queue_bytes = std::min(available / 32, 128 * tuning.max_frame_size);
+  plan.log_queue_bytes = std::min(available / 24, 256 * kMebibyte);
 
   plan.task_buffer_bytes =
       std::min(plan.task_bytes / 2, tuning.run_memory_bytes.value_or(plan.task_bytes));
@@ -65,7 +66,7 @@ MemoryPlan plan_memory(std::uint64_t memory_limit_bytes, std::size_t thread_coun
       node_count == 1
           ? 0
           : ((peer_count - 1) * (plan.link_window_bytes + 2 * plan.frame_size + plan.hedge_bytes)) +
-                (2 * plan.queue_bytes);
+                (2 * plan.queue_bytes) + plan.log_queue_bytes;
   plan.total_bytes = worker_bytes + link_bytes;
   plan.max_run_bytes = memory_limit_bytes - kProcessBytes - worker_bytes;
   return plan;

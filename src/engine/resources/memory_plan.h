@@ -22,6 +22,7 @@ struct MemoryPlan {
   std::size_t hedge_bytes = 0;          // Copies of the unacknowledged frames of one link.
   std::uint64_t link_window_bytes = 0;  // Unprocessed bytes that one peer may have sent.
   std::uint64_t queue_bytes = 0;        // Bytes that wait for credit, and bytes that wait to spill.
+  std::uint64_t log_queue_bytes = 0;    // Sent bytes that wait to be logged.
   std::uint64_t total_bytes = 0;        // Of all buffers above.
   std::uint64_t max_run_bytes =
       0;  // What the workers leave of the capacity. Received frames become runs.

@@ -107,6 +107,7 @@ struct StoredRun::SpillLocation {
 
 StoredRun::StoredRun(Run run, std::shared_ptr<RunLedger> ledger)
     : digest_(run.digest),
+      byte_count_(run.get_byte_count()),
       bounds_{run.chunks.front().first_prefix, run.chunks.back().last_prefix},
       ledger_(std::move(ledger)),
       run_(std::make_shared<const Run>(std::move(run))) {}

@@ -35,6 +35,7 @@ class StoredRun {
   ~StoredRun();
 
   [[nodiscard]] const KeyDigest& get_digest() const { return digest_; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] const PrefixInterval& get_bounds() const { return bounds_; }
   // The returned run can lack its payload, and each of its chunks can then stand for several.
   [[nodiscard]] std::shared_ptr<const Run> get_index() const;
@@ -50,6 +51,7 @@ class StoredRun {
   struct SpillLocation;
 
   KeyDigest digest_;
+  std::size_t byte_count_;
   PrefixInterval bounds_;
   std::shared_ptr<RunLedger> ledger_;
   // Set while no thread spills or has spilled the run. The ledger's mutex guards it.

@@ -6,7 +6,6 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/balance/load_profile.h"
-#include "engine/balance/member_retirement.h"
 #include "engine/balance/range_offers.h"
 #include "engine/protocol/round_summary.h"
 
@@ -19,12 +18,14 @@ constexpr std::uint64_t kLoadPerKey = 3;
 // Returns the size of a LoadProfile that is to be cut into `part_count` parts.
 std::size_t count_samples(std::size_t part_count) { return 1024 + 32 * part_count; }
 
-bool overlaps_any(const PrefixInterval& bounds, std::span<const PrefixInterval> intervals) {
-  const auto next = std::ranges::lower_bound(intervals, bounds.first, {}, &PrefixInterval::last);
-  return next != intervals.end() && next->first <= bounds.last;
+// No task reads the goal runs, so a missing one would otherwise go unnoticed.
+void add_goal_digests(const RunTable& runs, wire::RoundSummary& report) {
+  for (const auto& run : runs[kGoalRole]) {
+    add_digest(*report.mutable_read_digests(), kGoalRole, run->get_digest());
+  }
 }
 
-// Returns the bytes that a member sent in the round, without relayed bytes and shards.
+// Returns the bytes that a member sent in the round, without relayed bytes .
 std::uint64_t estimate_bytes_per_member(const wire::RoundSummary& summary, std::uint32_t width) {
   constexpr std::uint64_t kBytesPerSuccessor = 3;
   return get_sum(summary.counters(), kSentSuccessorCounter) * kBytesPerSuccessor / width;
@@ -39,6 +40,16 @@ MemberTable::MemberTable(std::shared_ptr<const AttemptContext> context, Slot slo
       state_(std::move(state)),
       partition_plan_(std::move(partition_plan)) {
   release_steppers();
+}
+
+void MemberTable::reset_table(wire::SearchState state, PartitionPlan partition_plan,
+                              RunTable runs) {
+  const std::uint64_t representation_id = state_.representation_id();
+  state_ = std::move(state);
+  if (state_.representation_id() != representation_id) release_steppers();
+  partition_plan_ = std::move(partition_plan);
+  runs_ = std::move(runs);
+  admitted_runs_.clear();
 }
 
 void MemberTable::release_steppers() {
@@ -60,13 +71,19 @@ bool MemberTable::is_single_task_round() const {
       std::min(2 * node.tuning.min_task_key_count, get_task_key_count());
   const bool is_step =
       state_.action() == wire::ROUND_ACTION_STEP || state_.action() == wire::ROUND_ACTION_START;
-  return is_step && !state_.saves_checkpoint() && partition_plan_.grid.get_width() == 1 &&
+  return is_step && !state_.saves_snapshot() && !state_.is_replay() &&
+         state_.suspension() == wire::SUSPENSION_NONE && partition_plan_.grid.get_width() == 1 &&
          partition_plan_.target_shares.size() == 1 &&
          compute_total_load(state_.expected_digests()) <= max_key_count * kLoadPerKey;
 }
 
-bool MemberTable::can_spill() const {
-  return slot_ != 0 || !state_.is_driver_diskless() || state_.members_size() == 1;
+bool MemberTable::has_large_input() const {
+  constexpr std::size_t kMaxRunCount = 8192;
+  std::size_t run_count = 0;
+  for (const RunList& runs : runs_) run_count += runs.size();
+  return run_count > kMaxRunCount ||
+         compute_load(weight_runs(runs_)) >
+             16 * kLoadPerKey * context_->node.tuning.max_task_key_count;
 }
 
 bool MemberTable::is_short_round() const {
@@ -90,11 +107,11 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   const bool counts_goals = !state_.is_measuring_distance();
   // Several positions at depth 0 can differ in parity, even in a bipartite space.
   input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
-  input->finds_smallest_goal = counts_goals && state_.goal_key().empty();
+  input->finds_smallest_goal = counts_goals && state_.goal_key().empty() && !state_.is_replay();
   input->collects_goals = counts_goals && context_->invite.find_hardest_start();
-  input->samples_neighbors = !context_->puzzle.goals.empty() && is_sampling_round(state_);
-  input->can_spill = can_spill();
-  if (context_->invite.max_positions() != 0 && !state_.is_measuring_distance()) {
+  input->samples_neighbors =
+      !context_->puzzle.goals.empty() && is_sampling_round(state_) && !state_.is_replay();
+  if (context_->invite.max_positions() != 0 && counts_goals && !state_.is_replay()) {
     input->position_limit = std::make_shared<PositionLimit>(
         context_->invite.max_positions(), state_.progress(), context_->space->get_key_word_count(),
         context_->node.memory_accountant);
@@ -102,26 +119,31 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   return input;
 }
 
-MemberTable::RoundPlan MemberTable::plan_round() {
+RoundPlan MemberTable::plan_round() {
   RoundPlan plan;
   plan.input = create_round_input();
   report_.Clear();
   load_ = 0;
+  if (state_.suspension() == wire::SUSPENSION_BARRIER) return plan;
   const RunTable runs = std::exchange(runs_, {});
+  plan_entries(plan, runs);
   const std::vector<PrefixInterval> intervals =
       list_owned_intervals(*partition_plan_.input_map, slot_);
   kept_intervals_ =
       intersect_intervals(intervals, list_owned_intervals(*partition_plan_.output_map, slot_));
   if (state_.action() == wire::ROUND_ACTION_STEP) {
     plan_step(plan, runs, intervals);
-  } else if (state_.action() == wire::ROUND_ACTION_SPREAD) {
-    for (const RunRole role : kRunRoles) {
-      plan_migration(plan, runs[role], role, subtract_intervals(intervals, kept_intervals_));
-    }
+  } else if (state_.action() == wire::ROUND_ACTION_START_AT_GOALS) {
+    add_goal_digests(runs, report_);
+    plan_migration(plan, runs[kGoalRole], kCandidateRole,
+                   subtract_intervals(intervals, kept_intervals_));
   } else if (state_.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
     for (const auto& run : runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
   } else if (state_.action() == wire::ROUND_ACTION_START) {
-    plan.tasks.emplace_back(StartTask{});
+    if (partition_plan_.input_map->owners.front() == slot_) {
+      plan.tasks.emplace_back(
+          StartTask{static_cast<RepresentationKind>(state_.representation_kind())});
+    }
   } else if (state_.action() == wire::ROUND_ACTION_CONVERT) {
     for (const RunRole role : kRunRoles) {
       for (const auto& run : runs[role]) plan.tasks.emplace_back(ConversionTask{role, run});
@@ -132,24 +154,21 @@ MemberTable::RoundPlan MemberTable::plan_round() {
 
 bool MemberTable::is_choice_due() const {
   const SumList& histogram = state_.depth_histogram();
-  return static_cast<RepresentationKind>(context_->invite.representation_kind()) ==
+  return static_cast<RepresentationKind>(state_.representation_kind()) ==
              RepresentationKind::kAuto &&
-         state_.representation_id() == 0 && !state_.is_measuring_distance() &&
+         !state_.is_replay() && state_.representation_id() == 0 &&
+         !state_.is_measuring_distance() &&
          context_->prepared->catalog.is_choice_due(
              {histogram.data(), histogram.data() + histogram.size()}, state_.progress());
 }
 
 void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
                             const std::vector<PrefixInterval>& intervals) {
-  plan_shards(plan, runs, intervals);
   if (slot_ == 0 && is_choice_due()) {
     plan.tasks.emplace_back(
         ChoiceTask{{state_.depth_histogram().begin(), state_.depth_histogram().end()}});
   }
-  // No step reads the goal runs, so a missing one would otherwise enter every later checkpoint.
-  for (const auto& run : runs[kGoalRole]) {
-    add_digest(*report_.mutable_read_digests(), kGoalRole, run->get_digest());
-  }
+  add_goal_digests(runs, report_);
 
   const std::vector<PrefixInterval> lost_intervals = subtract_intervals(intervals, kept_intervals_);
   for (const RunRole role : kRunRoles) {
@@ -167,14 +186,14 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   }
 }
 
-MemberTable::RoundPlan MemberTable::plan_lookahead() {
+RoundPlan MemberTable::plan_lookahead() {
   const NodeResources& node = context_->node;
   // Accepted keys prove that a next round exists. A completion task reads all late candidates of
   // its intervals, so they must fit in memory. They are about as large as this member's output.
   const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
   if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
       state_.action() != wire::ROUND_ACTION_STEP || is_choice_due() ||
-      !node.run_store->is_mostly_free() ||
+      state_.suspension() != wire::SUSPENSION_NONE || !node.run_store->is_mostly_free() ||
       get_sum(report_.counters(), kOutputByteCounter) >
           node.memory.task_bytes * node.memory.worker_count * node.tuning.lookahead_step_count) {
     return {};
@@ -217,8 +236,8 @@ void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole n
   const std::uint64_t max_key_count = get_task_key_count() / 2;
   std::uint64_t key_count = max_key_count;
   for (const auto& run : runs) {
-    if (!overlaps_any(run->get_bounds(), lost_intervals)) {
-      add_run(next_role, run);
+    if (!have_overlap({&run->get_bounds(), 1}, lost_intervals)) {
+      runs_[next_role].push_back(run);
       continue;
     }
     if (key_count >= max_key_count) {
@@ -230,39 +249,54 @@ void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole n
   }
 }
 
-void MemberTable::plan_shards(RoundPlan& plan, const RunTable& runs,
-                              std::span<const PrefixInterval> intervals) const {
-  if (slot_ >= partition_plan_.input_width) return;
-  const auto add_shard = [&](const wire::ShardSet& set) -> Shard& {
-    Shard& shard = plan.shards.emplace_back();
-    shard.footer.set_format_version(kShardFormatVersion);
-    shard.footer.set_key_encoding_version(kKeyEncodingVersion);
-    shard.footer.set_job_id(context_->job_id);
-    *shard.footer.mutable_description()->mutable_set() = set;
-    shard.footer.mutable_description()->set_index(slot_);
-    return shard;
-  };
-  if (state_.saves_trace_layer()) {
-    add_shard(*state_.trace_layers().rbegin()).runs[kPreviousRole] = runs[kPreviousRole];
-  }
-  if (state_.saves_checkpoint()) {
-    Shard& shard = add_shard(state_.pending_checkpoint());
-    shard.is_checkpoint = true;
-    shard.runs = runs;
-    for (const PrefixInterval& interval : intervals) {
-      append_interval(*shard.footer.mutable_intervals(), interval, 0);
-    }
-    if (slot_ == 0) *shard.footer.mutable_description()->mutable_manifest() = state_;
-  }
+wire::EntryHeader MemberTable::create_entry_header(wire::EntryKind kind) const {
+  wire::EntryHeader header;
+  header.set_kind(kind);
+  header.set_search_id(state_.search_id());
+  header.set_attempt_id(context_->invite.attempt_id());
+  header.set_epoch(state_.epoch());
+  header.set_step(state_.step());
+  header.set_slot(slot_);
+  header.set_expanded_count(get_sum(state_.counters(), kExpandedCounter));
+  *header.mutable_covered() =
+      encode_intervals(list_owned_intervals(*partition_plan_.input_map, slot_));
+  return header;
 }
 
-void MemberTable::add_run(RunRole role, std::shared_ptr<StoredRun> run) {
+std::optional<LogEntry> MemberTable::create_snapshot() const {
+  if (has_search_failed(state_)) return std::nullopt;
+  LogEntry snapshot{create_entry_header(wire::ENTRY_KIND_SNAPSHOT)};
+  if (!is_search_ended(state_)) snapshot.content.runs = runs_;
+  if (!state_.is_replay()) {
+    *snapshot.header.mutable_state() = state_;
+    snapshot.header.mutable_state()->clear_members();
+  }
+  return snapshot;
+}
+
+void MemberTable::plan_entries(RoundPlan& plan, const RunTable& runs) const {
+  const auto& layers = state_.trace_layers();
+  if (!layers.empty() && layers.rbegin()->step() == state_.step() &&
+      slot_ < partition_plan_.input_width) {
+    plan.trace_entry = {create_entry_header(wire::ENTRY_KIND_TRACE)};
+    plan.trace_entry->content.runs[kPreviousRole] = runs[kPreviousRole];
+  }
+  if (partition_plan_.grid.get_width() == 1 && !state_.is_replay()) return;
+  wire::EntryHeader& header =
+      plan.output_header.emplace(create_entry_header(wire::ENTRY_KIND_OUTPUT));
+  *header.mutable_kept() =
+      encode_intervals(list_owned_intervals(*partition_plan_.output_map, slot_));
+  header.set_load(compute_load(weight_runs(runs)));
+  header.set_total_load(compute_total_load(state_.expected_digests()));
+}
+
+void MemberTable::add_run(ParcelTag /*tag*/, RunRole role, std::shared_ptr<StoredRun> run) {
   runs_[role].push_back(std::move(run));
 }
 
 void MemberTable::add_result(TaskResult& result) {
   for (const RunRole role : kRunRoles) {
-    for (auto& run : result.local_runs[role]) add_run(role, std::move(run));
+    for (auto& run : result.local_runs[role]) runs_[role].push_back(std::move(run));
   }
   admitted_runs_.insert(admitted_runs_.end(), result.admitted_runs.begin(),
                         result.admitted_runs.end());
@@ -281,17 +315,13 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
   report_.add_worker_counts(worker_count);
   const bool is_alone =
       partition_plan_.grid.get_width() == 1 && partition_plan_.target_shares.size() == 1;
-  if (state_.action() != wire::ROUND_ACTION_SELECT_HARDEST && !is_alone) add_offers();
+  const bool has_forecast = state_.action() != wire::ROUND_ACTION_SELECT_HARDEST &&
+                            state_.action() != wire::ROUND_ACTION_START_AT_GOALS &&
+                            state_.suspension() != wire::SUSPENSION_BARRIER;
+  if (has_forecast && !is_alone) add_offers();
 }
 
 void MemberTable::add_offers() {
-  if (state_.action() == wire::ROUND_ACTION_LOAD) {
-    const wire::IntervalList& claims = report_.claims();
-    kept_intervals_.clear();
-    for (int index = 0; index < claims.values_size(); ++index) {
-      kept_intervals_.push_back({claims.firsts(index), claims.lasts(index)});
-    }
-  }
   const SearchTuning& tuning = context_->node.tuning;
   const auto count_keys = [&](RunRole role) {
     return std::max(static_cast<double>(get_digest(state_.expected_digests(), role).count), 1.0);
@@ -311,24 +341,19 @@ void MemberTable::add_offers() {
 }
 
 void MemberTable::end_round(const wire::RoundSummary& summary) {
-  const bool was_measuring_distance = state_.is_measuring_distance();
   const std::uint64_t representation_id = state_.representation_id();
   advance_state(state_, summary, partition_plan_.output_width, *context_);
+  if (state_.suspension() == wire::SUSPENSION_COMPLETE) return;
   if (state_.representation_id() != representation_id) release_steppers();
-  if (state_.is_measuring_distance() && !was_measuring_distance) {
-    RunList goals = std::move(runs_[kGoalRole]);
-    runs_ = {};
-    runs_[kCandidateRole] = std::move(goals);
+  if (summary.written_digests_size() > 0) {
+    state_.set_bytes_per_member(estimate_bytes_per_member(summary, partition_plan_.input_width));
   }
-  const PartitionPlanInput input{
-      .frontier_size = forecast_frontier_size(state_),
-      .bytes_per_member = estimate_bytes_per_member(summary, partition_plan_.input_width),
-      .member_count = count_usable_members(state_),
-      .node_count = context_->node.node_count,
-      .thread_count = state_.thread_count(),
-      .is_driver_diskless = state_.is_driver_diskless()};
+  const PartitionPlanInput input{.frontier_size = forecast_frontier_size(state_),
+                                 .bytes_per_member = state_.bytes_per_member(),
+                                 .member_count = static_cast<std::size_t>(state_.members_size()),
+                                 .node_count = context_->node.node_count,
+                                 .thread_count = state_.thread_count()};
   partition_plan_ = advance_partition_plan(partition_plan_, summary, input, context_->node.tuning);
-  slot_ = advance_retirement(summary, state_, partition_plan_, slot_);
   report_.Clear();
   admitted_runs_.clear();
 }

@@ -5,56 +5,47 @@
 #include <vector>
 
 #include "engine/balance/partition_plan.h"
-#include "engine/checkpoint/shard.h"
 #include "engine/resources/attempt_context.h"
 #include "engine/resources/speed_estimate.h"
 #include "engine/round/lookahead.h"
+#include "engine/round/round_table.h"
 #include "engine/round/round_task.h"
 
 namespace neroli {
 
-// One member's slice of the transposition table, with its copy of the search state. It turns a
-// round into tasks and their results into a report, and performs no I/O itself. One thread at a
-// time may use it.
-class MemberTable {
+// One member's slice of the transposition table, with its copy of the search state.
+class MemberTable final : public RoundTable {
  public:
-  struct RoundPlan {
-    std::shared_ptr<const RoundInput> input;
-    std::vector<RoundTask> tasks;
-    std::vector<Shard> shards;  // To be saved.
-  };
-
   MemberTable(std::shared_ptr<const AttemptContext> context, Slot slot, wire::SearchState state,
               PartitionPlan partition_plan);
 
-  [[nodiscard]] Slot get_slot() const { return slot_; }
-  [[nodiscard]] const wire::SearchState& get_state() const { return state_; }
+  // Replaces everything but the scratch memory. `runs` are the input of the next round.
+  void reset_table(wire::SearchState state, PartitionPlan partition_plan, RunTable runs);
+  RunTable take_runs() { return std::exchange(runs_, {}); }
+
+  [[nodiscard]] Slot get_slot() const override { return slot_; }
+  [[nodiscard]] const wire::SearchState& get_state() const override { return state_; }
   [[nodiscard]] const PartitionPlan& get_partition_plan() const { return partition_plan_; }
-  // The member's report on the current round, so far.
-  [[nodiscard]] wire::RoundSummary& get_report() { return report_; }
+  [[nodiscard]] const ExchangeGrid& get_grid() const override { return partition_plan_.grid; }
+  [[nodiscard]] wire::RoundSummary& get_report() override { return report_; }
+  [[nodiscard]] bool is_short_round() const override;
+  [[nodiscard]] bool has_large_input() const override;
+  [[nodiscard]] std::optional<LogEntry> create_snapshot() const override;
 
-  // Returns true if the next round is one task, on this member alone, and saves no checkpoint.
+  // Returns true if the next round is one task, on this member alone, and saves no snapshot.
   [[nodiscard]] bool is_single_task_round() const;
-  // Returns true if the round takes only milliseconds, however many moves its positions have.
-  [[nodiscard]] bool is_short_round() const;
-  // False on a driver without a disk, which holds runs only until other members take them.
-  [[nodiscard]] bool can_spill() const;
 
-  // Moves the stored runs into the plan. Each round is one call of this, add_run or add_result for
-  // everything that it produces for this member, and one call of end_round.
-  RoundPlan plan_round();
-  void add_run(RunRole role, std::shared_ptr<StoredRun> run);
-  void add_result(TaskResult& result);
-  // Adds the member's speed and its offers to the report, after its last task. Single-task rounds
-  // omit it. The lookahead took `lookahead_time` before the round began.
-  void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed);
+  RoundPlan plan_round() override;
+  void add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
+  void add_result(TaskResult& result) override;
+  // Adds the member's speed and its offers. Single-task rounds omit it.
+  void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed) override;
+  void end_round(const wire::RoundSummary& summary) override;
   // Returns steps of the next round that can run now, or none. Any of them may run, and their
   // results must be in get_lookahead() before the next plan_round. Precondition: the report is
   // complete.
   RoundPlan plan_lookahead();
   [[nodiscard]] Lookahead& get_lookahead() { return lookahead_; }
-  // Takes the merged reports of all members. Throws CorruptDataError.
-  void end_round(const wire::RoundSummary& summary);
 
   // Frees the scratch memory of the workers.
   void release_steppers();
@@ -70,8 +61,8 @@ class MemberTable {
                  const std::vector<PrefixInterval>& intervals);
   void plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
                       std::span<const PrefixInterval> lost_intervals);
-  void plan_shards(RoundPlan& plan, const RunTable& runs,
-                   std::span<const PrefixInterval> intervals) const;
+  void plan_entries(RoundPlan& plan, const RunTable& runs) const;
+  [[nodiscard]] wire::EntryHeader create_entry_header(wire::EntryKind kind) const;
   void add_offers();
 
   std::shared_ptr<const AttemptContext> context_;

@@ -16,10 +16,8 @@ namespace {
 std::shared_ptr<StoredRun> store_run(Run run, const RoundInput& input, TaskResult& result) {
   RunStore& run_store = *input.context->node.run_store;
   std::shared_ptr<StoredRun> stored = run_store.add_run(std::move(run));
-  if (input.can_spill) {
-    add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
-            run_store.spill_if_over_limit(*stored));
-  }
+  add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
+          run_store.spill_if_over_limit(*stored));
   return stored;
 }
 
@@ -36,12 +34,8 @@ void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult
     store_local_run(std::move(owned.run), role, input, result);
     return;
   }
-  std::string& parcels = result.parcels[owned.owner];
-  const std::size_t start = parcels.size();
-  serialize_run(owned.run, parcels);
-  append_trailer(parcels, ParcelTrailer{static_cast<std::uint32_t>(parcels.size() - start),
-                                        static_cast<std::uint16_t>(owned.owner), role});
-  if (role == kCandidateRole) {
+  append_parcel(owned.run, role, owned.owner, result.tag, result.parcels[owned.owner]);
+  if (role == kCandidateRole && result.tag == kNextRoundTag && owned.owner != kNoOwner) {
     add_sum(*result.summary.mutable_counters(), kSentSuccessorCounter, owned.run.digest.count);
   }
 }
@@ -176,10 +170,9 @@ void execute(const RoundInput& input, const SelectionTask& task, TaskResult& res
   result.summary.mutable_selected_keys()->Add(smallest.begin(), smallest.end());
 }
 
-void execute(const RoundInput& input, const StartTask& /*task*/, TaskResult& result) {
+void execute(const RoundInput& input, const StartTask& task, TaskResult& result) {
   PreparedPuzzle& puzzle = *input.context->prepared;
-  const RepresentationChoice choice = puzzle.catalog.choose_first(
-      static_cast<RepresentationKind>(input.context->invite.representation_kind()));
+  const RepresentationChoice choice = puzzle.catalog.choose_first(task.kind);
   result.summary.set_representation_id(choice.encode_id());
   write_runs(puzzle.catalog.get_representation(choice).encode_keys(
                  kCandidateRole, puzzle.space->get_start_key(), *input.output_map),
@@ -201,13 +194,18 @@ void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) 
              input, result);
 }
 
-void execute(const RoundInput& input, const LoadTask& task, TaskResult& result) {
-  visit_shard_runs(
-      *task.shard, [](const PrefixInterval& /*bounds*/) { return true; },
-      [&](RunRole role, const Run& run) { store_local_run(run, role, input, result); });
-  wire::IntervalList& claims = *result.summary.mutable_claims();
-  claims = task.shard->footer.intervals();
-  std::ranges::fill(*claims.mutable_values(), input.slot);
+void execute(const RoundInput& input, TransferTask& task, TaskResult& result) {
+  result.tag = task.tag;
+  const PartitionMap& map = *task.owners;
+  visit_content(std::exchange(task.content, {}), nullptr, [&](RunRole role, const Run& run) {
+    std::vector<OwnedRun> parts =
+        map.owners.size() == 1 ? std::vector<OwnedRun>(1, {map.owners.front(), run})
+                               : input.context->prepared->get_representation(task.representation_id)
+                                     .split_run(run, map);
+    for (OwnedRun& part : parts) {
+      if (part.owner != kNoOwner) route_run(std::move(part), role, input, result);
+    }
+  });
 }
 
 // Replaces `task_indices` with those of the tasks whose bounds overlap a chunk of `index`.
@@ -256,6 +254,14 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
     }
   }
   return tasks;
+}
+
+void add_transfer_tasks(TransferTask task, const MemoryPlan& memory,
+                        std::vector<RoundTask>& tasks) {
+  for (EntryContent& part :
+       divide_content(std::exchange(task.content, {}), 4 * memory.frame_size)) {
+    std::get<TransferTask>(tasks.emplace_back(task)).content = std::move(part);
+  }
 }
 
 TaskResult execute_task(const RoundInput& input, RoundTask& task) {

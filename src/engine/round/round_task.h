@@ -9,7 +9,7 @@
 #include <variant>
 #include <vector>
 
-#include "engine/checkpoint/shard.h"
+#include "engine/log/log_entry.h"
 #include "engine/protocol/exchange_grid.h"
 #include "engine/protocol/routed_run.h"
 #include "engine/resources/attempt_context.h"
@@ -31,7 +31,6 @@ struct RoundInput {
   bool finds_smallest_goal = false;
   bool collects_goals = false;
   bool samples_neighbors = false;
-  bool can_spill = true;
   bool is_lookahead = false;  // All output stays local, because its owners are not yet known.
 
   // Can take long. Throws RepresentationError.
@@ -53,6 +52,7 @@ struct TaskResult {
   // The output that did not fit in `parcels`. The caller must run these tasks in the same round.
   std::vector<MigrationTask> deferred_tasks;
   wire::RoundSummary summary;
+  ParcelTag tag = kNextRoundTag;  // Of local_runs and parcels.
 };
 
 // Completes and expands the depth inside `intervals`.
@@ -72,12 +72,19 @@ struct CompletionTask {
 struct SelectionTask {
   std::shared_ptr<StoredRun> run;
 };
-// Reads one shard of a checkpoint, and claims its intervals.
-struct LoadTask {
-  std::shared_ptr<const Shard> shard;
+// Sends the runs of a log entry to their owners, who receive them under `tag`. Drops what belongs
+// to kNoOwner.
+struct TransferTask {
+  EntryContent content;
+  std::shared_ptr<const PartitionMap> owners;
+  EntryPointer entry = nullptr;  // To be removed if it is unreadable.
+  ParcelTag tag = kNextRoundTag;
+  std::uint64_t representation_id = 0;
 };
 // Chooses the first representation, and writes the start position as its only candidate.
-struct StartTask {};
+struct StartTask {
+  RepresentationKind kind = RepresentationKind::kAuto;
+};
 // Chooses the representation that follows single positions.
 struct ChoiceTask {
   std::vector<std::uint64_t> histogram;
@@ -88,7 +95,10 @@ struct ConversionTask {
   std::shared_ptr<StoredRun> run;
 };
 using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask,
-                               MigrationTask, SelectionTask, LoadTask>;
+                               MigrationTask, SelectionTask, TransferTask>;
+
+// Appends `task` to `tasks`, in parts that fit a task's memory.
+void add_transfer_tasks(TransferTask task, const MemoryPlan& memory, std::vector<RoundTask>& tasks);
 
 // Returns one task per list of intervals. Precondition: the lists are ascending and disjoint.
 std::vector<StepTask> create_step_tasks(const RunTable& runs,

@@ -8,16 +8,16 @@
 namespace neroli {
 
 void run_single_task_rounds(MemberTable& table, wire::RoundSummary additions,
-                            std::vector<Shard>& shards) {
+                            std::vector<LogEntry>& trace_entries) {
   constexpr std::uint64_t kRoundOverhead = 200;  // In positions.
   const std::uint64_t pending_save_count = get_sum(additions.counters(), kPendingSaveCounter);
   std::uint64_t position_count = 0;
   std::uint64_t max_position_count = 0;
   const bool is_short = table.is_short_round();
   do {
-    MemberTable::RoundPlan plan = table.plan_round();
+    RoundPlan plan = table.plan_round();
     max_position_count = 8 * plan.input->context->node.tuning.min_task_key_count;
-    for (Shard& shard : plan.shards) shards.push_back(std::move(shard));
+    if (plan.trace_entry) trace_entries.push_back(std::move(*plan.trace_entry));
     for (RoundTask& task : plan.tasks) {
       TaskResult result = execute_task(*plan.input, task);
       table.add_result(result);

@@ -8,9 +8,9 @@ namespace neroli {
 
 // Runs consecutive single-task rounds on the calling thread, for a few milliseconds of work,
 // because a thread switch costs more than such a round. `additions` joins the first round's report.
-// Appends the retained depths to `shards`. Blocks, and throws CorruptDataError or StorageError.
+// Appends to `trace_entries`. Blocks, and throws CorruptDataError or StorageError.
 // Precondition: table.is_single_task_round().
 void run_single_task_rounds(MemberTable& table, wire::RoundSummary additions,
-                            std::vector<Shard>& shards);
+                            std::vector<LogEntry>& trace_entries);
 
 }  // namespace neroli

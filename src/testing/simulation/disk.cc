@@ -46,6 +46,14 @@ class Disk::MemoryFile final : public File {
     return contents_.size();
   }
 
+  void sync_file() override {
+    disk_.throw_if_faulty();
+    synced_size_ = contents_.size();
+  }
+
+  void release_cache() override {}
+
+  [[nodiscard]] std::size_t get_synced_size() const { return synced_size_; }
   [[nodiscard]] const std::string& get_contents() const { return contents_; }
 
   void set_contents(std::string contents) {
@@ -55,10 +63,10 @@ class Disk::MemoryFile final : public File {
 
   void zero_contents() { std::ranges::fill(contents_, 0); }
 
-  void damage_contents(Random& random) {
-    if (contents_.empty()) return;
+  void damage_contents(Random& random, std::size_t intact_size = 0) {
+    if (contents_.size() <= intact_size) return;
     std::string contents = contents_;
-    const std::size_t offset = random.draw_integer(0, contents.size() - 1);
+    const std::size_t offset = random.draw_integer(intact_size, contents.size() - 1);
     if (random.draw_boolean(0.4)) {
       contents[offset] = static_cast<char>(contents[offset] ^ (1 << random.draw_integer(0, 7)));
     } else {
@@ -71,6 +79,7 @@ class Disk::MemoryFile final : public File {
  private:
   Disk& disk_;
   std::string contents_;
+  std::size_t synced_size_ = 0;
 };
 
 class Disk::Mount final : public FileSystem {
@@ -150,15 +159,15 @@ void Disk::damage_random_file(Random& random) {
 
 void Disk::lose_unsynced_writes(Random& random) {
   for (const auto& [name, file] : decltype(files_)(files_)) {
-    if (random.draw_boolean(0.5)) damage_file(name, random);
+    if (random.draw_boolean(0.5)) damage_file(name, random, file->get_synced_size());
   }
 }
 
-void Disk::damage_file(const std::string& name, Random& random) {
-  if (random.draw_boolean(0.25)) {
+void Disk::damage_file(const std::string& name, Random& random, std::size_t intact_size) {
+  if (intact_size == 0 && random.draw_boolean(0.25)) {
     files_.erase(name);
   } else {
-    files_.at(name)->damage_contents(random);
+    files_.at(name)->damage_contents(random, intact_size);
   }
 }
 

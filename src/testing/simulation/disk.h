@@ -50,14 +50,14 @@ class Disk {
   // Flips one bit of, truncates, zeroes a suffix of, or removes one random named file, if any.
   // Does the same, short of removal, to one random temporary file.
   void damage_random_file(Random& random);
-  // Damages each named file with probability 1/2, as a power loss can: no position file is synced.
+  // Damages the unsynced part of each named file with probability 1/2, as a power loss can.
   void lose_unsynced_writes(Random& random);
 
  private:
   class MemoryFile;
   class Mount;
 
-  void damage_file(const std::string& name, Random& random);
+  void damage_file(const std::string& name, Random& random, std::size_t intact_size = 0);
   void throw_if_faulty() const;
 
   std::uint64_t capacity_bytes_ = kUnlimitedCapacity;

@@ -34,6 +34,16 @@ class Process::ThreadPool final : public Executor {
 
   [[nodiscard]] std::size_t get_thread_count() const override { return thread_count_; }
 
+  [[nodiscard]] std::uint64_t get_completed_count() const override { return completed_count_; }
+
+  void block_threads(Duration duration) {
+    busy_thread_count_ += thread_count_;
+    process_.schedule_task(duration, [this] {
+      busy_thread_count_ -= thread_count_;
+      start_queued_work();
+    });
+  }
+
   void discard_queued_work() { std::exchange(queue_, {}); }
 
  private:
@@ -65,6 +75,7 @@ class Process::ThreadPool final : public Executor {
 
   void finish_work(const WorkItem& item) {
     --busy_thread_count_;
+    ++completed_count_;
     start_queued_work();
     if (item.completion) item.completion();
   }
@@ -72,6 +83,7 @@ class Process::ThreadPool final : public Executor {
   Process& process_;
   std::size_t thread_count_;
   std::size_t busy_thread_count_ = 0;
+  std::uint64_t completed_count_ = 0;
   std::deque<WorkItem> queue_;
 };
 
@@ -159,6 +171,10 @@ void Process::run_deferred_callbacks() {
       run_task(task_id);
     }
   }
+}
+
+void Process::block_executor(ExecutorKind kind, Duration duration) {
+  thread_pools_.at(static_cast<std::size_t>(kind))->block_threads(duration);
 }
 
 void Process::jump_clock(Duration offset) {

@@ -30,6 +30,8 @@ struct SimulationContext {
   std::optional<NodeId> current_node;  // The node whose callback is running.
 };
 
+enum class ExecutorKind : std::uint8_t { kCompute, kFile, kRecord };
+
 // One boot of a node: the Environment that its software runs on.
 class Process final : public Clock, public Network, public std::enable_shared_from_this<Process> {
  public:
@@ -48,6 +50,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   void pause_process() { is_paused_ = true; }
   void resume_process();
+  void block_executor(ExecutorKind kind, Duration duration);
   void jump_clock(Duration offset);
   void set_slowdown_factor(std::uint32_t factor) { slowdown_factor_ = factor; }
   [[nodiscard]] std::uint32_t get_slowdown_factor() const { return slowdown_factor_; }

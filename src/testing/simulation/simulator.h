@@ -45,6 +45,9 @@ class Simulator {
   // Returns the node whose callback is running, if any.
   [[nodiscard]] std::optional<NodeId> get_current_node() const { return context_.current_node; }
   Random& get_random() { return context_.random; }
+
+  // A change of the durations applies to later events.
+  SimulatorOptions& get_options() { return context_.options; }
   // Partitions, the message hook and the traffic counters.
   SimulatedNetwork& get_network() { return network_; }
   // Empty, old, full, faulty and corrupt disks. Job records are not on it: see RecordStore.
@@ -75,6 +78,11 @@ class Simulator {
   void resume_node(NodeId node_id);
   // Multiplies the duration of the node's work and the latency of its messages by `factor`.
   void slow_down_node(NodeId node_id, std::uint32_t factor);
+  // Keeps one of the node's executors from starting work for `duration`.
+  void block_executor(NodeId node_id, ExecutorKind kind, Duration duration) {
+    get_process(node_id).block_executor(kind, duration);
+  }
+
   // Moves the wall clock. A positive `offset` also moves the monotonic clock, which expires timers.
   void jump_clock(NodeId node_id, Duration offset);
 

@@ -1,0 +1,205 @@
+// How a JobDriver gets from one attempt to the next.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "engine/algorithm/search_state.h"
+#include "engine/driver/job_driver.h"
+
+namespace neroli {
+namespace {
+
+// With fewer members, an attempt costs less than waiting.
+constexpr int kMinBurstMemberCount = 16;
+constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
+
+}  // namespace
+
+void JobDriver::handle_failure(const wire::Failure& failure) {
+  // An ended search needs no member: only its trace can still fail.
+  if (!is_search_ended(state_) || attempt_->is_replaying) recover_from_failure(failure);
+}
+
+void JobDriver::recover_from_failure(const wire::Failure& failure) {
+  if (attempt_->has_failed) return;
+  spdlog::warn("job {}: attempt ended at depth {}: node {} reports on node {}: {}", request_.job_id,
+               state_.depth(), failure.reporter_id(), failure.suspect_id(), failure.detail());
+  exclusions_.record_failure(failure);
+  const FailureResponse response = failure_policy_.handle_failure(failure, state_.step());
+  apply_response(response);
+
+  const TimePoint now = environment_.clock->get_time();
+  const bool is_burst = failure.cause() == wire::FAILURE_CAUSE_LINK &&
+                        state_.members_size() >= kMinBurstMemberCount &&
+                        now < recovery_time_ + 2 * tuning_.silence_timeout;
+  if (is_burst) wait_for_stable_nodes(list_usable_nodes().size(), now + kMaxBurstDuration);
+}
+
+// Each attempt during a burst of failures would end before its replay does.
+void JobDriver::wait_for_stable_nodes(std::size_t live_count, TimePoint deadline) {
+  record_probe("engine.wait_for_stable_nodes");
+  timer_ = environment_.clock->start_timer(tuning_.silence_timeout, [this, live_count, deadline] {
+    const std::size_t new_count = list_usable_nodes().size();
+    new_count < live_count&& environment_.clock->get_time() < deadline
+        ? wait_for_stable_nodes(new_count, deadline)
+        : begin_attempt(/*is_recovery=*/true);
+  });
+}
+
+void JobDriver::apply_response(const FailureResponse& response) {
+  if (!response.error.empty()) {
+    attempt_->has_failed = true;
+    timer_ =
+        environment_.clock->start_timer({}, [this, error = response.error] { fail_job(error); });
+    return;
+  }
+  if (response.resigns || response.hands_over) resign_job(/*is_planned=*/response.hands_over);
+  if (!response.waiting_reason.empty()) {
+    waiting_reason_ = response.waiting_reason;
+    is_waiting_for_storage_ = true;
+    release_turn();
+  }
+  schedule_recovery(response.retry_delay);
+}
+
+void JobDriver::restart_attempt(const std::string& reason) {
+  handle_failure(create_failure(wire::FAILURE_CAUSE_STOPPED, environment_.node_id,
+                                environment_.node_id, reason));
+}
+
+void JobDriver::resign_job(bool is_planned) {
+  host_.replace_driver(request_.job_id, environment_.node_id, attempt_->id, is_planned);
+}
+
+void JobDriver::schedule_recovery(Duration delay) {
+  attempt_->has_failed = true;
+  attempt_->stall_detector = nullptr;
+  timer_ = environment_.clock->start_timer(delay, [this] { begin_attempt(true); });
+}
+
+void JobDriver::request_handover() {
+  if (attempt_) attempt_->directives.set_requests_suspension(true);
+}
+
+bool JobDriver::handle_leave(NodeId node_id) {
+  leaving_ids_.insert(node_id);
+  const auto is_leaving = [this](NodeId other_id) { return leaving_ids_.contains(other_id); };
+  if (!attempt_ || is_every_node_leaving_ ||
+      std::ranges::all_of(list_reachable_nodes(), is_leaving))
+    return false;
+  if (!attempt_->stall_detector || attempt_->is_replaying || attempt_->may_need_leavers)
+    return waiting_reason_.empty();
+  if (turn_ != Turn::kGranted || std::ranges::count(list_member_node_ids(state_), node_id) == 0) {
+    leaving_ids_.erase(node_id);
+    return false;
+  }
+  request_handover();
+  return true;
+}
+
+bool JobDriver::declines_to_drive(const MemberSelection& selection) {
+  const wire::InviteReply& own_reply = selection.replies.at(environment_.node_id);
+  is_every_node_leaving_ = own_reply.is_leaving() && selection.members.size() == 1;
+  if (!own_reply.storage_failure().empty()) {
+    apply_response(respond_to_storage_failure(selection.replies, node_.get_resources()));
+  } else if (own_reply.is_leaving() && !is_every_node_leaving_) {
+    apply_response({.retry_delay = kResignationDelay, .hands_over = true});
+  } else if (is_driver_cut_off(selection.members.size(), selection.unreachable_ids.size())) {
+    resign_job(/*is_planned=*/false);
+  }
+  return attempt_->has_failed;
+}
+
+void JobDriver::plan_resumption(MemberSelection selection) {
+  if (selection.members.empty()) return schedule_recovery({});
+  if (declines_to_drive(selection)) return;
+  selection.members.insert(selection.members.end(), selection.leavers.begin(),
+                           selection.leavers.end());
+  RecoveryInput input{.replies = std::move(selection.replies),
+                      .members = std::move(selection.members),
+                      .leaver_count = selection.leavers.size(),
+                      .known_counters = state_.counters(),
+                      .earlier_driver_count = request_.earlier_driver_count,
+                      .representation_kind = static_cast<std::uint32_t>(representation_),
+                      .is_solution_known = !solution_keys_.empty(),
+                      .first_rejected_step = failure_policy_.get_first_rejected_step()};
+  const auto plan = std::make_shared<RecoveryPlan>();
+  environment_.compute_executor->submit_short_work(
+      [plan, input = std::move(input), node = node_.get_resources()]() mutable {
+        *plan = plan_recovery(std::exchange(input, {}), node);
+      },
+      bind_to_attempt([this, plan] { resume_search(std::move(*plan)); }));
+}
+
+void JobDriver::resume_search(RecoveryPlan plan) {
+  if (attempt_->omits_outputs && !plan.is_handover) return schedule_recovery({});
+  const TimePoint now = environment_.clock->get_time();
+  outage_start_time_ = outage_start_time_.value_or(now);
+  if (now - *outage_start_time_ < plan.max_delay) {
+    record_probe("engine.wait_for_holders");
+    return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout / 4));
+  }
+  outage_start_time_.reset();
+  if (!plan.is_handover) record_probe("engine.recovery");
+  *state_.mutable_counters() = plan.counters;
+  if (!plan.join) {
+    record_probe("engine.restart_at_depth_zero");
+    spdlog::info("job {}: no node has a snapshot; starting at depth 0", request_.job_id);
+    return start_at_depth_zero(plan.epoch);
+  }
+
+  wire::SearchState& state = *plan.join->mutable_state();
+  state.set_peak_memory_bytes(std::max(state.peak_memory_bytes(), state_.peak_memory_bytes()));
+  state.set_thread_count(node_.get_resources().memory.worker_count);
+  if (!solution_keys_.empty())
+    state.mutable_solution_keys()->Assign(solution_keys_.begin(), solution_keys_.end());
+  state_ = state;
+  representation_ = static_cast<RepresentationKind>(state.representation_kind());
+  attempt_->is_replaying = true;
+  attempt_->holder_count = state.members_size();
+  const wire::ReplayPlan& replay = plan.join->replay();
+  spdlog::info(
+      "job {}: resuming at depth {} with {} nodes; {} of them replay {:.1f}% of the work, in {} "
+      "depths",
+      request_.job_id, state.depth(), replay.member_count(), replay.replay_width(),
+      100 * plan.replayed_share, replay.steps_size() - 1);
+  wait_for_turn([this, join = std::move(*plan.join)] { start_replay(join); });
+}
+
+void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
+  wire::SearchState state = create_initial_state();
+  state.set_search_id(attempt_->id);
+  state.set_epoch(epoch);
+  state.set_representation_kind(static_cast<std::uint32_t>(representation_));
+  *state.mutable_counters() = state_.counters();
+  state.set_peak_memory_bytes(state_.peak_memory_bytes());
+  state.set_thread_count(node_.get_resources().memory.worker_count);
+  wire::MemberId& own_id = *state.add_members();
+  own_id.set_node_id(environment_.node_id);
+  own_id.set_boot_id(environment_.boot_id);
+  state_ = std::move(state);
+  start_stall_detector();
+  attempt_->member->start_search(state_);
+}
+
+void JobDriver::start_replay(const wire::Join& join) {
+  record_probe("engine.start_replay");
+  recovery_time_ = environment_.clock->get_time();
+  start_stall_detector();
+  wire::SearchCall call;
+  call.set_job_id(request_.job_id);
+  *call.mutable_join() = join;
+  call.mutable_join()->set_attempt_id(attempt_->id);
+  // The others would wait forever for a live member that has missed its join.
+  const auto check_replies = [this,
+                              member_count = state_.members_size()](const GatherReplies& replies) {
+    if (std::ssize(replies) < member_count && !attempt_->member->has_ended_round())
+      restart_attempt("a member has not answered its join");
+  };
+  node_.call_nodes(call, list_member_node_ids(state_), bind_to_attempt(check_replies));
+}
+
+}  // namespace neroli

@@ -1,0 +1,51 @@
+#include "engine/driver/planned_stop.h"
+
+#include <utility>
+
+namespace neroli {
+namespace {
+
+constexpr Duration kLeavePollInterval = std::chrono::milliseconds(50);
+// The time that a new driver has to invite this node.
+constexpr int kMaxDriverlessPollCount = 60;
+
+}  // namespace
+
+PlannedStop::PlannedStop(SearchNode& node, std::function<void()> completion)
+    : node_(node), completion_(std::move(completion)) {
+  node.begin_stop();
+  for (const auto& [job_id, driver_id] : node.list_drivers()) driverless_poll_counts_[job_id] = 0;
+  schedule_poll({});
+}
+
+void PlannedStop::schedule_poll(Duration delay) {
+  timer_ = node_.get_environment().clock->start_timer(delay, [this] {
+    const std::map<std::string, NodeId> driver_ids = node_.list_drivers();
+    std::erase_if(driverless_poll_counts_,
+                  [&](const auto& entry) { return !driver_ids.contains(entry.first); });
+    for (const auto& [job_id, count] : driverless_poll_counts_)
+      poll_driver(job_id, driver_ids.at(job_id));
+    if (driverless_poll_counts_.empty()) completion_();
+  });
+}
+
+void PlannedStop::poll_driver(const std::string& job_id, NodeId driver_id) {
+  wire::SearchCall call;
+  call.set_job_id(job_id);
+  call.mutable_leave();
+  ++running_poll_count_;
+  node_.call_nodes(call, {driver_id}, [this, job_id](const GatherReplies& replies) {
+    wire::LeaveReply reply;
+    const bool has_reply =
+        !replies.empty() && reply.ParseFromString(replies.begin()->second.payload);
+    int& driverless_count = driverless_poll_counts_[job_id];
+    driverless_count = reply.is_driver() ? 0 : driverless_count + 1;
+    if (!has_reply || (reply.is_driver() && !reply.is_needed()) ||
+        driverless_count > kMaxDriverlessPollCount) {
+      driverless_poll_counts_.erase(job_id);
+    }
+    if (--running_poll_count_ == 0) schedule_poll(kLeavePollInterval);
+  });
+}
+
+}  // namespace neroli

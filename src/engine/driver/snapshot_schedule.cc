@@ -1,0 +1,31 @@
+#include "engine/driver/snapshot_schedule.h"
+
+#include <algorithm>
+
+namespace neroli {
+
+void SnapshotSchedule::add_round(const wire::SearchState& state, const wire::RoundSummary& summary,
+                                 TimePoint now) {
+  const int width = std::max(summary.busy_microseconds_size(), 1);
+  write_time_ +=
+      std::chrono::microseconds(get_sum(summary.counters(), kSaveMicrosecondCounter) / width);
+  has_spilled_ |= get_sum(summary.counters(), kSpilledByteCounter) > 0;
+  has_full_log_ = get_sum(summary.counters(), kFullLogCounter) > 0;
+  if (!state.saves_snapshot()) return;
+  snapshot_time_ = now;
+  write_time_ = {};
+  has_spilled_ = false;
+}
+
+void SnapshotSchedule::add_directives(const wire::SearchState& state, TimePoint now,
+                                      wire::RoundSummary& directives) const {
+  // Only a search that spills waits for the disk.
+  const int intervals_per_write_time = has_spilled_ ? 30 : 4;
+  const Duration interval =
+      state.members_size() == 1 ? tuning_.solo_snapshot_interval : tuning_.snapshot_interval;
+  if (now - snapshot_time_ < std::max(interval, write_time_ * intervals_per_write_time)) return;
+  directives.set_requests_snapshot(true);
+  directives.set_requests_checkpoint(has_full_log_);
+}
+
+}  // namespace neroli

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "engine/log/log_entry.h"
+#include "engine/protocol/exchange_grid.h"
+
+// A node tells a driver which entries it holds. Consecutive entries are similar, so a listing has
+// only the differences of their IDs and intervals.
+namespace neroli {
+
+// Precondition: `entries` are in the order of descending steps.
+void encode_listing(const EntryList& entries, wire::InviteReply& reply);
+
+struct ListedEntry {
+  const wire::EntryHeader* header = nullptr;  // Without the fields below.
+  Slot holder = 0;
+  std::uint64_t attempt_id = 0;
+  IntervalSet covered;
+  IntervalSet kept;
+};
+
+// Decodes a listing step by step, because all nodes' listings are too large to be held decoded.
+class ListingReader {
+ public:
+  // `reply` must outlive the reader and its results.
+  ListingReader(const wire::InviteReply& reply, Slot holder) : reply_(reply), holder_(holder) {}
+
+  // Appends the entries of one step of one search. Precondition: `step` is less than in the last
+  // call.
+  void read_step(std::uint64_t search_id, std::uint64_t step, std::vector<ListedEntry>& entries);
+
+ private:
+  const wire::InviteReply& reply_;
+  Slot holder_;
+  int index_ = 0;
+  std::uint64_t search_id_ = 0;
+  std::uint64_t attempt_id_ = 0;
+  IntervalDeltaCoder coder_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,122 @@
+#include "engine/log/entry_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "engine/protocol/routed_run.h"
+#include "engine/resources/attempt_context.h"
+
+namespace neroli {
+namespace {
+
+// A lookup reads whole blocks, and each block has an index entry in memory.
+constexpr std::uint32_t kMinRunBlockSize = 32 << 10;
+
+}  // namespace
+
+EntryWriter::EntryWriter(Environment& environment, std::shared_ptr<SegmentFile> file,
+                         QueueBudget budget, std::size_t batch_size)
+    : environment_(environment), budget_(std::move(budget)), batch_size_(batch_size) {
+  entry_.content.file = std::move(file);
+}
+
+void EntryWriter::add_parcels(Slot destination, std::string parcels) {
+  has_overflowed_ |= *budget_ < 0;
+  if (has_overflowed_) return;
+  batch_bytes_ += std::ssize(parcels);
+  batch_.emplace(destination, std::move(parcels));
+  if (std::cmp_greater_equal(batch_bytes_, batch_size_)) submit_batch([] {}, [] {});
+}
+
+void EntryWriter::finish_entry(const LogEntry& entry, Completion completion) {
+  if (has_overflowed_) {
+    record_probe("engine.log_overflow");
+    completion(std::nullopt);
+    return;
+  }
+  entry_.header = entry.header;
+  completion_ = std::move(completion);
+  unwritten_parts_ = divide_content(entry.content, batch_size_);
+  write_next_part();
+}
+
+void EntryWriter::write_next_part() {
+  auto part = std::make_shared<EntryContent>();
+  if (!unwritten_parts_.empty()) {
+    *part = std::move(unwritten_parts_.back());
+    unwritten_parts_.pop_back();
+  }
+  const bool is_last = unwritten_parts_.empty();
+  submit_batch(
+      [this, part, is_last] {
+        write_runs(std::exchange(*part, {}));
+        if (is_last) entry_.content.file->append_footer(entry_.header, entry_.content.blocks);
+      },
+      [this, is_last] {
+        if (!is_last) return write_next_part();
+        std::exchange(completion_,
+                      nullptr)(has_failed_ ? std::nullopt : std::optional(std::move(entry_)));
+      });
+}
+
+void EntryWriter::submit_batch(std::function<void()> write, std::function<void()> completion) {
+  const std::int64_t byte_count = std::exchange(batch_bytes_, 0);
+  *budget_ -= byte_count;
+  environment_.file_executor->submit_work(
+      [this, byte_count, batch = std::exchange(batch_, {}), write = std::move(write)]() mutable {
+        if (has_failed_) return;
+        const auto failure = capture_failure([&] {
+          write_parcels(std::move(batch), byte_count);
+          write();
+        });
+        if (!failure) return;
+        record_probe("engine.log_write_failed");
+        spdlog::debug("cannot write a log entry: {}", failure->detail());
+        has_failed_ = true;
+      },
+      [self = shared_from_this(), byte_count, completion = std::move(completion)] {
+        *self->budget_ += byte_count;
+        completion();
+      });
+}
+
+void EntryWriter::write_parcels(ParcelBatch batch, std::size_t byte_count) {
+  std::string buffer = SegmentFile::create_buffer();
+  buffer.reserve(buffer.size() + byte_count);
+  std::vector<LogBlock> blocks;
+  for (const auto& [destination, parcels] : std::exchange(batch, {})) {
+    if (blocks.empty() || blocks.back().destination != destination) {
+      blocks.push_back({.destination = destination, .offset = buffer.size()});
+    }
+    buffer += parcels;
+    blocks.back().size += parcels.size();
+  }
+  append_blocks(std::move(buffer), std::move(blocks));
+}
+
+void EntryWriter::write_runs(const EntryContent& part) {
+  std::string buffer = SegmentFile::create_buffer();
+  std::vector<LogBlock> blocks;
+  visit_content(part, nullptr, [&](RunRole role, const Run& run) {
+    if (blocks.empty() || blocks.back().size >= kMinRunBlockSize) {
+      blocks.push_back({.bounds = {kMaxPrefix, 0}, .offset = buffer.size()});
+    }
+    append_parcel(run, role, 0, kNextRoundTag, buffer);
+    LogBlock& block = blocks.back();
+    block.size = buffer.size() - block.offset;
+    block.bounds = {std::min(block.bounds.first, run.chunks.front().first_prefix),
+                    std::max(block.bounds.last, run.chunks.back().last_prefix)};
+  });
+  append_blocks(std::move(buffer), std::move(blocks));
+}
+
+void EntryWriter::append_blocks(std::string buffer, std::vector<LogBlock> blocks) {
+  EntryContent& content = entry_.content;
+  content.file->append_blocks(std::move(buffer), blocks);
+  content.blocks.insert(content.blocks.end(), blocks.begin(), blocks.end());
+}
+
+}  // namespace neroli

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/log/log_entry.h"
+#include "engine/protocol/exchange_grid.h"
+#include "runtime/environment.h"
+
+namespace neroli {
+
+// Writes one log entry on the file thread, in tasks of bounded size. Nothing waits for it: an entry
+// that cannot be written, or not fast enough, is lost. Must be owned by a std::shared_ptr.
+class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
+ public:
+  // Receives the entry with its content in the file, or std::nullopt.
+  using Completion = std::function<void(std::optional<LogEntry>)>;
+
+  // The bytes that may still wait for the disk. Several writers share it.
+  using QueueBudget = std::shared_ptr<std::int64_t>;
+
+  EntryWriter(Environment& environment, std::shared_ptr<SegmentFile> file, QueueBudget budget,
+              std::size_t batch_size);
+
+  // Collects the parcels of one destination in few blocks, which a replay can read alone.
+  void add_parcels(Slot destination, std::string parcels);
+
+  // Writes the added parcels, the runs of `entry` and its header. Call it at most once.
+  void finish_entry(const LogEntry& entry, Completion completion);
+
+ private:
+  using ParcelBatch = std::multimap<Slot, std::string>;
+
+  // Writes batch_ and runs `write` on the file thread, unless a write has failed.
+  void submit_batch(std::function<void()> write, std::function<void()> completion);
+  void write_next_part();
+  void write_parcels(ParcelBatch batch, std::size_t byte_count);
+  void write_runs(const EntryContent& part);
+  void append_blocks(std::string buffer, std::vector<LogBlock> blocks);
+
+  Environment& environment_;
+  QueueBudget budget_;
+  std::size_t batch_size_;
+  ParcelBatch batch_;
+  std::int64_t batch_bytes_ = 0;
+  bool has_overflowed_ = false;
+  std::vector<EntryContent> unwritten_parts_;
+  Completion completion_;
+
+  // The file thread owns these until the completion.
+  LogEntry entry_;
+  bool has_failed_ = false;
+};
+
+}  // namespace neroli

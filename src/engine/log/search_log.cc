@@ -1,0 +1,326 @@
+#include "engine/log/search_log.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kMaxWriteBatchSize = std::size_t{1} << 20;
+// Smaller entries are deferred, and freed on the event thread.
+constexpr std::uint64_t kLargeEntryBytes = std::uint64_t{4} << 20;
+constexpr int kSyncsPerSnapshotInterval = 4;
+
+std::uint64_t count_content_bytes(const EntryContent& content) {
+  std::uint64_t byte_count = 0;
+  for (const RunList& runs : content.runs) {
+    for (const auto& run : runs) byte_count += run->get_byte_count();
+  }
+  for (const LogBlock& block : content.blocks) byte_count += block.size;
+  return byte_count;
+}
+
+std::uint64_t estimate_index_bytes(const LogEntry& entry) {
+  return 2 * sizeof(LogEntry) + entry.content.blocks.size() * sizeof(LogBlock) +
+         (entry.header.covered_size() + entry.header.kept_size()) * sizeof(KeyWord);
+}
+
+bool is_output(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_OUTPUT; }
+bool is_snapshot(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_SNAPSHOT; }
+
+}  // namespace
+
+SearchLog::SearchLog(Environment& environment, const NodeResources& node, std::string job_id,
+                     std::shared_ptr<JobCounters> counters)
+    : environment_(environment),
+      node_(node),
+      job_id_(std::move(job_id)),
+      counters_(std::move(counters)),
+      queue_budget_(std::make_shared<std::int64_t>(node.memory.log_queue_bytes)),
+      index_memory_(node.memory_accountant.charge_bytes(0)),
+      maintenance_time_(environment.clock->get_time() +
+                        node.tuning.snapshot_interval / kSyncsPerSnapshotInterval) {}
+
+SearchLog::EntryKey SearchLog::get_key(const wire::EntryHeader& header) {
+  return {header.step(), header.kind(), header.attempt_id(), header.slot()};
+}
+
+void SearchLog::adopt_entry(LogEntry entry) {
+  if (files_.empty() || files_.back() != entry.content.file) files_.push_back(entry.content.file);
+  add_entry(std::move(entry));
+}
+
+void SearchLog::add_entry(LogEntry entry) {
+  EntryPointer& stored = entries_[get_key(entry.header)];
+  index_memory_.set_byte_count(index_memory_.get_byte_count() + estimate_index_bytes(entry) -
+                               (stored ? estimate_index_bytes(*stored) : 0));
+  if (is_output(entry)) output_bytes_ += count_content_bytes(entry.content);
+  stored = std::make_shared<const LogEntry>(std::move(entry));
+}
+
+void SearchLog::keep_snapshot(LogEntry snapshot) {
+  EntryList replaced;
+  for (EntryPointer& kept : std::exchange(kept_snapshots_, {})) {
+    const bool is_replaced =
+        snapshot.header.has_state() || kept->header.step() < snapshot.header.step();
+    (is_replaced ? replaced : kept_snapshots_).push_back(std::move(kept));
+  }
+  kept_snapshots_.push_back(std::make_shared<const LogEntry>(std::move(snapshot)));
+  release_entries(std::move(replaced));
+}
+
+void SearchLog::remove_kept_snapshots() { release_entries(std::exchange(kept_snapshots_, {})); }
+
+void SearchLog::remove_deferred_entries() {
+  std::set<const LogEntry*> deferred;
+  for (const EntryPointer& entry : deferred_entries_) deferred.insert(entry.get());
+  remove_entries([&](const LogEntry& entry) { return deferred.contains(&entry); });
+  deferred_entries_.clear();
+}
+
+void SearchLog::release_entries(EntryList entries) {
+  std::erase_if(entries, [](const EntryPointer& entry) {
+    return count_content_bytes(entry->content) < kLargeEntryBytes;
+  });
+  if (!entries.empty()) release_in_background(environment_, std::move(entries));
+}
+
+void SearchLog::save_entry(LogEntry entry, bool may_defer) {
+  // A disk that is slower than the snapshots would otherwise keep ever more of them in memory.
+  if (is_snapshot(entry) && !entry.header.is_copy() && std::exchange(is_saving_snapshot_, true)) {
+    ++failed_save_count_;
+    return;
+  }
+  may_defer &=
+      !node_.run_store->is_over_limit() && count_content_bytes(entry.content) < kLargeEntryBytes;
+  const EntryKey key = get_key(entry.header);
+  add_entry(std::move(entry));
+  deferred_entries_.push_back(entries_.at(key));
+  if (may_defer) return;
+  for (const EntryPointer& deferred : std::exchange(deferred_entries_, {})) write_entry(deferred);
+}
+
+void SearchLog::write_entry(const EntryPointer& entry) {
+  ++pending_save_count_;
+  const EntryKey key = get_key(entry->header);
+  if (!is_snapshot(*entry)) {
+    if (!trace_file_) trace_file_ = create_file();
+    create_writer(trace_file_)
+        ->finish_entry(*entry, std::bind_front(&SearchLog::finish_save, shared_from_this(), key));
+    return;
+  }
+  const auto finish_snapshot =
+      [this, self = shared_from_this(), key, is_copy = entry->header.is_copy(),
+       start_time = environment_.clock->get_time()](const std::optional<LogEntry>& written) {
+        if (!is_copy) is_saving_snapshot_ = false;
+        has_new_snapshot_ = true;
+        add_sum(counters_->pending, kSaveMicrosecondCounter,
+                (environment_.clock->get_time() - start_time) / std::chrono::microseconds(1));
+        finish_save(key, written);
+      };
+  // A snapshot replaces its predecessor only once it and all earlier entries are durable.
+  create_writer(create_file())
+      ->finish_entry(*entry, [this, finish_snapshot](const std::optional<LogEntry>& written) {
+        sync_files(std::bind_front(finish_snapshot, written));
+      });
+}
+
+void SearchLog::finish_save(const EntryKey& key, std::optional<LogEntry> written) {
+  --pending_save_count_;
+  if (!written) {
+    // A trace entry stays in memory instead.
+    ++failed_save_count_;
+    trace_file_ = nullptr;
+    remove_entries(
+        [&](const LogEntry& entry) { return is_snapshot(entry) && get_key(entry.header) == key; });
+  } else if (const auto unwritten = entries_.find(key); unwritten != entries_.end()) {
+    EntryList replaced{unwritten->second};
+    add_entry(std::move(*written));
+    release_entries(std::move(replaced));
+  }
+}
+
+std::shared_ptr<EntryWriter> SearchLog::begin_output() {
+  if (!output_file_) output_file_ = create_file();
+  return create_writer(output_file_);
+}
+
+void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& header) {
+  writer.finish_entry({header}, [this, self = shared_from_this()](std::optional<LogEntry> written) {
+    if (written && !is_closed_) return add_entry(std::move(*written));
+    output_file_ = nullptr;
+    remove_unused_files();
+  });
+  if (environment_.clock->get_time() >= maintenance_time_) maintain_files();
+}
+
+std::shared_ptr<SegmentFile> SearchLog::create_file() {
+  return files_.emplace_back(std::make_shared<SegmentFile>(
+      *environment_.file_system,
+      fmt::format("{}-{:016x}.log", job_id_, environment_.generate_random())));
+}
+
+std::shared_ptr<EntryWriter> SearchLog::create_writer(std::shared_ptr<SegmentFile> file) {
+  return std::make_shared<EntryWriter>(
+      environment_, std::move(file), queue_budget_,
+      std::min(
+          {kMaxWriteBatchSize, 2 * node_.tuning.max_frame_size, node_.memory.log_queue_bytes / 8}));
+}
+
+void SearchLog::sync_files(std::function<void()> completion) {
+  environment_.file_executor->submit_work(
+      [files = files_]() mutable {
+        for (const auto& file : std::exchange(files, {}))
+          capture_failure([&] { file->sync_file(); });
+      },
+      std::move(completion));
+}
+
+// The output entries may take half of the space that is otherwise free. Spilled runs come first.
+void SearchLog::maintain_files() {
+  maintenance_time_ = TimePoint::max();
+  sync_files([] {});
+  const auto free_bytes = std::make_shared<std::uint64_t>(~std::uint64_t{0});
+  environment_.file_executor->submit_work(
+      [free_bytes, file_system = environment_.file_system] {
+        capture_failure([&] { *free_bytes = file_system->get_free_bytes(); });
+      },
+      [this, self = shared_from_this(), free_bytes] {
+        maintenance_time_ = environment_.clock->get_time() +
+                            node_.tuning.snapshot_interval / kSyncsPerSnapshotInterval;
+        is_full_ = output_bytes_ > *free_bytes;
+        if (output_bytes_ / 2 <= *free_bytes) return;
+        record_probe("engine.discard_full_log");
+        output_file_ = nullptr;
+        remove_entries(is_output);
+      });
+}
+
+void SearchLog::remove_obsolete_entries(const wire::SearchState& state) {
+  // The entries before a checkpoint can then be removed as whole files.
+  if (state.pending_checkpoint_step() == state.step()) output_file_ = nullptr;
+  const bool has_new_checkpoint =
+      std::exchange(checkpoint_step_, state.checkpoint_step()) != state.checkpoint_step();
+  if (!std::exchange(has_new_snapshot_, false) && !has_new_checkpoint) return;
+
+  using Age = std::pair<std::uint64_t, std::uint64_t>;
+  const auto get_age = [](const LogEntry& entry) {
+    return Age(entry.header.epoch(), entry.header.step());
+  };
+  std::map<bool, Age> newest_ages;  // Of the written snapshots, by is_copy.
+  for (const auto& [key, entry] : entries_) {
+    Age& age = newest_ages[entry->header.is_copy()];
+    if (is_snapshot(*entry) && entry->content.file) age = std::max(age, get_age(*entry));
+  }
+  remove_entries([&](const LogEntry& entry) {
+    const std::uint64_t step = entry.header.step();
+    if (is_output(entry)) return is_full_ && step < checkpoint_step_;
+    return is_snapshot(entry) && get_age(entry) < newest_ages[entry.header.is_copy()] &&
+           step != checkpoint_step_ && step != state.pending_checkpoint_step();
+  });
+}
+
+void SearchLog::remove_damaged_entries(const LogEntry& damaged) {
+  record_probe("engine.damaged_log_entry");
+  const auto is_damaged = [&](const LogEntry& entry) {
+    return &entry == &damaged ||
+           (entry.content.file && entry.content.file == damaged.content.file &&
+            entry.header.step() >= damaged.header.step());
+  };
+  std::erase_if(kept_snapshots_, [&](const EntryPointer& entry) { return is_damaged(*entry); });
+  output_file_ = nullptr;
+  trace_file_ = nullptr;
+  remove_entries(is_damaged);
+}
+
+void SearchLog::remove_all_entries() {
+  output_file_ = nullptr;
+  trace_file_ = nullptr;
+  deferred_entries_.clear();
+  remove_kept_snapshots();
+  remove_entries([](const LogEntry& /*entry*/) { return true; });
+}
+
+void SearchLog::close_log() {
+  is_closed_ = true;
+  remove_all_entries();
+}
+
+void SearchLog::remove_entries(const std::function<bool(const LogEntry&)>& predicate) {
+  std::erase_if(entries_, [&](const auto& element) {
+    const LogEntry& entry = *element.second;
+    if (!predicate(entry)) return false;
+    index_memory_.set_byte_count(index_memory_.get_byte_count() - estimate_index_bytes(entry));
+    if (is_output(entry)) output_bytes_ -= count_content_bytes(entry.content);
+    return true;
+  });
+  remove_unused_files();
+}
+
+void SearchLog::remove_unused_files() {
+  for (std::shared_ptr<SegmentFile>& file : std::exchange(files_, {})) {
+    if (file.use_count() > 1 && !is_closed_) {
+      files_.push_back(std::move(file));
+      continue;
+    }
+    // The file thread drops the reference, because closing a large removed file is slow.
+    environment_.file_executor->submit_work(
+        [file = std::move(file)]() mutable {
+          capture_failure([&] { std::exchange(file, nullptr)->remove_file(); });
+        },
+        [] {});
+  }
+}
+
+EntryList SearchLog::list_entries() const {
+  EntryList entries = kept_snapshots_;
+  for (const auto& [key, entry] : entries_) entries.push_back(entry);
+  std::ranges::stable_sort(entries, std::greater<>(),
+                           [](const EntryPointer& entry) { return entry->header.step(); });
+  return entries;
+}
+
+EntryList SearchLog::list_trace_entries(std::uint64_t search_id, std::uint64_t step) const {
+  EntryList entries;
+  const auto last = entries_.lower_bound({step, wire::ENTRY_KIND_TRACE + 1, 0, 0});
+  for (auto entry = entries_.lower_bound({step, wire::ENTRY_KIND_TRACE, 0, 0}); entry != last;
+       ++entry) {
+    if (entry->second->header.search_id() == search_id) entries.push_back(entry->second);
+  }
+  return entries;
+}
+
+void SearchLog::report_status(SumList& counters) {
+  add_sum(counters, kPendingSaveCounter, pending_save_count_);
+  add_sum(counters, kFailedSaveCounter, std::exchange(failed_save_count_, 0));
+  add_sum(counters, kFullLogCounter, is_full_ ? 1 : 0);
+}
+
+std::string get_file_job_id(const std::string& file_name) {
+  return file_name.substr(0, file_name.find('-'));
+}
+
+std::vector<LogEntry> read_log_files(FileSystem& file_system) {
+  std::vector<std::string> names;
+  capture_failure([&] { names = file_system.list_files(); });
+  std::vector<LogEntry> entries;
+  for (const std::string& name : names) {
+    const auto file = std::make_shared<SegmentFile>(file_system, name);
+    capture_failure([&] {
+      for (auto& [header, blocks] : file->read_footers()) {
+        entries.push_back({std::move(header), {.file = file, .blocks = std::move(blocks)}});
+      }
+    });
+    if (file.use_count() > 1) continue;
+    record_probe("engine.unreadable_log_file");
+    capture_failure([&] { file->remove_file(); });
+  }
+  return entries;
+}
+
+}  // namespace neroli

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "engine/log/entry_writer.h"
+#include "engine/resources/attempt_context.h"
+#include "engine/resources/job_counters.h"
+
+namespace neroli {
+
+// The log entries that one node holds for one job, over all attempts. An entry can be read as soon
+// as it is added. Losing one costs time, never a result, so no error leaves this class. Must be
+// owned by a std::shared_ptr.
+class SearchLog : public std::enable_shared_from_this<SearchLog> {
+ public:
+  SearchLog(Environment& environment, const NodeResources& node, std::string job_id,
+            std::shared_ptr<JobCounters> counters);
+
+  // Adds an entry of read_log_files.
+  void adopt_entry(LogEntry entry);
+
+  // Keeps `snapshot` in memory. It replaces those of earlier steps, and if it has a state, all.
+  void keep_snapshot(LogEntry snapshot);
+
+  // Adds a snapshot or a trace entry, and moves its runs to the disk. With `may_defer`, a small
+  // entry stays in memory until the next write, so that small jobs create no file.
+  void save_entry(LogEntry entry, bool may_defer = false);
+
+  // Returns the writer for the parcels of one round. The entry exists once finish_output has
+  // written it.
+  std::shared_ptr<EntryWriter> begin_output();
+  void finish_output(EntryWriter& writer, const wire::EntryHeader& header);
+
+  // Removes the entries that the confirmed checkpoint of `state` and newer snapshots replace.
+  void remove_obsolete_entries(const wire::SearchState& state);
+  // Removes an unreadable entry, and those that follow it in its file.
+  void remove_damaged_entries(const LogEntry& damaged);
+  void remove_kept_snapshots();
+  void remove_deferred_entries();
+  void remove_all_entries();
+  // Removes all entries and files, including those of unfinished writes.
+  void close_log();
+
+  // Returns the entries by descending step.
+  [[nodiscard]] EntryList list_entries() const;
+  [[nodiscard]] EntryList list_trace_entries(std::uint64_t search_id, std::uint64_t step) const;
+
+  // Adds the unfinished and the failed saves, and whether the log is full.
+  void report_status(SumList& counters);
+
+  // The process that holds the other copy of a trace entry, or 0.
+  BootId& get_copy_holder(const wire::EntryHeader& header) {
+    return copy_holders_[get_key(header)];
+  }
+
+ private:
+  using EntryKey = std::tuple<std::uint64_t, int, std::uint64_t, Slot>;
+
+  static EntryKey get_key(const wire::EntryHeader& header);
+  void add_entry(LogEntry entry);
+  std::shared_ptr<SegmentFile> create_file();
+  std::shared_ptr<EntryWriter> create_writer(std::shared_ptr<SegmentFile> file);
+  void write_entry(const EntryPointer& entry);
+  void finish_save(const EntryKey& key, std::optional<LogEntry> written);
+  void sync_files(std::function<void()> completion);
+  void maintain_files();
+  void remove_entries(const std::function<bool(const LogEntry&)>& predicate);
+  void remove_unused_files();
+  void release_entries(EntryList entries);
+
+  Environment& environment_;
+  const NodeResources& node_;
+  std::string job_id_;
+  std::shared_ptr<JobCounters> counters_;
+  EntryWriter::QueueBudget queue_budget_;
+  MemoryReservation index_memory_;
+
+  std::map<EntryKey, EntryPointer> entries_;
+  std::map<EntryKey, BootId> copy_holders_;
+  EntryList kept_snapshots_;
+  EntryList deferred_entries_;
+  std::vector<std::shared_ptr<SegmentFile>> files_;
+  std::shared_ptr<SegmentFile> output_file_;
+  std::shared_ptr<SegmentFile> trace_file_;
+
+  std::uint64_t output_bytes_ = 0;
+  std::uint64_t pending_save_count_ = 0;
+  std::uint64_t failed_save_count_ = 0;  // Since the last report.
+  std::uint64_t checkpoint_step_ = 0;
+  TimePoint maintenance_time_;  // When it is next due.
+  bool is_saving_snapshot_ = false;
+  bool has_new_snapshot_ = false;
+  bool is_full_ = false;
+  bool is_closed_ = false;
+};
+
+// Returns the job that a file of a SearchLog belongs to.
+std::string get_file_job_id(const std::string& file_name);
+
+// Returns the entries of an earlier process, and removes the files that have none. Blocks.
+std::vector<LogEntry> read_log_files(FileSystem& file_system);
+
+}  // namespace neroli

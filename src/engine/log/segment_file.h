@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "engine/protocol/engine.pb.h"
+#include "runtime/file_system.h"
+#include "search/keys/prefix_interval.h"
+
+namespace neroli {
+
+// Also covers the run format.
+inline constexpr std::uint32_t kLogFormatVersion = 3;
+
+// The location of consecutive parcels in a segment file.
+struct LogBlock {
+  PrefixInterval bounds = {};  // Of the parcels' prefixes.
+  std::uint64_t destination = 0;
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;
+  std::uint32_t crc32c = 0;
+};
+static_assert(sizeof(LogBlock) == 40);
+
+// An append-only file of log entries, each of which is its blocks followed by its footer
+// (docs/recovery.md). One thread may append while others read. Every method blocks, and throws
+// CorruptDataError or StorageError.
+class SegmentFile {
+ public:
+  struct Footer {
+    wire::EntryHeader header;
+    std::vector<LogBlock> blocks;
+  };
+
+  // The first append creates the file.
+  SegmentFile(FileSystem& file_system, std::string name)
+      : file_system_(file_system), name_(std::move(name)) {}
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+
+  // Opens the file of an earlier process. Returns the footers before the first one that is
+  // truncated, corrupt or of another version.
+  std::vector<Footer> read_footers();
+
+  // Returns an empty buffer for append_blocks.
+  static std::string create_buffer();
+
+  // Takes `blocks` with their offsets and sizes in `buffer`, and sets their offsets in the file and
+  // their checksums. After a failed append, all further ones fail.
+  void append_blocks(std::string buffer, std::span<LogBlock> blocks);
+  void append_footer(const wire::EntryHeader& header, std::span<const LogBlock> blocks);
+  void sync_file();
+  // Existing blocks stay readable.
+  void remove_file();
+
+  [[nodiscard]] std::string read_block(const LogBlock& block) const;
+
+ private:
+  std::uint64_t append_record(std::string& buffer, std::uint32_t type, std::uint32_t crc32c);
+
+  FileSystem& file_system_;
+  std::string name_;
+  std::shared_ptr<File> file_;
+  std::uint64_t cached_bytes_ = 0;
+  bool is_synced_ = true;
+  bool has_failed_ = false;
+};
+
+}  // namespace neroli

@@ -1,0 +1,212 @@
+// The tasks and the parcels of an AttemptMember's round.
+
+#include <utility>
+
+#include "engine/member/attempt_member.h"
+
+namespace neroli {
+
+void AttemptMember::start_exchange(RoundPlan plan) {
+  phase_ = Phase::kExecuting;
+  const RoundTable& table = *get_table();
+  const wire::SearchState& state = table.get_state();
+  Round& round = *round_;
+  round.plan = std::move(plan);
+  round.log = std::make_unique<RoundLog>(log_, node_.memory, table.get_slot(), round.plan);
+  round.exchange =
+      std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot(),
+                                      std::bind_front(&AttemptMember::receive_parcel, this));
+
+  if (replay_) {
+    if (const std::optional<Slot> successor = replay_->get_successor()) {
+      round.exchange->send_parcels(*successor, round.log->copy_trace_entries(
+                                                   state, replay_->get_member_count(), *successor));
+    }
+    return;
+  }
+  const EntryPointer snapshot = std::move(round.snapshot);
+  if (!snapshot) return;
+  log_.save_entry(*snapshot);
+  const std::uint32_t width = table.get_grid().get_width();
+  if (state.pending_checkpoint_step() != state.step() || width == 1) return;
+  const Slot replica = choose_replica_slot(state, table.get_slot(), width, environment_.machines);
+  round.exchange->send_parcels(replica, round.log->copy_entry(snapshot, replica));
+  round.exchange->send_parcels(replica,
+                               round.log->copy_trace_entries(state, state.members_size(), replica));
+}
+
+void AttemptMember::advance_round() {
+  read_frames();
+  start_tasks();
+  if (phase_ == Phase::kExecuting && round_->finished_task_count == round_->plan.tasks.size())
+    send_report();
+  const std::optional<wire::RoundSummary> summary = round_->exchange->advance_stages();
+  if (unspilled_bytes_ > node_.memory.queue_bytes) return;
+  round_->exchange->grant_credits();
+  summary ? end_round(*summary) : start_lookahead_tasks();
+}
+
+void AttemptMember::read_frames() {
+  const std::uint64_t round = get_table()->get_state().round();
+  for (auto& [sender, frame] : std::exchange(unread_frames_, {})) {
+    if (frame.trailer.round > round) {
+      unread_frames_.emplace_back(sender, std::move(frame));
+    } else {
+      round_->exchange->receive_frame(sender, frame);
+    }
+  }
+}
+
+void AttemptMember::start_tasks() {
+  // A few queued tasks keep the workers busy while this thread handles a completion.
+  const std::size_t worker_count = node_.memory.worker_count;
+  const bool has_idle_threads = worker_count < environment_.compute_executor->get_thread_count();
+  const std::size_t max_task_count = worker_count + (has_idle_threads ? 0 : (worker_count + 1) / 2);
+  Round& round = *round_;
+  while (round.started_task_count < round.plan.tasks.size() &&
+         running_work_count_ < max_task_count &&
+         links_.get_queued_bytes() <= node_.memory.queue_bytes) {
+    submit_task(round.plan.input, std::move(round.plan.tasks[round.started_task_count++]),
+                [this](TaskRun& run) {
+                  ++round_->finished_task_count;
+                  get_table()->add_result(run.result);
+                  for (MigrationTask& task : run.result.deferred_tasks)
+                    round_->plan.tasks.emplace_back(std::move(task));
+                  send_parcels(run.result);
+                });
+  }
+}
+
+void AttemptMember::start_lookahead_tasks() {
+  RoundPlan& plan = round_->lookahead_plan;
+  while (round_->started_lookahead_count < plan.tasks.size() &&
+         running_work_count_ < node_.memory.worker_count) {
+    submit_task(plan.input, std::move(plan.tasks[round_->started_lookahead_count++]),
+                [this, table = table_, start_time = environment_.clock->get_time()](TaskRun& run) {
+                  lookahead_time_ +=
+                      (round_ ? environment_.clock->get_time() : round_end_time_) - start_time;
+                  table->get_lookahead().add_step(std::move(std::get<StepTask>(run.task).intervals),
+                                                  std::move(run.result));
+                });
+  }
+}
+
+void AttemptMember::submit_work(
+    std::function<void()> work,
+    std::function<void(const std::optional<wire::Failure>&)> completion) {
+  ++running_work_count_;
+  const auto failure = std::make_shared<std::optional<wire::Failure>>();
+  // The worker drops what `work` holds, which can be the last reference to a puzzle's tables.
+  auto run_work = [failure, work = std::move(work), node_id = node_.node_id]() mutable {
+    *failure = capture_failure(node_id, std::exchange(work, nullptr));
+  };
+  auto finish_work = [this, self = shared_from_this(), context = context_, failure,
+                      completion = std::move(completion)]() mutable {
+    --running_work_count_;
+    activity_time_ = environment_.clock->get_time();
+    if (*failure) fail_attempt(**failure);
+    completion(*failure);
+    if (phase_ != Phase::kFailed) return;
+    counters_.late_expansion_counts[driver_id_] += context->stopper.take_discarded_count();
+    release_in_background(environment_, std::move(context));
+  };
+  Executor& executor = *environment_.compute_executor;
+  get_table()->is_short_round()
+      ? executor.submit_short_work(std::move(run_work), std::move(finish_work))
+      : executor.submit_work(std::move(run_work), std::move(finish_work));
+}
+
+void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTask task,
+                                std::function<void(TaskRun&)> handle_result) {
+  const auto run = std::make_shared<TaskRun>();
+  run->task = std::move(task);
+  submit_work([run, input = std::move(input)] { run->result = execute_task(*input, run->task); },
+              [this, run, handle_result = std::move(handle_result)](const auto& failure) {
+                if (failure) remove_failed_input(run->task, *failure);
+                if (phase_ == Phase::kFailed) {
+                  counters_.late_expansion_counts[driver_id_] +=
+                      get_sum(run->result.summary.counters(), kExpandedCounter);
+                }
+                run_and_advance([&] { handle_result(*run); });
+              });
+}
+
+// The next attempt would otherwise fail in the same way.
+void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failure& failure) {
+  const auto* transfer = std::get_if<TransferTask>(&task);
+  if (failure.cause() == wire::FAILURE_CAUSE_DISK && transfer != nullptr) log_.remove_all_entries();
+  if (failure.cause() != wire::FAILURE_CAUSE_CORRUPT) return;
+  const EntryPointer entry = transfer != nullptr ? transfer->entry : nullptr;
+  if (entry) log_.remove_damaged_entries(*entry);
+  if (!entry || !entry->content.file) log_.remove_kept_snapshots();
+}
+
+void AttemptMember::send_parcels(TaskResult& result) {
+  for (auto& [destination, parcels] : result.parcels) {
+    if (destination != kNoOwner) round_->exchange->send_parcels(destination, parcels);
+    if (result.tag == kNextRoundTag) {
+      round_->log->add_output(destination, std::move(parcels));
+    } else {
+      add_sum(counters_.pending, kCopiedByteCounter, parcels.size());
+    }
+  }
+}
+
+void AttemptMember::receive_parcel(const ParcelTrailer& trailer, std::string_view content) {
+  if (trailer.role == kHeaderRole) {
+    round_->log->get_received_copy(trailer.tag).header =
+        parse_engine_message<wire::EntryHeader>(content);
+    return;
+  }
+  const std::size_t size = content.size();
+  const std::shared_ptr<StoredRun> stored = node_.run_store->add_run(parse_run(content));
+  if (trailer.tag >= kFirstCopyTag) {
+    round_->log->get_received_copy(trailer.tag).content.runs[trailer.role].push_back(stored);
+  } else {
+    get_table()->add_run(trailer.tag, kRunRoles[trailer.role], stored);
+  }
+  if (!node_.run_store->is_over_limit()) return;
+
+  struct Outcome {
+    std::uint64_t spilled_bytes = 0;
+    std::optional<wire::Failure> failure;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  unspilled_bytes_ += size;
+  environment_.file_executor->submit_work(
+      [outcome, stored, run_store = node_.run_store, node_id = node_.node_id] {
+        outcome->failure = capture_failure(
+            node_id, [&] { outcome->spilled_bytes = run_store->spill_if_over_limit(*stored); });
+      },
+      [this, outcome, size, self = shared_from_this()] {
+        add_sum(counters_.pending, kSpilledByteCounter, outcome->spilled_bytes);
+        if (outcome->failure) fail_attempt(*outcome->failure);
+        run_and_advance([&] { unspilled_bytes_ -= size; });
+      });
+}
+
+void AttemptMember::send_report() {
+  phase_ = Phase::kExchanging;
+  RoundTable& table = *get_table();
+  table.complete_report(environment_.clock->get_time() - round_->start_time,
+                        std::exchange(lookahead_time_, {}) / node_.memory.worker_count,
+                        counters_.speed);
+  if (table_) merge_summary(table.get_report(), collect_node_report());
+  round_->exchange->send_report(table.get_report());
+  round_->plan.input = nullptr;
+  if (table_ && table.get_grid().get_width() > 1) round_->lookahead_plan = table_->plan_lookahead();
+}
+
+wire::RoundSummary AttemptMember::collect_node_report() {
+  wire::RoundSummary report =
+      observer_ != nullptr ? observer_->take_directives() : wire::RoundSummary();
+  SumList& counters = *report.mutable_counters();
+  counters.Swap(&counters_.pending);
+  add_sum(counters, kLateExpansionCounter,
+          std::exchange(counters_.late_expansion_counts[driver_id_], 0));
+  log_.report_status(counters);
+  report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
+  return report;
+}
+
+}  // namespace neroli

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "engine/protocol/exchange_grid.h"
+#include "engine/protocol/interval_set.h"
+#include "engine/resources/run_store.h"
+
+// Who owns the prefixes of a replay. One map serves all its steps, so that nothing migrates. It
+// deals many small pieces to the members in turn, which balances each step by itself.
+namespace neroli {
+
+struct OwnedInterval {
+  PrefixInterval interval;
+  Slot owner = 0;
+};
+using OwnedIntervals = std::vector<OwnedInterval>;
+
+void assign_intervals(const IntervalSet& intervals, Slot owner, OwnedIntervals& assignments);
+void assign_intervals(const IntervalSet& intervals, const PartitionMap& map,
+                      OwnedIntervals& assignments);
+
+// Gives all other prefixes to kNoOwner. Precondition: `assignments` are disjoint.
+std::shared_ptr<const PartitionMap> build_partition_map(OwnedIntervals assignments);
+
+// Adds samples of the load of `tables` to report.samples.
+void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report);
+
+// Returns the map that divides the merged samples of all members among `width` slots.
+PartitionMap deal_pieces(const wire::RoundSummary& summary, std::uint32_t width,
+                         const SearchTuning& tuning);
+
+}  // namespace neroli

@@ -1,0 +1,177 @@
+#include "engine/replay/replay_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "base/probe.h"
+#include "engine/algorithm/search_state.h"
+#include "engine/balance/load_profile.h"
+#include "engine/log/entry_listing.h"
+
+namespace neroli {
+namespace {
+
+using ListedEntries = std::vector<ListedEntry>;
+
+void append_intervals(std::vector<PrefixInterval>& intervals, const IntervalSet& added) {
+  intervals.insert(intervals.end(), added.begin(), added.end());
+}
+
+IntervalSet complement_intervals(std::vector<PrefixInterval> intervals) {
+  return subtract_intervals(IntervalSet(1), merge_intervals(std::move(intervals)));
+}
+
+// Returns the entries of `kind` by attempt, the newest first. Those of one attempt are disjoint: of
+// the holders of one entry, only one remains, if possible its author.
+std::vector<std::vector<const ListedEntry*>> group_by_attempt(const ListedEntries& entries,
+                                                              wire::EntryKind kind) {
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::map<Slot, const ListedEntry*>,
+           std::greater<>>
+      attempts;
+  for (const ListedEntry& entry : entries) {
+    if (entry.header->kind() != kind) continue;
+    const ListedEntry*& chosen =
+        attempts[{entry.header->epoch(), entry.attempt_id}][entry.header->slot()];
+    if (chosen == nullptr || !entry.header->is_copy()) chosen = &entry;
+  }
+  std::vector<std::vector<const ListedEntry*>> groups;
+  for (const auto& [attempt, slots] : attempts) {
+    groups.emplace_back();
+    for (const auto& [slot, entry] : slots) groups.back().push_back(entry);
+  }
+  return groups;
+}
+
+IntervalSet find_untraced_intervals(const ListedEntries& entries) {
+  std::vector<PrefixInterval> traced;
+  for (const ListedEntry& entry : entries) {
+    if (entry.header->kind() == wire::ENTRY_KIND_TRACE) append_intervals(traced, entry.covered);
+  }
+  return complement_intervals(std::move(traced));
+}
+
+class ReplayPlanner {
+ public:
+  ReplayPlanner(const wire::SearchState& state,
+                const std::vector<const wire::InviteReply*>& listings)
+      : state_(state), step_load_(compute_total_load(state.expected_digests())) {
+    for (Slot slot = 0; slot < listings.size(); ++slot)
+      readers_.emplace_back(*listings[slot], slot);
+  }
+
+  std::optional<PlannedReplay> plan_steps(const std::set<std::uint64_t>& trace_steps) && {
+    for (std::uint64_t step = state_.step() + 1; step-- > 0;) {
+      read_entries(step);
+      wire::ReplayStep planned;
+      planned.set_step(step);
+      IntervalSet intervals(is_search_ended(state_) ? 0 : 1);
+      if (step < state_.step()) {
+        intervals = trace_steps.contains(step) ? find_untraced_intervals(entries_) : IntervalSet();
+        if (!missing_input_.empty()) intervals = choose_outputs(intervals, planned);
+        if (step + 1 == state_.step() && missing_input_ == IntervalSet(1) &&
+            intervals == missing_input_)
+          return std::nullopt;
+        result_.total_load += step_load_;
+        if (step >= state_.checkpoint_step()) result_.unprotected_load += step_load_;
+      }
+      missing_input_ = choose_snapshots(intervals, planned);
+      if (intervals.empty() && planned.outputs().empty() && step < state_.step()) continue;
+      *planned.mutable_intervals() = coder_.encode_next(intervals);
+      *result_.plan.add_steps() = std::move(planned);
+    }
+    return std::move(result_);
+  }
+
+ private:
+  void read_entries(std::uint64_t step) {
+    entries_.clear();
+    for (ListingReader& reader : readers_) reader.read_step(state_.search_id(), step, entries_);
+    std::uint64_t load = 0;
+    for (const ListedEntry& entry : entries_) load = std::max(load, entry.header->total_load());
+    // The steps without any entry are mostly the first ones, in which the frontier grows.
+    step_load_ = load > 0 ? load : step_load_ / 8 * 7;
+  }
+
+  // Returns the intervals that run again, which include `required`.
+  IntervalSet choose_outputs(const IntervalSet& required, wire::ReplayStep& planned) {
+    IntervalSet covered;
+    std::uint64_t covered_load = 0;
+    for (const auto& group : group_by_attempt(entries_, wire::ENTRY_KIND_OUTPUT)) {
+      std::vector<PrefixInterval> extended = covered;
+      wire::OutputSources sources;
+      for (const ListedEntry* entry : group) {
+        if (have_overlap(entry->kept, missing_input_) || have_overlap(entry->covered, covered) ||
+            have_overlap(entry->covered, required)) {
+          record_probe("engine.unusable_output_entry");
+          continue;
+        }
+        append_intervals(extended, entry->covered);
+        covered_load += entry->header->load();
+        add_source(*entry, sources);
+      }
+      covered = merge_intervals(std::move(extended));
+      if (!sources.slot_bitmap().empty()) *planned.add_outputs() = std::move(sources);
+    }
+    result_.replayed_load += step_load_ - std::min(step_load_, covered_load);
+    return complement_intervals(std::move(covered));
+  }
+
+  void add_source(const ListedEntry& entry, wire::OutputSources& sources) {
+    const Slot slot = entry.header->slot();
+    sources.set_attempt_id(entry.attempt_id);
+    std::string& bitmap = *sources.mutable_slot_bitmap();
+    bitmap.resize(slot / 8 + 1);
+    bitmap.back() = static_cast<char>(bitmap.back() | 1 << slot % 8);
+    result_.plan.set_source_count(result_.plan.source_count() + 1);
+  }
+
+  // Returns the part of `missing` that no snapshot has.
+  IntervalSet choose_snapshots(IntervalSet missing, wire::ReplayStep& planned) {
+    for (const auto& group : group_by_attempt(entries_, wire::ENTRY_KIND_SNAPSHOT)) {
+      std::vector<PrefixInterval> provided;
+      for (const ListedEntry* entry : group) {
+        const IntervalSet used = intersect_intervals(entry->covered, missing);
+        if (used.empty()) continue;
+        append_intervals(provided, used);
+        wire::SnapshotSource& source = *planned.add_snapshots();
+        source.set_attempt_id(entry->attempt_id);
+        source.set_slot(entry->header->slot());
+        source.set_holder(entry->holder);
+        source.set_is_copy(entry->header->is_copy());
+        *source.mutable_intervals() = IntervalDeltaCoder().encode_next(used);
+        result_.plan.set_source_count(result_.plan.source_count() + 1);
+      }
+      missing = subtract_intervals(missing, merge_intervals(std::move(provided)));
+    }
+    return missing;
+  }
+
+  const wire::SearchState& state_;
+  std::vector<ListingReader> readers_;
+  ListedEntries entries_;  // Of the current step.
+  std::uint64_t step_load_;
+  IntervalSet missing_input_;  // Of the step after it.
+  IntervalDeltaCoder coder_;
+  PlannedReplay result_;
+};
+
+}  // namespace
+
+std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
+                                         const std::vector<const wire::InviteReply*>& listings,
+                                         bool needs_trace) {
+  std::set<std::uint64_t> trace_steps;
+  for (const wire::TraceLayer& layer : state.trace_layers()) {
+    if (needs_trace) trace_steps.insert(layer.step());
+  }
+  return ReplayPlanner(state, listings).plan_steps(trace_steps);
+}
+
+bool contains_slot(const wire::OutputSources& sources, Slot slot) {
+  const std::string& bitmap = sources.slot_bitmap();
+  return slot / 8 < bitmap.size() && (bitmap[slot / 8] >> slot % 8 & 1) != 0;
+}
+
+}  // namespace neroli

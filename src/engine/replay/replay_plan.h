@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "engine/protocol/engine.pb.h"
+#include "engine/protocol/exchange_grid.h"
+
+namespace neroli {
+
+struct PlannedReplay {
+  wire::ReplayPlan plan;               // Without its widths.
+  std::uint64_t replayed_load = 0;     // An estimate, in the unit of kRoleLoads.
+  std::uint64_t total_load = 0;        // Of all earlier steps.
+  std::uint64_t unprotected_load = 0;  // Of those since the checkpoint.
+};
+
+// Works backward from the step of `state`, and finds the prefixes of each step that must run again
+// to restore its input, and with `needs_trace` its trace layers. Element i of `listings` is that of
+// slot i. Returns std::nullopt if nothing remains of that input or of the step before it.
+//
+// A step's input comes from snapshots where they exist. The rest is output of the preceding step,
+// which any prefix can have produced. An output entry stands in for its prefixes unless its member
+// kept, and so did not log, a part of that rest. All other prefixes run again.
+std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
+                                         const std::vector<const wire::InviteReply*>& listings,
+                                         bool needs_trace);
+
+bool contains_slot(const wire::OutputSources& sources, Slot slot);
+
+}  // namespace neroli

@@ -1,0 +1,296 @@
+#include "engine/replay/replay_table.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+#include <utility>
+
+#include "base/probe.h"
+#include "engine/algorithm/search_state.h"
+#include "engine/replay/replay_plan.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::uint64_t kFirstReplayRound = 2;
+
+void move_runs(RunTable source, RunTable& destination) {
+  for (const RunRole role : kRunRoles)
+    std::ranges::move(source[role], std::back_inserter(destination[role]));
+}
+
+IntervalSet list_source_intervals(const wire::SnapshotSource& source) {
+  return IntervalDeltaCoder().decode_next(source.intervals());
+}
+
+}  // namespace
+
+ReplayTable::ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot,
+                         const wire::Join& join, EntryList entries)
+    : context_(std::move(context)),
+      slot_(slot),
+      state_(join.state()),
+      plan_(join.replay()),
+      entries_(std::move(entries)),
+      grid_(choose_exchange_grid(state_.members_size(), 0, context_->node.node_count,
+                                 context_->node.tuning)),
+      loaded_runs_(plan_.steps_size()),
+      input_runs_(plan_.steps_size()),
+      step_table_(
+          std::make_shared<MemberTable>(context_, slot, wire::SearchState(), PartitionPlan())) {
+  IntervalDeltaCoder coder;
+  for (const wire::ReplayStep& step : plan_.steps())
+    intervals_.push_back(coder.decode_next(step.intervals()));
+  std::ranges::reverse(intervals_);
+}
+
+const wire::ReplayStep& ReplayTable::get_step(std::size_t index) const {
+  return plan_.steps(static_cast<int>(get_open_index() - index));
+}
+
+std::optional<Slot> ReplayTable::get_successor() const {
+  if (phase_ != Phase::kCollect || slot_ < plan_.member_count()) return std::nullopt;
+  return slot_ % plan_.resume_width();
+}
+
+// A survivor keeps its ranges, even if the failure found it one step behind the others.
+bool ReplayTable::stays_with_holder(std::size_t index, const wire::SnapshotSource& source) const {
+  return get_step(index).step() + 1 >= state_.step() && !source.is_copy() &&
+         source.holder() < plan_.resume_width();
+}
+
+std::shared_ptr<const PartitionMap> ReplayTable::build_map(std::size_t index,
+                                                           IntervalSet intervals) const {
+  OwnedIntervals assignments;
+  for (std::size_t earlier = index + 1; earlier-- > 0 && earlier + 1 >= get_open_index();) {
+    std::vector<PrefixInterval> held;
+    for (const wire::SnapshotSource& source : get_step(earlier).snapshots()) {
+      if (!stays_with_holder(earlier, source)) continue;
+      const IntervalSet own = intersect_intervals(list_source_intervals(source), intervals);
+      assign_intervals(own, source.holder(), assignments);
+      held.insert(held.end(), own.begin(), own.end());
+    }
+    intervals = subtract_intervals(intervals, merge_intervals(std::move(held)));
+  }
+  assign_intervals(intervals, pieces_, assignments);
+  return build_partition_map(std::move(assignments));
+}
+
+std::shared_ptr<const PartitionMap> ReplayTable::build_own_map(const IntervalSet& intervals) const {
+  OwnedIntervals assignments;
+  assign_intervals(intervals, slot_, assignments);
+  return build_partition_map(std::move(assignments));
+}
+
+IntervalSet ReplayTable::list_missing_input(std::size_t index) const {
+  std::vector<PrefixInterval> provided;
+  for (const wire::SnapshotSource& source : get_step(index).snapshots()) {
+    std::ranges::copy(list_source_intervals(source), std::back_inserter(provided));
+  }
+  return subtract_intervals(intervals_[index], merge_intervals(std::move(provided)));
+}
+
+wire::RoundSummary& ReplayTable::get_report() {
+  return phase_ == Phase::kReplay ? step_table_->get_report() : report_;
+}
+
+std::optional<LogEntry> ReplayTable::create_snapshot() const {
+  return phase_ == Phase::kReplay ? step_table_->create_snapshot() : std::nullopt;
+}
+
+RoundPlan ReplayTable::plan_round() {
+  if (phase_ == Phase::kReplay) return step_table_->plan_round();
+  report_.Clear();
+  auto input = std::make_shared<RoundInput>();
+  input->context = context_;
+  input->slot = slot_;
+  RoundPlan plan;
+  plan.input = std::move(input);
+  if (phase_ == Phase::kLoad) plan_load(plan);
+  for (std::size_t index = 0; phase_ == Phase::kCollect && index < loaded_runs_.size(); ++index) {
+    if (loaded_runs_[index] == RunTable()) continue;
+    add_transfers(plan, index,
+                  {.content = {std::exchange(loaded_runs_[index], {})},
+                   .owners = build_map(index, intervals_[index])});
+  }
+  return plan;
+}
+
+void ReplayTable::plan_load(RoundPlan& plan) {
+  std::multimap<std::tuple<int, std::uint64_t, std::uint64_t>, EntryPointer> entries;
+  for (const EntryPointer& entry : std::exchange(entries_, {})) {
+    entries.insert(
+        {{entry->header.kind(), entry->header.step(), entry->header.attempt_id()}, entry});
+  }
+  const auto take_source = [&](wire::EntryKind kind, std::size_t index, std::uint64_t attempt_id,
+                               const auto& is_source_slot) -> EntryPointer {
+    const auto [first, last] = entries.equal_range({kind, get_step(index).step(), attempt_id});
+    const auto found = std::find_if(first, last, [&](const auto& element) {
+      return is_source_slot(element.second->header.slot());
+    });
+    if (found == last) return nullptr;
+    report_.set_source_count(report_.source_count() + 1);
+    return found->second;
+  };
+  for (std::size_t index = 0; index < intervals_.size(); ++index) {
+    for (const wire::SnapshotSource& source : get_step(index).snapshots()) {
+      const auto is_source_slot = [&](Slot slot) {
+        return source.holder() == slot_ && source.slot() == slot;
+      };
+      if (const auto entry =
+              take_source(wire::ENTRY_KIND_SNAPSHOT, index, source.attempt_id(), is_source_slot)) {
+        load_snapshot(plan, index, source, entry);
+      }
+    }
+    for (const wire::OutputSources& sources : get_step(index).outputs()) {
+      const auto is_source_slot = [&](Slot slot) { return contains_slot(sources, slot); };
+      if (const auto entry =
+              take_source(wire::ENTRY_KIND_OUTPUT, index, sources.attempt_id(), is_source_slot)) {
+        load_output(plan, index + 1, sources, entry);
+      }
+    }
+  }
+}
+
+void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
+                                const wire::SnapshotSource& source, const EntryPointer& entry) {
+  const IntervalSet intervals = list_source_intervals(source);
+  const bool stays = stays_with_holder(index, source);
+  if (!entry->content.file && intervals == decode_intervals(entry->header.covered())) {
+    move_runs(entry->content.runs, (stays ? input_runs_ : loaded_runs_)[index]);
+    return;
+  }
+  record_probe("engine.read_snapshot");
+  add_transfers(plan, index,
+                {.content = entry->content, .owners = build_own_map(intervals), .entry = entry},
+                /*is_routed_later=*/!stays);
+}
+
+void ReplayTable::load_output(RoundPlan& plan, std::size_t index,
+                              const wire::OutputSources& sources, const EntryPointer& entry) {
+  // What was sent to another source lies in the intervals that it kept, which are not missing.
+  EntryContent content = entry->content;
+  std::erase_if(content.blocks,
+                [&](const LogBlock& block) { return contains_slot(sources, block.destination); });
+  if (content.blocks.empty()) return;
+  add_transfers(plan, index,
+                {.content = std::move(content),
+                 .owners = build_own_map(list_missing_input(index)),
+                 .entry = entry},
+                /*is_routed_later=*/true);
+}
+
+// The tags number the elements of input_runs_, and then those of loaded_runs_.
+void ReplayTable::add_transfers(RoundPlan& plan, std::size_t index, TransferTask task,
+                                bool is_routed_later) const {
+  task.tag = 1 + index + (is_routed_later ? input_runs_.size() : 0);
+  task.representation_id = get_input_representation_id(state_, get_step(index).step());
+  add_transfer_tasks(task, context_->node.memory, plan.tasks);
+}
+
+void ReplayTable::add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) {
+  if (phase_ == Phase::kReplay) return step_table_->add_run(tag, role, std::move(run));
+  const std::size_t step_count = input_runs_.size();
+  if (tag == kNextRoundTag || tag > 2 * step_count) {
+    throw CorruptDataError(
+        fmt::format("a parcel has tag={} in a replay of {} steps", tag, step_count));
+  }
+  (tag <= step_count ? input_runs_ : loaded_runs_)[(tag - 1) % step_count][role].push_back(
+      std::move(run));
+}
+
+void ReplayTable::add_result(TaskResult& result) {
+  if (phase_ == Phase::kReplay) return step_table_->add_result(result);
+  for (const RunRole role : kRunRoles) {
+    for (auto& run : result.local_runs[role]) add_run(result.tag, role, std::move(run));
+  }
+  merge_summary(report_, result.summary);
+}
+
+void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_time*/,
+                                  SpeedEstimate& /*speed*/) {
+  if (phase_ == Phase::kLoad) sample_load(loaded_runs_, report_);
+  if (phase_ != Phase::kResume) return;
+  for (const RunRole role : kRunRoles) {
+    for (const auto& run : input_runs_.back()[role])
+      add_digest(*report_.mutable_written_digests(), role, run->get_digest());
+  }
+  // Only the driver has the counters of all rounds.
+  if (slot_ == 0) *report_.mutable_total_counters() = state_.counters();
+}
+
+void ReplayTable::end_round(const wire::RoundSummary& summary) {
+  if (!summary.representation_error().empty()) {
+    state_.set_representation_error(summary.representation_error());
+    state_.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
+    phase_ = Phase::kFinished;
+    return;
+  }
+  if (phase_ == Phase::kResume) *state_.mutable_counters() = summary.total_counters();
+  add_sums(*state_.mutable_counters(), summary.counters());
+  state_.set_round(state_.round() + 1);
+  if (phase_ == Phase::kLoad) {
+    if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
+    pieces_ = deal_pieces(summary, plan_.replay_width(), context_->node.tuning);
+    phase_ = Phase::kCollect;
+  } else if (phase_ == Phase::kResume) {
+    verify_restored_input(summary);
+    phase_ = Phase::kFinished;
+  } else {
+    if (phase_ == Phase::kReplay) move_runs(step_table_->take_runs(), input_runs_[++step_index_]);
+    begin_next_step();
+  }
+}
+
+void ReplayTable::begin_next_step() {
+  const NodeResources& node = context_->node;
+  for (; step_index_ < get_open_index(); ++step_index_) {
+    const std::uint64_t step = get_step(step_index_).step();
+    const bool has_holders =
+        step + 1 == state_.step() && !get_step(step_index_).snapshots().empty();
+    const std::uint32_t width = has_holders ? plan_.resume_width() : plan_.replay_width();
+    if (intervals_[step_index_].empty() || slot_ >= width) continue;
+
+    record_probe(has_holders ? "engine.replay_on_holders" : "engine.replay_step");
+    const bool feeds_next_step = get_step(step_index_ + 1).step() == step + 1;
+    PartitionPlan partition_plan =
+        create_even_partition_plan(width, 0, node.node_count, node.tuning);
+    partition_plan.input_map = build_map(step_index_, intervals_[step_index_]);
+    partition_plan.output_map = build_map(
+        step_index_ + 1, feeds_next_step ? list_missing_input(step_index_ + 1) : IntervalSet());
+    grid_ = partition_plan.grid;
+    step_table_->reset_table(create_replay_state(state_, step), std::move(partition_plan),
+                             std::exchange(input_runs_[step_index_], {}));
+    break;
+  }
+  state_.set_round(kFirstReplayRound + step_index_);
+  phase_ = step_index_ < get_open_index() ? Phase::kReplay : Phase::kResume;
+  if (phase_ == Phase::kResume)
+    grid_ = choose_exchange_grid(state_.members_size(), 0, node.node_count, node.tuning);
+}
+
+void ReplayTable::verify_restored_input(const wire::RoundSummary& summary) {
+  if (is_search_ended(state_)) return;
+  // Only a completed depth is the same in every execution.
+  const bool is_recomputed = !list_missing_input(get_open_index()).empty();
+  for (const RunRole role : kRunRoles) {
+    if (!is_recomputed || (role == kPreviousRole && follows_completed_depth(state_))) {
+      verify_digest(state_, summary.written_digests(), role);
+    }
+  }
+  *state_.mutable_expected_digests() = summary.written_digests();
+}
+
+std::shared_ptr<MemberTable> ReplayTable::take_resumed_table() {
+  const NodeResources& node = context_->node;
+  PartitionPlan partition_plan = create_even_partition_plan(
+      plan_.resume_width(), state_.bytes_per_member(), node.node_count, node.tuning);
+  partition_plan.input_map = build_map(get_open_index(), IntervalSet(1));
+  partition_plan.output_map = partition_plan.input_map;
+  auto& members = *state_.mutable_members();
+  members.erase(members.begin() + plan_.member_count(), members.end());
+  step_table_->reset_table(state_, std::move(partition_plan), std::move(input_runs_.back()));
+  return std::move(step_table_);
+}
+
+}  // namespace neroli

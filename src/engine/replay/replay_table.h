@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "engine/replay/replay_partition.h"
+#include "engine/round/member_table.h"
+
+namespace neroli {
+
+// One member's part in the rounds that carry out a ReplayPlan, and so restore the input of the open
+// step: the one at which the search resumes.
+class ReplayTable final : public RoundTable {
+ public:
+  enum class Phase : std::uint8_t {
+    kLoad,     // All members read their sources, and report samples of them.
+    kCollect,  // All members send those runs to their owners.
+    kReplay,   // A few members run one round per lost step. The others skip these rounds.
+    kResume,   // All members report the digests of the restored input.
+    kFinished,
+  };
+
+  // `entries` are those that this node holds.
+  ReplayTable(std::shared_ptr<const AttemptContext> context, Slot slot, const wire::Join& join,
+              EntryList entries);
+
+  [[nodiscard]] Phase get_phase() const { return phase_; }
+  // Returns the number of members that stay.
+  [[nodiscard]] int get_member_count() const { return static_cast<int>(plan_.member_count()); }
+  // Returns the member that takes this one's trace entries in this round, because this one leaves.
+  [[nodiscard]] std::optional<Slot> get_successor() const;
+  // Returns the table of the open step. Precondition: the phase is kFinished.
+  [[nodiscard]] std::shared_ptr<MemberTable> take_resumed_table();
+
+  [[nodiscard]] Slot get_slot() const override { return slot_; }
+  [[nodiscard]] const wire::SearchState& get_state() const override { return state_; }
+  [[nodiscard]] const ExchangeGrid& get_grid() const override { return grid_; }
+  [[nodiscard]] wire::RoundSummary& get_report() override;
+  [[nodiscard]] bool is_short_round() const override { return false; }
+  [[nodiscard]] bool has_large_input() const override {
+    return phase_ == Phase::kReplay ? step_table_->has_large_input() : phase_ != Phase::kResume;
+  }
+  [[nodiscard]] std::optional<LogEntry> create_snapshot() const override;
+  RoundPlan plan_round() override;
+  void add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
+  void add_result(TaskResult& result) override;
+  void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed) override;
+  void end_round(const wire::RoundSummary& summary) override;
+
+ private:
+  // Steps are indexed in ascending order. The last one is the open step.
+  [[nodiscard]] const wire::ReplayStep& get_step(std::size_t index) const;
+  [[nodiscard]] std::size_t get_open_index() const { return intervals_.size() - 1; }
+  [[nodiscard]] bool stays_with_holder(std::size_t index, const wire::SnapshotSource& source) const;
+  // Returns the owners of `intervals` in a step.
+  [[nodiscard]] std::shared_ptr<const PartitionMap> build_map(std::size_t index,
+                                                              IntervalSet intervals) const;
+
+  void plan_load(RoundPlan& plan);
+  void load_snapshot(RoundPlan& plan, std::size_t index, const wire::SnapshotSource& source,
+                     const EntryPointer& entry);
+  void load_output(RoundPlan& plan, std::size_t index, const wire::OutputSources& sources,
+                   const EntryPointer& entry);
+  void add_transfers(RoundPlan& plan, std::size_t index, TransferTask task,
+                     bool is_routed_later = false) const;
+  [[nodiscard]] std::shared_ptr<const PartitionMap> build_own_map(
+      const IntervalSet& intervals) const;
+  [[nodiscard]] IntervalSet list_missing_input(std::size_t index) const;
+  void begin_next_step();
+  void verify_restored_input(const wire::RoundSummary& summary);
+
+  std::shared_ptr<const AttemptContext> context_;
+  Slot slot_;
+  wire::SearchState state_;
+  wire::ReplayPlan plan_;
+  EntryList entries_;
+  std::vector<IntervalSet> intervals_;  // By step: those that run.
+
+  Phase phase_ = Phase::kLoad;
+  ExchangeGrid grid_;
+  wire::RoundSummary report_;
+  PartitionMap pieces_;
+  std::vector<RunTable> loaded_runs_;  // By step: from this node's sources.
+  std::vector<RunTable> input_runs_;   // By step: for this member's intervals.
+  std::size_t step_index_ = 0;
+  std::shared_ptr<MemberTable> step_table_;
+};
+
+}  // namespace neroli

@@ -1,0 +1,172 @@
+// How much work a fault or a planned stop repeats. Durations are simulated time.
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+constexpr std::size_t kLateDepth = 110;
+
+double get_repeated_share(const SearchStatistics& statistics) {
+  return static_cast<double>(statistics.positions_expanded) /
+             static_cast<double>(get_large_job_puzzle().result.reachable_positions) -
+         1;
+}
+
+// Stops each node as soon as it has handed its work over.
+void stop_nodes(RunningJob& job, const std::vector<NodeId>& node_ids) {
+  for (const NodeId node_id : node_ids) {
+    job.cluster.get_service(node_id).hand_over_searches([&job, node_id] {
+      job.simulator.schedule_action({}, [&job, node_id] { job.simulator.crash_node(node_id); });
+    });
+  }
+  const auto is_running = [&](NodeId node_id) { return job.simulator.is_running(node_id); };
+  ASSERT_TRUE(
+      job.simulator.run_until([&] { return std::ranges::none_of(node_ids, is_running); }, 60s));
+}
+
+void cut_all_power(RunningJob& job) {
+  for (NodeId node_id = 0; node_id < job.cluster.get_node_count(); ++node_id)
+    job.simulator.power_off_node(node_id);
+}
+
+TEST(ReplayTest, OneLostNodeRepeatsAboutItsOwnWorkAndIdlesNoOther) {
+  RunningJob job(create_large_job_scenario(72, 1), 60);
+  job.simulator.power_off_node(20);
+  EXPECT_EQ(job.wait_for_depth(0, 66).progress.value().node_count, 71);
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_EQ(statistics.recoveries, 1);
+  EXPECT_GT(get_repeated_share(statistics), 0);
+  EXPECT_LT(get_repeated_share(statistics), 0.05);
+}
+
+TEST(ReplayTest, FaultFreeSearchCopiesNothing) {
+  EXPECT_EQ(RunningJob(create_long_job_scenario(9, 1)).verify_result(0).checkpoint_bytes_sent, 0);
+}
+
+TEST(ReplayTest, FullDisksCostOnlyTheWorkOfTheirNodes) {
+  RunningJob job(create_long_job_scenario(5, 1));
+  job.simulator.get_disk(1).set_capacity(0);
+  job.simulator.get_disk(2).set_capacity(0);
+  job.wait_for_depth(0, kLateDepth);
+  job.simulator.crash_node(4);
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.7);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  EXPECT_EQ(job.count_probes("engine.checkpoint_confirmed"), 0);
+}
+
+TEST(ReplayTest, FullLogIsReplacedByACheckpoint) {
+  RunningJob job(create_long_job_scenario(5, 1));
+  for (NodeId node_id = 0; node_id < 5; ++node_id) {
+    Disk& disk = job.simulator.get_disk(node_id);
+    disk.set_capacity(disk.get_used_bytes() + 40'000);
+  }
+  job.wait_for_depth(0, kLateDepth);
+  EXPECT_GT(job.count_probes("engine.checkpoint_confirmed"), 0);
+  job.simulator.crash_node(4);
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.1);
+}
+
+TEST(ReplayTest, DisksThatAreWipedInTurnDoNotRestartTheSearch) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  for (NodeId node_id = 0; node_id < 3; ++node_id) {
+    job.wait_for_depth((node_id + 1) % 3, 60 + 20 * node_id);
+    job.simulator.crash_node(node_id);
+    job.simulator.get_disk(node_id).restore_snapshot({});
+    job.simulator.start_node(node_id);
+  }
+  EXPECT_GT(get_repeated_share(job.verify_result(0)), 0.2);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
+TEST(ReplayTest, TotalPowerLossRepeatsAndCountsOnlyTheLastSeconds) {
+  RunningJob job(create_long_job_scenario(9, 1), 60);
+  job.simulator.run_for(15s);
+  cut_all_power(job);
+  for (NodeId node_id = 0; node_id < 9; ++node_id) job.simulator.start_node(node_id);
+  EXPECT_GT(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(), 60);
+  const double repeated_share = get_repeated_share(job.verify_result(0));
+  EXPECT_GT(repeated_share, 0);
+  EXPECT_LT(repeated_share, 0.15);
+}
+
+TEST(ReplayTest, DriverWaitsForTheNodesThatStartLaterAfterAPowerLoss) {
+  RunningJob job(create_long_job_scenario(9, 1), kLateDepth);
+  cut_all_power(job);
+  for (NodeId node_id = 0; node_id < 9; ++node_id) {
+    job.simulator.start_node(node_id);
+    job.simulator.run_for(node_id == 5 ? 15s : 0s);
+  }
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.15);
+  EXPECT_GT(job.count_probes("engine.wait_for_holders"), 0);
+}
+
+TEST(ReplayTest, BurstOfCrashesCostsTwoRecoveries) {
+  Scenario scenario = create_large_job_scenario(100, 1);
+  scenario.options.work_duration = {5ms, 10ms, 0, 10ms};
+  RunningJob job(scenario, 50);
+  for (NodeId index = 1; index <= 30; ++index) {
+    job.simulator.crash_node(index * 37 % 100);
+    job.simulator.run_for(7000ms / 30);
+  }
+  EXPECT_LE(job.verify_result(0).recoveries, 2);
+}
+
+TEST(ReplayTest, PausedHolderDelaysTheTraceOnlyOnce) {
+  LargeJob job(create_large_job_scenario(24, 1), get_large_job_puzzle());
+  Simulator& simulator = job.cluster.simulator;
+  job.submit_job(0);
+  job.wait_for_depth(0, 70);
+  const auto count_queries = [] { return get_probe_counts()["engine.trace_across_nodes"]; };
+  const std::uint64_t query_count = count_queries();
+  ASSERT_TRUE(simulator.run_until([&] { return count_queries() > query_count; }, 60s));
+  simulator.pause_node(23);
+  const Duration start_time = simulator.get_time();
+  EXPECT_EQ(job.wait_for_end(0).outcome.value().result, get_large_job_puzzle().result);
+  EXPECT_LT((simulator.get_time() - start_time) / 1s, 6);
+}
+
+TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
+  Scenario scenario = create_large_job_scenario(5, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  scenario.tuning.max_frame_size = 32;
+  RunningJob job(scenario);
+  job.simulator.block_executor(2, ExecutorKind::kFile, 100h);
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+}
+
+TEST(PlannedStopTest, NodesThatStayDownTakeNoWorkWithThem) {
+  RunningJob job(create_long_job_scenario(9, 1), 60);
+  stop_nodes(job, {5, 6, 7, 8});
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_EQ(statistics.recoveries, 0);
+  EXPECT_EQ(get_repeated_share(statistics), 0);
+}
+
+TEST(PlannedStopTest, RollingRestartRepeatsNothing) {
+  RunningJob job(create_long_job_scenario(9, 1), 50);
+  for (NodeId first_id = 0; first_id < 9; first_id += 3) {
+    const std::vector<NodeId> batch{first_id, first_id + 1, first_id + 2};
+    stop_nodes(job, batch);
+    for (const NodeId node_id : batch) job.simulator.start_node(node_id);
+    job.simulator.run_for(5s);
+  }
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_GE(job.count_probes("engine.handover"), 3);
+  EXPECT_EQ(statistics.recoveries, 0);
+  EXPECT_EQ(get_repeated_share(statistics), 0);
+}
+
+TEST(PlannedStopTest, WholeClusterStopsAtOnce) {
+  RunningJob job(create_long_job_scenario(9, 1));
+  const Duration start_time = job.simulator.get_time();
+  stop_nodes(job, {0, 1, 2, 3, 4, 5, 6, 7, 8});
+  EXPECT_LT((job.simulator.get_time() - start_time) / 1ms, 1000);
+}
+
+}  // namespace
+}  // namespace neroli::simulation
