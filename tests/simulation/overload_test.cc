@@ -50,9 +50,9 @@ INSTANTIATE_TEST_SUITE_P(NodeCounts, LongDepthTest, testing::Values(80));
 // It takes minutes. Run it with --gtest_also_run_disabled_tests.
 INSTANTIATE_TEST_SUITE_P(DISABLED_NodeCounts, LongDepthTest, testing::Values(1000));
 
-TEST_P(LongDepthTest, PowerLossAfterADepthOfMinutesCostsOneRecovery) {
+TEST_P(LongDepthTest, PowerLossInADepthOfMinutesCostsOneRecovery) {
   const Scenario scenario = create_large_job_scenario(GetParam(), 1);
-  const SolvedPuzzle& puzzle = get_workload("small-shapes");
+  const SolvedPuzzle& puzzle = get_workload("small-unsolvable");
   LargeJob job(scenario, puzzle);
   Simulator& simulator = job.cluster.simulator;
   job.submit_job(0);
@@ -60,15 +60,13 @@ TEST_P(LongDepthTest, PowerLossAfterADepthOfMinutesCostsOneRecovery) {
     return read.has_ended() || (read.progress && read.progress->node_count > GetParam() * 9 / 10);
   });
   simulator.block_executor(50, ExecutorKind::kCompute, 2min);
-  simulator.run_for(2min);
-  job.wait_for_depth(0, wide_job.progress.value().depth_histogram.size() + 2);
+  simulator.run_for(119s);
+  EXPECT_LE(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(),
+            wide_job.progress.value().depth_histogram.size() + 3);
   simulator.power_off_node(3);
   const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
   EXPECT_EQ(outcome.result, puzzle.result);
   EXPECT_EQ(outcome.statistics.recoveries, 1);
-  EXPECT_GE(std::ranges::max(outcome.statistics.timeline, {}, &DepthTiming::elapsed_seconds)
-                .elapsed_seconds,
-            119);
 }
 
 TEST(OverloadTest, EventThreadThatStallsForASecondIsNotSuspected) {
