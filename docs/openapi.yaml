@@ -753,6 +753,18 @@ components:
         is_healthy: {type: boolean}
         version: {type: string}
         wire_protocol_version: {type: integer, description: Only nodes of one version connect.}
+        useful_worker_count:
+          type: integer
+          description: How many workers would shorten the current large jobs.
+        workers:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, address]
+            properties:
+              id: {type: integer, description: New at each start of the worker.}
+              address: {type: string}
         nodes:
           type: array
           items:

@@ -74,6 +74,8 @@ struct Options {
   std::size_t node_count = 1;
   NodeResources resources;
   NodeId node_id = 0;
+  std::optional<NetworkAddress> worker_address;
+  std::optional<NetworkAddress> bind_address;
   std::string data_directory;
   std::string log_level = "info";
   ClusterOptions cluster;

@@ -198,6 +198,14 @@ class ReplicatedJobService final : public JobService {
       const NodeState state = membership_.get_state(node);
       status.nodes.push_back({state != NodeState::kDead, state == NodeState::kReady});
     }
+    for (const NodeId id : membership_.list_live_machines()) {
+      if (const Worker* worker = environment_.roster->find_worker(id))
+        status.workers.push_back(*worker);
+    }
+    const std::size_t useful_count = membership_.get_useful_machine_count();
+    status.useful_worker_count = std::min(
+        useful_count - std::min(useful_count, membership_.list_nodes(NodeState::kLive).size()),
+        kMaxWorkerCount);
     return status;
   }
 

@@ -12,12 +12,49 @@ namespace {
 constexpr Duration kSweepInterval = std::chrono::seconds(1);
 constexpr std::uint64_t kSweepsPerFileListing = 10;
 
+class NodeMemberService : public MemberService {
+ public:
+  NodeMemberService(Environment& environment, Gatherer& gatherer, MemberHost& host,
+                    const SearchTuning& tuning,
+                    std::function<bool(const std::string&)> is_job_removable)
+      : node_(environment, gatherer, host, tuning), is_job_removable_(std::move(is_job_removable)) {
+    schedule_sweep();
+  }
+
+  SearchNode& get_node() { return node_; }
+
+  void hand_over_searches(std::function<void()> completion) override {
+    planned_stop_ = std::make_unique<PlannedStop>(node_, std::move(completion));
+  }
+
+ private:
+  void schedule_sweep() {
+    sweep_timer_ = node_.get_environment().clock->start_timer(kSweepInterval, [this] {
+      node_.remove_jobs(is_job_removable_);
+      node_.check_disk();
+      if (++sweep_count_ % kSweepsPerFileListing == 0) {
+        node_.remove_orphaned_files(is_job_removable_);
+      }
+      schedule_sweep();
+    });
+  }
+
+  SearchNode node_;
+  std::function<bool(const std::string&)> is_job_removable_;
+  std::unique_ptr<PlannedStop> planned_stop_;
+  std::uint64_t sweep_count_ = 0;
+  std::unique_ptr<Timer> sweep_timer_;
+};
+
 class NodeSearchService : public SearchService {
  public:
   NodeSearchService(Environment& environment, Gatherer& gatherer, SearchHost& host,
                     const SearchTuning& tuning)
       : host_(host),
-        node_(environment, gatherer, host, tuning),
+        members_(environment, gatherer, host, tuning,
+                 [this](const std::string& job_id) {
+                   return !jobs_.contains(job_id) && host_.is_job_ended(job_id);
+                 }),
         exclusions_(
             environment.node_id, tuning.min_exclusion,
             [&environment] { return environment.clock->get_time(); },
@@ -29,7 +66,6 @@ class NodeSearchService : public SearchService {
       reply.set_is_needed(job != jobs_.end() && job->second.get_driver()->handle_leave(node_id));
       return reply;
     });
-    schedule_sweep();
   }
 
   void start_search(SearchRequest request) override {
@@ -48,7 +84,7 @@ class NodeSearchService : public SearchService {
   }
 
   void hand_over_searches(std::function<void()> completion) override {
-    planned_stop_ = std::make_unique<PlannedStop>(node_, std::move(completion));
+    members_.hand_over_searches(std::move(completion));
   }
 
   [[nodiscard]] std::optional<SearchProgress> get_progress(
@@ -59,27 +95,11 @@ class NodeSearchService : public SearchService {
   }
 
  private:
-  void schedule_sweep() {
-    sweep_timer_ = node_.get_environment().clock->start_timer(kSweepInterval, [this] {
-      const auto is_ended = [this](const std::string& job_id) {
-        return !jobs_.contains(job_id) && host_.is_job_ended(job_id);
-      };
-      node_.remove_jobs(is_ended);
-      node_.check_disk();
-      if (++sweep_count_ % kSweepsPerFileListing == 0) {
-        node_.remove_orphaned_files(is_ended);
-      }
-      schedule_sweep();
-    });
-  }
-
   SearchHost& host_;
-  SearchNode node_;
+  NodeMemberService members_;
+  SearchNode& node_ = members_.get_node();
   ExclusionList exclusions_;
   std::map<std::string, RunningJob> jobs_;
-  std::unique_ptr<PlannedStop> planned_stop_;
-  std::uint64_t sweep_count_ = 0;
-  std::unique_ptr<Timer> sweep_timer_;
 };
 
 }  // namespace
@@ -87,6 +107,12 @@ class NodeSearchService : public SearchService {
 std::unique_ptr<SearchService> create_search_service(Environment& environment, Gatherer& gatherer,
                                                      SearchHost& host, const SearchTuning& tuning) {
   return std::make_unique<NodeSearchService>(environment, gatherer, host, tuning);
+}
+
+std::unique_ptr<MemberService> create_member_service(Environment& environment, Gatherer& gatherer,
+                                                     MemberHost& host, const SearchTuning& tuning) {
+  return std::make_unique<NodeMemberService>(environment, gatherer, host, tuning,
+                                             std::bind_front(&MemberHost::is_job_ended, &host));
 }
 
 }  // namespace neroli

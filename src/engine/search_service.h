@@ -11,4 +11,9 @@ std::unique_ptr<SearchService> create_search_service(Environment& environment, G
                                                      SearchHost& host,
                                                      const SearchTuning& tuning = {});
 
+// The same without drivers, for a worker.
+std::unique_ptr<MemberService> create_member_service(Environment& environment, Gatherer& gatherer,
+                                                     MemberHost& host,
+                                                     const SearchTuning& tuning = {});
+
 }  // namespace neroli

@@ -15,7 +15,7 @@
 #include "jobs/job_record.h"
 #include "jobs/record_store.h"
 #include "jobs/search_service.h"
-#include "runtime/environment.h"
+#include "runtime/roster.h"
 
 namespace neroli {
 
@@ -78,6 +78,9 @@ struct ClusterStatus {
   std::optional<NodeId> coordinator_id;
   std::uint64_t term = 0;
   std::vector<NodeStatus> nodes;  // Indexed by NodeId.
+  std::vector<Worker> workers{};  // The live ones.
+  // How many workers, beside the live nodes, would shorten the current large jobs.
+  std::size_t useful_worker_count = 0;
 };
 
 struct JobMetrics {

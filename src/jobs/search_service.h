@@ -67,22 +67,30 @@ struct SearchProgress {
   std::string waiting_reason;  // Not empty while the search cannot proceed: the job is `queued`.
   // Unfinished. Not empty once the search for the hardest start has begun.
   std::vector<std::uint64_t> distance_histogram = {};
-  double elapsed_seconds = 0;  // The time for which the current driver has searched.
+  double elapsed_seconds = 0;  // Excludes the time for which the job has waited.
   std::optional<double> estimated_positions = std::nullopt;
   std::optional<double> estimated_remaining_seconds = std::nullopt;
 };
 
-// What the search needs from the node's scheduler. No method may call back into the SearchService
-// before it returns.
-class SearchHost {
+// What a job that has outgrown one core asks for.
+struct ShareDemand {
+  std::uint32_t useful_machine_count = 1;  // More machines would not shorten its current depths.
+  std::vector<NodeId> preferred_ids;       // It uses a prefix of these without a new attempt.
+  bool operator==(const ShareDemand&) const = default;
+};
+
+// The machines on which a job may search. Only speed depends on it.
+struct MachineShare {
+  std::vector<NodeId> machine_ids;  // Ascending. Empty: the job waits.
+  std::string blocking_job_id;      // While it waits: one of the jobs that have the machines.
+};
+using ShareHandler = std::function<void(MachineShare)>;
+
+// What the members of searches need from their node or worker. No method may call back into the
+// service before it returns.
+class MemberHost {
  public:
-  virtual ~SearchHost() = default;
-  // Returns the nodes that are believed to be up. Only speed depends on its accuracy.
-  virtual std::vector<NodeId> list_live_nodes() = 0;
-  // Asks for the turn of a job that has outgrown one core. Large jobs run one at a time, and only
-  // speed depends on that. The turn ends with release_cluster, or with the search.
-  virtual void request_cluster(const std::string& job_id, std::function<void()> on_granted) = 0;
-  virtual void release_cluster(const std::string& job_id) = 0;
+  virtual ~MemberHost() = default;
   // Asks for another driver than `driver_id`: it is silent toward a member of `attempt_id` on this
   // node, or it is this node and keeps losing its members. With `is_planned`, it is this node,
   // which works and has log entries for its successor. The request may have no effect.
@@ -90,6 +98,18 @@ class SearchHost {
                               bool is_planned) = 0;
   // Returns true if this node has a complete, cancelled or failed record of the job.
   virtual bool is_job_ended(const std::string& job_id) = 0;
+};
+
+// What the drivers also need, from the node's scheduler.
+class SearchHost : public MemberHost {
+ public:
+  // Returns the nodes and workers that are believed to be up. Only speed depends on its accuracy.
+  virtual std::vector<NodeId> list_live_nodes() = 0;
+  // Replaces the job's earlier request. `on_share` receives each new share, until release_share or
+  // the end of the search.
+  virtual void request_share(const std::string& job_id, ShareDemand demand,
+                             ShareHandler on_share) = 0;
+  virtual void release_share(const std::string& job_id) = 0;
   // Publishes the optimal solution of a search that continues. Only the first call counts.
   virtual void report_solution(const std::string& job_id, std::vector<Move> solution) = 0;
   // Exactly one of these two ends each search that is not stopped.
@@ -98,19 +118,24 @@ class SearchHost {
                            const SearchProgress& progress) = 0;
 };
 
+// Takes part in the attempts of other machines' drivers.
+class MemberService {
+ public:
+  virtual ~MemberService() = default;
+  // Moves this node's part of every distributed search to other nodes, and takes no new part. Runs
+  // `completion` when the node can stop without losing such work. Call it at most once.
+  virtual void hand_over_searches(std::function<void()> completion) = 0;
+};
+
 // Runs searches on one node: as the driver of the jobs that the scheduler starts here, and as a
 // member of other drivers' attempts. A driver recovers by itself from the loss of any other node.
 // Two drivers of one job waste work and still agree.
-class SearchService {
+class SearchService : public MemberService {
  public:
-  virtual ~SearchService() = default;
   // Does nothing if this node already drives the job.
   virtual void start_search(SearchRequest request) = 0;
   // Stops driving the job. Its log stays until is_job_ended holds.
   virtual void stop_search(const std::string& job_id) = 0;
-  // Moves this node's part of every distributed search to other nodes, and takes no new part. Runs
-  // `completion` when the node can stop without losing such work. Call it at most once.
-  virtual void hand_over_searches(std::function<void()> completion) = 0;
 
   // Returns std::nullopt unless this node drives the job.
   [[nodiscard]] virtual std::optional<SearchProgress> get_progress(
@@ -118,6 +143,8 @@ class SearchService {
 };
 
 class Gatherer;
+using MemberServiceFactory =
+    std::function<std::unique_ptr<MemberService>(Environment&, Gatherer&, MemberHost&)>;
 using SearchServiceFactory =
     std::function<std::unique_ptr<SearchService>(Environment&, Gatherer&, SearchHost&)>;
 

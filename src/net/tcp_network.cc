@@ -4,12 +4,13 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <map>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/probe.h"
 #include "net/connection.h"
-#include "runtime/grid.h"
+#include "runtime/roster.h"
 
 namespace neroli {
 namespace {
@@ -21,6 +22,8 @@ constexpr Duration kMinDialInterval = std::chrono::milliseconds(5);
 constexpr Duration kMinRedialDelay = std::chrono::milliseconds(250);
 constexpr Duration kMaxRedialDelay = std::chrono::seconds(2);
 constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
+// While workers join, the grid changes its shape, and with that every neighbor.
+constexpr Duration kRosterStabilityDelay = std::chrono::milliseconds(500);
 // Unidentified inbound connections beyond one per node.
 constexpr std::size_t kSpareInboundCount = 64;
 
@@ -46,7 +49,9 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
  public:
   PeerNetwork(boost::asio::io_context& io_context, TcpNetworkOptions options)
       : options_(std::move(options)),
-        listener_(io_context, options_.addresses.at(options_.node_id),
+        listener_(io_context,
+                  options_.bind_address ? *options_.bind_address
+                                        : options_.addresses.at(options_.node_id),
                   options_.listener_descriptor),
         tls_context_(options_.secret),
         context_{.io_context = io_context,
@@ -55,12 +60,28 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
                  .counters = counters_,
                  .cluster_id = options_.cluster_id,
                  .handshake_timeout = options_.handshake_timeout},
-        peers_(options_.addresses.size()) {
+        roster_(options_.addresses.size()),
+        neighbor_timer_(io_context) {
     listener_.start_accepting([this](TcpSocket socket) { accept_socket(std::move(socket)); });
-    for (const NodeId peer_id : list_grid_neighbors(options_.node_id, peers_.size())) {
-      get_peer(peer_id).is_neighbor = true;
-      dial_peer(peer_id);
-    }
+    connect_neighbors();
+  }
+
+  void set_roster(const Roster& roster) override {
+    const Roster previous = std::exchange(roster_, roster);
+    std::erase_if(peers_, [&](const auto& entry) {
+      const NodeId peer_id = entry.first;
+      if (roster_.find_position(peer_id)) return false;
+      // A worker connects before it is listed.
+      if (!previous.find_position(peer_id) && entry.second.state != LinkState::kClosed)
+        return false;
+      drop_link(peer_id, "the worker has left");
+      post(context_.io_context, [this, peer_id] { notify_disconnect(peer_id); });
+      return true;
+    });
+    neighbor_timer_.expires_after(kRosterStabilityDelay);
+    neighbor_timer_.async_wait([this](boost::system::error_code error) {
+      if (!error) connect_neighbors();
+    });
   }
 
   void send_message(NodeId receiver, Channel channel, std::string message) override {
@@ -115,9 +136,23 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
 
  private:
   Peer& get_peer(NodeId peer_id) {
-    CHECK(peer_id < peers_.size(), "peer_id={}, node_count={}", peer_id, peers_.size());
-    if (!peers_[peer_id]) peers_[peer_id] = std::make_unique<Peer>(context_.io_context);
-    return *peers_[peer_id];
+    return peers_.try_emplace(peer_id, context_.io_context).first->second;
+  }
+
+  void connect_neighbors() {
+    for (auto& [peer_id, peer] : peers_) peer.is_neighbor = false;
+    for (const NodeId peer_id : roster_.list_neighbors(options_.node_id)) {
+      Peer& peer = get_peer(peer_id);
+      peer.is_neighbor = true;
+      if (peer.state == LinkState::kClosed) dial_peer(peer_id);
+    }
+  }
+
+  [[nodiscard]] std::optional<NetworkAddress> find_address(NodeId peer_id) const {
+    if (peer_id < options_.addresses.size()) return options_.addresses[peer_id];
+    const Worker* const worker = roster_.find_worker(peer_id);
+    if (worker == nullptr) return std::nullopt;
+    return parse_network_address(worker->address);
   }
 
   void schedule_dial(NodeId peer_id, SteadyClock::time_point dial_time) {
@@ -126,25 +161,30 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     if (peer.is_dial_scheduled && peer.dial_timer.expiry() <= dial_time) return;
     peer.is_dial_scheduled = true;
     peer.dial_timer.expires_at(dial_time);
-    peer.dial_timer.async_wait([this, &peer, peer_id](boost::system::error_code error) {
+    peer.dial_timer.async_wait([this, peer_id](boost::system::error_code error) {
       if (error) return;
-      peer.is_dial_scheduled = false;
-      if (peer.state == LinkState::kClosed) dial_peer(peer_id);
+      get_peer(peer_id).is_dial_scheduled = false;
+      if (get_peer(peer_id).state == LinkState::kClosed) dial_peer(peer_id);
     });
   }
 
   void dial_peer(NodeId peer_id) {
     Peer& peer = get_peer(peer_id);
+    peer.last_dial_time = SteadyClock::now();
+    const std::optional<NetworkAddress> address = find_address(peer_id);
+    if (!address) {
+      drop_link(peer_id, "its address is unknown");
+      return notify_disconnect(peer_id);
+    }
     peer.state = LinkState::kDialing;
     ++peer.dial_count;
-    peer.last_dial_time = SteadyClock::now();
     peer.connection = std::make_shared<Connection>(context_);
     peer.connection->peer_id = peer_id;
-    peer.connection->dial_address(options_.addresses[peer_id]);
+    peer.connection->dial_address(*address);
   }
 
   void accept_socket(TcpSocket socket) {
-    if (inbound_connections_.size() >= peers_.size() + kSpareInboundCount) {
+    if (inbound_connections_.size() >= roster_.get_size() + kSpareInboundCount) {
       // Evicting the oldest lets a peer complete its handshake among idle unauthenticated
       // connections.
       ++counters_.rejected_connection_count;
@@ -193,8 +233,10 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
       return;
     }
     const Hello hello = decode_hello(message.payload);
-    if (hello.receiver != options_.node_id || hello.sender == options_.node_id ||
-        hello.sender >= peers_.size() || hello.sender != peer_id.value_or(hello.sender)) {
+    const bool is_valid_id =
+        hello.sender < options_.addresses.size() || hello.sender >= kMinWorkerId;
+    if (hello.receiver != options_.node_id || hello.sender == options_.node_id || !is_valid_id ||
+        hello.sender != peer_id.value_or(hello.sender)) {
       throw CorruptDataError(
           fmt::format("unexpected hello from node {} to node {}: check the peer addresses",
                       hello.sender, hello.receiver));
@@ -300,7 +342,9 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   TlsContext tls_context_;
   NetworkCounters counters_;
   ConnectionContext context_;
-  std::vector<std::unique_ptr<Peer>> peers_;  // Indexed by NodeId; null before the first use.
+  Roster roster_;
+  boost::asio::steady_timer neighbor_timer_;
+  std::map<NodeId, Peer> peers_;
   std::vector<std::shared_ptr<Connection>> inbound_connections_;  // Unidentified; oldest first.
   std::array<MessageHandler, kChannelCount> message_handlers_;
   std::vector<DisconnectHandler> disconnect_handlers_;

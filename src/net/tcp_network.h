@@ -17,12 +17,16 @@ class io_context;
 
 namespace neroli {
 
+// Each start of a worker draws its ID from here to the greatest NodeId.
+inline constexpr NodeId kMinWorkerId = NodeId{1} << 16;
+
 struct TcpNetworkOptions {
   NodeId node_id = 0;
   BootId boot_id = 0;
   std::uint64_t cluster_id = 0;
   std::string secret;
-  std::vector<NetworkAddress> addresses;  // Indexed by NodeId.
+  std::vector<NetworkAddress> addresses;       // Of the nodes, indexed by NodeId.
+  std::optional<NetworkAddress> bind_address;  // Required of a worker.
   std::optional<int> listener_descriptor;
   // Counts the queued messages. A connection fails when a message does not fit, and its queue
   // already holds more than the accountant's headroom.

@@ -14,8 +14,9 @@ namespace neroli {
 class DataDirectory {
  public:
   // Throws InputError if the directory is bound to another node, and StorageError if it is locked
-  // or not accessible.
-  DataDirectory(std::filesystem::path path, std::uint64_t cluster_id, NodeId node_id);
+  // or not accessible. A worker has no `node_id`.
+  DataDirectory(std::filesystem::path path, std::uint64_t cluster_id,
+                std::optional<NodeId> node_id);
 
   [[nodiscard]] std::filesystem::path get_record_store_path() const { return path_ / "jobs.db"; }
   [[nodiscard]] std::filesystem::path get_position_directory() const { return path_ / "positions"; }

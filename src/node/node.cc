@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/worker_service.h"
 #include "engine/resources/memory_plan.h"
 #include "engine/search_service.h"
 #include "net/openssl_support.h"
@@ -34,6 +35,11 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
   for (const NodeConfig& node : node_options.config.nodes) {
     options.addresses.push_back(node.peer_address);
   }
+  const NetworkAddress own_address = node_options.worker_address
+                                         ? *node_options.worker_address
+                                         : options.addresses.at(options.node_id);
+  options.bind_address = node_options.bind_address.value_or(own_address);
+  if (options.bind_address->port == 0) options.bind_address->port = own_address.port;
   options.listener_descriptor = node_options.peer_listener_descriptor;
   options.memory_accountant = environment.memory_accountant;
   return options;
@@ -43,7 +49,8 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
 
 Node::Node(boost::asio::io_context& io_context, NodeOptions options)
     : options_(resolve_node_options(std::move(options))),
-      data_directory_(options_.data_directory, options_.config.cluster_id, options_.node_id),
+      data_directory_(options_.data_directory, options_.config.cluster_id,
+                      options_.worker_address ? std::nullopt : std::optional(options_.node_id)),
       random_generator_(create_random_generator()),
       clock_(create_asio_clock(io_context)),
       compute_executor_(io_context,
@@ -61,11 +68,16 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   network_ = create_tcp_network(io_context, create_network_options(options_, environment_));
   file_system_ = create_posix_file_system(data_directory_.get_position_directory(),
                                           {environment_.memory_accountant});
-  record_store_ = open_sqlite_record_store(data_directory_.get_record_store_path());
+  if (options_.worker_address) {
+    environment_.worker_address = format_network_address(*options_.worker_address);
+  } else {
+    record_store_ = open_sqlite_record_store(data_directory_.get_record_store_path());
+  }
 
   environment_.node_id = options_.node_id;
   for (const NodeConfig& node : options_.config.nodes)
     environment_.machines.push_back(node.machine);
+  environment_.roster = std::make_shared<Roster>(environment_.get_node_count());
   environment_.memory_limit_bytes = options_.memory_limit_bytes;
   environment_.shutdown_token = shutdown_source_.get_token();
   environment_.generate_random = [this] { return random_generator_(); };
@@ -95,16 +107,29 @@ Node::~Node() {
   }
 }
 
+void Node::hand_over_searches(std::function<void()> completion) {
+  worker_service_ ? worker_service_->hand_over_searches(std::move(completion))
+                  : job_service_->hand_over_searches(std::move(completion));
+}
+
 void Node::start_protocols() {
-  const NodeConfig& config = options_.config.nodes[options_.node_id];
-  spdlog::info("node {} of {} starts: cluster={:016x} peer={} http={} threads={} memory={}MiB",
-               options_.node_id, environment_.get_node_count(), options_.config.cluster_id,
-               format_network_address(config.peer_address),
-               format_network_address(config.http_address), options_.thread_count,
-               options_.memory_limit_bytes >> 20);
-  job_service_ = create_job_service(environment_, *record_store_, [](auto&... arguments) {
-    return create_search_service(arguments...);
-  });
+  if (environment_.is_worker()) {
+    spdlog::info("worker {} starts: cluster={:016x} peer={} threads={} memory={}MiB",
+                 options_.node_id, options_.config.cluster_id, environment_.worker_address,
+                 options_.thread_count, options_.memory_limit_bytes >> 20);
+    worker_service_ = create_worker_service(
+        environment_, [](auto&... arguments) { return create_member_service(arguments...); });
+  } else {
+    const NodeConfig& config = options_.config.nodes[options_.node_id];
+    spdlog::info("node {} of {} starts: cluster={:016x} peer={} http={} threads={} memory={}MiB",
+                 options_.node_id, environment_.get_node_count(), options_.config.cluster_id,
+                 format_network_address(config.peer_address),
+                 format_network_address(config.http_address), options_.thread_count,
+                 options_.memory_limit_bytes >> 20);
+    job_service_ = create_job_service(environment_, *record_store_, [](auto&... arguments) {
+      return create_search_service(arguments...);
+    });
+  }
   memory_monitor_ = std::make_unique<MemoryMonitor>(environment_, compute_executor_);
 }
 

@@ -13,7 +13,7 @@
 
 namespace neroli {
 
-// Connects the protocols of one node to real sockets, files and threads. One thread runs
+// Connects the protocols of one node or worker to real sockets, files and threads. One thread runs
 // `io_context`, and it alone uses the node until `io_context` has stopped for good. Destroy the
 // node after that, and before `io_context`.
 class Node {
@@ -26,6 +26,9 @@ class Node {
 
   // Call this once, on the event thread, before get_job_service.
   void start_protocols();
+
+  // See MemberService::hand_over_searches.
+  void hand_over_searches(std::function<void()> completion);
 
   // New peer connections use the current contents of the secret's file. Throws InputError.
   void reload_secret() { network_->set_secret(read_peer_secret(options_.config)); }
@@ -54,7 +57,8 @@ class Node {
   ThreadPool compute_executor_;
   ThreadPool file_executor_;
   ThreadPool record_executor_;
-  std::unique_ptr<JobService> job_service_;
+  std::unique_ptr<JobService> job_service_;  // Null on a worker.
+  std::unique_ptr<MemberService> worker_service_;
   std::unique_ptr<MemoryMonitor> memory_monitor_;
 };
 

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/errors.h"
+#include "net/tcp_network.h"
 #include "node/machine_limits.h"
 #include "node/process.h"
 
@@ -32,10 +34,28 @@ std::uint64_t compute_max_resident_bytes(std::uint64_t address_space_bytes) {
   return (address_space_bytes - kFixedMappingBytes) / 2;
 }
 
+void validate_worker_address(const NetworkAddress& address, const ClusterConfig& config) {
+  const bool is_unreachable =
+      address.host == "0.0.0.0" || address.host == "::" ||
+      (is_loopback_host(address.host) && !is_loopback_host(config.nodes.front().peer_address.host));
+  if (is_unreachable) {
+    throw InputError(
+        fmt::format("peers cannot reach a worker at {}; --bind sets the address to listen on",
+                    format_network_address(address)));
+  }
+  if (std::ranges::count(config.nodes, address, &NodeConfig::peer_address) > 0) {
+    throw InputError(fmt::format("{} is the address of a node", format_network_address(address)));
+  }
+}
+
 }  // namespace
 
 NodeOptions resolve_node_options(NodeOptions options) {
-  if (options.node_id >= options.config.nodes.size()) {
+  if (options.worker_address) {
+    std::random_device device;
+    options.node_id = std::uniform_int_distribution<NodeId>(kMinWorkerId)(device);
+    validate_worker_address(*options.worker_address, options.config);
+  } else if (options.node_id >= options.config.nodes.size()) {
     throw InputError(
         fmt::format("node ID {} is not in the configuration, which has the IDs 0 to {}",
                     options.node_id, options.config.nodes.size() - 1));
@@ -43,7 +63,8 @@ NodeOptions resolve_node_options(NodeOptions options) {
   if (options.data_directory.empty()) throw InputError("the data directory's path is empty");
 
   const MachineLimits limits = detect_machine_limits();
-  const std::size_t colocated_count = count_colocated_nodes(options.config, options.node_id);
+  const std::size_t colocated_count =
+      options.worker_address ? 1 : count_colocated_nodes(options.config, options.node_id);
   if (options.thread_count == 0) {
     // Rounding up leaves no core idle.
     options.thread_count =

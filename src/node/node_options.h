@@ -19,6 +19,10 @@ inline constexpr std::size_t kMaxThreadCount = 1024;
 struct NodeOptions {
   ClusterConfig config;
   NodeId node_id = 0;
+  // If set, the process is a worker that its peers reach there, and node_id is drawn at random.
+  std::optional<NetworkAddress> worker_address;
+  // Where to listen for peers instead; port 0 keeps the port. HTTPS listens on the same host.
+  std::optional<NetworkAddress> bind_address;
   std::filesystem::path data_directory;  // Created if it is absent.
   // For both, 0 selects an equal share of the machine or cgroup among the configured nodes that
   // have this node's peer host: of all cores, and of three quarters of the memory.

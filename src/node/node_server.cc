@@ -35,6 +35,7 @@ HttpServerOptions create_http_options(const NodeOptions& node_options,
   options.address = node.http_address;
   options.listener_descriptor = node_options.http_listener_descriptor;
   if (uses_https(node)) {
+    if (node_options.bind_address) options.address.host = node_options.bind_address->host;
     options.certificate_file = node_options.config.http_certificate_file;
     options.private_key_file = node_options.config.http_key_file;
   }
@@ -44,6 +45,43 @@ HttpServerOptions create_http_options(const NodeOptions& node_options,
       std::max(accountant.get_headroom_bytes() / 4, 2 * kMaxBatchBodySize);
   return options;
 }
+
+// One invalid file does not keep the others from being reloaded.
+void reload_credential(std::string_view name, const std::function<void()>& reload) {
+  try {
+    reload();
+    spdlog::info("SIGHUP: reloaded the {}", name);
+  } catch (const std::runtime_error& error) {
+    spdlog::error("SIGHUP: keeping the previous {}: {}", name, error.what());
+  }
+}
+
+void handle_each_signal(boost::asio::signal_set& signals, const std::function<void()>& handler) {
+  signals.async_wait([&signals, handler](boost::system::error_code error, int /*signal*/) {
+    if (error) return;
+    handler();
+    handle_each_signal(signals, handler);
+  });
+}
+
+// Stops the event loop at SIGINT, at a second signal, or once SIGTERM's handover has ended.
+class StopSignals {
+ public:
+  StopSignals(boost::asio::io_context& io_context, Node& node)
+      : signals_(io_context, SIGTERM, SIGINT) {
+    const auto stop_loop = [&io_context] { io_context.stop(); };
+    signals_.async_wait([this, &node, stop_loop](boost::system::error_code /*error*/, int signal) {
+      if (signal != SIGTERM) return stop_loop();
+      handle_each_signal(signals_, stop_loop);
+      handover_timer_ = node.get_clock().start_timer(kMaxHandoverDuration, stop_loop);
+      node.hand_over_searches(stop_loop);
+    });
+  }
+
+ private:
+  boost::asio::signal_set signals_;
+  std::unique_ptr<Timer> handover_timer_;
+};
 
 }  // namespace
 
@@ -83,26 +121,12 @@ struct NodeServer::Parts final : RouterHost {
     return neroli::create_metrics_response(node, *http_server);
   }
 
-  // One invalid file does not keep the others from being reloaded.
-  static void reload_credential(std::string_view name, const std::function<void()>& reload) {
-    try {
-      reload();
-      spdlog::info("SIGHUP: reloaded the {}", name);
-    } catch (const std::runtime_error& error) {
-      spdlog::error("SIGHUP: keeping the previous {}: {}", name, error.what());
+  void reload_credentials() {
+    reload_credential("tokens", [this] { tokens = read_all_tokens(node.get_options().config); });
+    reload_credential("secret", [this] { node.reload_secret(); });
+    if (http_server->get_certificate_expiry()) {
+      reload_credential("certificate", [this] { http_server->reload_certificate(); });
     }
-  }
-
-  void await_reload_signal() {
-    reload_signal.async_wait([this](boost::system::error_code error, int /*signal*/) {
-      if (error) return;
-      reload_credential("tokens", [this] { tokens = read_all_tokens(node.get_options().config); });
-      reload_credential("secret", [this] { node.reload_secret(); });
-      if (http_server->get_certificate_expiry()) {
-        reload_credential("certificate", [this] { http_server->reload_certificate(); });
-      }
-      await_reload_signal();
-    });
   }
 
   boost::asio::io_context io_context{1};
@@ -121,20 +145,11 @@ NodeServer::NodeServer(NodeOptions options) : parts_(std::make_unique<Parts>(std
 NodeServer::~NodeServer() = default;
 
 void NodeServer::run_in_foreground() {
-  boost::asio::signal_set signals(parts_->io_context, SIGTERM, SIGINT);
-  std::unique_ptr<Timer> handover_timer;
-  signals.async_wait([&](boost::system::error_code /*error*/, int signal) {
-    if (signal != SIGTERM) return request_stop();
-    signals.async_wait(
-        [this](boost::system::error_code /*error*/, int /*signal*/) { request_stop(); });
-    handover_timer =
-        parts_->node.get_clock().start_timer(kMaxHandoverDuration, [this] { request_stop(); });
-    parts_->node.get_job_service().hand_over_searches([this] { request_stop(); });
-  });
+  StopSignals stop_signals(parts_->io_context, parts_->node);
   request_low_thread_latency();
   Node& node = parts_->node;
   node.start_protocols();
-  parts_->await_reload_signal();
+  handle_each_signal(parts_->reload_signal, [this] { parts_->reload_credentials(); });
   parts_->router =
       create_router({*parts_, node.get_job_service(), node.get_clock(), parts_->api_executor,
                      parts_->bulk_executor, node.get_memory_accountant()});
@@ -144,5 +159,18 @@ void NodeServer::run_in_foreground() {
 }
 
 void NodeServer::request_stop() { parts_->io_context.stop(); }
+
+void run_worker_in_foreground(NodeOptions options) {
+  boost::asio::io_context io_context(1);
+  boost::asio::signal_set reload_signal(io_context, SIGHUP);
+  Node node(io_context, std::move(options));
+  StopSignals stop_signals(io_context, node);
+  handle_each_signal(reload_signal,
+                     [&node] { reload_credential("secret", [&node] { node.reload_secret(); }); });
+  request_low_thread_latency();
+  node.start_protocols();
+  io_context.run();
+  spdlog::info("worker {} stops", node.get_options().node_id);
+}
 
 }  // namespace neroli

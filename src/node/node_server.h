@@ -31,4 +31,8 @@ class NodeServer {
   std::unique_ptr<Parts> parts_;
 };
 
+// Runs a worker on the calling thread until SIGTERM or SIGINT. SIGHUP reloads the secret. Throws
+// like NodeServer. Precondition: options.worker_address is set.
+void run_worker_in_foreground(NodeOptions options);
+
 }  // namespace neroli

@@ -49,6 +49,10 @@ void write_cluster_metrics(const Node& node, MetricsWriter& writer) {
   writer.write_metric("neroli_configured_nodes", "Nodes in cluster.toml.", status.nodes.size());
   writer.write_metric("neroli_live_nodes", "Nodes that are believed to be up.",
                       std::ranges::count_if(status.nodes, &NodeStatus::is_live));
+  writer.write_metric("neroli_workers", "Workers that are believed to be up.",
+                      status.workers.size());
+  writer.write_metric("neroli_useful_workers", "Workers that would shorten the current large jobs.",
+                      status.useful_worker_count);
   writer.write_metric("neroli_ready_nodes", "Live nodes that have caught up and can store records.",
                       std::ranges::count_if(status.nodes, &NodeStatus::is_ready));
 }
@@ -147,6 +151,9 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
                      {"state", status.nodes.at(config.id).is_live ? "up" : "down"},
                      {"is_ready", status.nodes.at(config.id).is_ready}});
   }
+  Json workers = Json::array();
+  for (const Worker& worker : status.workers)
+    workers.push_back({{"id", worker.id}, {"address", worker.address}});
   return create_json_response(
       200, {{"cluster_id", format_cluster_id(options.config.cluster_id)},
             {"node_id", options.node_id},
@@ -154,7 +161,9 @@ HttpResponse create_cluster_response(const Node& node, const HttpServer& http_se
             {"is_healthy", find_health_fault(node, http_server) == nullptr},
             {"version", NEROLI_VERSION},
             {"wire_protocol_version", kProtocolVersion},
-            {"nodes", std::move(nodes)}});
+            {"nodes", std::move(nodes)},
+            {"workers", std::move(workers)},
+            {"useful_worker_count", status.useful_worker_count}});
 }
 
 HttpResponse create_metrics_response(const Node& node, const HttpServer& http_server) {

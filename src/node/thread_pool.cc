@@ -10,6 +10,12 @@
 #include "node/process.h"
 
 namespace neroli {
+namespace {
+
+// The tasks that can run beyond thread_count, apart from one short task.
+constexpr std::size_t kMaxAdditionalOwnerCount = 2;
+
+}  // namespace
 
 ThreadPool::ThreadPool(boost::asio::io_context& io_context, std::size_t thread_count,
                        ThreadPriority priority, std::string thread_name)
@@ -26,12 +32,19 @@ void ThreadPool::submit_short_work(std::function<void()> work, std::function<voi
   submit_task({.work = std::move(work), .completion = std::move(completion), .is_short = true});
 }
 
+void ThreadPool::submit_owned_work(const void* owner, std::function<void()> work,
+                                   std::function<void()> completion) {
+  submit_task({.work = std::move(work), .completion = std::move(completion), .owner = owner});
+}
+
 void ThreadPool::submit_task(Task task) {
   ++submitted_count_;
-  const std::size_t max_thread_count = thread_count_ + (task.is_short ? 1 : 0);
+  const std::size_t max_thread_count =
+      thread_count_ + (task.is_short || task.owner != nullptr ? kMaxAdditionalOwnerCount + 1 : 0);
   std::unique_lock lock(mutex_);
   if (is_stopping_) return;
   if (task.is_short) ++queued_short_task_count_;
+  if (task.owner != nullptr) ++queued_owned_task_count_;
   tasks_.push_back(std::move(task));
   const std::size_t unfinished_count = tasks_.size() + running_task_count_;
   const bool can_start = find_startable_task() != tasks_.end();
@@ -44,8 +57,15 @@ void ThreadPool::submit_task(Task task) {
 
 std::deque<ThreadPool::Task>::iterator ThreadPool::find_startable_task() {
   if (running_task_count_ < thread_count_) return tasks_.begin();
-  if (running_short_task_count_ > 0 || queued_short_task_count_ == 0) return tasks_.end();
-  return std::ranges::find_if(tasks_, &Task::is_short);
+  if (running_short_task_count_ == 0 && queued_short_task_count_ > 0) {
+    return std::ranges::find_if(tasks_, &Task::is_short);
+  }
+  if (running_task_count_ >= thread_count_ + kMaxAdditionalOwnerCount ||
+      queued_owned_task_count_ == 0)
+    return tasks_.end();
+  return std::ranges::find_if(tasks_, [this](const Task& task) {
+    return task.owner != nullptr && std::ranges::count(running_owners_, task.owner) == 0;
+  });
 }
 
 void ThreadPool::stop_threads() {
@@ -71,6 +91,8 @@ void ThreadPool::run_tasks() {
     Task task = std::move(*next_task);
     tasks_.erase(next_task);
     ++running_task_count_;
+    running_owners_.push_back(task.owner);
+    if (task.owner != nullptr) --queued_owned_task_count_;
     if (task.is_short) {
       --queued_short_task_count_;
       ++running_short_task_count_;
@@ -80,6 +102,7 @@ void ThreadPool::run_tasks() {
     task.work();
     lock.lock();
     --running_task_count_;
+    running_owners_.erase(std::ranges::find(running_owners_, task.owner));
     if (task.is_short) --running_short_task_count_;
     finished_tasks_.push_back(std::move(task));
     if (finished_tasks_.size() == 1) {

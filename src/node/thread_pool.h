@@ -34,6 +34,8 @@ class ThreadPool final : public Executor {
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
   // While no other short work runs, it may start on one thread beyond `thread_count`.
   void submit_short_work(std::function<void()> work, std::function<void()> completion) override;
+  void submit_owned_work(const void* owner, std::function<void()> work,
+                         std::function<void()> completion) override;
   [[nodiscard]] std::size_t get_thread_count() const override { return thread_count_; }
 
   [[nodiscard]] std::uint64_t get_submitted_count() const { return submitted_count_; }
@@ -48,6 +50,7 @@ class ThreadPool final : public Executor {
     std::function<void()> work;
     std::function<void()> completion;
     bool is_short = false;
+    const void* owner = nullptr;
   };
 
   void submit_task(Task task);
@@ -70,7 +73,9 @@ class ThreadPool final : public Executor {
   std::vector<Task> finished_tasks_;  // If not empty, a call of run_completions is posted.
   std::size_t running_task_count_ = 0;
   std::size_t running_short_task_count_ = 0;
+  std::vector<const void*> running_owners_;  // One per running task.
   std::size_t queued_short_task_count_ = 0;
+  std::size_t queued_owned_task_count_ = 0;
   bool is_stopping_ = false;
 };
 

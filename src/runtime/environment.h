@@ -55,6 +55,8 @@ enum class Channel : std::uint8_t {
 inline constexpr std::size_t kChannelCount = 7;
 inline constexpr std::size_t kMaxMessageSize = std::size_t{64} << 20;
 
+class Roster;
+
 // Authenticated messages between the nodes of one cluster. Messages from one node on one channel
 // arrive in order and at most once. A message is lost only when its connection fails.
 class Network {
@@ -68,6 +70,8 @@ class Network {
   virtual void send_message(NodeId receiver, Channel channel, std::string message) = 0;
   // Opens the connection before its first message, if it is not open.
   virtual void connect_peer(NodeId peer) = 0;
+  // Replaces the workers' addresses. A worker that is not listed counts as refusing connections.
+  virtual void set_roster(const Roster& roster) = 0;
   virtual void set_message_handler(Channel channel, MessageHandler handler) = 0;
   // Runs when a connection is refused, reset or timed out. A cut link can stay silent for long.
   virtual void add_disconnect_handler(DisconnectHandler handler) = 0;
@@ -87,6 +91,11 @@ class Executor {
   virtual void submit_short_work(std::function<void()> work, std::function<void()> completion) {
     submit_work(std::move(work), std::move(completion));
   }
+  // The same for work that may start beside that of other owners while none of `owner` runs.
+  virtual void submit_owned_work(const void* /*owner*/, std::function<void()> work,
+                                 std::function<void()> completion) {
+    submit_work(std::move(work), std::move(completion));
+  }
   [[nodiscard]] virtual std::size_t get_thread_count() const = 0;
   [[nodiscard]] virtual std::uint64_t get_completed_count() const = 0;
 };
@@ -97,6 +106,8 @@ struct Environment {
   NodeId node_id = 0;
   BootId boot_id = 0;
   std::vector<std::string> machines;     // The failure domain of every node, indexed by NodeId.
+  std::shared_ptr<const Roster> roster;  // The membership protocol replaces it.
+  std::string worker_address;            // Empty on a node.
   std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.
   // Grants the part of that limit which the process can allocate.
   MemoryAccountant memory_accountant = MemoryAccountant();
@@ -113,6 +124,7 @@ struct Environment {
   FileSystem* file_system = nullptr;
 
   [[nodiscard]] std::size_t get_node_count() const { return machines.size(); }
+  [[nodiscard]] bool is_worker() const { return node_id >= get_node_count(); }
 };
 
 // Destroys `object` on a compute thread, because freeing much memory takes long.

@@ -4,8 +4,9 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "runtime/grid.h"
+
 #include "runtime/peer_health.pb.h"
+#include "runtime/roster.h"
 
 namespace neroli {
 namespace {
@@ -53,10 +54,7 @@ bool PeerHealth::is_suspected(NodeId peer_id) const {
 
 void PeerHealth::handle_message(NodeId sender, const std::string& message) {
   wire::HealthPing ping;
-  if (!ping.ParseFromString(message) ||
-      std::max(ping.origin_id(), ping.target_id()) >= environment_.get_node_count()) {
-    return;
-  }
+  if (!ping.ParseFromString(message)) return;
   const NodeId receiver_id = ping.is_answer() ? ping.origin_id() : ping.target_id();
   if (receiver_id != environment_.node_id) {
     environment_.network->send_message(receiver_id, Channel::kHealth, message);
@@ -99,8 +97,7 @@ void PeerHealth::send_ping(NodeId peer_id, NodeId first_hop_id) {
 
 // A link can stall, or take seconds to open, while the grid links around it work.
 void PeerHealth::send_relayed_ping(NodeId peer_id) {
-  std::vector<NodeId> relay_ids =
-      list_common_neighbors(environment_.node_id, peer_id, environment_.get_node_count());
+  std::vector<NodeId> relay_ids = environment_.roster->list_relays(environment_.node_id, peer_id);
   std::erase_if(relay_ids, [this](NodeId relay_id) { return is_suspected(relay_id); });
   if (relay_ids.empty()) return;
   send_ping(peer_id, relay_ids[environment_.generate_random() % relay_ids.size()]);

@@ -8,7 +8,7 @@
 namespace neroli {
 namespace {
 
-using testing::ElementsAre;
+using testing::SizeIs;
 
 TEST(SchedulerTest, SpreadsAPackAndSearchesEachJobOnceInFewRounds) {
   TestCluster cluster(40);
@@ -34,7 +34,7 @@ TEST(SchedulerTest, BoundsTheSearchesOfANodeExceptThoseThatWaitForTheCluster) {
   const std::size_t slot_count = cluster.searches.size();
   ASSERT_LT(slot_count, 10);
   EXPECT_EQ(get_value(cluster.get_job(0, jobs.back().id)).state, JobState::kQueued);
-  cluster.get_host(0).request_cluster(jobs[0].id, [] {});
+  cluster.get_host(0).request_share(jobs[0].id, {}, [](const MachineShare&) {});
   cluster.get_search(0).complete_search(jobs[1].id);
   cluster.simulator.run_for(1s);
   ASSERT_EQ(cluster.searches.size(), slot_count + 2);
@@ -112,51 +112,55 @@ TEST(SchedulerTest, ResultSurvivesSeveralFailedWritesAndItsDriver) {
   EXPECT_EQ(get_value(cluster.get_job(driver_id, id)).state, JobState::kComplete);
 }
 
-class ClusterLockTest : public testing::Test {
- protected:
-  // Makes every follower of the coordinator request the cluster, in ascending order.
-  void SetUp() override {
-    coordinator_id_ = cluster_.get_coordinator_id();
-    for (NodeId node = 0; node < 5; ++node) {
-      if (node == coordinator_id_) continue;
-      const std::size_t index = drivers_.size();
-      drivers_.push_back(node);
-      ids_.push_back(cluster_.submit_job(node, "held").id);
-      cluster_.get_host(node).request_cluster(ids_.back(),
-                                              [this, index] { grants_.push_back(index); });
-      cluster_.simulator.run_for(50ms);
-    }
-  }
-
-  TestCluster cluster_{5};
-  NodeId coordinator_id_ = 0;
-  std::vector<NodeId> drivers_;
-  std::vector<std::string> ids_;
-  std::vector<std::size_t> grants_;
-};
-
-TEST_F(ClusterLockTest, PassesOnInOrderAtAReleaseAResultAndACancellation) {
-  cluster_.simulator.run_for(10s);
-  EXPECT_THAT(grants_, ElementsAre(0));
-  cluster_.get_host(drivers_[0]).release_cluster(ids_[0]);
-  cluster_.simulator.run_for(50ms);
-  EXPECT_THAT(grants_, ElementsAre(0, 1));
-  cluster_.get_search(drivers_[1]).complete_search(ids_[1]);
-  cluster_.simulator.run_for(50ms);
-  EXPECT_THAT(grants_, ElementsAre(0, 1, 2));
-  cluster_.cancel_job(0, ids_[2]);
-  cluster_.simulator.run_for(50ms);
-  EXPECT_THAT(grants_, ElementsAre(0, 1, 2, 3));
+TEST(SchedulerTest, CompletesASingleJobWhileAPackFillsEverySlot) {
+  TestCluster cluster(3);
+  get_value(cluster.submit_jobs(0, create_pack("held", 200)));
+  const Duration start_time = cluster.simulator.get_time();
+  EXPECT_EQ(cluster.solve_job(0, "small").state, JobState::kComplete);
+  EXPECT_LT(cluster.simulator.get_time() - start_time, 100ms);
 }
 
-TEST_F(ClusterLockTest, KeepsHolderAndOrderUnderANewCoordinator) {
+class ShareTest : public testing::Test {
+ protected:
+  // Makes three followers of the coordinator request every machine.
+  void SetUp() override {
+    for (std::size_t index = 0; index < shares_.size(); ++index) {
+      ids_.push_back(cluster_.submit_job(get_driver_id(index), "held").id);
+      cluster_.get_host(get_driver_id(index))
+          .request_share(ids_.back(), {100, {}}, [this, index](const MachineShare& share) {
+            shares_[index] = share.machine_ids;
+          });
+    }
+    cluster_.simulator.run_for(100ms);
+  }
+
+  [[nodiscard]] NodeId get_driver_id(std::size_t index) const {
+    return (coordinator_id_ + 1 + index) % 7;
+  }
+
+  TestCluster cluster_{7};
+  NodeId coordinator_id_ = cluster_.get_coordinator_id();
+  std::vector<std::string> ids_;
+  std::vector<std::vector<NodeId>> shares_{3};
+};
+
+TEST_F(ShareTest, GrowsAtAResultAndACancellation) {
+  EXPECT_THAT(shares_, testing::UnorderedElementsAre(SizeIs(3), SizeIs(2), SizeIs(2)));
+  cluster_.get_search(get_driver_id(0)).complete_search(ids_[0]);
+  cluster_.simulator.run_for(100ms);
+  EXPECT_EQ(shares_[1].size() + shares_[2].size(), 7);
+  cluster_.cancel_job(0, ids_[1]);
+  cluster_.simulator.run_for(100ms);
+  EXPECT_THAT(shares_[2], SizeIs(7));
+}
+
+TEST_F(ShareTest, DividesTheSurvivorsUnderANewCoordinator) {
   cluster_.simulator.crash_node(coordinator_id_);
   cluster_.simulator.run_for(10s);
-  EXPECT_THAT(grants_, ElementsAre(0));
-  EXPECT_EQ(cluster_.searches.size(), 4);
-  cluster_.simulator.crash_node(drivers_[0]);
-  cluster_.simulator.run_for(2s);
-  EXPECT_THAT(grants_, ElementsAre(0, 1));
+  EXPECT_THAT(shares_, testing::Each(SizeIs(2)));
+  std::set<NodeId> machine_ids{coordinator_id_};
+  for (const auto& share : shares_) machine_ids.insert(share.begin(), share.end());
+  EXPECT_THAT(machine_ids, SizeIs(7));
 }
 
 }  // namespace

@@ -3,16 +3,23 @@
 namespace neroli::simulation {
 
 Cluster::Cluster(const Scenario& scenario)
-    : stores(scenario.options.node_count),
+    : stores(scenario.options.node_count - scenario.options.worker_count),
       record_executors(scenario.options.node_count),
-      simulator(scenario.options, [this, tuning = scenario.tuning](Environment& environment) {
-        auto& executor = record_executors[environment.node_id];
-        executor = std::make_unique<SuspendableExecutor>(*environment.record_executor);
-        environment.record_executor = executor.get();
-        return std::shared_ptr<JobService>(create_job_service(
-            environment, stores[environment.node_id],
-            [&](auto&... arguments) { return create_search_service(arguments..., tuning); }));
-      }) {}
+      simulator(
+          scenario.options,
+          [this, tuning = scenario.tuning](Environment& environment) -> std::shared_ptr<void> {
+            if (environment.is_worker()) {
+              return create_worker_service(environment, [&](auto&... arguments) {
+                return create_member_service(arguments..., tuning);
+              });
+            }
+            auto& executor = record_executors[environment.node_id];
+            executor = std::make_unique<SuspendableExecutor>(*environment.record_executor);
+            environment.record_executor = executor.get();
+            return std::shared_ptr<JobService>(create_job_service(
+                environment, stores[environment.node_id],
+                [&](auto&... arguments) { return create_search_service(arguments..., tuning); }));
+          }) {}
 
 bool Cluster::is_responsive(NodeId node_id) const {
   return simulator.is_running(node_id) && !simulator.is_paused(node_id);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/job_service.h"
+#include "cluster/worker_service.h"
 #include "engine/search_service.h"
 #include "testing/simulation/simulator.h"
 #include "tests/cluster/memory_record_store.h"

@@ -34,8 +34,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const Scenario& scenario)
       simulator_(cluster.simulator),
       random_(simulator_.get_random()),
       budget_(cluster),
-      slow_write_delays_(cluster.get_node_count()),
-      link_delays_(cluster.get_node_count()) {
+      slow_write_delays_(simulator_.get_node_count()),
+      link_delays_(simulator_.get_node_count()) {
   if (scenario.fault_kinds.empty()) return;
   draw_next_trigger();
   if (scenario.fault_trigger == FaultTrigger::kAnyTime) schedule_timed_fault();
@@ -142,8 +142,9 @@ void FaultInjector::count_message(const Message& message) {
   }
   if (messages_until_fault_-- > 0) return;
   draw_next_trigger();
-  NodeId node_id = message.sender;
-  NodeId peer_id = message.receiver;
+  // WorkerFaults injects the faults of workers.
+  NodeId node_id = message.sender % cluster_.get_node_count();
+  NodeId peer_id = message.receiver % cluster_.get_node_count();
   if (random_.draw_boolean(trigger == FaultTrigger::kSlowWrite ? 0.1 : 0.5))
     std::swap(node_id, peer_id);
   simulator_.schedule_action(random_.draw_duration({}, scenario_.options.message_latency.max),

@@ -54,13 +54,15 @@ LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle)
   }
 }
 
-void LargeJob::submit_job(NodeId node_id, const JobOptions& options) {
+std::string LargeJob::submit_job(NodeId node_id, const JobOptions& options, JobPriority priority) {
   const auto result =
       wait_for_result<std::vector<Job>>(cluster.simulator, [&](const auto& callback) {
         cluster.get_service(node_id).submit_jobs(
-            {{puzzle_.name, puzzle_.canonical_puzzle, "", options}}, SIZE_MAX, callback);
+            {{puzzle_.name, puzzle_.canonical_puzzle, "", options, "", priority}}, SIZE_MAX,
+            callback);
       });
   job_id_ = std::get<std::vector<Job>>(result).at(0).id;
+  return job_id_;
 }
 
 Job LargeJob::wait_for_job(NodeId node_id, const std::function<bool(const Job&)>& predicate) {

@@ -26,7 +26,10 @@ class LargeJob {
   LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle);
 
   // Returns once the job is accepted. `node_id` becomes its driver.
-  void submit_job(NodeId node_id, const JobOptions& options = {});
+  // The other methods read the job that was last submitted or selected.
+  std::string submit_job(NodeId node_id, const JobOptions& options = {},
+                         JobPriority priority = JobPriority::kNormal);
+  void select_job(const std::string& job_id) { job_id_ = job_id; }
   // Reads the job from `node_id` every 10 ms until it satisfies `predicate`.
   Job wait_for_job(NodeId node_id, const std::function<bool(const Job&)>& predicate);
   Job wait_for_depth(NodeId node_id, std::size_t depth);

@@ -29,6 +29,7 @@ SearchTuning draw_tuning(Random& random) {
   if (random.draw_boolean(0.02)) return tuning;
   tuning.positions_per_thread = draw_log_uniform(random, 1, 15);
   tuning.max_waiting_frontier = draw_log_uniform(random, 1, 1000);
+  tuning.share_change_delay = draw_log_uniform(random, 100us, 200ms);
   tuning.min_task_key_count = draw_log_uniform(random, 4, 500);
   tuning.max_task_key_count = tuning.min_task_key_count * draw_log_uniform(random, 1, 16);
   tuning.min_lookahead_key_count = draw_log_uniform(random, 1, 20);
@@ -121,6 +122,9 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> node_count
   SimulatorOptions& options = scenario.options;
   options.seed = random.draw_bits();
   options.node_count = node_count.value_or(draw_node_count(random));
+  if (!node_count && random.draw_boolean(0.25))
+    options.worker_count = draw_log_uniform(random, 1, 8);
+  options.node_count += options.worker_count;
   options.nodes_per_machine = random.draw_boolean(0.7) ? 1 : random.draw_integer(2, 4);
   options.max_thread_count = random.draw_element(std::array{1, 1, 2, 4});
   options.message_latency.max = draw_log_uniform(random, 100us, 5ms);
@@ -167,14 +171,15 @@ std::string format_scenario(const Scenario& scenario) {
   std::ranges::transform(scenario.fault_kinds, fault_names.begin(), get_fault_name);
   const SearchTuning& tuning = scenario.tuning;
   return fmt::format(
-      "node_count={} nodes_per_machine={} max_latency={} max_work_duration={} "
+      "node_count={} worker_count={} nodes_per_machine={} max_latency={} max_work_duration={} "
       "positions_per_thread={} max_frame_size={} max_mesh_size={} spills={} fault_trigger={} "
       "allows_majority_faults={} keeps_minority_faults={} fault_kinds=[{}]",
-      scenario.options.node_count, scenario.options.nodes_per_machine,
-      scenario.options.message_latency.max, scenario.options.work_duration.max,
-      tuning.positions_per_thread, tuning.max_frame_size, tuning.max_mesh_size,
-      tuning.run_memory_bytes.has_value(), static_cast<int>(scenario.fault_trigger),
-      scenario.allows_majority_faults, scenario.keeps_minority_faults, fmt::join(fault_names, " "));
+      scenario.options.node_count, scenario.options.worker_count,
+      scenario.options.nodes_per_machine, scenario.options.message_latency.max,
+      scenario.options.work_duration.max, tuning.positions_per_thread, tuning.max_frame_size,
+      tuning.max_mesh_size, tuning.run_memory_bytes.has_value(),
+      static_cast<int>(scenario.fault_trigger), scenario.allows_majority_faults,
+      scenario.keeps_minority_faults, fmt::join(fault_names, " "));
 }
 
 std::uint64_t draw_log_uniform(Random& random, std::uint64_t min, std::uint64_t max) {

@@ -9,6 +9,7 @@
 #include "tests/simulation/clients.h"
 #include "tests/simulation/conflicting_results.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/worker_faults.h"
 
 namespace neroli::simulation {
 namespace {
@@ -57,6 +58,7 @@ class SeedRun {
     Clients clients(cluster_, scenario_);
     ConflictingResults conflicts(cluster_, scenario_);
     FaultInjector injector(cluster_, scenario_);
+    WorkerFaults worker_faults(cluster_, scenario_);
     for (Duration elapsed{}; elapsed < scenario_.workload_duration; elapsed += 50ms) {
       run_for(50ms);
       injector.get_budget().release_recovered_nodes();
@@ -65,6 +67,7 @@ class SeedRun {
 
     spdlog::info("PHASE: no new faults");
     injector.stop_injection();
+    worker_faults.stop_injection();
     injector.end_faults(scenario_.keeps_minority_faults);
     clients.stop_random_requests();
     wait_until("every job ends", kLivenessTimeout, [&] {
@@ -75,6 +78,7 @@ class SeedRun {
 
     spdlog::info("PHASE: no active faults");
     injector.end_faults(false);
+    worker_faults.end_faults();
     wait_until_healthy();
     wait_until("every store holds every job", kHealthTimeout, [&] {
       return std::ranges::all_of(clients.get_jobs(), [&](const TrackedJob& job) {
@@ -100,7 +104,7 @@ class SeedRun {
   }
 
   void run_for(Duration duration) {
-    const std::uint64_t max_event_count = kMaxEventsPerNode * cluster_.get_node_count();
+    const std::uint64_t max_event_count = kMaxEventsPerNode * simulator_.get_node_count();
     simulator_.run_until(
         [&] {
           cluster_.expect_true(simulator_.get_event_count() < max_event_count,
@@ -165,9 +169,12 @@ class SeedRun {
                          return cluster_.get_service(node_id).get_metrics().quarantined_job_count >=
                                 conflicts.get_min_quarantine_count();
                        });
-    wait_for_all_nodes("every position file is removed", kFileRemovalTimeout, [&](NodeId node_id) {
-      const Disk& disk = simulator_.get_disk(node_id);
-      return disk.get_used_bytes() == 0 && disk.take_snapshot().empty();
+    wait_until("every position file is removed", kFileRemovalTimeout, [&] {
+      for (NodeId id = 0; id < simulator_.get_node_count(); ++id) {
+        const Disk& disk = simulator_.get_disk(id);
+        if (disk.get_used_bytes() > 0 || !disk.take_snapshot().empty()) return false;
+      }
+      return true;
     });
   }
 

@@ -108,11 +108,19 @@ void print_cluster_status(const Json& cluster) {
 
 ExitStatus run_node(const Options& options) {
   require_config_file(options);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(fmt::format("node-{}", options.node_id)));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(
+      options.worker_address ? "worker" : fmt::format("node-{}", options.node_id)));
   spdlog::set_level(spdlog::level::from_str(options.log_level));
-  NodeServer(create_node_options(load_cluster_config(options.config_file), options.node_id,
-                                 options.data_directory, options.resources))
-      .run_in_foreground();
+  NodeOptions node_options =
+      create_node_options(load_cluster_config(options.config_file), options.node_id,
+                          options.data_directory, options.resources);
+  node_options.worker_address = options.worker_address;
+  node_options.bind_address = options.bind_address;
+  if (options.worker_address) {
+    run_worker_in_foreground(std::move(node_options));
+  } else {
+    NodeServer(std::move(node_options)).run_in_foreground();
+  }
   return ExitStatus::kSuccess;
 }
 

@@ -64,7 +64,7 @@ class CommandLineParser {
     add_generate_command();
     add_hints_command();
     add_client_commands();
-    add_node_command();
+    add_node_commands();
     add_cluster_commands();
   }
 
@@ -337,16 +337,30 @@ class CommandLineParser {
         ->required();
   }
 
-  void add_node_command() {
+  void add_node_commands() {
     CLI::App& node = add_command(app_, "node", run_node, "Run one node in the foreground");
-    node.add_option("--config", options_.config_file, "The cluster.toml");
-    use_config_variable(node);
     add_count_option(node, "--id", options_.node_id, 0, kMaxNodeCount - 1, "The node's ID")
         ->required();
-    node.add_option("--data-dir", options_.data_directory, "The node's data directory")->required();
-    add_resource_options(node);
-    node.add_option("--log-level", options_.log_level, "The least severity logged (default: info)")
-        ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+    CLI::App& worker = add_command(app_, "worker", run_node,
+                                   "Run a machine that only searches, in the foreground");
+    add_parsed_option(
+        worker, "--address", "HOST:PORT", "Where its peers reach the worker",
+        [this](const std::string& text) { options_.worker_address = parse_network_address(text); })
+        ->required();
+    for (CLI::App* app : {&node, &worker}) {
+      app->add_option("--config", options_.config_file, "The cluster.toml");
+      use_config_variable(*app);
+      app->add_option("--data-dir", options_.data_directory, "The data directory")->required();
+      add_parsed_option(*app, "--bind", "HOST[:PORT]", "Listen here instead of at the peer address",
+                        [this](const std::string& text) {
+                          options_.bind_address = is_valid_host(text) ? NetworkAddress{text, 0}
+                                                                      : parse_network_address(text);
+                        });
+      add_resource_options(*app);
+      app->add_option("--log-level", options_.log_level,
+                      "The least severity logged (default: info)")
+          ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+    }
   }
 
   void add_credential_commands(CLI::App& parent) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
+
 namespace neroli {
 namespace {
 
@@ -17,31 +19,74 @@ constexpr Duration kMaxTimerDelay = milliseconds(300);
 // A process that was taken for dead and answers again can have links that refuse only some routes.
 // For this long, only kHeartbeatTimeout shows its death, or each heartbeat would cause the next.
 constexpr Duration kFlappingPeriod = std::chrono::seconds(30);
+constexpr Duration kWorkerRemovalTimeout = std::chrono::seconds(5);
 constexpr Duration kMinMeshHeartbeatGap = milliseconds(3);
 constexpr Duration kMinGridHeartbeatGap = milliseconds(100);
 
 }  // namespace
 
 Coordinator::Coordinator(Environment& environment, Gatherer& gatherer, Ballot ballot,
-                         const std::vector<NodeState>& initial_states,
-                         std::function<void()> on_majority_lost)
+                         std::uint64_t roster_id, const std::vector<NodeState>& initial_states,
+                         Listener listener)
     : environment_(environment),
       gatherer_(gatherer),
       ballot_(ballot),
-      on_majority_lost_(std::move(on_majority_lost)),
-      contacts_(initial_states.size()) {
-  for (const NodeState state : initial_states) observations_.push_back({.state = state});
+      listener_(std::move(listener)),
+      workers_(environment.roster->get_workers()),
+      roster_id_(roster_id) {
+  for (const NodeId id : environment.roster->list_ids()) {
+    observations_[id].state = initial_states[environment.roster->find_position(id).value()];
+    contacts_[id].time = environment.clock->get_time();
+  }
+}
+
+void Coordinator::add_worker(const Worker& worker) {
+  if (observations_.contains(worker.id) || worker.address.empty()) return;
+  // A restarted worker replaces its predecessor, and any other one fills the first vacancy.
+  auto entry = std::ranges::find(workers_, worker.address, &Worker::address);
+  if (entry != workers_.end()) {
+    remove_worker(*entry);
+  } else {
+    entry = std::ranges::find(workers_, Worker{});
+  }
+  if (entry == workers_.end() && workers_.size() == kMaxWorkerCount) return;
+  (entry == workers_.end() ? workers_.emplace_back() : *entry) = worker;
+  spdlog::info("worker {} joins from {}", worker.id, worker.address);
+  observations_[worker.id].sequence = sequence_;
+  contacts_[worker.id].time = environment_.clock->get_time();
+  request_heartbeat();
+}
+
+void Coordinator::remove_worker(Worker& worker) {
+  record_probe("membership_worker_removed");
+  observations_.erase(worker.id);
+  contacts_.erase(worker.id);
+  worker = {};
+}
+
+void Coordinator::remove_silent_workers() {
+  const TimePoint now = environment_.clock->get_time();
+  for (Worker& worker : workers_) {
+    if (worker == Worker{} || now - contacts_.at(worker.id).time < kWorkerRemovalTimeout) continue;
+    spdlog::info("worker {} at {} has left", worker.id, worker.address);
+    remove_worker(worker);
+  }
+  // A few vacancies stay, so that the other workers keep their neighbors.
+  if (8 * std::ranges::count(workers_, Worker{}) > std::ssize(workers_))
+    std::erase(workers_, Worker{});
 }
 
 bool Coordinator::is_process_ready(NodeId node, BootId boot_id) const {
-  return node < observations_.size() && observations_[node].state == NodeState::kReady &&
-         observations_[node].boot_id == boot_id;
+  const auto found = observations_.find(node);
+  return found != observations_.end() && found->second.state == NodeState::kReady &&
+         found->second.boot_id == boot_id;
 }
 
 void Coordinator::request_heartbeat() {
   // Until the first round ends, the states are too incomplete to publish early.
   if (sequence_ > 0 && !has_finished_round_) return;
-  const Duration gap = is_full_mesh(environment_) ? kMinMeshHeartbeatGap : kMinGridHeartbeatGap;
+  const bool is_mesh = get_grid_column_count(observations_.size()) == observations_.size();
+  const Duration gap = is_mesh ? kMinMeshHeartbeatGap : kMinGridHeartbeatGap;
   schedule_heartbeat(std::max(last_heartbeat_time_ + gap, environment_.clock->get_time()));
 }
 
@@ -53,24 +98,41 @@ void Coordinator::schedule_heartbeat(TimePoint time) {
                                        [this] { send_heartbeat(); });
 }
 
+wire::MembershipRequest Coordinator::create_heartbeat() {
+  if (workers_ != environment_.roster->get_workers()) {
+    roster_id_ = environment_.generate_random();
+    sends_roster_ = true;
+    listener_.on_roster_changed(roster_id_, workers_);
+  }
+  wire::MembershipRequest request;
+  wire::Heartbeat& heartbeat = *request.mutable_heartbeat();
+  encode_ballot(ballot_, *heartbeat.mutable_ballot());
+  heartbeat.set_sequence(++sequence_);
+  heartbeat.set_roster_id(roster_id_);
+  heartbeat.set_useful_machine_count(useful_machine_count_);
+  if (std::exchange(sends_roster_, false)) {
+    wire::Roster& roster = *heartbeat.mutable_roster();
+    for (const Worker& worker : workers_) encode_worker(worker, *roster.add_workers());
+  }
+  if (sequence_ == 1) return request;
+  std::string& states = *heartbeat.mutable_node_states();
+  states.assign(environment_.roster->get_size(), static_cast<char>(NodeState::kDead));
+  for (const auto& [id, observation] : observations_) {
+    states[environment_.roster->find_position(id).value()] = static_cast<char>(observation.state);
+  }
+  return request;
+}
+
 void Coordinator::send_heartbeat() {
   last_heartbeat_time_ = environment_.clock->get_time();
   next_heartbeat_time_ = TimePoint::max();
   schedule_heartbeat(last_heartbeat_time_ + kHeartbeatInterval);
 
-  const auto round = std::make_shared<Round>(Round{++sequence_, last_heartbeat_time_});
-  wire::MembershipRequest request;
-  wire::Heartbeat& heartbeat = *request.mutable_heartbeat();
-  encode_ballot(ballot_, *heartbeat.mutable_ballot());
-  heartbeat.set_sequence(sequence_);
-  if (sequence_ > 1) {
-    for (const Observation& observation : observations_) {
-      heartbeat.mutable_node_states()->push_back(static_cast<char>(observation.state));
-    }
-  }
+  const wire::MembershipRequest request = create_heartbeat();
+  const auto round = std::make_shared<Round>(Round{sequence_, last_heartbeat_time_, roster_id_});
   const std::weak_ptr<Coordinator> weak_self = weak_from_this();
   gatherer_.gather_replies({.service = GatherService::kMembership,
-                            .targets = list_all_nodes(environment_),
+                            .targets = environment_.roster->list_ids(),
                             .payload = request.SerializeAsString(),
                             .timeout = kHeartbeatTimeout,
                             .on_reply =
@@ -91,8 +153,13 @@ void Coordinator::send_heartbeat() {
 }
 
 void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& reply) {
+  if (!observations_.contains(node)) return;
   const auto message = parse_message<wire::MembershipReply>(reply.payload);
-  if (message.is_accepted() && ++round.follower_count >= get_majority_size(environment_)) {
+  if (message.is_accepted() && round.roster_id == roster_id_ && message.roster_id() != roster_id_) {
+    sends_roster_ = true;
+  }
+  if (message.is_accepted() && node < environment_.get_node_count() &&
+      ++round.follower_count >= get_majority_size(environment_)) {
     majority_sequence_ = std::max(majority_sequence_, round.sequence);
   }
   Contact& contact = contacts_[node];
@@ -108,14 +175,16 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
 void Coordinator::finish_round(const Round& round) {
   if (environment_.clock->get_time() - round.start_time > kHeartbeatTimeout + kMaxTimerDelay)
     return;
-  if (majority_sequence_ < round.sequence) return on_majority_lost_();
+  if (majority_sequence_ < round.sequence) return listener_.on_majority_lost();
   if (!std::exchange(has_finished_round_, true)) request_heartbeat();
-  for (NodeId node = 0; node < observations_.size(); ++node) {
+  for (const auto& [node, observation] : observations_) {
     observe_node(node, {NodeState::kDead, 0, round.sequence});
   }
+  remove_silent_workers();
 }
 
 void Coordinator::observe_node(NodeId node, const Observation& observation) {
+  if (!observations_.contains(node)) return;
   Observation& known = observations_[node];
   if (observation.sequence <= known.sequence) return;
   const Contact& contact = contacts_[node];

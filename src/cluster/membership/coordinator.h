@@ -9,6 +9,7 @@
 #include "cluster/protocol/messaging.h"
 #include "runtime/environment.h"
 #include "runtime/gather/gatherer.h"
+#include "runtime/roster.h"
 
 namespace neroli {
 
@@ -36,12 +37,29 @@ inline void encode_ballot(const Ballot& ballot, wire::Ballot& encoded) {
   encoded.set_random_id(ballot.random_id);
 }
 
-// The failure detector of an elected node. Each heartbeat carries the states that the replies to
-// the earlier ones have shown. Must be owned by a std::shared_ptr; destroying it ends the term.
+inline void encode_worker(const Worker& worker, wire::Worker& encoded) {
+  encoded.set_id(worker.id);
+  encoded.set_address(worker.address);
+}
+
+// The failure detector of an elected node, which also lists the workers. Each heartbeat carries the
+// states that the replies to the earlier ones have shown. Must be owned by a std::shared_ptr;
+// destroying it ends the term.
 class Coordinator : public std::enable_shared_from_this<Coordinator> {
  public:
-  Coordinator(Environment& environment, Gatherer& gatherer, Ballot ballot,
-              const std::vector<NodeState>& initial_states, std::function<void()> on_majority_lost);
+  struct Listener {
+    std::function<void()> on_majority_lost;
+    // Must replace Environment::roster.
+    std::function<void(std::uint64_t roster_id, std::vector<Worker>)> on_roster_changed;
+  };
+
+  // `initial_states` is indexed by the positions of environment.roster, whose ID is `roster_id`.
+  Coordinator(Environment& environment, Gatherer& gatherer, Ballot ballot, std::uint64_t roster_id,
+              const std::vector<NodeState>& initial_states, Listener listener);
+
+  // Lists `worker` until it has been silent for a few seconds.
+  void add_worker(const Worker& worker);
+  void set_useful_machine_count(std::uint32_t count) { useful_machine_count_ = count; }
 
   // Sends the next heartbeat early, at a bounded rate. The first call starts the heartbeats.
   void request_heartbeat();
@@ -64,22 +82,31 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   struct Round {
     std::uint64_t sequence = 0;
     TimePoint start_time;
+    std::uint64_t roster_id = 0;
     std::size_t follower_count = 0;
   };
 
   void schedule_heartbeat(TimePoint time);
   void send_heartbeat();
+  wire::MembershipRequest create_heartbeat();
+  void remove_silent_workers();
   void handle_reply(Round& round, NodeId node, const GatherReply& reply);
   void finish_round(const Round& round);
+  void remove_worker(Worker& worker);
   void observe_node(NodeId node, const Observation& observation);
 
   Environment& environment_;
   Gatherer& gatherer_;
   Ballot ballot_;
-  std::function<void()> on_majority_lost_;
+  Listener listener_;
 
-  std::vector<Observation> observations_;  // Indexed by NodeId.
-  std::vector<Contact> contacts_;          // Indexed by NodeId.
+  std::vector<Worker> workers_;  // The roster of the next heartbeat.
+  std::uint64_t roster_id_;
+  bool sends_roster_ = true;
+  std::uint32_t useful_machine_count_ = 0;
+  // Both have an entry for each node and each of workers_.
+  std::map<NodeId, Observation> observations_;
+  std::map<NodeId, Contact> contacts_;
   std::uint64_t sequence_ = 0;
   std::uint64_t majority_sequence_ = 0;  // The last heartbeat that a majority has accepted.
   bool has_finished_round_ = false;

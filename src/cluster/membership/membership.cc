@@ -22,6 +22,8 @@ constexpr Duration kRankDelay = milliseconds(100);
 constexpr Duration kHintInterval = milliseconds(2000);
 constexpr Duration kMinCampaignInterval = milliseconds(10);
 constexpr Duration kMaxCampaignInterval = milliseconds(400);
+constexpr Duration kJoinInterval = milliseconds(500);
+constexpr std::size_t kJoinAttemptsPerWarning = 20;
 
 wire::MembershipReply parse_reply(const GatherReply& reply) {
   return parse_message<wire::MembershipReply>(reply.payload);
@@ -44,12 +46,16 @@ Membership::Membership(Environment& environment, Gatherer& gatherer, JobMetrics&
       view_(environment.get_node_count(), NodeState::kDead),
       next_hint_times_(environment.get_node_count(), TimePoint::min()),
       campaign_interval_(is_full_mesh(environment) ? kMinCampaignInterval : kMaxCampaignInterval) {
-  view_[environment.node_id] = NodeState::kLive;
   gatherer.set_handler(GatherService::kMembership,
                        [this](NodeId origin, const std::string& payload, const auto& reply) {
                          const auto request = parse_message<wire::MembershipRequest>(payload);
                          reply(handle_request(origin, request).SerializeAsString());
                        });
+  if (environment.is_worker()) {
+    schedule_campaign({});
+    return;
+  }
+  view_[environment.node_id] = NodeState::kLive;
   environment.network->add_disconnect_handler([this](NodeId peer) { handle_disconnect(peer); });
   // In a small cluster every node campaigns at once: it either completes the majority, or makes the
   // coordinator send a heartbeat.
@@ -70,6 +76,17 @@ bool Membership::has_heard_coordinator(Duration period) const {
 
 std::optional<NodeId> Membership::get_coordinator_id() const {
   return has_heard_coordinator(kElectionTimeout) ? coordinator_id_ : std::nullopt;
+}
+
+NodeState Membership::get_state(NodeId node) const {
+  const std::optional<NodeId> position = environment_.roster->find_position(node);
+  return position ? view_[*position] : NodeState::kDead;
+}
+
+std::vector<NodeId> Membership::list_live_machines() const {
+  std::vector<NodeId> ids = environment_.roster->list_ids();
+  std::erase_if(ids, [this](NodeId id) { return get_state(id) == NodeState::kDead; });
+  return ids;
 }
 
 std::vector<NodeId> Membership::list_nodes(NodeState min_state) const {
@@ -102,6 +119,12 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
   if (coordinator_ && (request.has_vote() || request.has_send_heartbeat())) {
     coordinator_->request_heartbeat();
   }
+  if (request.has_join() && coordinator_) {
+    coordinator_->add_worker({request.join().id(), request.join().address()});
+  } else if (request.has_join() && origin == request.join().id() && get_coordinator_id()) {
+    notify_node(*coordinator_id_, request);
+  }
+  reply.set_roster_id(roster_id_);
   reply.set_is_ready(listener_.is_ready());
   reply.set_is_coordinator(coordinator_ != nullptr);
   reply.set_term(max_term_);
@@ -127,11 +150,18 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
   ++heartbeat_count_;
   schedule_campaign(kElectionTimeout);
 
-  std::vector<NodeState> view = view_;
-  if (heartbeat.node_states().size() == view.size()) {
-    std::ranges::transform(heartbeat.node_states(), view.begin(),
-                           [](char state) { return static_cast<NodeState>(state); });
+  useful_machine_count_ = heartbeat.useful_machine_count();
+  if (heartbeat.has_roster() && heartbeat.roster_id() != roster_id_) {
+    std::vector<Worker> workers;
+    for (const wire::Worker& worker : heartbeat.roster().workers())
+      workers.push_back({worker.id(), worker.address()});
+    set_roster(heartbeat.roster_id(), std::move(workers));
   }
+  std::vector<NodeState> view = view_;
+  const std::size_t known_count =
+      heartbeat.roster_id() == roster_id_ ? view.size() : environment_.get_node_count();
+  std::ranges::transform(std::string_view(heartbeat.node_states()).substr(0, known_count),
+                         view.begin(), [](char state) { return static_cast<NodeState>(state); });
   set_view(std::move(view));
   return true;
 }
@@ -142,12 +172,25 @@ bool Membership::grant_vote(const wire::VoteRequest& request) {
          (request.has_failed_ballot() && decode_ballot(request.failed_ballot()) == ballot_);
 }
 
+void Membership::set_roster(std::uint64_t roster_id, std::vector<Worker> workers) {
+  std::vector<NodeState> view = view_;
+  view.resize(environment_.get_node_count());
+  for (const Worker& worker : workers)
+    view.push_back(worker == Worker{} ? NodeState::kDead : get_state(worker.id));
+  view_ = std::move(view);
+  roster_id_ = roster_id;
+  environment_.roster = std::make_shared<Roster>(environment_.get_node_count(), std::move(workers));
+  environment_.network->set_roster(*environment_.roster);
+}
+
 void Membership::set_view(std::vector<NodeState> view) {
   if (view != view_) {
     view_ = std::move(view);
-    std::vector<bool> is_live;
-    for (const NodeState state : view_) is_live.push_back(state != NodeState::kDead);
-    gatherer_.set_live_nodes(std::move(is_live));
+    std::set<NodeId> dead_ids;
+    for (const NodeId id : environment_.roster->list_ids()) {
+      if (get_state(id) == NodeState::kDead) dead_ids.insert(id);
+    }
+    gatherer_.set_dead_nodes(std::move(dead_ids));
   }
   listener_.on_view_updated();
 }
@@ -155,13 +198,14 @@ void Membership::set_view(std::vector<NodeState> view) {
 // A reset connection is only a hint: a heartbeat or a ping, which both bypass a broken link, tells
 // whether the peer is gone.
 void Membership::handle_disconnect(NodeId peer) {
-  if (view_[peer] == NodeState::kDead || !get_coordinator_id()) return;
+  const std::size_t node_count = environment_.get_node_count();
+  if (peer >= node_count || view_[peer] == NodeState::kDead || !get_coordinator_id()) return;
   // A link that refuses every connection would otherwise turn each check into the next hint.
   const TimePoint now = environment_.clock->get_time();
   if (now < next_hint_times_[peer]) return;
   next_hint_times_[peer] = now + kHintInterval;
   if (coordinator_) return coordinator_->request_heartbeat();
-  const std::size_t node_count = view_.size();
+
   if (peer == coordinator_id_) {
     if (check_timer_) return;
     const auto rank = static_cast<int>(get_rank(list_grid_neighbors(peer, node_count)));
@@ -206,8 +250,25 @@ void Membership::request_heartbeat() {
   if (!get_coordinator_id()) return;
   wire::MembershipRequest request;
   request.mutable_send_heartbeat();
+  notify_node(*coordinator_id_, request);
+}
+
+void Membership::request_join(std::size_t attempt_count) {
+  if (attempt_count % kJoinAttemptsPerWarning == 0) {
+    spdlog::warn(
+        "no coordinator has reached this worker at {}; check the address, the secret and the nodes",
+        environment_.worker_address);
+  }
+  wire::MembershipRequest request;
+  encode_worker({environment_.node_id, environment_.worker_address}, *request.mutable_join());
+  notify_node(environment_.generate_random() % environment_.get_node_count(), request);
+  election_timer_ = environment_.clock->start_timer(
+      kJoinInterval, [this, attempt_count] { request_join(attempt_count + 1); });
+}
+
+void Membership::notify_node(NodeId node, const wire::MembershipRequest& request) {
   gatherer_.gather_replies(
-      {GatherService::kMembership, {*coordinator_id_}, request.SerializeAsString(), kVoteTimeout},
+      {GatherService::kMembership, {node}, request.SerializeAsString(), kVoteTimeout},
       [](const GatherReplies&) {});
 }
 
@@ -225,6 +286,7 @@ std::size_t Membership::get_rank(const std::vector<NodeId>& candidates) const {
 
 void Membership::schedule_campaign(Duration delay) {
   election_timer_ = environment_.clock->start_timer(delay, [this] {
+    if (environment_.is_worker()) return request_join(/*attempt_count=*/1);
     const auto rank = static_cast<int>(get_rank(list_all_nodes(environment_)));
     election_timer_ = environment_.clock->start_timer(rank * kRankDelay,
                                                       [this] { start_campaign(std::nullopt); });
@@ -260,7 +322,7 @@ void Membership::start_campaign(std::optional<Ballot> failed_ballot) {
 
 void Membership::finish_campaign(const GatherReplies& replies, bool is_won) {
   std::vector<NodeState> states = view_;
-  if (!is_won) std::ranges::fill(states, NodeState::kDead);
+  if (!is_won) std::fill_n(states.begin(), environment_.get_node_count(), NodeState::kDead);
   if (coordinator_id_) states[*coordinator_id_] = NodeState::kDead;
   for (const auto& [node, reply] : replies) {
     const wire::MembershipReply message = parse_reply(reply);
@@ -275,8 +337,10 @@ void Membership::finish_campaign(const GatherReplies& replies, bool is_won) {
   }
   ++metrics_.elections_won;
   const Ballot ballot{++max_term_, environment_.generate_random()};
-  coordinator_ = std::make_shared<Coordinator>(environment_, gatherer_, ballot, states,
-                                               [this] { step_down(); });
+  coordinator_ = std::make_shared<Coordinator>(
+      environment_, gatherer_, ballot, roster_id_, states,
+      Coordinator::Listener{[this] { step_down(); },
+                            std::bind_front(&Membership::set_roster, this)});
   coordinator_->request_heartbeat();
   // The first heartbeat carries no states, and a job that resumes here must not wait for the lost
   // coordinator.

@@ -19,7 +19,8 @@
 namespace neroli {
 
 // Elects a coordinator and follows the view of the nodes that its heartbeats carry. Only speed
-// depends on either, so votes are not binding and nothing is stored.
+// depends on either, so votes are not binding and nothing is stored. A worker only follows: where a
+// node would campaign, it asks to be listed.
 class Membership {
  public:
   struct Listener {
@@ -38,11 +39,19 @@ class Membership {
   [[nodiscard]] bool is_coordinator() const { return get_coordinator_id() == environment_.node_id; }
   [[nodiscard]] const Ballot& get_ballot() const { return ballot_; }
 
-  [[nodiscard]] NodeState get_state(NodeId node) const { return view_[node]; }
+  [[nodiscard]] NodeState get_state(NodeId node) const;
   // Returns the nodes whose state is at least `min_state`.
   [[nodiscard]] std::vector<NodeId> list_nodes(NodeState min_state) const;
+  // Returns the live nodes and workers, by their positions in the roster.
+  [[nodiscard]] std::vector<NodeId> list_live_machines() const;
   // Returns true if this node coordinates and `node` last replied as ready under `boot_id`.
   [[nodiscard]] bool is_process_ready(NodeId node, BootId boot_id) const;
+
+  // The number of machines that the large jobs could use. Only the coordinator can set it.
+  [[nodiscard]] std::uint32_t get_useful_machine_count() const { return useful_machine_count_; }
+  void set_useful_machine_count(std::uint32_t count) {
+    if (coordinator_) coordinator_->set_useful_machine_count(count);
+  }
 
   // Passes those of `nodes` that reply in time and are ready.
   void ping_nodes(std::vector<NodeId> nodes, Duration timeout,
@@ -55,6 +64,9 @@ class Membership {
   void handle_disconnect(NodeId peer);
   void check_coordinator();
   void request_heartbeat();
+  void notify_node(NodeId node, const wire::MembershipRequest& request);
+  void request_join(std::size_t attempt_count);
+  void set_roster(std::uint64_t roster_id, std::vector<Worker> workers);
 
   [[nodiscard]] bool has_heard_coordinator(Duration period) const;
   [[nodiscard]] std::size_t get_rank(const std::vector<NodeId>& candidates) const;
@@ -69,7 +81,9 @@ class Membership {
   JobMetrics& metrics_;
   Listener listener_;
 
-  std::vector<NodeState> view_;
+  std::vector<NodeState> view_;  // Indexed by the positions of Environment::roster.
+  std::uint64_t roster_id_ = 0;
+  std::uint32_t useful_machine_count_ = 0;
   std::vector<TimePoint> next_hint_times_;  // Until then, a peer's disconnects are ignored.
   Ballot ballot_;                           // Of the last accepted heartbeat.
   std::optional<NodeId> coordinator_id_;

@@ -17,23 +17,24 @@ constexpr Duration kDriverPingTimeout = std::chrono::milliseconds(150);
 
 }  // namespace
 
-void DriverHandover::request_handover(const JobId& job_id, NodeId driver_id,
-                                      std::uint64_t attempt_id, bool is_planned) {
-  std::vector<NodeId> candidates = membership_.list_nodes(NodeState::kReady);
+void request_driver_handover(const Environment& environment, Gatherer& gatherer,
+                             const Membership& membership, const std::string& job_id,
+                             NodeId driver_id, std::uint64_t attempt_id, bool is_planned) {
+  std::vector<NodeId> candidates = membership.list_nodes(NodeState::kReady);
   std::erase(candidates, driver_id);
   if (candidates.empty()) return;
   // The silent driver would relay the gathers of a successor in its own row.
-  const std::size_t column_count = get_grid_column_count(context_.environment.get_node_count());
+  const std::size_t column_count = get_grid_column_count(environment.get_node_count());
   const NodeId successor_id = std::ranges::min(candidates, {}, [&](NodeId node) {
     std::size_t hash = attempt_id;
     boost::hash_combine(hash, node);
     return std::pair(node / column_count == driver_id / column_count, hash);
   });
   wire::SchedulerRequest request;
-  request.mutable_handover()->set_job_id(encode_job_id(job_id));
+  request.mutable_handover()->set_job_id(decode_hexadecimal(job_id).value_or(""));
   request.mutable_handover()->set_driver_id(driver_id);
   request.mutable_handover()->set_is_planned(is_planned);
-  context_.gatherer.gather_replies(
+  gatherer.gather_replies(
       {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
       [](const GatherReplies&) {});
 }

@@ -8,6 +8,11 @@
 
 namespace neroli {
 
+// Asks one node to replace `driver_id`. All members of one attempt ask the same node.
+void request_driver_handover(const Environment& environment, Gatherer& gatherer,
+                             const Membership& membership, const std::string& job_id,
+                             NodeId driver_id, std::uint64_t attempt_id, bool is_planned);
+
 // Gives a large job to another driver as soon as its members find the driver silent, or the driver
 // resigns. It needs no coordinator, which may be the same node. A lost request costs only time: the
 // coordinator replaces a dead driver, and a live one repeats the failure.
@@ -25,9 +30,6 @@ class DriverHandover {
         assignments_(assignments),
         take_over_job_(std::move(take_over_job)) {}
 
-  // Asks one node to replace `driver_id`. All members of one attempt ask the same node.
-  void request_handover(const JobId& job_id, NodeId driver_id, std::uint64_t attempt_id,
-                        bool is_planned);
   void handle_request(NodeId origin, const wire::Handover& request);
 
  private:

@@ -35,7 +35,8 @@ Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& 
       membership_(membership),
       replicator_(replicator),
       assignments_(assignments),
-      cluster_lock_(context.environment, context.gatherer, membership),
+      share_client_(context.environment, context.gatherer, membership),
+      share_server_(context.environment, context.gatherer, membership),
       handover_(context, membership, replicator, assignments,
                 std::bind_front(&Scheduler::take_over_job, this)),
       search_(create_search(context.environment, context.gatherer, *this)) {
@@ -67,7 +68,7 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   queue_.erase(found->second.rank);
   if (found->second.solution_timer) commit_solution(found->second);
   jobs_.erase(found);
-  cluster_lock_.release_lock(id);
+  share_client_.release_share(id);
   if (running_ids_.erase(id) == 0) return;
   record_probe("scheduler_search_stopped");
   search_->stop_search(format_job_id(id));
@@ -77,15 +78,13 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
 void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_driver_id) {
   observe_record(record, std::nullopt);
   const auto found = jobs_.find(record->id);
-  if (found != jobs_.end()) {
-    found->second.lost_driver_id = lost_driver_id;
-    cluster_lock_.inherit_lock(record->id);
-  }
+  if (found != jobs_.end()) found->second.lost_driver_id = lost_driver_id;
   commit_record(record, {});
 }
 
 void Scheduler::handle_view_update() {
-  cluster_lock_.handle_view_update();
+  share_server_.handle_view_update();
+  share_client_.handle_view_update();
   assignments_.reassign_orphaned_jobs();
 }
 
@@ -107,9 +106,15 @@ void Scheduler::schedule_starts() {
 
 // The searches of a higher class do not count, so that a pack does not delay a single job.
 bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
-  const std::size_t running_count = std::ranges::count_if(running_ids_, [&](const JobId& id) {
-    return jobs_.at(id).rank.scheduling_class <= scheduling_class;
-  });
+  std::size_t running_count = 0;
+  std::size_t waiting_count = 0;
+  std::size_t granted_count = 0;
+  for (const JobId& id : running_ids_) {
+    if (jobs_.at(id).rank.scheduling_class > scheduling_class) continue;
+    ++running_count;
+    if (share_client_.has_request(id))
+      ++(share_client_.has_machines(id) ? granted_count : waiting_count);
+  }
   const Environment& environment = context_.environment;
   if (running_count < kMinSearchCount) return true;
   if (search_memory_.get_byte_count() > environment.memory_accountant.get_capacity_bytes() / 6)
@@ -117,7 +122,7 @@ bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
   const std::size_t slot_count = std::max(
       kMinSearchCount, kSearchesPerThread * environment.compute_executor->get_thread_count());
   return running_count <
-         slot_count + std::min(cluster_lock_.get_request_count(), kMaxExemptSearchCount);
+         slot_count + granted_count + std::min(waiting_count, kMaxExemptSearchCount);
 }
 
 void Scheduler::start_searches() {
@@ -139,7 +144,7 @@ void Scheduler::start_searches() {
 }
 
 std::vector<NodeId> Scheduler::list_live_nodes() {
-  std::vector<NodeId> nodes = membership_.list_nodes(NodeState::kLive);
+  std::vector<NodeId> nodes = membership_.list_live_machines();
   const NodeId self = context_.environment.node_id;
   if (membership_.get_state(self) == NodeState::kDead) {
     nodes.insert(std::ranges::lower_bound(nodes, self), self);
@@ -147,22 +152,27 @@ std::vector<NodeId> Scheduler::list_live_nodes() {
   return nodes;
 }
 
-void Scheduler::request_cluster(const std::string& job_id, std::function<void()> on_granted) {
+void Scheduler::request_share(const std::string& job_id, ShareDemand demand,
+                              ShareHandler on_share) {
   const std::optional<JobId> id = parse_job_id(job_id);
   if (!id || !running_ids_.contains(*id)) return;
-  cluster_lock_.request_lock(*id, std::move(on_granted));
+  const DrivenJob& job = jobs_.at(*id);
+  share_client_.request_share(job.rank, job.record->version.generation, demand,
+                              [this, on_share = std::move(on_share)](MachineShare share) {
+                                schedule_starts();
+                                on_share(std::move(share));
+                              });
   schedule_starts();
 }
 
-void Scheduler::release_cluster(const std::string& job_id) {
-  if (const std::optional<JobId> id = parse_job_id(job_id)) cluster_lock_.release_lock(*id);
+void Scheduler::release_share(const std::string& job_id) {
+  if (const std::optional<JobId> id = parse_job_id(job_id)) share_client_.release_share(*id);
 }
 
 void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,
                                std::uint64_t attempt_id, bool is_planned) {
-  if (const std::optional<JobId> id = parse_job_id(job_id)) {
-    handover_.request_handover(*id, driver_id, attempt_id, is_planned);
-  }
+  request_driver_handover(context_.environment, context_.gatherer, membership_, job_id, driver_id,
+                          attempt_id, is_planned);
 }
 
 bool Scheduler::is_job_ended(const std::string& job_id) {
@@ -207,7 +217,7 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
                               const std::function<void(stored::JobRecord&)>& set_outcome) {
   const std::optional<JobId> id = parse_job_id(job_id);
   if (!id || running_ids_.erase(*id) == 0) return;
-  cluster_lock_.release_lock(*id);
+  share_client_.release_share(*id);
   DrivenJob& job = jobs_.at(*id);
   stored::JobRecord fields = parse_fields(*job.record);
   set_outcome(fields);
@@ -217,7 +227,8 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
                           : clock.get_wall_time().time_since_epoch() -
                                 std::chrono::microseconds(fields.submitted_at_us());
   fields.set_elapsed_seconds(std::max(elapsed.count(), 0.0));
-  if (queue_.empty() && running_ids_.size() <= cluster_lock_.get_request_count()) {
+  if (queue_.empty() && std::ranges::all_of(running_ids_, std::bind_front(&ShareClient::has_request,
+                                                                          &share_client_))) {
     has_backlog_ = false;
   }
   const Record outcome = encode_record(std::move(fields), state);
@@ -288,8 +299,15 @@ void Scheduler::commit_record(const Record& record, Duration max_delay,
 void Scheduler::handle_request(NodeId origin, const std::string& payload,
                                const std::function<void(std::string)>& reply) {
   const auto request = parse_message<wire::SchedulerRequest>(payload);
-  if (request.has_lock_tickets()) cluster_lock_.handle_tickets(origin, request.lock_tickets());
-  if (request.has_lock_grant()) cluster_lock_.handle_grant(request.lock_grant());
+  if (request.has_share_requests()) share_server_.handle_requests(origin, request.share_requests());
+  if (request.has_shares()) share_client_.handle_shares(request.shares());
+  if (request.has_find_ended_jobs()) {
+    wire::JobIds ended;
+    for (const std::string& job_id : request.find_ended_jobs().ids()) {
+      if (is_job_ended(job_id)) ended.add_ids(job_id);
+    }
+    return reply(ended.SerializeAsString());
+  }
   if (request.has_handover()) handover_.handle_request(origin, request.handover());
   if (!request.has_progress()) return reply({});
   wire::ProgressReply message;

@@ -9,9 +9,11 @@
 #include <vector>
 
 #include "cluster/scheduling/assignments.h"
-#include "cluster/scheduling/cluster_lock.h"
+
 #include "cluster/scheduling/driver_handover.h"
 #include "cluster/scheduling/job_rank.h"
+#include "cluster/scheduling/share_client.h"
+#include "cluster/scheduling/share_server.h"
 #include "jobs/job_service.h"
 #include "jobs/search_service.h"
 
@@ -38,8 +40,8 @@ class Scheduler final : public SearchHost {
   }
 
   std::vector<NodeId> list_live_nodes() override;
-  void request_cluster(const std::string& job_id, std::function<void()> on_granted) override;
-  void release_cluster(const std::string& job_id) override;
+  void request_share(const std::string& job_id, ShareDemand demand, ShareHandler on_share) override;
+  void release_share(const std::string& job_id) override;
   void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
                       bool is_planned) override;
   bool is_job_ended(const std::string& job_id) override;
@@ -81,7 +83,8 @@ class Scheduler final : public SearchHost {
   Membership& membership_;
   Replicator& replicator_;
   Assignments& assignments_;
-  ClusterLock cluster_lock_;
+  ShareClient share_client_;
+  ShareServer share_server_;
   DriverHandover handover_;
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
   std::set<JobRank> queue_;

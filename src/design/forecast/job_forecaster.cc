@@ -82,8 +82,11 @@ void JobForecaster::request_placement_count() {
 
 double JobForecaster::get_elapsed_seconds(const SearchProgress& progress) const {
   if (!progress.waiting_reason.empty()) return elapsed_seconds_;
-  return elapsed_seconds_ +
-         std::chrono::duration<double>(environment_.clock->get_time() - sample_time_).count();
+  // The search also knows the time of the earlier drivers.
+  return std::max(
+      progress.elapsed_seconds,
+      elapsed_seconds_ +
+          std::chrono::duration<double>(environment_.clock->get_time() - sample_time_).count());
 }
 
 std::optional<double> JobForecaster::estimate_end_seconds(double position_count) const {

@@ -82,7 +82,7 @@ SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchSta
   result.reachable_positions =
       std::reduce(result.depth_histogram.begin(), result.depth_histogram.end());
   result.goal_positions = state.goal_count();
-  if (context.invite.solution_only()) result.clear_counts();
+  if (context.invite.options().solution_only()) result.clear_counts();
   if (!context.puzzle.goals.empty()) result.solvable = state.goal_count() > 0;
   if (state.goal_count() == 0) return outcome;
 

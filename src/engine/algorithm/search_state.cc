@@ -54,7 +54,7 @@ void count_positions(wire::SearchState& state, const wire::RoundSummary& summary
 void end_exhausted_search(wire::SearchState& state, const AttemptContext& context) {
   if (state.is_measuring_distance()) {
     state.set_action(wire::ROUND_ACTION_SELECT_HARDEST);
-  } else if (context.invite.find_hardest_start() && state.goal_count() > 0) {
+  } else if (context.invite.options().find_hardest_start() && state.goal_count() > 0) {
     state.set_action(wire::ROUND_ACTION_START_AT_GOALS);
   } else {
     state.set_action(wire::ROUND_ACTION_COMPLETE);
@@ -147,9 +147,9 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
                  const AttemptContext& context) {
   const bool has_next_depth = complete_depth(state, summary, context);
   if (!state.is_measuring_distance() &&
-      state.progress() > get_position_limit(context.invite.max_positions())) {
+      state.progress() > get_position_limit(context.invite.options().max_positions())) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
-  } else if (context.invite.solution_only() && !state.goal_key().empty()) {
+  } else if (context.invite.options().solution_only() && !state.goal_key().empty()) {
     state.set_action(wire::ROUND_ACTION_COMPLETE);
   } else if (!has_next_depth) {
     end_exhausted_search(state, context);

@@ -1,6 +1,7 @@
 #include "engine/balance/partition_plan.h"
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 #include <utility>
 
@@ -89,6 +90,7 @@ void assign_offers(const PartitionPlan& partition_plan, const wire::RoundSummary
         partition_plan.target_shares[slot] * next.total_share / kWholeShare;
     deficits[slot] = target_share - share;
   }
+  if (partition_plan.target_shares[0] == 0) deficits[0] = std::numeric_limits<std::int32_t>::min();
   OfferAssignment assignment(std::move(deficits), next.grid);
   const PartitionMap& map = *next.input_map;
   std::vector<Assignment> offers = list_assignments(summary.offers());
@@ -123,12 +125,22 @@ std::vector<std::uint32_t> compute_target_shares(std::uint32_t width,
         std::min(speed, median * tuning.max_speed_percent / 100) * summary.worker_counts(slot);
   }
 
+  if (summary.is_driver_idle() && width > 1) capacities[0] = 0;
   const std::uint64_t total = std::reduce(capacities.begin(), capacities.end());
   std::vector<std::uint32_t> shares(width);
   for (Slot slot = 0; slot < width; ++slot) {
     shares[slot] = static_cast<std::uint32_t>(capacities[slot] * kWholeShare / total);
   }
   return shares;
+}
+
+std::uint32_t choose_permitted_width(std::uint32_t width, const wire::RoundSummary& summary,
+                                     PartitionPlanInput input, const SearchTuning& tuning) {
+  if (summary.max_width() > 0) {
+    input.member_count = std::min<std::size_t>(input.member_count, summary.max_width());
+  }
+  const std::uint32_t min_width = summary.is_driver_idle() && input.member_count > 1 ? 2 : 1;
+  return std::max(choose_width(width, input, tuning), min_width);
 }
 
 }  // namespace
@@ -142,8 +154,8 @@ PartitionPlan advance_partition_plan(const PartitionPlan& partition_plan,
   next.input_width = partition_plan.output_width;
   next.output_width = static_cast<std::uint32_t>(partition_plan.target_shares.size());
   next.total_share = compute_total_share(summary);
-  next.target_shares =
-      compute_target_shares(choose_width(next.output_width, input, tuning), summary, input, tuning);
+  next.target_shares = compute_target_shares(
+      choose_permitted_width(next.output_width, summary, input, tuning), summary, input, tuning);
   next.grid = choose_exchange_grid(std::max(next.input_width, next.output_width),
                                    input.bytes_per_member, input.node_count, tuning);
   assign_offers(partition_plan, summary, next);

@@ -50,16 +50,19 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
 FailureResponse respond_to_storage_failure(const InviteReplies& replies,
                                            const NodeResources& node) {
   bool is_repeated = true;
+  std::size_t failed_count = 0;
   for (const auto& [node_id, reply] : replies) {
+    if (node_id >= node.node_count) continue;  // A worker cannot drive.
+    ++failed_count;
     if (reply.storage_failure().empty())
       return {.retry_delay = kResignationDelay, .hands_over = true};
     is_repeated &= reply.storage_failure_count() > 1;
   }
   const std::string cause = fmt::format(
       "{} of {} nodes cannot store the positions that exceed their memory (node {}: {})",
-      replies.size(), node.node_count, node.node_id, replies.at(node.node_id).storage_failure());
+      failed_count, node.node_count, node.node_id, replies.at(node.node_id).storage_failure());
   // Several disks fail one after another, and some may work again: they get one later retry.
-  if (replies.size() == node.node_count && (node.node_count == 1 || is_repeated)) {
+  if (failed_count == node.node_count && (node.node_count == 1 || is_repeated)) {
     return {.error = cause + "; add disk space, memory or nodes"};
   }
   record_probe("engine.wait_for_capacity");

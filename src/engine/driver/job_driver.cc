@@ -15,7 +15,6 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxTimelineSize = 1000;
-constexpr const char* kWaitingForTurn = "another large job is using the cluster";
 
 std::string describe_position_limit(const SearchRequest& request) {
   const std::uint64_t max_positions = request.options.max_positions;
@@ -50,7 +49,7 @@ void JobDriver::start_job() { begin_attempt(request_.earlier_driver_count > 0); 
 void JobDriver::stop_job() {
   timer_ = nullptr;
   end_attempt();
-  release_turn();
+  release_share();
 }
 
 SearchProgress JobDriver::get_progress() const {
@@ -65,6 +64,8 @@ SearchProgress JobDriver::get_progress() const {
   progress.distance_histogram.assign(state_.distance_histogram().begin(),
                                      state_.distance_histogram().end());
   progress.node_count = width_;
+  progress.elapsed_seconds =
+      static_cast<double>(get_sum(state_.counters(), kElapsedMicrosecondCounter)) / 1e6;
   progress.waiting_reason = waiting_reason_;
   return progress;
 }
@@ -79,6 +80,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
   invite.set_omits_outputs(attempt_->omits_outputs);
   state_.clear_suspension();
   attempt_->id = invite.attempt_id();
+  attempt_->roster_size = invite.roster_size();
   attempt_->selector =
       std::make_shared<MemberSelector>(node_, exclusions_, request_.job_id, invite);
   attempt_->member = node_.accept_invite(request_.job_id, environment_.node_id, invite);
@@ -91,9 +93,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
     return;
   }
   if (is_recovery) {
-    attempt_->selector->invite_first_members(
-        list_reachable_nodes(), list_usable_nodes(),
-        bind_to_attempt(std::bind_front(&JobDriver::plan_resumption, this)));
+    invite_first_members();
   } else {
     start_at_depth_zero(/*epoch=*/0);
   }
@@ -114,70 +114,10 @@ void JobDriver::start_stall_detector() {
   attempt_->stall_detector->schedule_check();
 }
 
-std::vector<NodeId> JobDriver::list_usable_nodes() const {
-  std::vector<NodeId> node_ids = list_reachable_nodes();
-  std::erase_if(node_ids, [this](NodeId node_id) { return exclusions_.is_excluded(node_id); });
-  return node_ids;
-}
-
-std::vector<NodeId> JobDriver::list_reachable_nodes() const {
-  // A suspect that is still listed as live after a while has probably restarted. Reading its log
-  // risks a timeout, which only a long search is worth.
-  const std::chrono::microseconds search_time(
-      get_sum(state_.counters(), kElapsedMicrosecondCounter));
-  const Duration max_suspicion_age =
-      search_time > 2 * tuning_.gather_timeout ? tuning_.gather_timeout : Duration::max();
-  std::vector<NodeId> node_ids = host_.list_live_nodes();
-  std::erase_if(node_ids, [&](NodeId node_id) {
-    return node_id == environment_.node_id || exclusions_.is_excluded(node_id, max_suspicion_age);
-  });
-  node_ids.push_back(environment_.node_id);
-  return node_ids;
-}
-
-void JobDriver::request_turn() {
-  if (turn_ != Turn::kNone) return;
-  turn_ = Turn::kRequested;
-  host_.request_cluster(request_.job_id, [this, weak_self = weak_from_this()] {
-    const std::shared_ptr<JobDriver> self = weak_self.lock();
-    if (!self || turn_ != Turn::kRequested) return;
-    turn_ = Turn::kGranted;
-    if (!attempt_ || attempt_->has_failed) return;
-    waiting_reason_.clear();
-    if (const auto action = std::exchange(attempt_->continue_on_turn, nullptr)) action();
-    if (attempt_) invite_missing_nodes();
-  });
-}
-
-void JobDriver::release_turn() {
-  if (std::exchange(turn_, Turn::kNone) != Turn::kNone) host_.release_cluster(request_.job_id);
-}
-
-void JobDriver::wait_for_turn(std::function<void()> action) {
-  if (turn_ == Turn::kGranted) {
-    action();
-    return;
-  }
-  record_probe("engine.wait_for_turn");
-  waiting_reason_ = kWaitingForTurn;
-  attempt_->continue_on_turn = std::move(action);
-  request_turn();
-}
-
-void JobDriver::invite_missing_nodes() {
-  const bool has_members = attempt_->stall_detector != nullptr && !attempt_->is_replaying;
-  if (turn_ != Turn::kGranted || !has_members) return;
-  attempt_->selector->invite_missing_members(
-      list_usable_nodes(), state_, bind_to_attempt([this](const MemberSelection& selection) {
-        record_probe("engine.add_members");
-        attempt_->directives.mutable_added_members()->Add(selection.members.begin(),
-                                                          selection.members.end());
-      }));
-}
-
 wire::RoundSummary JobDriver::take_directives() {
   wire::RoundSummary directives = std::exchange(attempt_->directives, {});
   attempt_->snapshot_schedule.add_directives(state_, environment_.clock->get_time(), directives);
+  share_.add_directives(state_, environment_.clock->get_time(), directives);
   if (state_.solution_keys().empty()) {
     directives.mutable_solution_keys()->Add(solution_keys_.begin(), solution_keys_.end());
   }
@@ -233,11 +173,10 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
     schedule_recovery({});
     return true;
   }
-  if (forecast_frontier_size(state) >= tuning_.positions_per_thread) request_turn();
+  update_demand();
   invite_missing_nodes();
-  if (turn_ == Turn::kGranted || get_frontier_size(state) < tuning_.max_waiting_frontier)
-    return true;
-  wait_for_turn([this] { attempt_->member->resume(); });
+  if (!share_.must_wait(state)) return true;
+  wait_for_share([this] { attempt_->member->resume(); });
   return false;
 }
 

@@ -13,6 +13,7 @@
 #include "engine/driver/failure_policy.h"
 #include "engine/driver/member_selector.h"
 #include "engine/driver/recovery_plan.h"
+#include "engine/driver/share_tracker.h"
 #include "engine/driver/snapshot_schedule.h"
 #include "engine/driver/stall_detector.h"
 #include "engine/driver/trace_query_runner.h"
@@ -21,9 +22,9 @@
 
 namespace neroli {
 
-// Takes one job through as many attempts as it needs. It starts alone, invites the other nodes when
-// the frontier outgrows this one, requests snapshots, traces the solution, and after a failure
-// plans the replay of what was lost.
+// Takes one job through as many attempts as it needs. It starts alone, invites the machines of its
+// share when the frontier outgrows this one, requests snapshots, traces the solution, and after a
+// failure plans the replay of what was lost.
 class JobDriver : public AttemptObserver, public std::enable_shared_from_this<JobDriver> {
  public:
   // Receives the outcome, or the error of a failed job. It may destroy the driver.
@@ -37,15 +38,13 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void stop_job();
   [[nodiscard]] SearchProgress get_progress() const;
 
-  // Continues the search on list_usable_nodes(), within two depths and without losing work.
+  // Continues the search on its share, within two depths and without losing work.
   void request_handover();
 
   // Returns true while `node_id`, which is about to stop, has work to hand over.
   bool handle_leave(NodeId node_id);
 
  private:
-  enum class Turn : std::uint8_t { kNone, kRequested, kGranted };
-
   // Everything that ends with an attempt. Callbacks hold it weakly.
   struct Attempt {
     SnapshotSchedule snapshot_schedule;
@@ -60,7 +59,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool omits_outputs = false;
     bool is_replaying = false;
     bool may_need_leavers = false;  // Until the round after the replay has ended.
-    std::function<void()> continue_on_turn;
+    std::function<void()> continue_on_share;
+    std::size_t roster_size = 1;
     bool has_failed = false;
   };
 
@@ -84,9 +84,11 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void record_round(const wire::SearchState& state, const wire::RoundSummary& summary,
                     Duration elapsed);
   void start_stall_detector();
-  void request_turn();
-  void release_turn();
-  void wait_for_turn(std::function<void()> action);
+  void update_demand();
+  void handle_share(MachineShare share);
+  void release_share();
+  void wait_for_share(std::function<void()> action);
+  void invite_first_members();
   void invite_missing_nodes();
   // The nodes whose log entries an attempt can read, and those of them that it may give work.
   [[nodiscard]] std::vector<NodeId> list_reachable_nodes() const;
@@ -118,7 +120,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::vector<KeyWord> solution_keys_;
   std::vector<DepthTiming> timeline_;
   std::uint32_t width_ = 1;
-  Turn turn_ = Turn::kNone;
+  ShareTracker share_{tuning_};
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;

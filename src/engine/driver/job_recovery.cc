@@ -60,7 +60,7 @@ void JobDriver::apply_response(const FailureResponse& response) {
   if (!response.waiting_reason.empty()) {
     waiting_reason_ = response.waiting_reason;
     is_waiting_for_storage_ = true;
-    release_turn();
+    release_share();
   }
   schedule_recovery(response.retry_delay);
 }
@@ -92,7 +92,8 @@ bool JobDriver::handle_leave(NodeId node_id) {
     return false;
   if (!attempt_->stall_detector || attempt_->is_replaying || attempt_->may_need_leavers)
     return waiting_reason_.empty();
-  if (turn_ != Turn::kGranted || std::ranges::count(list_member_node_ids(state_), node_id) == 0) {
+  if (!share_.get_share() || attempt_->continue_on_share ||
+      std::ranges::count(list_member_node_ids(state_), node_id) == 0) {
     leaving_ids_.erase(node_id);
     return false;
   }
@@ -166,7 +167,8 @@ void JobDriver::resume_search(RecoveryPlan plan) {
       "depths",
       request_.job_id, state.depth(), replay.member_count(), replay.replay_width(),
       100 * plan.replayed_share, replay.steps_size() - 1);
-  wait_for_turn([this, join = std::move(*plan.join)] { start_replay(join); });
+  start_replay(*plan.join);
+  update_demand();
 }
 
 void JobDriver::start_at_depth_zero(std::uint64_t epoch) {

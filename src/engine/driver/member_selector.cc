@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
+#include "runtime/roster.h"
 
 namespace neroli {
 namespace {
@@ -31,15 +32,16 @@ MemberSelector::MemberSelector(SearchNode& node, ExclusionList& exclusions,
 }
 
 void MemberSelector::invite_first_members(std::vector<NodeId> node_ids,
-                                          const std::vector<NodeId>& usable_ids,
+                                          const std::optional<std::vector<NodeId>>& usable_ids,
                                           Completion completion) {
   std::set<NodeId> unusable_ids(node_ids.begin(), node_ids.end());
-  for (const NodeId node_id : usable_ids) unusable_ids.erase(node_id);
+  for (const NodeId node_id : usable_ids.value_or(node_ids)) unusable_ids.erase(node_id);
   const bool checks_links =
       exclusions_.needs_link_check() ||
       std::ranges::any_of(node_ids, std::bind_front(&ExclusionList::is_unverified, &exclusions_));
   send_invitation({.node_ids = std::move(node_ids),
                    .unusable_ids = std::move(unusable_ids),
+                   .requires_entries = !usable_ids,
                    .lists_entries = true,
                    .checks_links = checks_links,
                    .completion = std::move(completion)});
@@ -49,7 +51,8 @@ void MemberSelector::invite_missing_members(const std::vector<NodeId>& node_ids,
                                             const wire::SearchState& state,
                                             const Completion& completion) {
   const TimePoint now = environment_.clock->get_time();
-  if (pending_invitation_count_ > 0 || now < next_invite_time_) return;
+  if (pending_invitation_count_ > 0 || (now < next_invite_time_ && !has_new_candidates_)) return;
+  has_new_candidates_ = false;
   next_invite_time_ = now + kInviteInterval;
   Invitation unchecked{.completion = [this, completion](MemberSelection selection) {
     --pending_invitation_count_;
@@ -122,7 +125,8 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
     if (!replies.contains(node_id)) return true;
     const wire::InviteReply& reply = invitation.selection.replies.at(node_id);
     const bool leaves = node_id != environment_.node_id &&
-                        (reply.is_leaving() || invitation.unusable_ids.contains(node_id));
+                        (reply.is_leaving() || invitation.unusable_ids.contains(node_id) ||
+                         (invitation.requires_entries && reply.entries().empty()));
     if (leaves && !reply.entries().empty())
       invitation.selection.leavers.push_back(get_member_id(node_id));
     return leaves;
@@ -162,8 +166,14 @@ void MemberSelector::remove_unreachable_nodes(Invitation& invitation,
 }
 
 std::vector<NodeId> MemberSelector::arrange_invited_nodes(const Invitation& invitation) const {
+  const Roster& roster = *environment_.roster;
+  std::vector<NodeId> positions;
+  for (const NodeId node_id : invitation.node_ids) {
+    if (const std::optional<NodeId> position = roster.find_position(node_id))
+      positions.push_back(*position);
+  }
   std::vector<NodeId> node_ids =
-      arrange_members(environment_.node_id, invitation.node_ids, environment_.get_node_count());
+      roster.convert_to_ids(arrange_members(environment_.node_id, positions, roster.get_size()));
   if (!invitation.member_ids.empty()) std::erase(node_ids, environment_.node_id);
   return node_ids;
 }

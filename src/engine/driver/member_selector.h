@@ -32,19 +32,25 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
 
   // Invites `node_ids` to resume the search, and lists their log entries. Only those among
   // `usable_ids` can become members. There are none if this node has not answered in time.
-  // Precondition: both lists contain this node.
-  void invite_first_members(std::vector<NodeId> node_ids, const std::vector<NodeId>& usable_ids,
+  // This node is always usable, and without `usable_ids`, so is each that has entries.
+  // Precondition: `node_ids` contains this node.
+  void invite_first_members(std::vector<NodeId> node_ids,
+                            const std::optional<std::vector<NodeId>>& usable_ids,
                             Completion completion);
   // Invites those of `node_ids` that have never been in `state`. Runs `completion` up to twice.
   // Does nothing if the last invitation is unfinished or has just ended.
   void invite_missing_members(const std::vector<NodeId>& node_ids, const wire::SearchState& state,
                               const Completion& completion);
 
+  // Lets the next invite_missing_members act at once.
+  void clear_invite_delay() { has_new_candidates_ = true; }
+
  private:
   struct Invitation {
     std::vector<NodeId> node_ids = {};
     std::vector<NodeId> member_ids = {};  // Those that the attempt has already, by slot.
     std::set<NodeId> unusable_ids = {};
+    bool requires_entries = false;
     bool lists_entries = false;
     bool checks_links = false;
     Completion completion;
@@ -64,6 +70,7 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   wire::SearchCall invite_call_;
   std::set<NodeId> added_node_ids_;
   int pending_invitation_count_ = 0;
+  bool has_new_candidates_ = false;
   TimePoint next_invite_time_ = TimePoint::min();
 };
 

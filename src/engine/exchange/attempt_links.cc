@@ -115,7 +115,7 @@ void AttemptLinks::hedge_frames(NodeId peer, Link& link) {
        .can_relay =
            [this](NodeId node_id) { return !environment_.peer_health->is_suspected(node_id); },
        .rotation = node_.node_id + link.hedge_buffer.get_stall_count()},
-      peer);
+      *environment_.roster, peer);
   if (!relay) return;
   for (std::string& message : messages) {
     add_sum(counters_->pending, kByteCounter, message.size());  // The relay sends it again.

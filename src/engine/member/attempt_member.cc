@@ -17,17 +17,17 @@ bool has_next_round(const wire::SearchState& state) {
 
 }  // namespace
 
-AttemptMember::AttemptMember(Environment& environment, const NodeResources& node, SearchHost& host,
+AttemptMember::AttemptMember(Environment& environment, NodeResources node, MemberHost& host,
                              std::shared_ptr<MemberJob> job, NodeId driver_id, wire::Invite invite)
     : environment_(environment),
-      node_(node),
+      node_(std::move(node)),
       host_(host),
       job_(std::move(job)),
       counters_(*job_->counters),
       log_(*job_->log),
       driver_id_(driver_id),
       invite_(std::move(invite)),
-      links_(environment, node, invite_.attempt_id(), job_->counters,
+      links_(environment, node_, invite_.attempt_id(), job_->counters,
              [this](const wire::Failure& failure) {
                run_and_advance([&] { fail_attempt(failure); });
              }),

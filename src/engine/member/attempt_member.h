@@ -46,7 +46,7 @@ struct MemberJob {
 // members.
 class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
  public:
-  AttemptMember(Environment& environment, const NodeResources& node, SearchHost& host,
+  AttemptMember(Environment& environment, NodeResources node, MemberHost& host,
                 std::shared_ptr<MemberJob> job, NodeId driver_id, wire::Invite invite);
 
   // Throws InputError if the invitation's puzzle is invalid.
@@ -141,8 +141,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   wire::RoundSummary collect_node_report();
 
   Environment& environment_;
-  const NodeResources& node_;
-  SearchHost& host_;
+  NodeResources node_;
+  MemberHost& host_;
   std::shared_ptr<MemberJob> job_;
   JobCounters& counters_;
   SearchLog& log_;

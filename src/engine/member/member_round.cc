@@ -29,7 +29,7 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   log_.save_entry(*snapshot);
   const std::uint32_t width = table.get_grid().get_width();
   if (state.pending_checkpoint_step() != state.step() || width == 1) return;
-  const Slot replica = choose_replica_slot(state, table.get_slot(), width, environment_.machines);
+  const Slot replica = choose_replica_slot(state, table.get_slot(), width, environment_);
   round.exchange->send_parcels(replica, round.log->copy_entry(snapshot, replica));
   round.exchange->send_parcels(replica,
                                round.log->copy_trace_entries(state, state.members_size(), replica));
@@ -110,10 +110,18 @@ void AttemptMember::submit_work(
     counters_.late_expansion_counts[driver_id_] += context->stopper.take_discarded_count();
     release_in_background(environment_, std::move(context));
   };
+  // Without this much free memory, the tasks of different jobs do not run beside each other.
+  constexpr std::uint64_t kMinSpareBytes = std::uint64_t{128} << 20;
   Executor& executor = *environment_.compute_executor;
-  get_table()->is_short_round()
-      ? executor.submit_short_work(std::move(run_work), std::move(finish_work))
-      : executor.submit_work(std::move(run_work), std::move(finish_work));
+  const std::uint64_t thread_bytes = node_.memory.scratch_bytes + node_.memory.task_bytes;
+  if (get_table()->is_short_round()) {
+    executor.submit_short_work(std::move(run_work), std::move(finish_work));
+  } else if (node_.memory_accountant.get_available_bytes(MemoryClass::kTransient) >=
+             std::max(thread_bytes, kMinSpareBytes)) {
+    executor.submit_owned_work(job_.get(), std::move(run_work), std::move(finish_work));
+  } else {
+    executor.submit_work(std::move(run_work), std::move(finish_work));
+  }
 }
 
 void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTask task,

@@ -6,15 +6,17 @@
 
 #include "base/probe.h"
 #include "runtime/grid.h"
+#include "runtime/roster.h"
 
 namespace neroli {
 
 Slot choose_replica_slot(const wire::SearchState& state, Slot slot, std::uint32_t width,
-                         const std::vector<std::string>& machines) {
+                         const Environment& environment) {
   const auto get_machine = [&](Slot other) {
-    return machines[state.members(static_cast<int>(other)).node_id()];
+    return get_machine_name(environment, state.members(static_cast<int>(other)).node_id());
   };
-  for (const Slot span : {static_cast<Slot>(get_grid_column_count(machines.size())), width}) {
+  for (const Slot span :
+       {static_cast<Slot>(get_grid_column_count(environment.roster->get_size())), width}) {
     const Slot first = slot - slot % span;
     const Slot size = std::min(span, width - first);
     for (Slot distance = 1; distance < size; ++distance) {

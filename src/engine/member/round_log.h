@@ -15,7 +15,7 @@ namespace neroli {
 // Returns the slot that keeps the checkpoints of `slot`: the next one below `width` on another
 // machine, in its row of the grid if possible. Precondition: width > 1.
 Slot choose_replica_slot(const wire::SearchState& state, Slot slot, std::uint32_t width,
-                         const std::vector<std::string>& machines);
+                         const Environment& environment);
 
 // What one round adds to a member's log, and the entries that it copies between members. They enter
 // the log only when the round has ended and is verified.

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "engine/log/entry_listing.h"
 #include "engine/log/trace_lookup.h"
+#include "runtime/roster.h"
 
 namespace neroli {
 namespace {
@@ -30,7 +31,7 @@ NodeResources create_resources(const Environment& environment, const SearchTunin
 
 }  // namespace
 
-SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, SearchHost& host,
+SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, MemberHost& host,
                        const SearchTuning& tuning)
     : environment_(environment),
       gatherer_(gatherer),
@@ -98,10 +99,22 @@ wire::Invite SearchNode::create_invite(const SearchRequest& request) {
   invite.set_driver_boot_id(environment_.boot_id);
   invite.set_attempt_number(++attempt_count_);
   invite.set_canonical_puzzle(request.canonical_puzzle);
-  invite.set_max_positions(request.options.max_positions);
-  invite.set_find_hardest_start(request.options.find_hardest_start);
-  invite.set_solution_only(request.options.solution_only);
+  encode_options(request.options, *invite.mutable_options());
+  invite.set_roster_size(environment_.roster->get_size());
   return invite;
+}
+
+NodeResources SearchNode::plan_attempt_resources(const wire::Invite& invite) {
+  NodeResources resources = resources_;
+  resources.node_count = std::max<std::size_t>(invite.roster_size(), resources_.node_count);
+  resources.memory = plan_memory(environment_.memory_limit_bytes,
+                                 environment_.compute_executor->get_thread_count(),
+                                 resources.node_count, resources.tuning);
+  const std::uint64_t planned_bytes = resources_.memory.total_bytes;
+  if (resources.memory.total_bytes > planned_bytes + worker_link_memory_.get_byte_count()) {
+    worker_link_memory_.set_byte_count(resources.memory.total_bytes - planned_bytes);
+  }
+  return resources;
 }
 
 std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_id,
@@ -117,7 +130,7 @@ std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_
     end_attempt(std::exchange(latest, invite).attempt_id());
     jobs_[job_id].driver_id = driver_id;
     members_[invite.attempt_id()] = std::make_shared<AttemptMember>(
-        environment_, resources_, host_, get_job(job_id), driver_id, invite);
+        environment_, plan_attempt_resources(invite), host_, get_job(job_id), driver_id, invite);
   }
   return members_.at(invite.attempt_id());
 }
@@ -219,10 +232,7 @@ void SearchNode::handle_message(NodeId sender, std::string message) {
 
 void SearchNode::handle_relayed_frame(std::string message) {
   const auto route = take_trailer<RelayTrailer>(message);
-  if (std::max(route.origin, route.destination) >= resources_.node_count) {
-    throw CorruptDataError(fmt::format("a relayed frame has origin={} and destination={}",
-                                       route.origin, route.destination));
-  }
+
   if (route.destination != resources_.node_id) {
     environment_.network->send_message(route.destination, Channel::kSearchData,
                                        encode_relayed_frame(std::move(message), route));
@@ -295,7 +305,8 @@ void SearchNode::check_links(const wire::Invite& invite,
   const std::vector<NodeId> member_ids(invite.link_check_node_ids().begin(),
                                        invite.link_check_node_ids().end());
   environment_.peer_health->check_links(
-      list_exchange_peers(member_ids, resources_.node_id, resources_.node_count, resources_.tuning),
+      list_exchange_peers(member_ids, resources_.node_id, environment_.roster->get_size(),
+                          resources_.tuning),
       resources_.tuning.gather_timeout / 2,
       [answer, reply](const std::set<NodeId>& unreachable_ids) {
         answer->mutable_unreachable_node_ids()->Add(unreachable_ids.begin(), unreachable_ids.end());

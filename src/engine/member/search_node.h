@@ -18,7 +18,7 @@ namespace neroli {
 // the logs, answers the drivers' calls and dispatches the members' frames.
 class SearchNode {
  public:
-  SearchNode(Environment& environment, Gatherer& gatherer, SearchHost& host,
+  SearchNode(Environment& environment, Gatherer& gatherer, MemberHost& host,
              const SearchTuning& tuning);
 
   Environment& get_environment() { return environment_; }
@@ -69,6 +69,7 @@ class SearchNode {
   };
 
   void read_files();
+  NodeResources plan_attempt_resources(const wire::Invite& invite);
   void handle_message(NodeId sender, std::string message);
   void handle_relayed_frame(std::string message);
   void handle_frame(NodeId sender, std::string message, bool is_relayed);
@@ -81,8 +82,9 @@ class SearchNode {
 
   Environment& environment_;
   Gatherer& gatherer_;
-  SearchHost& host_;
+  MemberHost& host_;
   NodeResources resources_;
+  MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
   DiskWatchdog disk_watchdog_{*environment_.file_executor};
   LeaveHandler handle_leave_;
   bool is_stopping_ = false;

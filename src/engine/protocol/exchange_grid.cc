@@ -143,8 +143,7 @@ std::set<NodeId> list_exchange_peers(std::span<const NodeId> member_ids, NodeId 
     const bool is_peer = node_count <= tuning.max_mesh_size ||
                          slot / column_count == own_slot / column_count ||
                          slot % column_count == own_slot % column_count;
-    if (is_peer && slot != own_slot && member_ids[slot] < node_count)
-      peer_ids.insert(member_ids[slot]);
+    if (is_peer && slot != own_slot) peer_ids.insert(member_ids[slot]);
   }
   return peer_ids;
 }

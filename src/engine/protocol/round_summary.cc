@@ -93,6 +93,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
   summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
   summary.mutable_total_counters()->MergeFrom(later.total_counters());
+  summary.set_max_width(std::max(summary.max_width(), later.max_width()));
+  summary.set_is_driver_idle(summary.is_driver_idle() || later.is_driver_idle());
   summary.set_requests_snapshot(summary.requests_snapshot() || later.requests_snapshot());
   summary.set_requests_suspension(summary.requests_suspension() || later.requests_suspension());
   summary.set_requests_checkpoint(summary.requests_checkpoint() || later.requests_checkpoint());

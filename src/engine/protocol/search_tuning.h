@@ -15,8 +15,11 @@ struct SearchTuning {
   // The positions of a depth per thread at a width of 256. A search stays on one node until it has
   // twice as many.
   std::uint64_t positions_per_thread = 70'000;
-  // A search that waits for its turn on the cluster pauses at a depth of this many positions.
+  // A search without a share pauses when it would leave its node, or at this many positions.
   std::uint64_t max_waiting_frontier = 2'000'000;
+  // A search keeps revoked machines for this long: moving ranges costs more than sharing the
+  // machines with a short job.
+  Duration share_change_delay = std::chrono::seconds(2);
   // Bounds on the input keys of one task, over all roles.
   std::uint64_t min_task_key_count = 24'000;
   std::uint64_t max_task_key_count = 2'000'000;

@@ -23,7 +23,7 @@ struct NodeResources {
   SearchTuning tuning;
   MemoryPlan memory;
   NodeId node_id = 0;
-  std::size_t node_count = 1;
+  std::size_t node_count = 1;  // In an attempt, it includes the workers.
   std::shared_ptr<RunStore> run_store;
   std::shared_ptr<StepperInventory> steppers = std::make_shared<StepperInventory>();
   MemoryAccountant memory_accountant = MemoryAccountant();

@@ -108,13 +108,13 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   // Several positions at depth 0 can differ in parity, even in a bipartite space.
   input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
   input->finds_smallest_goal = counts_goals && state_.goal_key().empty() && !state_.is_replay();
-  input->collects_goals = counts_goals && context_->invite.find_hardest_start();
+  input->collects_goals = counts_goals && context_->invite.options().find_hardest_start();
   input->samples_neighbors =
       !context_->puzzle.goals.empty() && is_sampling_round(state_) && !state_.is_replay();
-  if (context_->invite.max_positions() != 0 && counts_goals && !state_.is_replay()) {
+  if (context_->invite.options().max_positions() != 0 && counts_goals && !state_.is_replay()) {
     input->position_limit = std::make_shared<PositionLimit>(
-        context_->invite.max_positions(), state_.progress(), context_->space->get_key_word_count(),
-        context_->node.memory_accountant);
+        context_->invite.options().max_positions(), state_.progress(),
+        context_->space->get_key_word_count(), context_->node.memory_accountant);
   }
   return input;
 }

@@ -32,8 +32,11 @@ class RoutePlanner {
   explicit RoutePlanner(const RoutingContext& context)
       : context_(context), column_count_(get_grid_column_count(context.node_count)) {}
 
-  std::vector<GatherRoute> plan(const std::vector<NodeId>& targets) && {
-    if (column_count_ == context_.node_count) {
+  std::vector<GatherRoute> plan(std::vector<NodeId> targets) && {
+    const auto first_worker = std::ranges::lower_bound(targets, context_.node_count);
+    add_member_routes({first_worker, targets.end()});
+    targets.erase(first_worker, targets.end());
+    if (column_count_ == context_.node_count || context_.node_id >= context_.node_count) {
       add_member_routes(targets);
       return std::move(routes_);
     }
@@ -58,9 +61,12 @@ class RoutePlanner {
 
  private:
   // The first candidate depends on this node's row and column, so that all nodes share the
-  // relaying.
+  // relaying. Among workers it does not, so that a gather reuses the heartbeats' connections.
   [[nodiscard]] std::optional<NodeId> find_relay(std::span<const NodeId> candidates) const {
-    const std::size_t offset = context_.node_id / column_count_ + context_.node_id % column_count_;
+    const std::size_t offset =
+        candidates.front() >= context_.node_count
+            ? 0
+            : context_.node_id / column_count_ + context_.node_id % column_count_;
     for (std::size_t index = 0; index < candidates.size(); ++index) {
       const NodeId candidate = candidates[(offset + index) % candidates.size()];
       if (context_.can_relay(candidate)) return candidate;
@@ -122,9 +128,9 @@ std::vector<GatherRoute> plan_routes(const RoutingContext& context,
   return RoutePlanner(context).plan(targets);
 }
 
-std::optional<NodeId> choose_detour(const RoutingContext& context, NodeId target) {
-  std::vector<NodeId> candidates =
-      list_common_neighbors(context.node_id, target, context.node_count);
+std::optional<NodeId> choose_detour(const RoutingContext& context, const Roster& roster,
+                                    NodeId target) {
+  std::vector<NodeId> candidates = roster.list_relays(context.node_id, target);
   std::erase_if(candidates, [&](NodeId node) { return !context.can_relay(node); });
   if (candidates.empty()) return std::nullopt;
   return candidates[context.rotation % candidates.size()];

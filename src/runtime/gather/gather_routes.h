@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/environment.h"
+#include "runtime/roster.h"
 
 namespace neroli {
 
@@ -27,12 +27,14 @@ struct RoutingContext {
 };
 
 // Splits `targets` into subtrees, first along this node's row and then along each column. It leaves
-// the grid links only where the node that joins the row to a column cannot relay.
+// the grid links only where the node that joins the row to a column cannot relay. Workers
+// have subtrees of their own, and never relay for a node.
 // Precondition: `targets` is ascending and does not contain context.node_id.
 std::vector<GatherRoute> plan_routes(const RoutingContext& context,
                                      const std::vector<NodeId>& targets);
 
 // Returns a node that can relay and has grid links to both this node and `target`.
-std::optional<NodeId> choose_detour(const RoutingContext& context, NodeId target);
+std::optional<NodeId> choose_detour(const RoutingContext& context, const Roster& roster,
+                                    NodeId target);
 
 }  // namespace neroli

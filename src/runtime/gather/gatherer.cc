@@ -72,9 +72,7 @@ bool is_heartbeat(const Call& call) { return call.request.service == GatherServi
 class TreeGatherer final : public Gatherer {
  public:
   explicit TreeGatherer(Environment& environment)
-      : environment_(environment),
-        next_call_id_(environment.boot_id),
-        is_live_(environment.get_node_count(), true) {
+      : environment_(environment), next_call_id_(environment.boot_id) {
     environment.network->set_message_handler(
         Channel::kGather,
         [this](NodeId sender, const std::string& message) { handle_message(sender, message); });
@@ -87,9 +85,6 @@ class TreeGatherer final : public Gatherer {
 
   void gather_replies(GatherRequest request,
                       std::function<void(GatherReplies)> completion) override {
-    for (const NodeId target : request.targets) {
-      CHECK(target < is_live_.size(), "target={} exceeds node_count={}", target, is_live_.size());
-    }
     if (request.targets.empty()) request.timeout = Duration::zero();
     const auto call = create_call(environment_.node_id, std::move(request));
     call->completion = std::move(completion);
@@ -101,12 +96,11 @@ class TreeGatherer final : public Gatherer {
     start_silence_timer(*call);
   }
 
-  void set_live_nodes(std::vector<bool> is_live) override {
-    CHECK(is_live.size() == is_live_.size(), "is_live has {} elements", is_live.size());
-    for (std::size_t node = 0; node < is_live.size(); ++node) {
-      if (is_live[node] && !is_live_[node]) environment_.peer_health->clear_suspicion(node);
+  void set_dead_nodes(std::set<NodeId> node_ids) override {
+    for (const NodeId node : dead_ids_) {
+      if (!node_ids.contains(node)) environment_.peer_health->clear_suspicion(node);
     }
-    is_live_ = std::move(is_live);
+    dead_ids_ = std::move(node_ids);
   }
 
  private:
@@ -114,7 +108,7 @@ class TreeGatherer final : public Gatherer {
 
   [[nodiscard]] bool is_suspected(NodeId node) const {
     return node != environment_.node_id &&
-           (!is_live_[node] || environment_.peer_health->is_suspected(node));
+           (dead_ids_.contains(node) || environment_.peer_health->is_suspected(node));
   }
 
   std::shared_ptr<Call> create_call(NodeId origin, GatherRequest request) {
@@ -156,7 +150,7 @@ class TreeGatherer final : public Gatherer {
     };
     // Call IDs can advance in steps that share a factor with the number of candidates.
     const std::uint64_t rotation = (call.id * 0x9e3779b97f4a7c15) >> 32;
-    return {environment_.node_id, is_live_.size(), can_relay, rotation, is_urgent};
+    return {environment_.node_id, environment_.get_node_count(), can_relay, rotation, is_urgent};
   }
 
   void dispatch_targets(Call& call, const std::vector<NodeId>& targets, bool is_urgent) {
@@ -264,8 +258,8 @@ class TreeGatherer final : public Gatherer {
   }
 
   [[nodiscard]] std::optional<NodeId> find_detour(const Call& call, NodeId target) const {
-    if (call.is_detour || (!is_live_[target] && !is_heartbeat(call))) return std::nullopt;
-    return choose_detour(get_routing_context(call, false), target);
+    if (call.is_detour || (dead_ids_.contains(target) && !is_heartbeat(call))) return std::nullopt;
+    return choose_detour(get_routing_context(call, false), *environment_.roster, target);
   }
 
   void handle_message(NodeId sender, const std::string& bytes) {
@@ -281,11 +275,7 @@ class TreeGatherer final : public Gatherer {
 
   void handle_call(NodeId sender, wire::GatherCall& body) {
     constexpr std::uint64_t kMaxTimeoutMs = std::uint64_t{1} << 40;
-    const auto is_node = [this](NodeId node) { return node < is_live_.size(); };
-    if (body.service() >= kServiceCount || !is_node(body.origin()) ||
-        !std::ranges::all_of(body.targets(), is_node)) {
-      return;
-    }
+    if (body.service() >= kServiceCount) return;
     const auto call = create_call(
         body.origin(), {.service = static_cast<GatherService>(body.service()),
                         .targets = {body.targets().begin(), body.targets().end()},
@@ -399,7 +389,7 @@ class TreeGatherer final : public Gatherer {
   Environment& environment_;
   std::uint64_t next_call_id_;  // Starts at the boot ID, so that late answers match no new call.
   std::array<Handler, kServiceCount> handlers_;
-  std::vector<bool> is_live_;
+  std::set<NodeId> dead_ids_;
   std::map<std::uint64_t, std::shared_ptr<Call>> calls_;
 };
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,8 +46,8 @@ class Gatherer {
   // is_sufficient holds, or at the timeout.
   virtual void gather_replies(GatherRequest request,
                               std::function<void(GatherReplies)> completion) = 0;
-  // Nodes with a false element, indexed by NodeId, still receive requests but do not relay them.
-  virtual void set_live_nodes(std::vector<bool> is_live) = 0;
+  // These still receive requests, but do not relay them.
+  virtual void set_dead_nodes(std::set<NodeId> node_ids) = 0;
 };
 
 std::unique_ptr<Gatherer> create_gatherer(Environment& environment);

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 struct SimulatorOptions {
   std::uint64_t seed = 1;
   std::size_t node_count = 3;
+  std::size_t worker_count = 0;  // The last of the node_count processes; they keep their IDs.
   std::size_t nodes_per_machine = 1;
   // Each start of a node draws its compute thread count from this range.
   std::size_t min_thread_count = 1;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "runtime/roster.h"
 #include "testing/simulation/network.h"
 
 namespace neroli::simulation {
@@ -100,9 +101,12 @@ Process::Process(SimulationContext& context, SimulatedNetwork& network, Disk& di
   };
   environment_.node_id = node_id;
   environment_.boot_id = random_.draw_bits() | 1;
-  for (std::size_t index = 0; index < options.node_count; ++index) {
+  for (std::size_t index = 0; index < options.node_count - options.worker_count; ++index) {
     environment_.machines.push_back("machine" + std::to_string(index / options.nodes_per_machine));
   }
+  environment_.roster = std::make_shared<Roster>(environment_.get_node_count());
+  if (environment_.is_worker())
+    environment_.worker_address = "worker" + std::to_string(node_id) + ":1";
   environment_.memory_limit_bytes = options.memory_limit_bytes;
   environment_.generate_random = [this] { return random_.draw_bits(); };
   environment_.get_peak_memory_bytes = [] { return std::uint64_t{0}; };
@@ -226,7 +230,7 @@ void Process::send_message(NodeId receiver, Channel channel, std::string message
   check_event_thread("send_message");
   CHECK(message.size() <= kMaxMessageSize, "message size={} exceeds kMaxMessageSize",
         message.size());
-  if (is_stopped_) return;
+  if (is_stopped_ || receiver >= context_.options.node_count) return;
   network_.send_message({environment_.node_id, receiver, channel, std::move(message)});
 }
 

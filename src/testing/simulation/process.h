@@ -66,6 +66,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
                                                    std::function<void()> callback) override;
 
   void send_message(NodeId receiver, Channel channel, std::string message) override;
+  void set_roster(const Roster& /*roster*/) override {}
   void connect_peer(NodeId peer) override;
   void set_message_handler(Channel channel, MessageHandler handler) override;
   void add_disconnect_handler(DisconnectHandler handler) override;

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "cluster/membership/membership.h"
+#include "cluster/scheduling/share_policy.h"
+
+namespace neroli {
+
+// The coordinator's side of the machine shares: it applies allocate_shares to the requests of the
+// ShareClients. It stores nothing, and does nothing on any other node.
+class ShareServer {
+ public:
+  ShareServer(Environment& environment, Gatherer& gatherer, Membership& membership)
+      : environment_(environment), gatherer_(gatherer), membership_(membership) {}
+
+  void handle_view_update();
+  void handle_requests(NodeId driver_id, const wire::ShareRequests& message);
+
+ private:
+  struct Driver {
+    BootId boot_id = 0;
+    std::uint64_t sequence = 0;
+    TimePoint refresh_time;
+  };
+  struct Entry {
+    ShareClaim claim;
+    std::uint32_t generation = 0;
+    std::uint64_t sequence = 0;  // Of the driver's last message that has named the job.
+    std::string sent_share;  // The serialized share that the driver has, or is about to receive.
+  };
+
+  // Returns true if the claim has changed, or the driver lacks its share.
+  bool apply_request(NodeId driver_id, std::uint64_t sequence, const wire::ShareRequest& request);
+  void schedule_allocation();
+  void send_changed_shares();
+
+  Environment& environment_;
+  Gatherer& gatherer_;
+  Membership& membership_;
+  Ballot ballot_;
+  std::map<NodeId, Driver> drivers_;
+  std::map<JobId, Entry> entries_;
+  TimePoint next_allocation_time_ = TimePoint::min();
+  std::unique_ptr<Timer> allocation_timer_;
+};
+
+}  // namespace neroli

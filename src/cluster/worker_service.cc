@@ -1,0 +1,89 @@
+#include "cluster/worker_service.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "cluster/scheduling/driver_handover.h"
+
+namespace neroli {
+namespace {
+
+constexpr Duration kEndedJobQueryTimeout = std::chrono::seconds(2);
+// Each node receives the workers' queries at about this interval, or less often.
+constexpr Duration kQueryIntervalPerNode = std::chrono::milliseconds(10);
+// Longer than the interval at which a search service asks about the jobs of its files.
+constexpr Duration kEndedJobLifetime = std::chrono::minutes(1);
+
+class WorkerService final : public MemberService, private MemberHost {
+ public:
+  WorkerService(Environment& environment, const MemberServiceFactory& create_members)
+      : environment_(environment),
+        gatherer_(create_gatherer(environment)),
+        membership_(environment, *gatherer_, metrics_,
+                    {.is_ready = [] { return false; }, .on_view_updated = [] {}}),
+        members_(create_members(environment, *gatherer_, *this)) {}
+
+  void hand_over_searches(std::function<void()> completion) override {
+    members_->hand_over_searches(std::move(completion));
+  }
+
+ private:
+  void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
+                      bool is_planned) override {
+    request_driver_handover(environment_, *gatherer_, membership_, job_id, driver_id, attempt_id,
+                            is_planned);
+  }
+
+  // A worker has no records, so it asks a node, and a later call returns the answer.
+  bool is_job_ended(const std::string& job_id) override {
+    if (job_end_times_.contains(job_id)) return true;
+    if (queried_ids_.empty()) {
+      const std::size_t machines_per_node =
+          environment_.roster->get_size() / environment_.get_node_count();
+      query_timer_ = environment_.clock->start_timer(machines_per_node * kQueryIntervalPerNode,
+                                                     [this] { query_ended_jobs(); });
+    }
+    queried_ids_.insert(job_id);
+    return false;
+  }
+
+  void query_ended_jobs() {
+    const TimePoint now = environment_.clock->get_time();
+    std::erase_if(job_end_times_,
+                  [now](const auto& entry) { return now - entry.second > kEndedJobLifetime; });
+    wire::SchedulerRequest request;
+    for (const std::string& id : std::exchange(queried_ids_, {}))
+      request.mutable_find_ended_jobs()->add_ids(id);
+    const std::vector<NodeId> node_ids = membership_.list_nodes(NodeState::kReady);
+    if (node_ids.empty()) return;
+    gatherer_->gather_replies({GatherService::kScheduler,
+                               {node_ids[environment_.generate_random() % node_ids.size()]},
+                               request.SerializeAsString(),
+                               kEndedJobQueryTimeout},
+                              [this, now](const GatherReplies& replies) {
+                                if (replies.empty()) return;
+                                const auto ended =
+                                    parse_message<wire::JobIds>(replies.begin()->second.payload);
+                                for (const std::string& id : ended.ids()) job_end_times_[id] = now;
+                              });
+  }
+
+  Environment& environment_;
+  JobMetrics metrics_;
+  std::unique_ptr<Gatherer> gatherer_;
+  Membership membership_;
+  std::set<std::string> queried_ids_;
+  std::map<std::string, TimePoint> job_end_times_;
+  std::unique_ptr<Timer> query_timer_;
+  std::unique_ptr<MemberService> members_;
+};
+
+}  // namespace
+
+std::unique_ptr<MemberService> create_worker_service(Environment& environment,
+                                                     const MemberServiceFactory& create_members) {
+  return std::make_unique<WorkerService>(environment, create_members);
+}
+
+}  // namespace neroli

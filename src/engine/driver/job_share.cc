@@ -1,0 +1,100 @@
+// How a JobDriver gets its machines.
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "engine/driver/job_driver.h"
+#include "runtime/roster.h"
+
+namespace neroli {
+namespace {
+
+// By then, the coordinator has replaced a dead machine.
+constexpr Duration kReplacementTimeout = std::chrono::seconds(3);
+
+}  // namespace
+
+std::vector<NodeId> JobDriver::list_reachable_nodes() const {
+  std::vector<NodeId> node_ids = host_.list_live_nodes();
+  std::erase_if(node_ids, [&](NodeId node_id) {
+    return node_id == environment_.node_id || exclusions_.is_excluded(node_id);
+  });
+  node_ids.push_back(environment_.node_id);
+  return node_ids;
+}
+
+std::vector<NodeId> JobDriver::list_usable_nodes() const {
+  std::vector<NodeId> node_ids = list_reachable_nodes();
+  std::erase_if(node_ids, [this](NodeId node_id) { return !share_.contains_machine(node_id); });
+  return node_ids;
+}
+
+void JobDriver::update_demand() {
+  const std::optional<ShareDemand> demand = share_.update_demand(state_);
+  if (!demand) return;
+  host_.request_share(request_.job_id, *demand, [weak_self = weak_from_this()](MachineShare share) {
+    if (const auto self = weak_self.lock()) self->handle_share(std::move(share));
+  });
+}
+
+void JobDriver::handle_share(MachineShare share) {
+  spdlog::info("job {}: its share at depth {} has {} machines", request_.job_id, state_.depth(),
+               share.machine_ids.size());
+
+  share_.set_share(std::move(share));
+  if (!attempt_ || attempt_->has_failed) return;
+  attempt_->selector->clear_invite_delay();
+  if (const auto action = std::exchange(attempt_->continue_on_share, nullptr)) {
+    waiting_reason_.clear();
+    share_.is_share_empty() ? wait_for_share(action) : action();
+  }
+  if (attempt_) invite_missing_nodes();
+}
+
+void JobDriver::release_share() {
+  if (share_.clear_demand()) host_.release_share(request_.job_id);
+}
+
+void JobDriver::wait_for_share(std::function<void()> action) {
+  attempt_->continue_on_share = std::move(action);
+  const std::optional<MachineShare>& share = share_.get_share();
+  if (!share || !share->machine_ids.empty()) return;
+  record_probe("engine.wait_for_share");
+  waiting_reason_ = "other large jobs are using every machine, such as " + share->blocking_job_id;
+}
+
+void JobDriver::invite_first_members() {
+  const auto send_invitation = bind_to_attempt([this] {
+    attempt_->continue_on_share = nullptr;
+    attempt_->selector->invite_first_members(
+        list_reachable_nodes(),
+        share_.get_share() ? std::optional(list_usable_nodes()) : std::nullopt,
+        bind_to_attempt(std::bind_front(&JobDriver::plan_resumption, this)));
+  });
+  if (!share_.get_share() || !list_usable_nodes().empty()) return send_invitation();
+  // The replay would run on this node, which belongs to another job.
+  wait_for_share(send_invitation);
+  timer_ = environment_.clock->start_timer(
+      kReplacementTimeout, bind_to_attempt([=, this] {
+        if (attempt_->continue_on_share && !attempt_->stall_detector && !share_.is_share_empty())
+          send_invitation();
+      }));
+}
+
+void JobDriver::invite_missing_nodes() {
+  const bool has_members = attempt_->stall_detector != nullptr && !attempt_->is_replaying;
+  if (!share_.get_share() || share_.is_share_empty() || !has_members) return;
+  // The attempt's exchange grids and buffers are planned for far fewer machines.
+  if (environment_.roster->get_size() >= 2 * attempt_->roster_size) return request_handover();
+  attempt_->selector->invite_missing_members(
+      list_usable_nodes(), state_, bind_to_attempt([this](const MemberSelection& selection) {
+        record_probe("engine.add_members");
+        attempt_->directives.mutable_added_members()->Add(selection.members.begin(),
+                                                          selection.members.end());
+      }));
+}
+
+}  // namespace neroli
