@@ -51,13 +51,13 @@ INSTANTIATE_TEST_SUITE_P(NodeCounts, LongDepthTest, testing::Values(80));
 INSTANTIATE_TEST_SUITE_P(DISABLED_NodeCounts, LongDepthTest, testing::Values(1000));
 
 TEST_P(LongDepthTest, PowerLossInADepthOfMinutesCostsOneRecovery) {
-  const Scenario scenario = create_large_job_scenario(GetParam(), 1);
-  const SolvedPuzzle& puzzle = get_workload("small-unsolvable");
+  const Scenario scenario = create_long_job_scenario(GetParam(), 1);
+  const SolvedPuzzle& puzzle = get_workload("small-shapes");
   LargeJob job(scenario, puzzle);
   Simulator& simulator = job.cluster.simulator;
   job.submit_job(0);
   const Job wide_job = job.wait_for_job(0, [](const Job& read) {
-    return read.has_ended() || (read.progress && read.progress->node_count > GetParam() * 9 / 10);
+    return read.has_ended() || (read.progress && read.progress->node_count > GetParam() * 3 / 4);
   });
   simulator.block_executor(50, ExecutorKind::kCompute, 2min);
   simulator.run_for(119s);

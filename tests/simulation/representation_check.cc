@@ -7,7 +7,8 @@ namespace neroli::simulation {
 
 namespace {
 
-std::string find_difference(const SearchOutcome& outcome, const SolvedPuzzle& expected) {
+std::string find_difference(const SearchOutcome& outcome, const SolvedPuzzle& expected,
+                            bool has_faults) {
   if (outcome.result != expected.result) {
     return fmt::format("result={}, expected {}", encode_result(outcome.result).dump(),
                        encode_result(expected.result).dump());
@@ -16,9 +17,28 @@ std::string find_difference(const SearchOutcome& outcome, const SolvedPuzzle& ex
   const SearchStatistics& statistics = outcome.statistics;
   const std::uint64_t expected_count =
       expected.result.reachable_positions * (expected.hardest_start ? 2 : 1);
+  if (has_faults && statistics.positions_expanded >= expected_count) return "";
   if (statistics.recoveries == 0 && statistics.positions_expanded == expected_count) return "";
   return fmt::format("recoveries={} and positions_expanded={}, expected 0 and {}",
                      statistics.recoveries, statistics.positions_expanded, expected_count);
+}
+
+// Returns false if the search has stayed on one node.
+bool restart_members(Simulator& simulator) {
+  constexpr int kRestartCount = 3;
+  Random& random = simulator.get_random();
+  const auto count_frames = [&] {
+    return simulator.get_network().get_channel_traffic(Channel::kSearchData).message_count;
+  };
+  for (int count = 0; count < kRestartCount; ++count) {
+    const std::uint64_t frame_count = count_frames() + draw_log_uniform(random, 4, 400);
+    if (!simulator.run_until([&] { return count_frames() >= frame_count; }, 5s)) return count > 0;
+    const NodeId node_id = random.draw_integer(0, simulator.get_node_count() - 1);
+    simulator.crash_node(node_id);
+    simulator.get_disk(node_id).restore_snapshot({});
+    simulator.start_node(node_id);
+  }
+  return true;
 }
 
 }  // namespace
@@ -31,8 +51,10 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
   scenario.tuning = draw_scenario(seed, scenario.options.node_count).tuning;
   LargeJob job(scenario, expected);
   job.submit_job(0, {.find_hardest_start = true, .representation = kind});
+  const bool has_faults = seed % 2 == 1 && restart_members(job.cluster.simulator);
   const Job ended_job = job.wait_for_end(0);
-  return {ended_job.error, ended_job.outcome ? find_difference(*ended_job.outcome, expected) : ""};
+  return {ended_job.error,
+          ended_job.outcome ? find_difference(*ended_job.outcome, expected, has_faults) : ""};
 }
 
 }  // namespace neroli::simulation

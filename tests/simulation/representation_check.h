@@ -12,8 +12,9 @@ struct RepresentationCheck {
   std::string difference;  // The first field that differs from the reference.
 };
 
-// Solves `puzzle` and its hardest start on a simulated cluster without faults. The seed draws the
-// node count, the task sizes, the balancing and the spilling.
+// Solves `puzzle` and its hardest start on a simulated cluster. The seed draws the node count,
+// the task sizes, the balancing and the spilling. With an odd seed, nodes restart without their
+// position files during the search.
 RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKind kind,
                                          std::uint64_t seed);
 
