@@ -59,7 +59,9 @@ TEST_P(LongDepthTest, PowerLossInADepthOfMinutesCostsOneRecovery) {
   const Job wide_job = job.wait_for_job(0, [](const Job& read) {
     return read.has_ended() || (read.progress && read.progress->node_count > GetParam() * 3 / 4);
   });
-  simulator.block_executor(50, ExecutorKind::kCompute, 2min);
+  for (NodeId node_id = 0; node_id < GetParam(); ++node_id) {
+    simulator.block_executor(node_id, ExecutorKind::kCompute, 2min);
+  }
   simulator.run_for(119s);
   EXPECT_LE(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(),
             wide_job.progress.value().depth_histogram.size() + 3);
