@@ -2,6 +2,7 @@ include(GNUInstallDirs)
 
 install(TARGETS neroli)
 install(FILES packaging/neroli@.service DESTINATION lib/systemd/system)
+install(FILES packaging/neroli.rules.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/neroli)
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/neroli)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})

@@ -29,7 +29,7 @@ paths:
         - name: max_positions
           in: query
           description: The job fails once it has found more positions than this. 0 is no limit.
-          schema: {type: integer, minimum: 0}
+          schema: {type: integer, format: int64, minimum: 0}
         - name: hardest_start
           in: query
           description: Also find the position that is farthest from the goal.
@@ -299,7 +299,7 @@ paths:
                 additionalProperties: false
                 required: [imported_count]
                 properties:
-                  imported_count: {type: integer}
+                  imported_count: {type: integer, format: int64}
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
@@ -356,7 +356,7 @@ components:
       description: >-
         Delays the reply for up to this many seconds, until the job is complete, cancelled or
         failed. Values over 60 count as 60.
-      schema: {type: number, minimum: 0}
+      schema: {type: number, format: double, minimum: 0}
     format:
       name: format
       in: query
@@ -414,7 +414,7 @@ components:
       required: true
       content:
         application/json:
-          schema: {type: object}
+          schema: {$ref: "#/components/schemas/NativePuzzle"}
         application/toml:
           schema: {type: string}
         text/plain:
@@ -462,7 +462,7 @@ components:
           schema: {$ref: "#/components/schemas/ErrorReply"}
   schemas:
     Metric: {type: string, enum: [step, slide, piece]}
-    Histogram: {type: array, items: {type: integer}}
+    Histogram: {type: array, items: {type: integer, format: int64}}
     Records:
       type: array
       maxItems: 1000
@@ -493,12 +493,43 @@ components:
           type: array
           items: {type: string}
           description: The values of `option` that apply, if they are known.
+    Label:
+      oneOf: [{type: string}, {type: integer}]
+    Labels: {type: array, items: {$ref: "#/components/schemas/Label"}}
+    Grid:
+      description: Text with one line per row, or a list of rows.
+      oneOf:
+        - type: string
+        - type: array
+          items:
+            oneOf: [{type: string}, {$ref: "#/components/schemas/Labels"}]
+    NativePuzzle:
+      type: object
+      description: The keys of puzzle-format.md.
+      additionalProperties: false
+      required: [start]
+      properties:
+        name: {type: string}
+        kind: {type: string, enum: [sliding, parking]}
+        metric: {$ref: "#/components/schemas/Metric"}
+        start: {$ref: "#/components/schemas/Grid"}
+        goal:
+          anyOf:
+            - $ref: "#/components/schemas/Grid"
+            - {type: array, items: {$ref: "#/components/schemas/Grid"}}
+        target: {$ref: "#/components/schemas/Label"}
+        exit: {type: string, enum: [right, left, top, bottom]}
+        horizontal: {$ref: "#/components/schemas/Labels"}
+        vertical: {$ref: "#/components/schemas/Labels"}
+        interchangeable: {type: array, items: {$ref: "#/components/schemas/Labels"}}
+        distinct: {type: boolean}
+        allowed: {type: object, additionalProperties: {$ref: "#/components/schemas/Grid"}}
     Submission:
       type: object
       description: Has `puzzle` or `text`. The other keys are those of `POST /v1/jobs`.
       additionalProperties: false
       properties:
-        puzzle: {type: object, description: A native puzzle.}
+        puzzle: {$ref: "#/components/schemas/NativePuzzle"}
         text: {type: string, description: One puzzle in any format.}
         format: {type: string}
         name: {type: string}
@@ -507,7 +538,7 @@ components:
         target: {type: string}
         board_size: {type: integer, minimum: 2, maximum: 32}
         idempotency_key: {type: string, minLength: 1, maxLength: 256}
-        max_positions: {type: integer, minimum: 0}
+        max_positions: {type: integer, format: int64, minimum: 0}
         hardest_start: {type: boolean}
         analyze: {type: boolean}
         solution_only: {type: boolean}
@@ -576,7 +607,7 @@ components:
               empty_cells: {type: array, items: {type: integer}}
         canonical_form: {type: string, description: The text that the job stores and hashes.}
         native:
-          type: object
+          allOf: [{$ref: "#/components/schemas/NativePuzzle"}]
           description: Only from `POST /v1/check`. The puzzle as a body for `POST /v1/jobs`.
         estimated_positions:
           type: number
@@ -597,7 +628,7 @@ components:
         submitted_at: {type: string, format: date-time}
         kind: {type: string, enum: [sliding, parking]}
         metric: {$ref: "#/components/schemas/Metric"}
-        max_positions: {type: integer}
+        max_positions: {type: integer, format: int64}
         hardest_start_requested: {type: boolean}
         representation: {type: string, description: Only if the submission forced one.}
         driver_id: {type: integer, description: The node that drives a queued or running job.}
@@ -608,8 +639,8 @@ components:
           additionalProperties: false
           required: [depth, positions_so_far]
           properties:
-            depth: {type: integer}
-            positions_so_far: {type: integer}
+            depth: {type: integer, format: int64}
+            positions_so_far: {type: integer, format: int64}
             node_count: {type: integer}
             unfinished_histogram: {$ref: "#/components/schemas/Histogram"}
             unfinished_distance_histogram: {$ref: "#/components/schemas/Histogram"}
@@ -645,7 +676,7 @@ components:
           additionalProperties: false
           required: [optimal_moves, solution]
           properties:
-            optimal_moves: {type: integer}
+            optimal_moves: {type: integer, format: int64}
             solution: {type: array, items: {$ref: "#/components/schemas/Move"}}
         analyze: {type: boolean, description: Present if it was requested.}
         analysis:
@@ -671,7 +702,7 @@ components:
           additionalProperties: false
           required: [optimal_moves, distance_histogram, start, position]
           properties:
-            optimal_moves: {type: integer}
+            optimal_moves: {type: integer, format: int64}
             distance_histogram: {$ref: "#/components/schemas/Histogram"}
             start: {type: string, description: A grid with the labels of the puzzle.}
             position:
@@ -687,11 +718,11 @@ components:
       required: [reachable_positions, goal_positions, depth_histogram, solvable, optimal_moves,
                  solution]
       properties:
-        reachable_positions: {type: integer, nullable: true}
-        goal_positions: {type: integer, nullable: true}
-        depth_histogram: {type: array, items: {type: integer}, nullable: true}
+        reachable_positions: {type: integer, format: int64, nullable: true}
+        goal_positions: {type: integer, format: int64, nullable: true}
+        depth_histogram: {type: array, items: {type: integer, format: int64}, nullable: true}
         solvable: {type: boolean, nullable: true}
-        optimal_moves: {type: integer, nullable: true}
+        optimal_moves: {type: integer, format: int64, nullable: true}
         solution:
           type: array
           nullable: true
@@ -710,19 +741,19 @@ components:
       required: [elapsed_seconds, positions_expanded, successors_generated, successors_sent,
                  messages_sent, bytes_sent, recoveries, peak_node_memory_bytes]
       properties:
-        elapsed_seconds: {type: number}
-        positions_expanded: {type: integer}
+        elapsed_seconds: {type: number, format: double}
+        positions_expanded: {type: integer, format: int64}
         representation: {type: string, enum: [positions, matrices, labels]}
-        records_expanded: {type: integer}
-        successors_generated: {type: integer}
-        successors_sent: {type: integer}
-        messages_sent: {type: integer}
-        bytes_sent: {type: integer}
-        recoveries: {type: integer}
-        peak_node_memory_bytes: {type: integer}
-        checkpoint_bytes_sent: {type: integer}
-        spilled_bytes: {type: integer}
-        load_imbalance: {type: number}
+        records_expanded: {type: integer, format: int64}
+        successors_generated: {type: integer, format: int64}
+        successors_sent: {type: integer, format: int64}
+        messages_sent: {type: integer, format: int64}
+        bytes_sent: {type: integer, format: int64}
+        recoveries: {type: integer, format: int64}
+        peak_node_memory_bytes: {type: integer, format: int64}
+        checkpoint_bytes_sent: {type: integer, format: int64}
+        spilled_bytes: {type: integer, format: int64}
+        load_imbalance: {type: number, format: double}
         timeline:
           type: array
           description: The depths that ran on several nodes.
@@ -730,18 +761,18 @@ components:
             type: object
             additionalProperties: false
             properties:
-              depth: {type: integer}
+              depth: {type: integer, format: int64}
               node_count: {type: integer}
-              elapsed_seconds: {type: number}
-              search_seconds: {type: number}
-              exchange_seconds: {type: number}
-              waiting_seconds: {type: number}
-              checkpoint_seconds: {type: number}
+              elapsed_seconds: {type: number, format: double}
+              search_seconds: {type: number, format: double}
+              exchange_seconds: {type: number, format: double}
+              waiting_seconds: {type: number, format: double}
+              checkpoint_seconds: {type: number, format: double}
               lookahead_seconds:
                 type: number
                 description: Search for this depth that ran while the nodes waited for the previous one.
               slowest_node_id: {type: integer}
-              bytes_sent: {type: integer}
+              bytes_sent: {type: integer, format: int64}
     Cluster:
       type: object
       additionalProperties: false

@@ -38,6 +38,9 @@ class Node {
   [[nodiscard]] MemoryAccountant get_memory_accountant() const {
     return environment_.memory_accountant;
   }
+  [[nodiscard]] const SearchMetrics& get_search_metrics() const {
+    return environment_.search_metrics;
+  }
   [[nodiscard]] JobService& get_job_service() const { return *job_service_; }
   [[nodiscard]] const NetworkCounters& get_network_counters() const {
     return network_->get_counters();

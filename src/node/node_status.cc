@@ -85,6 +85,26 @@ void write_job_metrics(const JobMetrics& metrics, MetricsWriter& writer) {
                       metrics.store_errors);
 }
 
+void write_search_metrics(const SearchMetrics& metrics, TimePoint now, MetricsWriter& writer) {
+  // Speeds are comparable only within one search, so an old one must not be compared.
+  const bool is_recent = now - metrics.round_end_time < std::chrono::minutes(1);
+  writer.write_metric("neroli_search_depth", "The depth that this node has searched last.",
+                      metrics.depth);
+  writer.write_metric(
+      "neroli_search_thread_speed",
+      "Speed of one thread, comparable among the nodes of a search; 0 after a minute without one.",
+      is_recent ? metrics.thread_speed : 0);
+  writer.write_metric("neroli_search_expanded_positions_total",
+                      "Positions that this node expanded.", metrics.expanded_position_count);
+  writer.write_metric("neroli_search_spilled_bytes_total",
+                      "Bytes that this node spilled to its disk.", metrics.spilled_bytes);
+  writer.write_metric("neroli_search_recoveries_total", "Recoveries that this node drove.",
+                      metrics.recovery_count);
+  writer.write_metric("neroli_search_stragglers_total",
+                      "Slow nodes that this driver removed from a search.",
+                      metrics.straggler_count);
+}
+
 void write_network_metrics(const NetworkCounters& counters, MetricsWriter& writer) {
   writer.write_metric("neroli_peer_connections", "Open connections to other nodes.",
                       counters.connected_peer_count);
@@ -172,6 +192,10 @@ HttpResponse create_metrics_response(const Node& node, const HttpServer& http_se
                       find_health_fault(node, http_server) == nullptr);
   write_cluster_metrics(node, writer);
   write_job_metrics(node.get_job_service().get_metrics(), writer);
+  write_search_metrics(node.get_search_metrics(), node.get_clock().get_time(), writer);
+  writer.write_metric("neroli_reserved_memory_bytes",
+                      "Memory that searches and requests have reserved.",
+                      node.get_memory_accountant().get_reserved_bytes());
   write_network_metrics(node.get_network_counters(), writer);
   write_http_metrics(http_server, writer);
   write_process_metrics(node.get_options(), writer);

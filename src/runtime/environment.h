@@ -102,6 +102,19 @@ class Executor {
 
 class PeerHealth;
 
+// What this node's searches report to monitoring. Only the event thread uses it.
+struct SearchMetrics {
+  // Of the last round in which this node took part.
+  std::uint64_t depth = 0;
+  std::uint32_t thread_speed = 0;  // 0 if the round had no other member.
+  TimePoint round_end_time;
+  // Totals since the start.
+  std::uint64_t expanded_position_count = 0;
+  std::uint64_t spilled_bytes = 0;
+  std::uint64_t recovery_count = 0;   // As a driver.
+  std::uint64_t straggler_count = 0;  // As a driver.
+};
+
 struct Environment {
   NodeId node_id = 0;
   BootId boot_id = 0;
@@ -112,6 +125,7 @@ struct Environment {
   // Grants the part of that limit which the process can allocate.
   MemoryAccountant memory_accountant = MemoryAccountant();
   std::stop_token shutdown_token;  // Tells background work that the node is stopping.
+  SearchMetrics search_metrics;
   std::function<std::uint64_t()> generate_random;
   std::function<std::uint64_t()> get_peak_memory_bytes;  // Peak resident memory of the process.
 

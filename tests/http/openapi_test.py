@@ -4,6 +4,7 @@ import hashlib
 import http.client
 import json
 import os
+import re
 import select
 import shutil
 import socket
@@ -41,6 +42,9 @@ def convert_to_json_schema(node, document):
         _, components, kind, name = node["$ref"].split("/")
         return convert_to_json_schema(document[components][kind][name], document)
     converted = {key: convert_to_json_schema(value, document) for key, value in node.items()}
+    # Generated clients hold any other integer in 32 bits.
+    if converted.get("type") == "integer" and converted.get("format") != "int64":
+        converted.setdefault("maximum", 2**31 - 1)
     if converted.pop("nullable", False):
         converted["type"] = [converted["type"], "null"]
     return converted
@@ -261,6 +265,11 @@ class OpenApiTest(ClusterTestCase):
         self.assertEqual(reply[2]["job"]["name"], "first")
         self.assertEqual(self.call_api("POST", "/v1/batch/get", 200, {"ids": []})["entries"], [])
 
+    def test_pack_in_one_batch_entry_is_told_to_split(self):
+        entries = [{"text": f"{PARKING_LINE}\n{PARKING_LINE}"}]
+        (entry,) = self.call_api("POST", "/v1/batch/submit", 200, {"entries": entries})["entries"]
+        self.assertIn("its own entry", entry["error"]["message"])
+
     def test_check_reads_a_pack_and_submits_nothing(self):
         pack = f"{PARKING_LINE}\n{PARKING_LINE[1:]}\n"
         valid, invalid = self.call_api("POST", "/v1/check", 200, pack, format="fogleman")["entries"]
@@ -410,14 +419,18 @@ class SlowReaderTest(ClusterTestCase):
 
 
 class MetricsFormatTest(ClusterTestCase):
-    def test_metrics_pass_promtool_and_are_documented(self):
+    def test_metrics_pass_promtool_and_include_the_documented_ones(self):
         self.start_cluster(1)
         text = self.call_api("GET", "/metrics", 200)
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
-        manual = (ROOT / "docs/monitoring.md").read_text()
-        for line in text.splitlines():
-            if line.startswith("# TYPE"):
-                self.assertIn(f"`{line.split()[2]}`", manual)
+        # Plain HTTP has no certificate.
+        names = {*re.findall(r"# TYPE (\w+)", text), "neroli_certificate_expiry_timestamp_seconds"}
+        for path in ("docs/operations.md", "packaging/neroli.rules.yml"):
+            self.assertLessEqual(set(re.findall(r"neroli_\w+", (ROOT / path).read_text())), names)
+
+    def test_alert_rules(self):
+        rule_tests = ROOT / "tests/http/alert_rules_test.yml"
+        subprocess.run(["promtool", "test", "rules", rule_tests], check=True)
 
 
 if __name__ == "__main__":
