@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 namespace neroli {
 namespace {
@@ -79,14 +80,6 @@ ApiError convert_exception(const std::exception& exception) {
   }
   spdlog::error("a request failed: {:?}", std::string_view(exception.what()));
   return {ErrorCode::kInternal, exception.what()};
-}
-
-std::string format_json(const nlohmann::ordered_json& value) {
-  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
-HttpResponse create_json_response(unsigned status, const nlohmann::ordered_json& body) {
-  return {.status = status, .content_type = kJsonContentType, .body = format_json(body) + "\n"};
 }
 
 }  // namespace neroli

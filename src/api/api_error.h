@@ -5,6 +5,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "api/json_response.h"
 #include "http/http_message.h"
 #include "puzzle/diagnostic.h"
 
@@ -43,11 +44,5 @@ class ApiError : public std::runtime_error {
 
 // Bad input becomes a 400 error, and any unexpected exception a logged 500 error.
 ApiError convert_exception(const std::exception& exception);
-
-inline constexpr std::string_view kJsonContentType = "application/json";
-
-// Both replace invalid UTF-8.
-std::string format_json(const nlohmann::ordered_json& value);
-HttpResponse create_json_response(unsigned status, const nlohmann::ordered_json& body);
 
 }  // namespace neroli

@@ -5,6 +5,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include <utility>
 #include "api/api_error.h"
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
@@ -77,10 +78,27 @@ Json encode_statistics(const SearchStatistics& statistics, double elapsed_second
   return object;
 }
 
+// Returns the list of `encode(move)` as a binary value for format_json.
+Json serialize_moves(const std::vector<Move>& moves, const auto& encode) {
+  std::vector<std::uint8_t> text{'['};
+  for (const Move& move : moves) {
+    if (text.size() > 1) text.push_back(',');
+    std::ranges::copy(format_json(encode(move)), std::back_inserter(text));
+  }
+  text.push_back(']');
+  return Json::binary(std::move(text));
+}
+
+Json encode_compact_result(PuzzleResult result) {
+  const std::optional<std::vector<Move>> solution = std::exchange(result.solution, std::nullopt);
+  Json object = encode_result(result);
+  if (solution) object["solution"] = serialize_moves(*solution, encode_move);
+  return object;
+}
+
 void add_solution_fields(const Puzzle& puzzle, const std::vector<Move>& solution, Json& object) {
   object["unmoved_pieces"] = find_unmoved_pieces(puzzle, solution);
-  Json& notation = object["card_notation"] = Json::array();
-  for (const Move& move : solution) notation.push_back(format_card_move(move));
+  object["card_notation"] = serialize_moves(solution, format_card_move);
 }
 
 std::vector<std::size_t> list_terrain_cells(const Puzzle& puzzle, Terrain terrain) {
@@ -152,7 +170,7 @@ Json encode_job(const Job& job, JobDetail detail) {
   }
   if (job.state == JobState::kFailed) object["error"] = job.error;
   if (const std::optional<SearchOutcome>& outcome = job.outcome) {
-    object["result"] = encode_result(outcome->result);
+    object["result"] = encode_compact_result(outcome->result);
     object["from_stored_result"] = !job.reused_job_id.empty();
     if (!job.reused_job_id.empty()) object["source_job_id"] = job.reused_job_id;
     if (outcome->result.solution) add_solution_fields(puzzle, *outcome->result.solution, object);

@@ -11,6 +11,7 @@ namespace neroli {
 
 enum class JobDetail : std::uint8_t { kFull, kWithoutTimeline };
 
+// Only format_json can serialize the value.
 nlohmann::ordered_json encode_job(const Job& job, JobDetail detail = JobDetail::kFull);
 
 nlohmann::ordered_json encode_resolved_puzzle(const Puzzle& puzzle);

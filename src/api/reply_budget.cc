@@ -1,6 +1,6 @@
 #include "api/reply_budget.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <deque>
@@ -58,11 +58,7 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
     const auto reservation = std::make_shared<std::optional<MemoryReservation>>();
     executor_.submit_work(
         [reservation, accountant = accountant_, byte_count = waiters_.front().byte_count] {
-          try {
-            *reservation = accountant.reserve_bytes_evicting(byte_count, MemoryClass::kTransient);
-          } catch (const std::runtime_error& error) {
-            spdlog::debug("cannot evict memory for a request: {}", error.what());
-          }
+          *reservation = accountant.reserve_bytes_evicting(byte_count, MemoryClass::kTransient);
         },
         [this, reservation] { finish_eviction(std::move(*reservation)); });
   }

@@ -304,7 +304,7 @@ Duration parse_wait_timeout(const HttpRequest& request) {
 }
 
 std::size_t estimate_parse_bytes(std::string_view body) {
-  constexpr std::size_t kTextCopyCount = 4;
+  constexpr std::size_t kTextCopyCount = 3;
   constexpr std::size_t kBytesPerValue = 100;
   return (kTextCopyCount * body.size()) +
          (kBytesPerValue * std::min(count_delimiters(body), kMaxDelimiterCount));
@@ -366,11 +366,14 @@ std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request) {
 }
 
 std::vector<std::string> parse_string_list(const HttpRequest& request, const std::string& key) {
-  const json list = parse_list(request, key);
+  json list = parse_list(request, key);
   if (!std::all_of(list.begin(), list.end(), std::mem_fn(&json::is_string))) {
     reject_request(fmt::format("`{}` must be a list of strings", key));
   }
-  return list.get<std::vector<std::string>>();
+  std::vector<std::string> strings;
+  strings.reserve(list.size());
+  for (json& element : list) strings.push_back(std::move(element.get_ref<std::string&>()));
+  return strings;
 }
 
 std::vector<Record> parse_import(const HttpRequest& request) {

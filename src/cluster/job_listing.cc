@@ -44,22 +44,22 @@ std::pair<std::vector<ListKey>, std::vector<Record>> select_records(
 }  // namespace
 
 // A long solution takes about 6 times its stored size in a Job, and 3.5 times as JSON, and both
-// have spare capacity. One job at a time is also a JSON tree.
+// have spare capacity. One job at a time is also a parsed record.
 ReplyPart JobListing::select_reply_part(std::span<const JobId> ids, std::size_t max_bytes) const {
   constexpr std::size_t kFixedBytes = 2048;
-  constexpr std::size_t kTreeBytesPerStoredByte = 40;
+  constexpr std::size_t kParsedBytesPerStoredByte = 10;
   const RecordIndex& index = context_.replica.get_index();
   ReplyPart part;
-  std::size_t tree_bytes = 0;
+  std::size_t parsed_bytes = 0;
   for (const JobId& id : ids) {
     const std::size_t stored_bytes = index.get_record_size(id);
     const bool has_result = index.get_version(id).state == RecordState::kComplete;
-    const std::size_t new_tree_bytes =
-        std::max(tree_bytes, has_result ? stored_bytes * kTreeBytesPerStoredByte : 0);
+    const std::size_t new_parsed_bytes =
+        std::max(parsed_bytes, has_result ? stored_bytes * kParsedBytesPerStoredByte : 0);
     const std::size_t job_bytes =
-        kFixedBytes + (stored_bytes * (has_result ? 16 : 8)) + new_tree_bytes - tree_bytes;
+        kFixedBytes + (stored_bytes * (has_result ? 16 : 8)) + new_parsed_bytes - parsed_bytes;
     if (part.job_count > 0 && part.byte_count + job_bytes > max_bytes) break;
-    tree_bytes = new_tree_bytes;
+    parsed_bytes = new_parsed_bytes;
     part = {part.job_count + 1, part.byte_count + job_bytes};
   }
   return part;

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 #include <google/protobuf/arena.h>
-#include <openssl/sha.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
@@ -22,8 +22,12 @@ namespace {
 constexpr std::string_view kExportPrefix = "neroli-record-1:";
 
 JobId compute_sha256(std::string_view bytes) {
+  // Fetching the algorithm for each call would take as long as hashing a record.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   JobId hash;
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), hash.data());
+  const int status =
+      EVP_Digest(bytes.data(), bytes.size(), hash.data(), nullptr, kAlgorithm, nullptr);
+  CHECK(status == 1, "EVP_Digest returned status={}", status);
   return hash;
 }
 

@@ -39,7 +39,7 @@ std::vector<std::uint64_t> decode_counts(const Json& object, const char* field) 
 
 Json encode_moves(const std::vector<Move>& moves) {
   Json list = Json::array();
-  for (const Move& move : moves) list.push_back({{"piece", move.piece}, {"path", move.path}});
+  for (const Move& move : moves) list.push_back(encode_move(move));
   return list;
 }
 
@@ -129,5 +129,7 @@ Json encode_estimated_count(std::optional<double> count) {
   if (!count) return nullptr;
   return *count < 0x1p63 ? Json(std::llround(*count)) : Json(*count);
 }
+
+Json encode_move(const Move& move) { return {{"piece", move.piece}, {"path", move.path}}; }
 
 }  // namespace neroli

@@ -33,4 +33,7 @@ nlohmann::ordered_json encode_analysis(const Puzzle& puzzle, const PuzzleAnalysi
 // Returns null, or an integer if `count` fits in 63 bits, or else a floating-point number.
 nlohmann::ordered_json encode_estimated_count(std::optional<double> count);
 
+// Returns one element of "solution".
+nlohmann::ordered_json encode_move(const Move& move);
+
 }  // namespace neroli

@@ -10,6 +10,8 @@
 #include <string>
 #include <vector>
 
+#include <boost/container_hash/hash.hpp>
+#include <tuple>
 #include "base/errors.h"
 #include "jobs/record_store.h"
 #include "storage/file_descriptor.h"
@@ -84,6 +86,34 @@ std::int64_t identify_format_version(sqlite3* database) {
       "application_id={} and user_version={} do not match the schema", application_id, version));
 }
 
+// Returns a checksum of the (row ID, value) rows of `sql` that does not depend on their order.
+std::size_t compute_row_checksum(sqlite3* database, const std::string& sql) {
+  std::size_t checksum = 0;
+  sqlite::Statement(database, sql).run_query([&](const sqlite::Row& row) {
+    std::size_t hash = std::hash<std::string_view>()(row.get_bytes(1));
+    boost::hash_combine(hash, row.get_integer(0));
+    checksum += hash;
+  });
+  return checksum;
+}
+
+// Checks what PRAGMA integrity_check does, without its random index lookup for every row.
+void verify_structure(sqlite3* database) {
+  const std::string report = sqlite::query_text(database, "PRAGMA quick_check(1)");
+  if (report != "ok") throw CorruptDataError(report);
+  for (const auto& [index, column, condition] :
+       {std::tuple("sqlite_autoindex_jobs_1", "id", "id >= x''"),
+        std::tuple("complete_jobs_by_puzzle", "puzzle_hash", "state = 4")}) {
+    const std::string selection = fmt::format("SELECT rowid, {} FROM jobs", column);
+    if (compute_row_checksum(
+            database, fmt::format("{} INDEXED BY {} WHERE {}", selection, index, condition)) !=
+        compute_row_checksum(database,
+                             fmt::format("{} NOT INDEXED WHERE {}", selection, condition))) {
+      throw CorruptDataError(fmt::format("index {} does not match its table", index));
+    }
+  }
+}
+
 struct VerifiedStore {
   sqlite::Database database{nullptr, sqlite3_close};
   std::int64_t format_version = 0;
@@ -100,10 +130,7 @@ VerifiedStore open_verified_store(const std::filesystem::path& path) {
     throw CorruptDataError("the header has an unknown write version");
   }
   sqlite::execute_sql(database, "PRAGMA journal_mode = WAL; BEGIN EXCLUSIVE");
-  if (const std::string report = sqlite::query_text(database, "PRAGMA integrity_check(1)");
-      report != "ok") {
-    throw CorruptDataError(report);
-  }
+  if (store.format_version > 0) verify_structure(database);
   return store;
 }
 

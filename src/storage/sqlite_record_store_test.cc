@@ -171,6 +171,21 @@ TEST_F(SqliteRecordStoreTest, IsWholeOrSetAsideAfterDamageToAnyByteOfTheHeaderOr
   }
 }
 
+TEST_F(SqliteRecordStoreTest, IsSetAsideIfAnIndexDisagreesWithItsTable) {
+  StoredRecord row = create_row(1, RecordState::kComplete);
+  row.id.fill('i');
+  row.puzzle_hash = 0x6868686868686868;
+  for (const std::string& value : {std::string(32, 'i'), std::string(8, 'h')}) {
+    for (const bool is_in_index : {false, true}) {
+      open_sqlite_record_store(path_)->write_records({row});
+      const std::string bytes = read_small_file(path_, 1 << 20);
+      const std::size_t offset = is_in_index ? bytes.rfind(value) : bytes.find(value);
+      std::fstream(path_).seekp(static_cast<std::streamoff>(offset)) << 'x';
+      EXPECT_THAT(list_rows(*open_sqlite_record_store(path_)), IsEmpty()) << "offset=" << offset;
+    }
+  }
+}
+
 // Never regenerate the fixture: every later version must open it.
 TEST_F(SqliteRecordStoreTest, OpensTheFixtureOfFormatVersion1) {
   std::filesystem::copy_file(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", path_);

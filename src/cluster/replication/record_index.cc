@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <utility>
 
 namespace neroli {
@@ -13,17 +14,24 @@ std::size_t get_bucket(const JobId& id) {
   return std::size_t{id[0]} << 2 | id[1] >> 6;
 }
 
+std::uint32_t get_id_prefix(const JobId& id) { return boost::endian::load_big_u32(id.data()); }
+
 }  // namespace
 
 std::size_t RecordIndex::Bucket::find_lower_bound(const JobId& id) const {
-  const auto get_id = [this](std::uint32_t index) -> const JobId& { return entries[index].id; };
-  return std::ranges::lower_bound(sorted_indices, id, {}, get_id) - sorted_indices.begin();
+  const std::uint32_t id_prefix = get_id_prefix(id);
+  const auto is_below = [&](const Slot& slot) {
+    return slot.id_prefix != id_prefix ? slot.id_prefix < id_prefix
+                                       : entries[slot.entry_index].id < id;
+  };
+  return std::ranges::partition_point(slots, is_below) - slots.begin();
 }
 
 std::optional<std::size_t> RecordIndex::Bucket::find_entry_index(const JobId& id) const {
   const std::size_t position = find_lower_bound(id);
-  if (position == entries.size() || entries[sorted_indices[position]].id != id) return std::nullopt;
-  return sorted_indices[position];
+  if (position == entries.size() || entries[slots[position].entry_index].id != id)
+    return std::nullopt;
+  return slots[position].entry_index;
 }
 
 ListedJob RecordIndex::Bucket::view_entry(const Entry& entry) const {
@@ -40,8 +48,8 @@ ListedJob RecordIndex::Bucket::view_entry(const Entry& entry) const {
 
 RecordIndex::Entry& RecordIndex::Bucket::find_or_add_entry(const JobId& id) {
   if (const auto index = find_entry_index(id)) return entries[*index];
-  sorted_indices.insert(sorted_indices.begin() + static_cast<std::ptrdiff_t>(find_lower_bound(id)),
-                        entries.size());
+  slots.insert(slots.begin() + static_cast<std::ptrdiff_t>(find_lower_bound(id)),
+               {get_id_prefix(id), static_cast<std::uint32_t>(entries.size())});
   // All buckets grow at about the same time, so doubling would double the whole index.
   if (entries.size() == entries.capacity()) entries.reserve(1 + (entries.size() * 5 / 4));
   entries.emplace_back().id = id;
@@ -115,8 +123,8 @@ bool RecordIndex::is_committed(const JobId& id, const RecordVersion& version) co
 
 std::vector<VersionedId> RecordIndex::list_bucket(std::size_t bucket) const {
   std::vector<VersionedId> versions;
-  for (const std::uint32_t index : buckets_[bucket].sorted_indices) {
-    const Entry& entry = buckets_[bucket].entries[index];
+  for (const Slot& slot : buckets_[bucket].slots) {
+    const Entry& entry = buckets_[bucket].entries[slot.entry_index];
     versions.push_back({entry.id, entry.version});
   }
   return versions;
@@ -129,10 +137,9 @@ std::size_t RecordIndex::scan_jobs(std::size_t position, PageSelector& selector)
     if (query.order == JobOrder::kId && selector.is_full()) return kBucketCount;
     const Bucket& bucket = buckets_[query.is_descending ? kBucketCount - 1 - position : position];
     if (bucket.entries.empty()) continue;
-    const std::uint32_t last_index =
-        query.is_descending ? bucket.sorted_indices.front() : bucket.sorted_indices.back();
+    const Slot& last_slot = query.is_descending ? bucket.slots.front() : bucket.slots.back();
     if (query.order == JobOrder::kId &&
-        selector.precedes_page(bucket.view_entry(bucket.entries[last_index])))
+        selector.precedes_page(bucket.view_entry(bucket.entries[last_slot.entry_index])))
       continue;
     for (const Entry& entry : bucket.entries) selector.add_job(bucket.view_entry(entry));
     job_count += bucket.entries.size();

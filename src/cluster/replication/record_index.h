@@ -61,15 +61,20 @@ class RecordIndex {
   };
   static_assert(sizeof(Entry) == 80);
 
+  struct Slot {
+    std::uint32_t id_prefix = 0;  // The ID's first bytes, so that a search reads few entries.
+    std::uint32_t entry_index = 0;
+  };
+
   struct Bucket {
-    // Returns the position in `sorted_indices` of the first entry whose ID is not below `id`.
+    // Returns the position in `slots` of the first entry whose ID is not below `id`.
     [[nodiscard]] std::size_t find_lower_bound(const JobId& id) const;
     [[nodiscard]] std::optional<std::size_t> find_entry_index(const JobId& id) const;
     [[nodiscard]] ListedJob view_entry(const Entry& entry) const;
     Entry& find_or_add_entry(const JobId& id);
 
     std::vector<Entry> entries;
-    std::vector<std::uint32_t> sorted_indices;  // Of `entries`, ascending by ID.
+    std::vector<Slot> slots;  // One per entry, ascending by ID.
     std::string text;
   };
 

@@ -72,7 +72,7 @@ StoreContents load_store(RecordStore& store, std::size_t node_count) {
 }
 
 Record verify_row(const std::optional<StoredRecord>& row) {
-  if (!row || compute_record_digest(row->bytes) != row->version.digest) return nullptr;
+  if (!row) return nullptr;
   try {
     Record record = decode_record(row->bytes);
     return *record == *row ? record : nullptr;
