@@ -165,7 +165,8 @@ Json encode_job(const Job& job, JobDetail detail) {
   if (!job.waiting_reason.empty()) object["waiting_reason"] = job.waiting_reason;
   if (job.progress) object["progress"] = encode_progress(*job.progress);
   if (job.proven_solution) {
-    object["proven_solution"] = encode_proven_solution(*job.proven_solution);
+    object["proven_solution"] = {{"optimal_moves", job.proven_solution->size()},
+                                 {"solution", serialize_moves(*job.proven_solution, encode_move)}};
     add_solution_fields(puzzle, *job.proven_solution, object);
   }
   if (job.state == JobState::kFailed) object["error"] = job.error;

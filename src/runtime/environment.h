@@ -104,9 +104,9 @@ class PeerHealth;
 
 // What this node's searches report to monitoring. Only the event thread uses it.
 struct SearchMetrics {
-  // Of the last round in which this node took part.
   std::uint64_t depth = 0;
-  std::uint32_t thread_speed = 0;  // 0 if the round had no other member.
+  // Both are of the last round that had several members.
+  std::uint32_t thread_speed = 0;
   TimePoint round_end_time;
   // Totals since the start.
   std::uint64_t expanded_position_count = 0;

@@ -5,7 +5,7 @@ import socket
 import subprocess
 import tomllib
 
-from support import BINARY, PARKING, CommandTest, find_processes, run_tests
+from support import BINARY, NODE_RESOURCES, PARKING, CommandTest, find_processes, run_tests
 
 
 class RotationTest(CommandTest):
@@ -65,6 +65,16 @@ class NodeTest(CommandTest):
         with socket.create_server((host, int(port))):
             arguments = ("--config", "main/cluster.toml", "--id", 0, "--data-dir", "data")
             self.run_neroli("node", *arguments, expected_status=1)
+
+    def test_idle_connections_do_not_exhaust_a_low_descriptor_limit(self):
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "main")
+        command = (BINARY, "cluster", "up", "--dir", "main", "--local", 1, *NODE_RESOURCES)
+        self.run_program("prlimit", "--nofile=100", *command)
+        (node,) = tomllib.loads((self.directory / "main/cluster.toml").read_text())["nodes"]
+        for _ in range(200):
+            self.enterContext(socket.create_connection(node["http_address"].split(":")))
+        self.run_neroli("cluster", "status", "--dir", "main")
+        self.assertNotIn("cannot accept", (self.directory / "main/node-0.log").read_text())
 
     def test_expired_certificate_is_unhealthy_until_it_is_rotated(self):
         """Runs in a private network namespace, because loopback addresses use no TLS."""

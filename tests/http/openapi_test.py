@@ -7,6 +7,7 @@ import os
 import re
 import select
 import shutil
+import signal
 import socket
 import statistics
 import subprocess
@@ -217,6 +218,17 @@ class OpenApiTest(ClusterTestCase):
         self.call_api("GET", JOB_PATH + "/{image}.svg", 409, id=job_id, image="histogram")
         cancelled = self.call_api("POST", JOB_PATH + "/cancel", 200, id=job_id, node=2)
         self.assertEqual(cancelled["state"], "cancelled")
+
+    def test_metrics_show_a_search_and_its_recovery(self):
+        def read_metric(name, node):
+            text = self.call_api("GET", "/metrics", 200, node=node)
+            return int(re.search(f"^neroli_search_{name} (.*)", text, re.MULTILINE)[1])
+
+        self.submit_job(LARGE_PUZZLE)
+        for name in ("depth", "thread_speed", "expanded_positions_total"):
+            self.wait_until(lambda name=name: read_metric(name, node=2))
+        self.processes[2].send_signal(signal.SIGINT)  # It hands nothing over.
+        self.wait_until(lambda: read_metric("recoveries_total", node=0))
 
     def test_bad_requests(self):
         error = self.call_api("POST", "/v1/jobs", 400, {"start": "AB\nA?"})["error"]

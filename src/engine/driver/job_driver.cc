@@ -201,6 +201,7 @@ void JobDriver::retire_straggler(const wire::RoundSummary& summary, Duration ela
     spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
                  node_id);
     record_probe("engine.retire_member");
+    ++environment_.search_metrics.straggler_count;
     attempt_->straggler_detector = {};
     attempt_->directives.add_retired_node_ids(node_id);
     request_handover();

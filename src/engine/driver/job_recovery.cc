@@ -144,7 +144,10 @@ void JobDriver::resume_search(RecoveryPlan plan) {
     return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout / 4));
   }
   outage_start_time_.reset();
-  if (!plan.is_handover) record_probe("engine.recovery");
+  if (!plan.is_handover) {
+    record_probe("engine.recovery");
+    ++environment_.search_metrics.recovery_count;
+  }
   *state_.mutable_counters() = plan.counters;
   if (!plan.join) {
     record_probe("engine.restart_at_depth_zero");

@@ -215,6 +215,7 @@ void AttemptMember::start_single_task_rounds() {
         if (phase_ == Phase::kFailed)
           counters_.late_expansion_counts[driver_id_] += count_expansions() - earlier_count;
         run_and_advance([&] {
+          update_metrics(count_expansions() - earlier_count);
           for (LogEntry& entry : *trace_entries)
             log_.save_entry(std::move(entry), /*may_defer=*/true);
           publish_round_end({}, {});

@@ -138,6 +138,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   void send_parcels(TaskResult& result);
   void receive_parcel(const ParcelTrailer& trailer, std::string_view content);
   void send_report();
+  void update_metrics(std::uint64_t expanded_count);
   wire::RoundSummary collect_node_report();
 
   Environment& environment_;

@@ -199,10 +199,24 @@ void AttemptMember::send_report() {
   table.complete_report(environment_.clock->get_time() - round_->start_time,
                         std::exchange(lookahead_time_, {}) / node_.memory.worker_count,
                         counters_.speed);
-  if (table_) merge_summary(table.get_report(), collect_node_report());
+  if (table_) {
+    merge_summary(table.get_report(), collect_node_report());
+    const SumList& counters = table.get_report().counters();
+    environment_.search_metrics.spilled_bytes += get_sum(counters, kSpilledByteCounter);
+    update_metrics(get_sum(counters, kExpandedCounter));
+  }
   round_->exchange->send_report(table.get_report());
   round_->plan.input = nullptr;
   if (table_ && table.get_grid().get_width() > 1) round_->lookahead_plan = table_->plan_lookahead();
+}
+
+void AttemptMember::update_metrics(std::uint64_t expanded_count) {
+  SearchMetrics& metrics = environment_.search_metrics;
+  metrics.depth = table_->get_state().depth();
+  metrics.expanded_position_count += expanded_count;
+  if (table_->get_grid().get_width() == 1) return;
+  metrics.thread_speed = counters_.speed.get_speed();
+  metrics.round_end_time = environment_.clock->get_time();
 }
 
 wire::RoundSummary AttemptMember::collect_node_report() {

@@ -1,0 +1,49 @@
+#include "api/job_json.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/json_response.h"
+#include "base/count.h"
+#include "jobs/job_record.h"
+#include "puzzle/canonical_form.h"
+#include "puzzle/result_json.h"
+
+namespace neroli {
+namespace {
+
+// Returns the JSON text of a complete record's job, parsed again.
+nlohmann::ordered_json encode_stored_job(const std::string& canonical_puzzle,
+                                         const SearchOutcome& outcome) {
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id({1}));
+  fields.set_canonical_puzzle(canonical_puzzle);
+  *fields.mutable_outcome() = encode_outcome(outcome);
+  const Record record = decode_record(encode_record(fields, RecordState::kComplete)->bytes);
+  return nlohmann::ordered_json::parse(format_json(encode_job(convert_to_job(*record))));
+}
+
+std::string create_canonical_puzzle() {
+  return serialize_puzzle(
+      parse_puzzle_entries(R"({"start": "A."})", "").at(0).parsed.value().puzzle);
+}
+
+TEST(JobJsonTest, KeepsCountsExactUpToTheirLimit) {
+  constexpr std::uint64_t kOddCount = (std::uint64_t{1} << 53) + 1;
+  SearchOutcome outcome;
+  outcome.result = {kMaxCount, kOddCount, {1, kOddCount, kMaxCount - kOddCount - 1},
+                    true,      2,         {{{"A", "R"}, {"A", "L"}}}};
+  EXPECT_EQ(decode_result(encode_stored_job(create_canonical_puzzle(), outcome).at("result")),
+            outcome.result);
+}
+
+TEST(JobJsonTest, ShowsAnInvalidStoredRecordAsFailed) {
+  SearchOutcome outcome;
+  EXPECT_EQ(encode_stored_job("no puzzle", outcome).at("state"), "failed");
+  outcome.hardest_start = {{1}, {99}};
+  EXPECT_EQ(encode_stored_job(create_canonical_puzzle(), outcome).at("state"), "failed");
+}
+
+}  // namespace
+}  // namespace neroli
