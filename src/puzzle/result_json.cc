@@ -93,10 +93,6 @@ PuzzleResult decode_result(const Json& object) {
   return result;
 }
 
-Json encode_proven_solution(const std::vector<Move>& solution) {
-  return {{"optimal_moves", solution.size()}, {"solution", encode_moves(solution)}};
-}
-
 std::vector<Move> decode_proven_solution(const Json& object) {
   return decode_moves(get_field(object, "solution"));
 }

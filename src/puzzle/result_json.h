@@ -14,10 +14,7 @@ nlohmann::ordered_json encode_result(const PuzzleResult& result);
 // one of the six is absent or has the wrong type.
 PuzzleResult decode_result(const nlohmann::ordered_json& object);
 
-// Returns {"optimal_moves", "solution"}.
-nlohmann::ordered_json encode_proven_solution(const std::vector<Move>& solution);
-
-// The inverse of encode_proven_solution. Throws InputError.
+// Reads {"optimal_moves", "solution"}. Throws InputError.
 std::vector<Move> decode_proven_solution(const nlohmann::ordered_json& object);
 
 // Returns {"optimal_moves", "distance_histogram", "position", "start"}; "start" is the position as

@@ -372,24 +372,29 @@ class BulkReplyTest(ClusterTestCase):
     def setUp(self):
         self.start_cluster(1, f"--memory={self.MEMORY_MEBIBYTES}MiB")
         self.puzzle = (ROOT / "workloads/parking-deep.toml").read_text()
-        self.result = self.submit_job(self.puzzle, wait=60)["result"]
+        first_job = self.submit_job(self.puzzle, wait=60)
+        self.result = first_job["result"]
         body = {"entries": [{"text": self.puzzle}] * 999}
         entries = self.read_json("POST", "/v1/batch/submit", body)["entries"]
         self.assertEqual({entry["status"] for entry in entries}, {202})
-        self.job_ids = [entry["job"]["id"] for entry in entries]
+        self.job_ids = [entry["job"]["id"] for entry in entries] + [first_job["id"]]
 
     def read_json(self, method, target, body=None):
         response, content = self.send_request(method, target, body and json.dumps(body))
         self.assertEqual(response.status, 200, content)
         return json.loads(content)
 
-    def count_items(self, resource):
-        item_count, cursor = 0, ""
+    def list_job_ids(self, resource):
+        items, cursor = [], ""
         while cursor is not None:
             page = self.read_json("GET", f"/v1/{resource}?cursor={cursor}")
-            item_count += len(page[resource])
+            items += page[resource]
             cursor = page["next_cursor"]
-        return item_count
+        if resource == "jobs":
+            return sorted(job["id"] for job in items)
+        # A record starts with its ID. A proven solution has a record and an ID of its own.
+        record_ids = (record.split(":")[2][4:68] for record in items)
+        return sorted(record_id for record_id in record_ids if record_id in self.job_ids)
 
     def check_batch_read(self):
         body = {"ids": [*self.job_ids[:200], UNKNOWN_ID]}
@@ -401,10 +406,10 @@ class BulkReplyTest(ClusterTestCase):
     def test_concurrent_reads_are_complete_and_stay_within_the_memory_limit(self):
         with ThreadPoolExecutor(8) as pool:
             batch_reads = [pool.submit(self.check_batch_read) for _ in range(4)]
-            item_counts = list(pool.map(self.count_items, ["jobs", "records"] * 2))
+            id_lists = list(pool.map(self.list_job_ids, ["jobs", "records"] * 2))
             for batch_read in batch_reads:
                 batch_read.result()
-        self.assertEqual(item_counts, [1000] * 4)
+        self.assertEqual(id_lists, [sorted(self.job_ids)] * 4)
         self.assertLess(self.read_peak_mebibytes(), self.MEMORY_MEBIBYTES)
 
 
