@@ -44,6 +44,13 @@ class SolutionTest(CommandTest):
         table = self.run_neroli("solve", self.puzzle, HUARONG_DAO, "--solution-only").stdout
         self.assertRegex(table, r"complete +81 +piece")
 
+    def test_solution_only_is_equal_in_every_representation(self):
+        for path in (WORKLOADS / "small-parking.toml", WORKLOADS / "parking-slide-70m.toml"):
+            [expected] = self.run_json("solve", path)
+            for name in ("auto", "positions", "labels"):
+                [job] = self.run_json("solve", path, "--solution-only", "--representation", name)
+                self.assertEqual(job["result"], expected["result"] | NO_COUNTS)
+
     def test_rejects_invalid_options(self):
         for arguments, cause in (
             ((HUARONG_DAO, "--solution-only", "--hardest-start"), "excludes"),

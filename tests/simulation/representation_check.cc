@@ -41,6 +41,17 @@ bool restart_members(Simulator& simulator) {
   return true;
 }
 
+std::string find_solution_only_difference(LargeJob& job, RepresentationKind kind,
+                                          PuzzleResult expected) {
+  expected.clear_counts();
+  job.cluster.simulator.run_until([&] { return job.cluster.is_healthy(0); }, 1min);
+  job.submit_job(0, {.force = true, .representation = kind, .solution_only = true});
+  const Job ended_job = job.wait_for_end(0);
+  return ended_job.outcome && ended_job.outcome->result == expected
+             ? ""
+             : "the result of solution_only differs";
+}
+
 }  // namespace
 
 RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKind kind,
@@ -53,8 +64,9 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
   job.submit_job(0, {.find_hardest_start = true, .representation = kind});
   const bool has_faults = seed % 2 == 1 && restart_members(job.cluster.simulator);
   const Job ended_job = job.wait_for_end(0);
-  return {ended_job.error,
-          ended_job.outcome ? find_difference(*ended_job.outcome, expected, has_faults) : ""};
+  if (!ended_job.outcome) return {ended_job.error, ""};
+  return {"", find_difference(*ended_job.outcome, expected, has_faults) +
+                  find_solution_only_difference(job, kind, expected.result)};
 }
 
 }  // namespace neroli::simulation

@@ -83,8 +83,9 @@ SearchOutcome build_outcome(const AttemptContext& context, const wire::SearchSta
       std::reduce(result.depth_histogram.begin(), result.depth_histogram.end());
   result.goal_positions = state.goal_count();
   if (context.invite.options().solution_only()) result.clear_counts();
-  if (!context.puzzle.goals.empty()) result.solvable = state.goal_count() > 0;
-  if (state.goal_count() == 0) return outcome;
+  // A representation can count its goal positions some depths after it has selected the first.
+  if (!context.puzzle.goals.empty()) result.solvable = !state.goal_key().empty();
+  if (state.goal_key().empty()) return outcome;
 
   const PositionSpace& space = *context.space;
 
