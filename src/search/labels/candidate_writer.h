@@ -29,7 +29,7 @@ class CandidateWriter {
       for (; index < offsets_[group]; ++index) {
         encoder_.add_states(group_.emplace_back(labels[sorted_indices_[index]]).states);
       }
-      writer.append_record(prefix, encoder_.encode_labels(get_span(group_)));
+      encoder_.write_labels(prefix, get_span(group_), writer);
     }
     writer.finish_runs();
     labels.clear();

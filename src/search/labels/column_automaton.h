@@ -115,6 +115,12 @@ class ColumnAutomaton {
     return compute_locked(&ColumnAutomaton::compute_departure, state, row);
   }
 
+  [[gnu::always_inline]] void prefetch_step(StateId vacated_state, StateId entered_state,
+                                            std::size_t row) const {
+    __builtin_prefetch(&departures_[(vacated_state * row_count_) + row]);
+    __builtin_prefetch(&blockings_[(entered_state * row_count_) + row]);
+  }
+
   // Precondition: `state` is a result of leave_cell for `row`.
   Conflicts get_conflicts(StateId state, std::size_t row) {
     const Conflicts result = load_entry(conflicts_, state, row);

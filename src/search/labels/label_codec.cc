@@ -4,29 +4,61 @@
 
 namespace neroli::labels {
 
+namespace {
+
+// The result is valid until `buffer` changes.
+std::string_view concatenate_definitions(const ColumnAutomaton& automaton,
+                                         std::span<const StateId> states,
+                                         std::vector<char>& buffer) {
+  constexpr std::size_t kBlockSize = ColumnState::kReadableByteCount;
+  std::span<char> output = buffer;
+  std::size_t size = 0;
+  for (const StateId state : states) {
+    const std::string_view definition = automaton.get_state(state).get_definition();
+    if (size + definition.size() + kBlockSize > output.size()) [[unlikely]] {
+      buffer.resize(2 * (size + definition.size() + kBlockSize));
+      output = buffer;
+    }
+    // A copy of constant size has no call and no branch.
+    std::memcpy(&output[size], definition.data(), kBlockSize);
+    if (definition.size() > kBlockSize) definition.copy(&output[size], definition.size());
+    size += definition.size();
+  }
+  return {output.data(), size};
+}
+
+}  // namespace
+
 LabelDecoder::LabelDecoder(ColumnAutomaton& automaton) : automaton_(automaton) {}
 
 bool LabelDecoder::parse_dictionary(std::string_view& payload) {
   const std::size_t state_count = take_value<std::uint32_t>(payload);
   const std::string_view writer_ids = take_bytes(payload, state_count * sizeof(StateId));
-  const std::size_t known_state_count = automaton_.get_state_count();
   resize_buffer(states_, state_count);
-  bool has_foreign_ids = false;
+  StateId max_state = 0;
   for (std::size_t index = 0; index < state_count; ++index) {
-    const auto state = load_value<StateId>(writer_ids, index);
-    if (state < known_state_count &&
-        payload.starts_with(automaton_.get_state(state).get_definition())) {
-      payload.remove_prefix(automaton_.get_state(state).get_definition().size());
-      states_[index] = state;
-    } else {
-      states_[index] = automaton_.parse_definition(payload);
-      has_foreign_ids = true;
+    states_[index] = load_value<StateId>(writer_ids, index);
+    max_state = std::max(max_state, states_[index]);
+  }
+  if (max_state < automaton_.get_state_count()) {
+    const std::string_view expected =
+        concatenate_definitions(automaton_, get_states(), definitions_);
+    if (payload.starts_with(expected)) {
+      payload.remove_prefix(expected.size());
+      return false;
     }
   }
-  if (!has_foreign_ids) return false;
   local_ids_.resize(kStateIdCount);
-  for (std::size_t index = 0; index < state_count; ++index) {
-    local_ids_[load_value<StateId>(writer_ids, index)] = states_[index];
+  for (StateId& state : states_) {
+    // An earlier payload of the same writer has often defined the ID.
+    StateId& local_id = local_ids_[state];
+    const std::string_view expected = automaton_.get_state(local_id).get_definition();
+    if (payload.starts_with(expected)) {
+      payload.remove_prefix(expected.size());
+    } else {
+      local_id = automaton_.parse_definition(payload);
+    }
+    state = local_id;
   }
   return true;
 }
@@ -43,31 +75,13 @@ void LabelEncoder::clear_states() {
   }
 }
 
-std::string_view LabelEncoder::encode_payload(std::span<const std::byte> label_bytes) {
+std::string_view LabelEncoder::encode_dictionary() {
   const std::span<const StateId> states(states_.data(), state_count_);
-  const auto state_count = static_cast<std::uint32_t>(states.size());
-  std::size_t size = sizeof(state_count) + states.size_bytes() + label_bytes.size();
-  for (const StateId state : states) size += automaton_.get_state(state).get_definition().size();
-  resize_buffer(payload_, size + ColumnState::kReadableByteCount);
-  char* output = payload_.data();
-  const auto write_bytes = [&](const void* bytes, std::size_t byte_count) {
-    std::memcpy(output, bytes, byte_count);
-    output += byte_count;
-  };
-  write_bytes(&state_count, sizeof(state_count));
-  write_bytes(states.data(), states.size_bytes());
-  for (const StateId state : states) {
-    const std::string_view definition = automaton_.get_state(state).get_definition();
-    if (definition.size() > ColumnState::kReadableByteCount) {
-      write_bytes(definition.data(), definition.size());
-      continue;
-    }
-    // A copy of constant size has no call and no branch.
-    std::memcpy(output, definition.data(), ColumnState::kReadableByteCount);
-    output += definition.size();
-  }
-  write_bytes(label_bytes.data(), label_bytes.size());
-  return {payload_.data(), size};
+  dictionary_.clear();
+  append_value(dictionary_, static_cast<std::uint32_t>(states.size()));
+  append_values(dictionary_, states);
+  dictionary_ += concatenate_definitions(automaton_, states, definitions_);
+  return dictionary_;
 }
 
 }  // namespace neroli::labels

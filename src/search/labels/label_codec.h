@@ -9,6 +9,7 @@
 
 #include "search/labels/column_automaton.h"
 #include "search/labels/payload_bytes.h"
+#include "search/runs/record_run.h"
 
 // A label payload means the same in every process, because it defines the state IDs that it uses:
 //
@@ -49,6 +50,7 @@ class LabelDecoder {
 
   ColumnAutomaton& automaton_;
   Buffer<StateId> states_;
+  std::vector<char> definitions_;
   std::vector<StateId> local_ids_;  // By the writer's ID.
 };
 
@@ -72,20 +74,21 @@ class LabelEncoder {
     state_count_ = count;
   }
 
-  // The result is valid until the next call. Precondition: the labels' states have been added.
+  // Appends one record to `writer`. Precondition: the labels' states have been added.
   template <typename Label>
-  std::string_view encode_labels(std::span<const Label> labels) {
-    return encode_payload(std::as_bytes(labels));
+  void write_labels(KeyWord prefix, std::span<const Label> labels, RecordWriter& writer) {
+    writer.append_record(prefix, encode_dictionary(), view_bytes(labels));
   }
 
  private:
-  std::string_view encode_payload(std::span<const std::byte> label_bytes);
+  std::string_view encode_dictionary();
 
   const ColumnAutomaton& automaton_;
   Buffer<StateId> states_;
   std::size_t state_count_ = 0;
   Buffer<bool> is_added_;  // By state. State 0 needs no definition.
-  Buffer<char> payload_;
+  std::vector<char> definitions_;
+  std::string dictionary_;
 };
 
 }  // namespace neroli::labels

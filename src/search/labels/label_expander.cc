@@ -111,11 +111,20 @@ class VectorExpander final : public LabelExpander<Label> {
                      });
   }
 
+  HWY_INLINE void prefetch_transitions() const {
+    for (const Task& task : std::span(&tasks_[finished_task_count_], pending_task_count_)) {
+      const RowStep& step = row_moves_.steps[task.step];
+      automaton_.prefetch_step(results_[task.parent].states[step.vacated_column],
+                               results_[task.source].states[step.entered_column], step.row);
+    }
+  }
+
   // A task appends up to two others: the next result of its step, and the next step of its slide.
   // Unlike recursion, this has no branch that depends on the labels.
   HWY_NOINLINE void run_pending_tasks() {
     const std::size_t end_index = finished_task_count_ + pending_task_count_;
     reserve_tasks(end_index + (2 * pending_task_count_));
+    prefetch_transitions();
     Label* const results = results_.data();
     Task* const tasks = tasks_.data();
     const RowStep* const steps = row_moves_.steps.data();

@@ -26,6 +26,7 @@ class LabelStepper final : public DepthStepper {
   LabelStepper(const LabelContext& context, std::size_t scratch_byte_limit)
       : space_(context.space),
         automaton_(context.automaton),
+        max_freed_diameter_(context.row_moves.max_freed_diameter),
         scratch_byte_limit_(scratch_byte_limit),
         excess_memory_(context.accountant.charge_bytes(0)),
         decoder_(automaton_),
@@ -46,7 +47,7 @@ class LabelStepper final : public DepthStepper {
     retirer_.begin_step(input.depth, input.collect_goals);
     remote_candidates_.clear();
     while (const std::optional<KeyWord> prefix = find_first_prefix(records)) {
-      load_bucket(*prefix, records);
+      load_bucket(task, *prefix, records);
       finish_bucket(task, *prefix);
     }
     flush_output(task, 0);
@@ -86,7 +87,7 @@ class LabelStepper final : public DepthStepper {
     return prefix;
   }
 
-  void load_bucket(KeyWord prefix, RoleArray<std::span<const RecordView>>& records) {
+  void load_bucket(Task& task, KeyWord prefix, RoleArray<std::span<const RecordView>>& records) {
     table_.labels.clear();
     table_.candidates.clear();
     encoder_.clear_states();
@@ -99,6 +100,7 @@ class LabelStepper final : public DepthStepper {
     }
     const std::span<const RecordView> tombstones = take_bucket(records[kPrivateRole], prefix);
     tombstones_.load_keys(tombstones.empty() ? std::string_view() : tombstones.front().payload);
+    for (const RecordView& record : tombstones) task.undrained_bytes += record.payload.size();
     loaded_label_count_ = table_.labels.size();
     table_.index_labels();
     joiner_.join_candidates(&table_);
@@ -181,19 +183,13 @@ class LabelStepper final : public DepthStepper {
   }
 
   void write_bucket(Task& task, KeyWord prefix) {
-    const auto write_payload = [&](RecordWriter& writer, std::string_view payload) {
-      if (!payload.empty()) writer.append_record(prefix, payload);
-      task.undrained_bytes += payload.size();
-    };
-    // The neighbors of a retired record expand their last labels within one diameter.
-    write_payload(
-        task.tombstone_writer,
-        tombstones_.encode_keys(task.input.depth, std::max(1, automaton_.get_layout().diameter)));
+    tombstones_.write_keys(prefix, task.input.depth, max_freed_diameter_, task.tombstone_writer);
     for (std::size_t index = loaded_label_count_; index < table_.labels.size(); ++index) {
       if (!table_.is_removed[index]) encoder_.add_states(table_.labels[index].states);
     }
     const std::span<const Label> labels = compact_labels(task);
-    if (!labels.empty()) write_payload(task.label_writer, encoder_.encode_labels(labels));
+    if (!labels.empty()) encoder_.write_labels(prefix, labels, task.label_writer);
+    task.undrained_bytes += labels.size_bytes();
   }
 
   // Returns the labels that are not removed, and invalidates the table.
@@ -251,6 +247,7 @@ class LabelStepper final : public DepthStepper {
 
   const PositionSpace& space_;
   ColumnAutomaton& automaton_;
+  int max_freed_diameter_;
   std::size_t scratch_byte_limit_;
   MemoryReservation excess_memory_;
   RoleArray<std::vector<RecordView>> input_records_;

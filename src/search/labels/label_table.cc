@@ -9,81 +9,39 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/labels/group_bitmap-inl.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace neroli::labels::HWY_NAMESPACE {
 namespace {
-namespace hn = hwy::HWY_NAMESPACE;
 
-// The sums over all columns of compute_excess(left, right) and of compute_excess(right, left).
-struct Excess {
-  int left;
-  int right;
-};
+// compute_excess(label, candidate) in bits 0-15 and compute_excess(candidate, label) in bits 16-31,
+// of one column or summed over all.
+using ExcessPair = std::uint32_t;
 
 // A direct-mapped cache of compute_excess. The hash of two state IDs is a bijection, so its high
-// half (the slot) and its low half (the tag) identify them. An entry has the left excess in bits
-// 0-7, the right one in bits 8-15, and the tag in bits 16-31. Two different states have some
-// excess, so an entry without any is empty.
+// half (the slot) and its low half (the tag) identify them. An entry has the excesses in bits 0-7
+// and 8-15, and the tag in bits 16-31. Two different states have some excess, so an entry without
+// any is empty.
 class ExcessCache {
  public:
   ExcessCache(const ColumnAutomaton& automaton, std::uint32_t* entries)
       : automaton_(automaton), entries_(entries) {}
 
-  // Precondition: the labels have the same key, or `is_needed` is false.
-  template <typename Label>
-  HWY_INLINE Excess get_excess(const Label& left, const Label& right, bool is_needed) {
-    constexpr std::size_t kColumnCount =
-        std::min<std::size_t>(Label::kMaxColumnCount, kMaxBoardSide);
-    const hn::CappedTag<std::uint32_t, 16> tag;
-    const hn::Rebind<StateId, decltype(tag)> state_tag;
-    const hn::RebindToSigned<decltype(tag)> index_tag;
-    const auto byte_mask = hn::Set(tag, 0xFF);
-    const auto needed_lanes = hn::Set(tag, -std::uint32_t{is_needed});
-    auto sums = hn::Zero(tag);
-    for (std::size_t column = 0; column < kColumnCount; column += hn::Lanes(tag)) {
-      const auto left_states = hn::PromoteTo(tag, hn::LoadU(state_tag, &left.states[column]));
-      const auto right_states = hn::PromoteTo(tag, hn::LoadU(state_tag, &right.states[column]));
-      const auto differs =
-          hn::And(hn::Ne(hn::And(hn::Xor(left_states, right_states), needed_lanes), hn::Zero(tag)),
-                  hn::FirstN(tag, kColumnCount - column));
-      const auto pairs = hn::Or(hn::ShiftLeft<16>(left_states), right_states);
-      const auto hashes = hn::IfThenElseZero(differs, hn::Mul(pairs, hn::Set(tag, kMultiplier)));
-      const auto entries =
-          hn::GatherIndex(tag, entries_, hn::BitCast(index_tag, hn::ShiftRight<16>(hashes)));
-      const auto excesses =
-          hn::IfThenElseZero(differs, hn::Xor(entries, hn::ShiftLeft<16>(hashes)));
-      const auto is_missing =
-          hn::And(differs, hn::Gt(hn::Sub(excesses, hn::Set(tag, 1)), hn::Set(tag, 0xFFFE)));
-      if (!hn::AllFalse(tag, is_missing)) [[unlikely]]
-        return fill_entries(left.states, right.states);
-      sums = hn::Add(sums, hn::Or(hn::And(excesses, byte_mask),
-                                  hn::ShiftLeft<8>(hn::AndNot(byte_mask, excesses))));
+  // `states` has the label's state in its low half, and the candidate's different one above.
+  HWY_INLINE ExcessPair get_excesses(std::uint32_t states) {
+    const std::uint32_t hash = states * 0x9E3779B1;
+    std::uint32_t excesses = entries_[hash >> 16] ^ (hash << 16);
+    if (excesses - 1 >= 0xFFFF) [[unlikely]] {
+      const ColumnState& label = automaton_.get_state(states & 0xFFFF);
+      const ColumnState& candidate = automaton_.get_state(states >> 16);
+      excesses = compute_excess(label, candidate) | (compute_excess(candidate, label) << 8);
+      entries_[hash >> 16] = (hash << 16) | excesses;
     }
-    const std::uint32_t total = hn::GetLane(hn::SumOfLanes(tag, sums));
-    return {static_cast<int>(total & 0xFFFF), static_cast<int>(total >> 16)};
+    return (excesses | (excesses << 8)) & 0x00FF00FF;
   }
 
  private:
-  static constexpr std::uint32_t kMultiplier = 0x9E3779B1;
-
-  HWY_NOINLINE Excess fill_entries(std::span<const StateId> left, std::span<const StateId> right) {
-    Excess total{0, 0};
-    for (std::size_t column = 0; column < left.size(); ++column) {
-      if (left[column] == right[column]) continue;
-      const std::uint32_t hash =
-          ((std::uint32_t{left[column]} << 16) | right[column]) * kMultiplier;
-      std::uint32_t& entry = entries_[hash >> 16];
-      if (entry == 0 || entry >> 16 != (hash & 0xFFFF)) {
-        const ColumnState& first = automaton_.get_state(left[column]);
-        const ColumnState& second = automaton_.get_state(right[column]);
-        entry = (hash << 16) | (compute_excess(second, first) << 8) | compute_excess(first, second);
-      }
-      total.left += static_cast<Cost>(entry);
-      total.right += static_cast<Cost>(entry >> 8);
-    }
-    return total;
-  }
-
   const ColumnAutomaton& automaton_;
   std::uint32_t* entries_;
 };
@@ -108,13 +66,48 @@ class BatchJoiner {
     LabelIndex label;
   };
 
+  static constexpr std::size_t kColumnCount =
+      std::min<std::size_t>(Label::kMaxColumnCount, kMaxBoardSide);
+  static constexpr std::size_t kGroupsPerLabel = hwy::DivCeil(kColumnCount, kGroupSize);
+
+  // Sets excesses_[i] for cursors[i], if its keys are equal. Most columns have equal states.
+  HWY_INLINE void compute_excesses(std::span<const Cursor> cursors, const Label* candidates) {
+    const GroupTag tag;
+    const hn::Rebind<StateId, GroupTag> state_tag;
+    const Label* const labels = table_.labels.data();
+    const std::span bitmap(differences_.data(),
+                           hwy::DivCeil(cursors.size() * kGroupsPerLabel, kGroupsPerWord));
+    std::ranges::fill(bitmap, 0);
+    for (std::size_t index = 0; index < cursors.size(); ++index) {
+      const Label& label = labels[cursors[index].label];
+      const Label& candidate = candidates[cursors[index].candidate];
+      const GroupVector has_same_key = hn::Set(tag, -std::uint32_t{label.key == candidate.key});
+      excesses_[index] = 0;
+      for (std::size_t column = 0; column < kColumnCount; column += kGroupLaneCount) {
+        const GroupVector low = hn::PromoteTo(tag, hn::LoadU(state_tag, &label.states[column]));
+        const GroupVector high =
+            hn::PromoteTo(tag, hn::LoadU(state_tag, &candidate.states[column]));
+        const std::size_t group = (index * kGroupsPerLabel) + (column / kGroupSize);
+        hn::Store(hn::Or(low, hn::ShiftLeft<16>(high)), tag,
+                  &state_pairs_[group][column % kGroupSize]);
+        set_group_bits(bitmap.data(), group, column % kGroupSize,
+                       hn::And(hn::Ne(hn::And(hn::Xor(low, high), has_same_key), hn::Zero(tag)),
+                               hn::FirstN(tag, kColumnCount - column)));
+      }
+    }
+    visit_bitmap(bitmap, [&](std::size_t group, std::size_t column) HWY_ATTR {
+      excesses_[group / kGroupsPerLabel] += cache_.get_excesses(state_pairs_[group][column]);
+    });
+  }
+
   // Returns false if the label dominates the candidate.
-  HWY_INLINE bool compare_labels(Label& label, bool& is_removed, const Label& candidate) {
+  HWY_INLINE bool compare_labels(Label& label, bool& is_removed, const Label& candidate,
+                                 ExcessPair excesses) {
     const bool has_same_key = label.key == candidate.key;
-    const Excess excess = cache_.get_excess(label, candidate, has_same_key);
     const int lead = candidate.get_relative_depth(label.depth);
-    const bool is_candidate_dominated = has_same_key & (excess.left <= lead);
-    const bool is_label_dominated = has_same_key & (excess.right + lead <= 0);
+    const bool is_candidate_dominated =
+        has_same_key & (static_cast<int>(excesses & 0xFFFF) <= lead);
+    const bool is_label_dominated = has_same_key & (static_cast<int>(excesses >> 16) <= -lead);
     is_removed |= is_label_dominated & !is_candidate_dominated;
     const auto get_rank = [](const Label& ranked) {
       return (std::uint64_t{ranked.last_move} << 32) | ranked.sleep_set;
@@ -146,10 +139,13 @@ class BatchJoiner {
       classify_cursor({index, compared_heads_[index]}, true);
     }
     while (active_count > 0) {
-      for (const auto [candidate, label] :
-           std::span(cursors_.data(), std::exchange(active_count, 0))) {
+      const std::span<const Cursor> cursors(cursors_.data(), std::exchange(active_count, 0));
+      compute_excesses(cursors, candidates.data());
+      for (std::size_t index = 0; index < cursors.size(); ++index) {
+        const auto [candidate, label] = cursors[index];
         classify_cursor({candidate, next_indices[label]},
-                        compare_labels(labels[label], is_removed[label], candidates[candidate]));
+                        compare_labels(labels[label], is_removed[label], candidates[candidate],
+                                       excesses_[index]));
       }
     }
     return survivor_count;
@@ -163,9 +159,11 @@ class BatchJoiner {
       const Label& candidate = candidates[survivor];
       LabelIndex& head = table_.first_indices[table_.get_slot(candidate.key)];
       LabelIndex index = head;
-      while (index != compared_heads_[survivor] &&
-             compare_labels(table_.labels[index], table_.is_removed[index], candidate)) {
-        index = table_.next_indices[index];
+      for (; index != compared_heads_[survivor]; index = table_.next_indices[index]) {
+        compute_excesses(std::array{Cursor{survivor, index}}, candidates.data());
+        if (!compare_labels(table_.labels[index], table_.is_removed[index], candidate,
+                            excesses_[0]))
+          break;
       }
       if (index != compared_heads_[survivor]) continue;
       table_.labels[label_count] = candidate;
@@ -188,6 +186,10 @@ class BatchJoiner {
   LabelTable<Label>& table_;
   Label unused_label_;  // Receives the updates that are not needed.
   std::array<Cursor, kMaxBatchSize> cursors_;
+  std::array<ExcessPair, kMaxBatchSize> excesses_;
+  alignas(64) std::array<std::array<std::uint32_t, kGroupSize>,
+                         kMaxBatchSize * kGroupsPerLabel> state_pairs_;
+  std::array<std::uint64_t, kMaxBatchSize * kGroupsPerLabel / kGroupsPerWord> differences_;
   std::array<std::uint32_t, kMaxBatchSize> survivors_;
   std::array<LabelIndex, kMaxBatchSize> compared_heads_;  // By candidate.
 };

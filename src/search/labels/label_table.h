@@ -37,7 +37,7 @@ struct LabelTable {
 
   // Links all of `labels`, in a table that is sized for them and the candidates.
   void link_labels() {
-    const std::size_t slot_count = std::bit_ceil((6 * labels.size()) + candidates.size() + 64);
+    const std::size_t slot_count = std::bit_ceil((3 * labels.size()) + candidates.size() + 64);
     hash_shift = std::countl_zero(slot_count) + 1;
     resize_buffer(first_indices, slot_count);
     std::fill_n(first_indices.data(), slot_count, kNoLabel);

@@ -14,8 +14,13 @@
 namespace neroli::labels {
 
 template <typename Value>
+std::string_view view_bytes(std::span<const Value> values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
+}
+
+template <typename Value>
 void append_values(std::string& output, std::span<const Value> values) {
-  output.append(reinterpret_cast<const char*>(values.data()), values.size_bytes());
+  output += view_bytes(values);
 }
 
 template <typename Value>

@@ -41,10 +41,10 @@ class RecordRetirer {
     table_.select_labels(indices_, [depth = depth_](const Label& label) {
       return label.get_relative_depth(depth) + label.max_cost < 0;
     });
-    retire_selected_records();
+    retire_selected_records(-1);
     if (has_unfinished_record()) return;
     table_.select_labels(indices_, [](const Label& /*label*/) { return true; });
-    retire_selected_records();
+    retire_selected_records(automaton_.get_layout().diameter);
   }
 
   // The last element counts the depth before the step's.
@@ -56,7 +56,7 @@ class RecordRetirer {
  private:
   [[nodiscard]] int get_first_depth() const { return -static_cast<int>(histogram_.size()); }
 
-  void retire_selected_records() {
+  void retire_selected_records(int max_depth) {
     if (indices_.empty()) return;
     resize_buffer(views_, table_.labels.size());
     records_.clear();
@@ -65,7 +65,7 @@ class RecordRetirer {
       if (table_.is_removed[index]) continue;
       const Label& label = table_.labels[index];
       next_view += records_.emplace_back(table_.remove_record(label.key, depth_, next_view)).size();
-      tombstones_.add_key(label.key);
+      tombstones_.add_key(label.key, max_depth);
       if (const GoalMask goals = match_goals(automaton_, label)) record_goals(label, goals);
     }
     counter_->count_records(records_, get_first_depth(), histogram_);

@@ -1,6 +1,7 @@
 #include "search/labels/row_moves.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstdlib>
 #include <limits>
 
@@ -91,6 +92,15 @@ RowMoves build_row_moves(const LabelLayout& layout) {
         append_step(layout, origin, false, tables);
         append_step(layout, origin, true, tables);
       }
+    }
+  }
+  for (const RowMove& move : tables.moves) {
+    int diameter = 0;
+    for (CellMask columns = move.freed_columns; columns != 0; columns &= columns - 1) {
+      diameter += layout.columns[std::countr_zero(columns)].compute_diameter();
+    }
+    if (layout.is_slide || std::has_single_bit(move.freed_columns)) {
+      tables.max_freed_diameter = std::max(tables.max_freed_diameter, diameter);
     }
   }
   enforce_limit("distinct moves", tables.moves.size(), std::numeric_limits<std::uint16_t>::max());

@@ -46,6 +46,8 @@ struct RowMoves {
   // By row, placement, car and direction, descending first. Illegal steps have the defaults.
   std::vector<RowStep> steps;
   std::vector<std::uint32_t> first_steps;  // By row.
+  // The greatest sum of the diameters of the columns that one move frees.
+  int max_freed_diameter = 0;
 };
 
 // Throws RepresentationError if a label cannot index the moves.

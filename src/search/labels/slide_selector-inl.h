@@ -13,15 +13,14 @@
 #include <cstdint>
 #include <vector>
 
+#include "search/labels/group_bitmap-inl.h"
 #include "search/labels/label_expander.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::labels::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-using GroupTag = hn::CappedTag<std::uint32_t, kExpansionGroupSize>;
-using GroupVector = hn::Vec<GroupTag>;
-inline constexpr std::size_t kGroupLaneCount = hn::MaxLanes(GroupTag());
+static_assert(kExpansionGroupSize == kGroupSize);
 
 // One value per label of a group.
 using GroupValues = std::array<std::uint32_t, kExpansionGroupSize>;
@@ -40,32 +39,10 @@ struct alignas(64) LabelGroup {
   std::array<GroupValues, 2> same_car_columns;  // The EndColumns of the last move's car.
 };
 
-// Bit (item * kExpansionGroupSize + label index) of a bitmap belongs to an item and a label.
-inline constexpr std::size_t kItemsPerWord = 64 / kExpansionGroupSize;
-
-HWY_INLINE void set_group_bits(std::uint64_t* bitmap, std::size_t item, std::size_t first_label,
-                               hn::Mask<GroupTag> mask) {
-  std::array<std::uint8_t, 8> bytes{};
-  hn::StoreMaskBits(GroupTag(), mask, bytes.data());
-  const std::uint64_t bits = bytes[0] | (bytes[1] << 8);
-  bitmap[item / kItemsPerWord] |= bits
-                                  << ((item % kItemsPerWord * kExpansionGroupSize) + first_label);
-}
-
-// Calls visit(item, label index) for each set bit.
-HWY_INLINE void visit_bitmap(std::span<const std::uint64_t> bitmap, const auto& visit) {
-  for (std::size_t word = 0; word < bitmap.size(); ++word) {
-    for (std::uint64_t bits = bitmap[word]; bits != 0; bits &= bits - 1) {
-      const std::size_t bit = (64 * word) + std::countr_zero(bits);
-      visit(bit / kExpansionGroupSize, bit % kExpansionGroupSize);
-    }
-  }
-}
-
 // Calls visit(bit index, label index) for each set bit of `values` below `bit_count`.
 HWY_INLINE void visit_group_bits(const GroupValues& values, std::size_t bit_count,
                                  const auto& visit) {
-  std::array<std::uint64_t, kMaxBoardSide / kItemsPerWord> bitmap{};
+  std::array<std::uint64_t, kMaxBoardSide / kGroupsPerWord> bitmap{};
   for (std::size_t first = 0; first < kExpansionGroupSize; first += kGroupLaneCount) {
     const GroupVector vector = hn::LoadU(GroupTag(), &values[first]);
     for (std::size_t bit = 0; bit < bit_count; ++bit) {
@@ -73,7 +50,7 @@ HWY_INLINE void visit_group_bits(const GroupValues& values, std::size_t bit_coun
                      hn::TestBit(vector, hn::Set(GroupTag(), 1U << bit)));
     }
   }
-  visit_bitmap({bitmap.data(), hwy::DivCeil(bit_count, kItemsPerWord)}, visit);
+  visit_bitmap({bitmap.data(), hwy::DivCeil(bit_count, kGroupsPerWord)}, visit);
 }
 
 // Applies the omission rules of LabelExpander. A slide is a movable car and a direction.
@@ -88,7 +65,7 @@ class SlideSelector {
         slides_.push_back({{}, row, row_moves.first_steps[row] + step, step_count});
       }
     }
-    selection_.resize(hwy::DivCeil(slides_.size(), kItemsPerWord));
+    selection_.resize(hwy::DivCeil(slides_.size(), kGroupsPerWord));
   }
 
   [[nodiscard]] std::size_t get_max_slide_count() const {

@@ -8,11 +8,12 @@
 
 #include "search/labels/label_table.h"
 #include "search/labels/payload_bytes.h"
+#include "search/runs/record_run.h"
 
 namespace neroli::labels {
 
 // The keys of one bucket's retired records, for as long as a candidate can arrive for them. The
-// payload is a sequence of groups in ascending order of their last steps: the last step that needs
+// payload is a sequence of groups, the oldest first: the last step that needs
 // the group (8 bytes), the number of keys (4 bytes) and the keys. Not thread-safe.
 template <typename Label>
 class TombstoneList {
@@ -23,8 +24,13 @@ class TombstoneList {
   void load_keys(std::string_view payload) {
     payload_ = payload;
     added_keys_.clear();
+    max_added_depth_ = -1;
   }
-  void add_key(Key key) { added_keys_.push_back(key); }
+  // One label of the record gives no position more than `max_depth`, relative to the step.
+  void add_key(Key key, int max_depth) {
+    added_keys_.push_back(key);
+    max_added_depth_ = std::max(max_added_depth_, max_depth);
+  }
 
   // Removes the labels of `table` that have a loaded key. Precondition: `indices` includes them.
   void remove_labels(LabelTable<Label>& table, std::span<const LabelIndex> indices) {
@@ -39,6 +45,7 @@ class TombstoneList {
       filter[hash_key(table.labels[index].key) >> shift] = true;
     for (std::string_view groups = payload_; !groups.empty();) {
       const std::string_view keys = take_group(groups).keys;
+
       for (std::size_t index = 0; index < keys.size() / sizeof(Key); ++index) {
         const Key key = load_value<Key>(keys, index);
         if (!filter[hash_key(key) >> shift]) [[likely]]
@@ -48,19 +55,22 @@ class TombstoneList {
     }
   }
 
-  // Returns the payload for the steps after `step`, in which the added keys last for `lifetime`
-  // steps. The result is valid until the next call.
-  std::string_view encode_keys(std::uint64_t step, std::uint64_t lifetime) {
+  // Appends the record for the steps after `step` to `writer`, unless it is empty.
+  void write_keys(KeyWord prefix, std::uint64_t step, int max_freed_diameter,
+                  RecordWriter& writer) {
     for (std::string_view groups = payload_;
          !groups.empty() && take_group(groups).last_step <= step;) {
       payload_ = groups;
     }
-    if (added_keys_.empty()) return payload_;
-    output_ = payload_;
-    append_value(output_, step + lifetime);
-    append_value(output_, static_cast<std::uint32_t>(added_keys_.size()));
-    append_values(output_, get_span(added_keys_));
-    return output_;
+    added_group_.clear();
+    if (!added_keys_.empty()) {
+      // Each neighboring record gets a label that dominates all candidates of this depth or more.
+      append_value(added_group_, step + (max_added_depth_ + 1) + std::max(1, max_freed_diameter));
+      append_value(added_group_, static_cast<std::uint32_t>(added_keys_.size()));
+      append_values(added_group_, get_span(added_keys_));
+    }
+    if (!payload_.empty() || !added_group_.empty())
+      writer.append_record(prefix, payload_, added_group_);
   }
 
  private:
@@ -77,8 +87,9 @@ class TombstoneList {
 
   std::string_view payload_;
   Buffer<Key> added_keys_;
+  int max_added_depth_ = -1;
   Buffer<bool> filter_;
-  std::string output_;
+  std::string added_group_;
 };
 
 }  // namespace neroli::labels

@@ -45,18 +45,34 @@ std::vector<OwnedRun> split_record_run(const Run& run, const PartitionMap& parti
   return runs;
 }
 
-void RecordWriter::append_record(KeyWord prefix, std::string_view payload) {
+void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
+                                 std::string_view payload_tail) {
+  const std::size_t record_size = payload.size() + payload_tail.size();
   const std::uint32_t owner = partition_map_.find_owner(prefix);
   Run& run = open_runs_[owner];
-  run.append_chunk({prefix, prefix}, payload, compute_record_digest(prefix, payload.size()));
-  if (run.payload.size() >= kRunPayloadSizeLimit) output_.push_back({owner, take_run(run)});
+  const std::size_t size = run.payload.size() + record_size;
+  if (size > kRunPayloadSizeLimit) {
+    close_run(owner, run);
+    run.payload.reserve(std::max(record_size, kRunPayloadSizeLimit));
+  } else if (size > kRunPayloadSizeLimit / 16) {
+    run.payload.reserve(kRunPayloadSizeLimit);
+  }
+  run.append_chunk({prefix, prefix}, payload, compute_record_digest(prefix, record_size));
+  run.payload += payload_tail;
+  run.chunks.back().payload_size = record_size;
 }
 
 void RecordWriter::finish_runs() {
-  for (auto& [owner, run] : open_runs_) {
-    if (!run.chunks.empty()) output_.push_back({owner, take_run(run)});
-  }
+  for (auto& [owner, run] : open_runs_) close_run(owner, run);
   open_runs_.clear();
+}
+
+void RecordWriter::close_run(std::uint32_t owner, Run& run) {
+  if (run.chunks.empty()) return;
+  // A nearly full run is not worth a copy.
+  if (8 * run.payload.size() < 7 * run.payload.capacity()) run.payload.shrink_to_fit();
+  run.chunks.shrink_to_fit();
+  output_.push_back({owner, std::exchange(run, {})});
 }
 
 }  // namespace neroli

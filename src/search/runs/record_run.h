@@ -32,19 +32,23 @@ KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixI
 // Returns the records of `run` as runs that each have one owner.
 std::vector<OwnedRun> split_record_run(const Run& run, const PartitionMap& partition_map);
 
-// Collects an ascending stream of records in runs that each have one owner and no spare capacity.
+// Collects an ascending stream of records in runs that each have one owner and little spare
+// capacity.
 class RecordWriter {
  public:
   // `partition_map` and `output` must outlive the writer.
   RecordWriter(const PartitionMap& partition_map, std::vector<OwnedRun>& output)
       : partition_map_(partition_map), output_(output) {}
 
+  // The record has `payload` followed by `payload_tail`.
   // Precondition: `prefix` is not below any prefix since the last finish_runs.
-  void append_record(KeyWord prefix, std::string_view payload);
+  void append_record(KeyWord prefix, std::string_view payload, std::string_view payload_tail = {});
   // Moves the open runs to the output.
   void finish_runs();
 
  private:
+  void close_run(std::uint32_t owner, Run& run);
+
   const PartitionMap& partition_map_;
   std::vector<OwnedRun>& output_;
   std::map<std::uint32_t, Run> open_runs_;
