@@ -72,8 +72,8 @@ ServiceCallback<Value> require_value(const ApiCallPointer& call, OnValue on_valu
 
 // Returns a callback that responds with the error, or with `encode(value)` from the executor.
 template <typename Value, typename Encode>
-ServiceCallback<Value> bind_response(const ApiCallPointer& call, Encode encode) {
-  return require_value<Value>(call, [call, encode](Value value) {
+ServiceCallback<Value> bind_response(const ApiCallPointer& call, const Encode& encode) {
+  return require_value<Value>(call, [call, encode = std::decay_t<Encode>(encode)](Value value) {
     run_in_background(
         call, [encode, value = std::move(value)] { return encode(value); }, call->respond);
   });
@@ -81,7 +81,7 @@ ServiceCallback<Value> bind_response(const ApiCallPointer& call, Encode encode) 
 
 // Passes `parse(request)` to `on_value`. The parser's memory is reserved only while it runs.
 template <typename Parse, typename OnValue>
-void parse_body(const ApiCallPointer& call, Parse parse, OnValue on_value) {
+void parse_body(const ApiCallPointer& call, Parse parse, const OnValue& on_value) {
   const auto value = std::make_shared<std::invoke_result_t<Parse, const HttpRequest&>>();
   reserve_memory(create_step(call, [=] { on_value(std::move(*value)); }),
                  estimate_parse_bytes(call->request->body), [=](const ApiCallPointer& step) {

@@ -319,7 +319,10 @@ class OpenApiTest(ClusterTestCase):
         valid_line = self.call_api("GET", "/v1/records", 200)["records"][0]
         valid_record = bytes.fromhex(valid_line.split(":")[2])
         self.start_cluster(1)
-        for old, new, cause in ((b"sliding", b"xxxxxxx", "kind"), (b" piece ", b" slide ", "moves")):
+        for old, new, cause in (
+            (b"sliding", b"xxxxxxx", "kind"),
+            (b" piece ", b" slide ", "moves"),
+        ):
             record = valid_record.replace(old, new)
             line = f"neroli-record-1:{hashlib.sha256(record).hexdigest()[:16]}:{record.hex()}"
             reply = self.call_api("POST", "/v1/records", 400, {"records": [valid_line, line]})
