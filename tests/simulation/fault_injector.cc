@@ -278,8 +278,8 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
     case FaultKind::kParcelLoss:
       is_parcel_loss_due_ = true;
       return [] {};
-    case FaultKind::kShardLoss:
-      damage_all_copies(node_id);
+    case FaultKind::kLogLoss:
+      zero_log_files(node_id);
       return [] {};
     case FaultKind::kFileDamage:
       for (std::size_t count = draw_log_uniform(random_, 1, 20); count > 0; --count) {
@@ -367,7 +367,7 @@ std::function<void()> FaultInjector::cut_links(const std::vector<NodeId>& side,
   };
 }
 
-void FaultInjector::damage_all_copies(NodeId node_id) {
+void FaultInjector::zero_log_files(NodeId node_id) {
   for (const auto& [name, contents] : simulator_.get_disk(node_id).take_snapshot()) {
     if (random_.draw_boolean(0.7)) continue;
     for (NodeId holder_id = 0; holder_id < cluster_.get_node_count(); ++holder_id) {

@@ -47,7 +47,7 @@ class FaultInjector {
   std::function<void()> cut_links(const std::vector<NodeId>& side,
                                   const std::vector<NodeId>& other_side);
   std::function<void()> cut_all_power(const std::vector<NodeId>& nodes);
-  void damage_all_copies(NodeId node_id);
+  void zero_log_files(NodeId node_id);
   void prepare_upgrade();
   void save_backup(NodeId node_id);
   void replace_disk(NodeId node_id, const Backup& backup);

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
-
+#include "engine/exchange/attempt_frame.h"
+#include "engine/protocol/routed_run.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -137,6 +137,40 @@ TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
   RunningJob job(scenario);
   job.simulator.block_executor(2, ExecutorKind::kFile, 100h);
   EXPECT_EQ(job.verify_result(0).recoveries, 1);
+}
+
+TEST(ReplayTest, InputWithAWrongDigestIsNotUsedAgain) {
+  RunningJob job(create_long_job_scenario(5, 1), 60);
+  bool has_changed_role = false;
+  job.network.set_message_hook([&](Message& message) {
+    std::string payload = message.payload;
+    if (has_changed_role || message.channel != Channel::kSearchData ||
+        take_trailer<SearchMessageType>(payload) != SearchMessageType::kAttemptFrame) {
+      return MessageAction{};
+    }
+    const auto frame = take_trailer<FrameTrailer>(payload);
+    if (frame.kind == FrameKind::kEndMarker && payload.size() > frame.summary_size) {
+      const std::size_t trailer_offset =
+          payload.size() - frame.summary_size - sizeof(ParcelTrailer);
+      message.payload[trailer_offset + offsetof(ParcelTrailer, role)] = kGoalRole;
+      has_changed_role = true;
+    }
+    return MessageAction{};
+  });
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
+  EXPECT_GT(job.count_probes("engine.digest_mismatch"), 0);
+}
+
+TEST(HardestStartTest, SecondSearchStartsOnAllMembers) {
+  const SolvedPuzzle& puzzle = get_large_job_puzzle();
+  Scenario scenario = create_long_job_scenario(4, 1);
+  scenario.tuning.positions_per_thread = 100;  // The last depths alone would not need them.
+  LargeJob job(scenario, puzzle);
+  job.submit_job(0, {.find_hardest_start = true, .representation = RepresentationKind::kPositions});
+  const std::vector<DepthTiming> timeline = job.wait_for_end(0).outcome.value().statistics.timeline;
+  const auto first_depth = std::ranges::find(timeline, 0, &DepthTiming::depth);
+  ASSERT_NE(first_depth, timeline.end());
+  EXPECT_EQ(first_depth->node_count, 4);
 }
 
 TEST(PlannedStopTest, NodesThatStayDownTakeNoWorkWithThem) {

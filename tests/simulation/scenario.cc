@@ -106,7 +106,7 @@ const char* get_fault_name(FaultKind kind) {
                                                                "fault.frame_loss",
                                                                "fault.total_power_loss",
                                                                "fault.parcel_loss",
-                                                               "fault.shard_loss",
+                                                               "fault.log_loss",
                                                                "fault.record_damage",
                                                                "fault.slow_links",
                                                                "fault.hung_record_store",

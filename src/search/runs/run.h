@@ -25,7 +25,7 @@ struct Chunk {
 static_assert(sizeof(Chunk) == 32);
 
 // A nonempty set of keys, ascending and gap-coded. The same bytes serve as table, queue, message,
-// spill file and checkpoint. The chunks' payloads are contiguous and in order.
+// spill file and log entry. The chunks' payloads are contiguous and in order.
 struct Run {
   KeyDigest digest;
   std::vector<Chunk> chunks;

@@ -1,0 +1,209 @@
+/*
+ * Recovery by replay (src/engine/replay, docs/recovery.md).
+ *
+ * Three nodes share three ranges of prefixes, and a set of ranges is a bit mask. In each step, every
+ * range produces output for every range, and one range can move. A failure comes after any subset
+ * of the nodes has ended a step, and wipes one node. The members deal the lost ranges among
+ * themselves in any way. A member can run its ranges ahead of their step.
+ *
+ * Properties:
+ * - Each range that runs again gets the output of each range of the preceding step exactly once.
+ * - After a replay, the trace entries of each earlier step cover all ranges.
+ * - The first failure repeats only the wiped node's ranges, and one step of the nodes that were
+ *   behind.
+ */
+
+#ifndef STEP_COUNT
+#define STEP_COUNT 3
+#endif
+#ifndef FAILURE_COUNT
+#define FAILURE_COUNT 2
+#endif
+
+#define ALL 7
+#define HAS(mask, index) (((mask) >> (index)) & 1)
+#define ENTRY(step, attempt, node) (((step) * (FAILURE_COUNT + 1) + (attempt)) * 3 + (node))
+#define ENTRY_COUNT (STEP_COUNT * (FAILURE_COUNT + 1) * 3)
+
+/* The headers of the output entries. */
+byte covered[ENTRY_COUNT];
+byte kept[ENTRY_COUNT];
+/* Ghosts: an entry's content is the output of these sources for these destinations. */
+byte logged_sources[ENTRY_COUNT];
+byte logged_destinations[ENTRY_COUNT];
+
+byte traced[STEP_COUNT * 3];
+byte snapshots[3];
+byte snapshot_steps[3];
+byte open_step;
+byte attempt;
+byte repeatable[STEP_COUNT]; /* Ghost. */
+
+/* The plan. */
+byte executed[STEP_COUNT + 1];
+byte missing[STEP_COUNT + 1];
+
+inline write_entry(step, node, input, output, ahead, sent) {
+  index = ENTRY(step, attempt, node);
+  covered[index] = input;
+  kept[index] = output;
+#ifdef OMIT_LOGGING_OF_LOOKAHEAD
+  logged_sources[index] = (input) & ~(ahead);
+#else
+  logged_sources[index] = input;
+#endif
+#ifdef OMIT_LOGGING_OF_UNSENT_OUTPUT
+  logged_destinations[index] = (sent) & ~(output);
+#else
+  logged_destinations[index] = ALL & ~(output);
+#endif
+  traced[(step) * 3 + node] = traced[(step) * 3 + node] | (input)
+}
+
+inline choose_outputs(required) {
+  used = 0;
+  delivered = 0;
+  for (age : 0 .. attempt) {
+    for (node : 0 .. 2) {
+      index = ENTRY(step, attempt - age, node);
+      if
+      :: !(covered[index] & required)
+#ifndef OMIT_KEPT_CHECK
+         && !(kept[index] & missing[step + 1])
+#endif
+#ifndef OMIT_OVERLAP_CHECK
+         && !(covered[index] & used)
+#endif
+        ->
+        used = used | covered[index];
+        assert(covered[index] == 0 || !(missing[step + 1] & ~logged_destinations[index]));
+        assert(!(delivered & logged_sources[index]));
+        delivered = delivered | logged_sources[index]
+      :: else
+      fi
+    }
+  }
+  assert((delivered | (ALL & ~used)) == ALL)
+}
+
+inline plan_replay() {
+  for (distance : 0 .. open_step) {
+    step = open_step - distance;
+    if
+    :: distance == 0 -> executed[step] = ALL
+    :: else ->
+#ifndef OMIT_TRACE_REPLAY
+      executed[step] = ALL & ~(traced[step * 3] | traced[step * 3 + 1] | traced[step * 3 + 2]);
+#endif
+      if
+      :: missing[step + 1] != 0 -> choose_outputs(executed[step]); executed[step] = ALL & ~used
+      :: else
+      fi;
+      assert(attempt > 1 || !(executed[step] & ~repeatable[step]))
+    fi;
+    missing[step] = executed[step];
+    for (node : 0 .. 2) {
+      missing[step] = missing[step] & ~(snapshot_steps[node] == step -> snapshots[node] : 0)
+    }
+  }
+  skip
+}
+
+active proctype Search() {
+  byte owned[3]; /* Under the next partition map. */
+  byte ended_nodes, ahead_nodes, wiped, moved, receiver;
+  bool keeps_disk, keeps_memory;
+  /* Temporaries, zeroed after use so that they do not multiply the states. */
+  byte node, step, index, age, distance, used, delivered;
+
+  snapshots[0] = 1; snapshots[1] = 2; snapshots[2] = 4;
+end:
+  do
+  :: atomic {
+      open_step < STEP_COUNT && attempt < FAILURE_COUNT ->
+      select (moved : 0 .. 2);
+      select (receiver : 0 .. 2);
+      select (ended_nodes : 0 .. 7);
+      select (ahead_nodes : 0 .. 1);
+      d_step {
+        for (node : 0 .. 2) {
+          used = (node == receiver -> snapshots[node] | 1 << moved : snapshots[node] & ~(1 << moved));
+          if
+          :: HAS(ended_nodes, node) ->
+            delivered = (HAS(ahead_nodes, node) -> snapshots[node] : 0);
+            write_entry(open_step, node, snapshots[node], used, delivered, ALL);
+            snapshots[node] = used;
+            snapshot_steps[node]++
+          :: else -> repeatable[open_step] = repeatable[open_step] | snapshots[node]
+          fi
+        }
+        open_step++;
+        node = 0; index = 0; used = 0; delivered = 0; moved = 0; receiver = 0; ahead_nodes = 0
+      }
+    }
+    if
+    :: atomic { ended_nodes == ALL -> ended_nodes = 0 }
+    :: atomic {
+        select (wiped : 0 .. 2);
+        if
+        :: skip
+        :: keeps_disk = true
+        :: keeps_memory = true
+        fi;
+        for (moved : 0 .. 2) {
+          select (receiver : 0 .. 2);
+          owned[receiver] = owned[receiver] | 1 << moved
+        }
+        skip;
+        d_step {
+          for (step : 0 .. STEP_COUNT - 1) {
+            repeatable[step] = repeatable[step] | covered[ENTRY(step, 0, wiped)];
+            for (age : 0 .. attempt) {
+              if
+              :: !keeps_disk ->
+                index = ENTRY(step, age, wiped);
+                covered[index] = 0; kept[index] = 0; traced[step * 3 + wiped] = 0;
+                logged_sources[index] = 0; logged_destinations[index] = 0
+              :: else
+              fi
+            }
+          }
+          if
+          :: !keeps_memory -> snapshots[wiped] = 0; snapshot_steps[wiped] = 0
+          :: else
+          fi;
+          open_step = 0;
+          for (node : 0 .. 2) {
+            open_step = (snapshot_steps[node] > open_step -> snapshot_steps[node] : open_step)
+          }
+          attempt++;
+          plan_replay();
+
+          for (step : 0 .. open_step - 1) {
+            for (node : 0 .. 2) {
+              write_entry(step, node, owned[node] & executed[step], owned[node] & missing[step + 1],
+                          0, missing[step + 1])
+            }
+            assert((traced[step * 3] | traced[step * 3 + 1] | traced[step * 3 + 2]) == ALL)
+          }
+          for (node : 0 .. 2) {
+            snapshots[node] = (snapshot_steps[node] == open_step -> snapshots[node] : 0) |
+                              owned[node] & missing[open_step];
+            snapshot_steps[node] = open_step;
+            owned[node] = 0
+          }
+          for (step : 0 .. STEP_COUNT) { executed[step] = 0; missing[step] = 0 }
+          for (step : 0 .. STEP_COUNT - 1) { repeatable[step] = 0 }
+          /* Nothing reads the entries after the last replay. */
+          for (index : 0 .. (attempt == FAILURE_COUNT -> ENTRY_COUNT : 0) - 1) {
+            covered[index] = 0; kept[index] = 0; traced[index % (STEP_COUNT * 3)] = 0;
+            logged_sources[index] = 0; logged_destinations[index] = 0
+          }
+          node = 0; step = 0; index = 0; age = 0; distance = 0; used = 0; delivered = 0;
+          ended_nodes = 0; wiped = 0; moved = 0; receiver = 0;
+          keeps_disk = false; keeps_memory = false
+        }
+      }
+    fi
+  od
+}

@@ -1,0 +1,68 @@
+// Durations are simulated time.
+
+#include "runtime/peer_health.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/simulation/simulator.h"
+
+namespace neroli::simulation {
+namespace {
+
+// Node 0 awaits node 1.
+class PeerHealthTest : public ::testing::Test {
+ protected:
+  PeerHealthTest() { watch.set_awaited(1, true); }
+
+  bool wait_for_failure(Duration timeout) {
+    return simulator.run_until([this] { return has_failed; }, timeout);
+  }
+
+  Simulator simulator{{.node_count = 3}, [](Environment& /*environment*/) { return nullptr; }};
+  PeerHealth& health = *simulator.get_environment(0).peer_health;
+  bool has_failed = false;
+  PeerWatch watch{health, 1s,
+                  [this](NodeId /*peer_id*/, const std::string& /*reason*/) { has_failed = true; }};
+};
+
+TEST_F(PeerHealthTest, ReportsASilentPeerAtTheTimeout) {
+  simulator.power_off_node(1);
+  EXPECT_FALSE(wait_for_failure(900ms));
+  EXPECT_TRUE(wait_for_failure(200ms));
+  EXPECT_TRUE(health.is_suspected(1));
+}
+
+TEST_F(PeerHealthTest, ReportsARefusingPeerBeforeTheTimeout) {
+  simulator.crash_node(1);
+  EXPECT_TRUE(wait_for_failure(300ms));
+}
+
+TEST_F(PeerHealthTest, ReachesAPeerAroundAStalledLink) {
+  simulator.get_network().set_link_state(0, 1, LinkState::kSilent);
+  EXPECT_FALSE(wait_for_failure(3s));
+}
+
+TEST_F(PeerHealthTest, OwnPauseDoesNotCountAgainstAPeer) {
+  simulator.pause_node(0);
+  simulator.run_for(10s);
+  simulator.resume_node(0);
+  EXPECT_FALSE(wait_for_failure(10s));
+}
+
+TEST_F(PeerHealthTest, AnswersOvertakeSearchData) {
+  simulator.get_options().link_time_per_byte = 1s;
+  simulator.get_environment(1).network->send_message(0, Channel::kSearchData, std::string(60, 'x'));
+  EXPECT_FALSE(wait_for_failure(30s));
+}
+
+TEST_F(PeerHealthTest, LinkCheckFindsALinkThatIsCutInOneDirection) {
+  simulator.get_network().set_link_state(2, 0, LinkState::kSilent);
+  std::set<NodeId> unreachable_ids;
+  health.check_links({1, 2}, 1s,
+                     [&](const std::set<NodeId>& node_ids) { unreachable_ids = node_ids; });
+  simulator.run_for(2s);
+  EXPECT_EQ(unreachable_ids, std::set<NodeId>{2});
+}
+
+}  // namespace
+}  // namespace neroli::simulation
