@@ -89,7 +89,7 @@ def run_verifier(model: str, configuration: str) -> str:
         ):
             subprocess.run(command, cwd=directory, check=True)
         return subprocess.run(
-            ["./pan", "-m1000000", "-n"], cwd=directory, check=True, capture_output=True, text=True
+            ["./pan", "-m2000000", "-n"], cwd=directory, check=True, capture_output=True, text=True
         ).stdout
 
 

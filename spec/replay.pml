@@ -67,14 +67,14 @@ inline choose_outputs(required) {
     for (node : 0 .. 2) {
       index = ENTRY(step, attempt - age, node);
       if
-      :: !(covered[index] & required)
+      :: (!(covered[index] & required)
 #ifndef OMIT_KEPT_CHECK
          && !(kept[index] & missing[step + 1])
 #endif
 #ifndef OMIT_OVERLAP_CHECK
          && !(covered[index] & used)
 #endif
-        ->
+         ) ->
         used = used | covered[index];
         assert(covered[index] == 0 || !(missing[step + 1] & ~logged_destinations[index]));
         assert(!(delivered & logged_sources[index]));

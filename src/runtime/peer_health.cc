@@ -81,7 +81,7 @@ void PeerHealth::handle_disconnect(NodeId peer_id) {
   visit_watches([&](PeerWatch& watch) {
     if (!watch.start_times_.contains(peer_id)) return;
     is_awaited = true;
-    if (peer.is_disconnected) watch.report_failure(peer_id, "the connection failed");
+    if (peer.is_disconnected) watch.report_failure(peer_id, kRefusalReason);
   });
   if (is_awaited && !std::exchange(peer.is_disconnected, true)) send_ping(peer_id, peer_id);
 }
@@ -126,7 +126,7 @@ void PeerHealth::check_watch(PeerWatch& watch) {
     if (silence >= timeout + peak_round_trip_) {
       record_probe("health.silent_peer");
       suspect_peer(peer_id);
-      watch.report_failure(peer_id, "no answer to a ping");
+      watch.report_failure(peer_id, kSilenceReason);
       return;
     }
     if (silence < ping_interval || tick_time_ - peer.ping_time < ping_interval) continue;

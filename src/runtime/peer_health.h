@@ -14,6 +14,10 @@ namespace neroli {
 
 class PeerWatch;
 
+// The reasons that a PeerWatch reports.
+inline constexpr const char* kSilenceReason = "no answer to a ping";
+inline constexpr const char* kRefusalReason = "the connection failed";
+
 // What a node knows about the liveness of its peers. Any received byte shows that its sender is
 // alive, and pings overtake search data, so a busy link never looks silent. Silence is counted in
 // timer ticks, so a pause of this node does not count against a peer.

@@ -88,8 +88,8 @@ std::size_t Clients::create_job() {
   const std::size_t index = jobs_.size();
   const bool repeats_puzzle = index > 0 && random_.draw_boolean(0.1);
   // Only a long solution leaves time to lose a retained depth before the trace reads it.
-  const bool loses_shards = std::ranges::count(scenario_.fault_kinds, FaultKind::kLogLoss) > 0;
-  const auto draw = loses_shards && random_.draw_boolean(0.5) ? draw_deep_puzzle : draw_puzzle;
+  const bool loses_logs = std::ranges::count(scenario_.fault_kinds, FaultKind::kLogLoss) > 0;
+  const auto draw = loses_logs && random_.draw_boolean(0.5) ? draw_deep_puzzle : draw_puzzle;
   const SolvedPuzzle& puzzle = repeats_puzzle ? *jobs_.back().puzzle : draw(random_);
   JobSubmission submission{.name = fmt::format("job{}/{}", index, puzzle.name),
                            .canonical_puzzle = puzzle.canonical_puzzle,

@@ -370,9 +370,7 @@ std::function<void()> FaultInjector::cut_links(const std::vector<NodeId>& side,
 void FaultInjector::zero_log_files(NodeId node_id) {
   for (const auto& [name, contents] : simulator_.get_disk(node_id).take_snapshot()) {
     if (random_.draw_boolean(0.7)) continue;
-    for (NodeId holder_id = 0; holder_id < cluster_.get_node_count(); ++holder_id) {
-      simulator_.get_disk(holder_id).zero_file(name);
-    }
+    simulator_.get_disk(node_id).zero_file(name);
   }
 }
 

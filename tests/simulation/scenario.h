@@ -29,7 +29,7 @@ enum class FaultKind : std::uint8_t {
   kFrameLoss,  // Drops or duplicates one search message, which a working network never does.
   kTotalPowerLoss,
   kParcelLoss,    // Removes one run from a frame, as only a bug or faulty memory does.
-  kLogLoss,       // Zeroes every copy of some shards.
+  kLogLoss,       // Zeroes some segment files.
   kRecordDamage,  // Corrupts a row of the job store. The node restarts at the fault's end.
   kSlowLinks,     // Delays all messages from and to a node.
   kHungRecordStore,

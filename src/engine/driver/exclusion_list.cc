@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <compare>
+#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -30,7 +31,14 @@ ExclusionList::ExclusionList(NodeId driver_id, Duration min_exclusion,
 
 void ExclusionList::record_failure(const wire::Failure& failure) {
   if (failure.cause() == wire::FAILURE_CAUSE_LINK) {
-    record_failed_links({{failure.reporter_id(), failure.suspect_id()}});
+    for (const NodeId node_id :
+         record_failed_links({{failure.reporter_id(), failure.suspect_id()}})) {
+      // A crashed process is soon replaced, and until then no invitation waits for it.
+      NodeHistory& history = histories_[node_id];
+      if (failure.detail() == kRefusalReason) {
+        history.excluded_until -= (history.excluded_until - history.suspicion_time) * 7 / 8;
+      }
+    }
   } else if (failure.cause() != wire::FAILURE_CAUSE_DISK &&
              failure.cause() != wire::FAILURE_CAUSE_MISMATCH &&
              failure.suspect_id() != driver_id_) {
@@ -91,10 +99,9 @@ void ExclusionList::record_boot_id(NodeId node_id, BootId boot_id) {
   });
 }
 
-bool ExclusionList::is_excluded(NodeId node_id, Duration max_age) const {
+bool ExclusionList::is_excluded(NodeId node_id) const {
   const auto entry = histories_.find(node_id);
-  return entry != histories_.end() && get_time_() < entry->second.excluded_until &&
-         get_time_() - entry->second.suspicion_time <= max_age;
+  return entry != histories_.end() && get_time_() < entry->second.excluded_until;
 }
 
 bool ExclusionList::is_unverified(NodeId node_id) const {

@@ -39,8 +39,7 @@ class ExclusionList {
   void record_boot_id(NodeId node_id, BootId boot_id);
   void record_progress() { ++progress_count_; }
 
-  // Ignores a suspicion that is older than `max_age`.
-  [[nodiscard]] bool is_excluded(NodeId node_id, Duration max_age = Duration::max()) const;
+  [[nodiscard]] bool is_excluded(NodeId node_id) const;
   [[nodiscard]] bool is_unverified(NodeId node_id) const;
   // Returns true if the live nodes that are not excluded can have further failed links: one of them
   // is unverified, or several links of live nodes have failed.

@@ -63,10 +63,7 @@ bool is_checkpoint_due(const wire::SearchState& state, const PlannedReplay& repl
   const std::uint64_t step_load = compute_total_load(state.expected_digests());
   const std::uint64_t member_load = replay.unprotected_load / state.members_size();
   const std::uint64_t leaver_count = state.members_size() - replay.plan.member_count();
-  // A lost node has taken one copy of two snapshots with it.
-  const bool is_damaged = state.checkpoint_step() > 0 && replay.plan.steps_size() > 1;
-  return is_damaged ||
-         (get_sum(state.counters(), kRecoveryCounter) > 1 && member_load > step_load) ||
+  return (get_sum(state.counters(), kRecoveryCounter) > 1 && member_load > step_load) ||
          member_load * leaver_count > kMaxUnloggedStepCount * step_load;
 }
 

@@ -277,9 +277,15 @@ void SearchLog::remove_unused_files() {
   }
 }
 
-EntryList SearchLog::list_entries() const {
-  EntryList entries = kept_snapshots_;
+EntryList SearchLog::list_saved_entries() const {
+  EntryList entries;
   for (const auto& [key, entry] : entries_) entries.push_back(entry);
+  return entries;
+}
+
+EntryList SearchLog::list_entries() const {
+  EntryList entries = list_saved_entries();
+  entries.insert(entries.begin(), kept_snapshots_.begin(), kept_snapshots_.end());
   std::ranges::stable_sort(entries, std::greater<>(),
                            [](const EntryPointer& entry) { return entry->header.step(); });
   return entries;

@@ -48,6 +48,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
 
   // Returns the entries by descending step.
   [[nodiscard]] EntryList list_entries() const;
+  // Omits the kept snapshots.
+  [[nodiscard]] EntryList list_saved_entries() const;
   [[nodiscard]] EntryList list_trace_entries(std::uint64_t search_id, std::uint64_t step) const;
 
   // Adds the unfinished and the failed saves, and whether the log is full.

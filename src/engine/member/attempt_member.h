@@ -124,6 +124,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // member_round.cc: the work of kExecuting and kExchanging.
 
   void start_exchange(RoundPlan plan);
+  void restore_copies();
+  void save_snapshot();
   void advance_round();
   void read_frames();
   void start_tasks();

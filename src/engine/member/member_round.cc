@@ -17,22 +17,35 @@ void AttemptMember::start_exchange(RoundPlan plan) {
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot(),
                                       std::bind_front(&AttemptMember::receive_parcel, this));
 
-  if (replay_) {
-    if (const std::optional<Slot> successor = replay_->get_successor()) {
-      round.exchange->send_parcels(*successor, round.log->copy_trace_entries(
-                                                   state, replay_->get_member_count(), *successor));
-    }
-    return;
-  }
-  const EntryPointer snapshot = std::move(round.snapshot);
+  replay_ ? restore_copies() : save_snapshot();
+}
+
+// A lost node has taken one copy of some checkpoint entries with it, and the next failure can come
+// before the replay ends. A leaving node is about to take the only copy of its trace entries.
+void AttemptMember::restore_copies() {
+  const Slot slot = replay_->get_slot();
+  const int member_count = replay_->get_member_count();
+  const bool stays = std::cmp_less(slot, member_count);
+  if (replay_->get_phase() != ReplayTable::Phase::kLoad || (stays && member_count == 1)) return;
+  const wire::SearchState& state = replay_->get_state();
+  const Slot holder =
+      stays ? choose_replica_slot(state, slot, member_count, environment_) : slot % member_count;
+  round_->exchange->send_parcels(holder, round_->log->copy_unreplicated_entries(
+                                             state, member_count, holder, /*only_repairs=*/stays));
+}
+
+void AttemptMember::save_snapshot() {
+  const EntryPointer snapshot = std::move(round_->snapshot);
   if (!snapshot) return;
   log_.save_entry(*snapshot);
-  const std::uint32_t width = table.get_grid().get_width();
+  const wire::SearchState& state = table_->get_state();
+  const std::uint32_t width = table_->get_grid().get_width();
   if (state.pending_checkpoint_step() != state.step() || width == 1) return;
-  const Slot replica = choose_replica_slot(state, table.get_slot(), width, environment_);
-  round.exchange->send_parcels(replica, round.log->copy_entry(snapshot, replica));
-  round.exchange->send_parcels(replica,
-                               round.log->copy_trace_entries(state, state.members_size(), replica));
+  const Slot holder = choose_replica_slot(state, table_->get_slot(), width, environment_);
+  round_->exchange->send_parcels(holder, round_->log->copy_entry(snapshot, holder));
+  round_->exchange->send_parcels(
+      holder, round_->log->copy_unreplicated_entries(state, state.members_size(), holder,
+                                                     /*only_repairs=*/false));
 }
 
 void AttemptMember::advance_round() {

@@ -41,26 +41,29 @@ std::string RoundLog::copy_entry(const EntryPointer& entry, Slot destination) {
                       .entry = entry,
                       .tag = tag},
                      memory_, plan_.tasks);
+  sent_entries_.emplace_back(entry, destination);
   std::string parcel = entry->header.SerializeAsString();
   append_trailer(parcel, ParcelTrailer{static_cast<std::uint32_t>(parcel.size()),
                                        static_cast<std::uint16_t>(destination), kHeaderRole, tag});
   return parcel;
 }
 
-std::string RoundLog::copy_trace_entries(const wire::SearchState& state, int member_count,
-                                         Slot destination) {
-  if (!state.solution_keys().empty()) return {};
+std::string RoundLog::copy_unreplicated_entries(const wire::SearchState& state, int member_count,
+                                                Slot destination, bool only_repairs) {
   std::set<BootId> boot_ids;
   for (int slot = 0; slot < member_count; ++slot) boot_ids.insert(state.members(slot).boot_id());
   std::string parcels;
-  for (const wire::TraceLayer& layer : state.trace_layers()) {
-    for (const EntryPointer& entry : log_.list_trace_entries(state.search_id(), layer.step())) {
-      if (boot_ids.contains(log_.get_copy_holder(entry->header))) continue;
-      record_probe("engine.copy_trace_entry");
-      parcels += copy_entry(entry, destination);
-      sent_trace_entries_.emplace_back(entry,
-                                       state.members(static_cast<int>(destination)).boot_id());
-    }
+  for (const EntryPointer& entry : log_.list_saved_entries()) {
+    const wire::EntryHeader& header = entry->header;
+    if (header.kind() == wire::ENTRY_KIND_OUTPUT || header.search_id() != state.search_id())
+      continue;
+    const BootId holder_id = log_.get_copy_holder(header);
+    const bool needs_copy = header.kind() == wire::ENTRY_KIND_TRACE
+                                ? state.solution_keys().empty() && (holder_id != 0 || !only_repairs)
+                                : holder_id != 0 && header.step() >= state.checkpoint_step();
+    if (!needs_copy || boot_ids.contains(holder_id)) continue;
+    record_probe(holder_id == 0 ? "engine.copy_trace_entry" : "engine.repair_checkpoint");
+    parcels += copy_entry(entry, destination);
   }
   return parcels;
 }
@@ -73,8 +76,9 @@ void RoundLog::publish_entries(const wire::SearchState& state) {
   if (plan_.output_header) log_.finish_output(*output_writer_, *plan_.output_header);
   if (plan_.trace_entry)
     log_.save_entry(std::move(*plan_.trace_entry), /*may_defer=*/state.members_size() == 1);
-  for (const auto& [entry, boot_id] : sent_trace_entries_)
-    log_.get_copy_holder(entry->header) = boot_id;
+  for (const auto& [entry, slot] : sent_entries_) {
+    log_.get_copy_holder(entry->header) = state.members(static_cast<int>(slot)).boot_id();
+  }
   for (auto& [tag, copy] : received_copies_) {
     copy.header.set_is_copy(true);
     log_.get_copy_holder(copy.header) =

@@ -25,9 +25,12 @@ class RoundLog {
 
   // Both add tasks that send entries to `destination`, and return the parcels that precede those.
   [[nodiscard]] std::string copy_entry(const EntryPointer& entry, Slot destination);
-  // Omits the entries that one of the first `member_count` members holds as well.
-  [[nodiscard]] std::string copy_trace_entries(const wire::SearchState& state, int member_count,
-                                               Slot destination);
+  // Copies the trace entries and the checkpoints that none of the first `member_count` members
+  // holds
+  // as well. With `only_repairs`, omits those that have never had a second copy.
+  [[nodiscard]] std::string copy_unreplicated_entries(const wire::SearchState& state,
+                                                      int member_count, Slot destination,
+                                                      bool only_repairs);
 
   void add_output(Slot destination, std::string parcels);
   // Returns the copy that the parcels of `tag` belong to.
@@ -42,7 +45,7 @@ class RoundLog {
   RoundPlan& plan_;
   std::shared_ptr<EntryWriter> output_writer_;
   ParcelTag copy_count_ = 0;
-  std::vector<std::pair<EntryPointer, BootId>> sent_trace_entries_;
+  std::vector<std::pair<EntryPointer, Slot>> sent_entries_;
   std::map<ParcelTag, LogEntry> received_copies_;
 };
 

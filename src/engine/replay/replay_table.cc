@@ -48,11 +48,6 @@ const wire::ReplayStep& ReplayTable::get_step(std::size_t index) const {
   return plan_.steps(static_cast<int>(get_open_index() - index));
 }
 
-std::optional<Slot> ReplayTable::get_successor() const {
-  if (phase_ != Phase::kCollect || slot_ < plan_.member_count()) return std::nullopt;
-  return slot_ % plan_.resume_width();
-}
-
 // A survivor keeps its ranges, even if the failure found it one step behind the others.
 bool ReplayTable::stays_with_holder(std::size_t index, const wire::SnapshotSource& source) const {
   return get_step(index).step() + 1 >= state_.step() && !source.is_copy() &&

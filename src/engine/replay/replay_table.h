@@ -28,8 +28,6 @@ class ReplayTable final : public RoundTable {
   [[nodiscard]] Phase get_phase() const { return phase_; }
   // Returns the number of members that stay.
   [[nodiscard]] int get_member_count() const { return static_cast<int>(plan_.member_count()); }
-  // Returns the member that takes this one's trace entries in this round, because this one leaves.
-  [[nodiscard]] std::optional<Slot> get_successor() const;
   // Returns the table of the open step. Precondition: the phase is kFinished.
   [[nodiscard]] std::shared_ptr<MemberTable> take_resumed_table();
 

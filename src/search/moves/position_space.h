@@ -78,7 +78,7 @@ class PositionSpace {
   [[nodiscard]] virtual std::unique_ptr<MoveGenerator> create_move_generator() const = 0;
 };
 
-// Changes whenever the key of any position changes. Checkpoints of another version are ignored.
+// Changes whenever the key of any position changes. Logs of another version are ignored.
 inline constexpr std::uint32_t kKeyEncodingVersion = 6;
 
 // The top bit of every key word is 0.
