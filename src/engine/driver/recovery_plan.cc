@@ -15,7 +15,8 @@ namespace {
 
 // The sum of kRoleLoads over the keys that one position causes.
 constexpr std::uint64_t kLoadPerPosition = 12;
-constexpr Duration kMaxRecoveryDelay = std::chrono::seconds(60);
+constexpr Duration kMaxPowerLossDelay = std::chrono::seconds(60);
+constexpr Duration kMaxMassLossDelay = std::chrono::seconds(5);
 
 // Returns the states of the snapshots, the best first.
 std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
@@ -74,6 +75,17 @@ void count_recovery(SumList& counters, std::uint32_t earlier_driver_count) {
           std::max<std::uint64_t>(count + 1, earlier_driver_count) - count);
 }
 
+// No node can join during a replay. After a power loss, the others return soon, with their logs.
+// Otherwise they may never return.
+Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input, double replayed_share) {
+const std::chrono::microseconds search_time(get_sum(state.counters(), kElapsedMicrosecondCounter));
+const auto replay_time = std::chrono::round<Duration>(search_time * replayed_share);
+const bool have_all_restarted = std::ranges::all_of(input.replies, [](const auto& entry) { return entry.second.counters().empty(); });
+const std::size_t width = state.width();
+if (have_all_restarted && input.members.size() < width) return std::min(replay_time, kMaxPowerLossDelay);
+return 3 * input.members.size() < 2 * width ? std::min(replay_time / 4, kMaxMassLossDelay) : Duration();
+}
+
 void complete_plan(const wire::SearchState& state, const RecoveryInput& input, PlannedReplay replay,
                    RecoveryPlan& plan) {
   const double holder_count = replay.plan.steps(0).snapshots_size();
@@ -86,16 +98,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   plan.replayed_share =
       static_cast<double>(replay.replayed_load) / static_cast<double>(replay.total_load + 1);
 
-  // After a power loss, the nodes return one by one. A lost minority may never return.
-  const bool have_all_restarted = std::ranges::all_of(
-      input.replies, [](const auto& entry) { return entry.second.counters().empty(); });
-  if (have_all_restarted || 2 * input.members.size() <= state.width()) {
-    const std::chrono::microseconds search_time(
-        get_sum(state.counters(), kElapsedMicrosecondCounter));
-    if (input.members.size() < state.width())
-      plan.max_delay = std::min(std::chrono::round<Duration>(search_time * plan.replayed_share),
-                                kMaxRecoveryDelay);
-  }
+  plan.max_delay = choose_max_delay(state, input, plan.replayed_share);
 
   wire::Join& join = plan.join.emplace();
   wire::SearchState& resumed = *join.mutable_state() = state;
