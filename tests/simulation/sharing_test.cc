@@ -37,16 +37,18 @@ std::uint32_t find_max_width(const SearchStatistics& statistics) {
 }
 
 TEST(WorkerTest, SearchesAsFastAsTheSameNumberOfNodes) {
-  const auto measure_seconds = [](const Scenario& scenario) {
+  const auto measure_round_seconds = [](const Scenario& scenario) {
     LargeJob job(scenario, get_large_job_puzzle());
     EXPECT_EQ(job.cluster.get_service(0).get_cluster_status().workers.size(),
               scenario.options.worker_count);
     job.submit_job(0);
-    EXPECT_EQ(find_max_width(verify_single_expansion(job)), 100);
-    return job.wait_for_end(0).elapsed_seconds;
+    const SearchStatistics statistics = verify_single_expansion(job);
+    EXPECT_EQ(find_max_width(statistics), 100);
+    // The depth at which the search leaves its driver is random.
+    return job.wait_for_end(0).elapsed_seconds / static_cast<double>(statistics.timeline.size());
   };
-  EXPECT_LT(measure_seconds(create_worker_scenario(97)),
-            1.1 * measure_seconds(create_large_job_scenario(100, 1)));
+  EXPECT_LT(measure_round_seconds(create_worker_scenario(97)),
+            1.1 * measure_round_seconds(create_large_job_scenario(100, 1)));
 }
 
 TEST(WorkerTest, JoinsARunningSearch) {
