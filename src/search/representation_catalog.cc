@@ -4,6 +4,7 @@
 #include "base/errors.h"
 #include "search/labels/label_choice.h"
 #include "search/labels/label_representation.h"
+#include "search/matrices/matrix_representation.h"
 #include "search/positions/position_representation.h"
 
 namespace neroli {
@@ -21,6 +22,7 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
     const std::optional<std::uint32_t> parameters = labels::propose_label_parameters(puzzle_);
     if (parameters) return {RepresentationKind::kLabels, *parameters};
   }
+  if (requested_kind == RepresentationKind::kMatrices) return {requested_kind, 0};
   if (requested_kind <= RepresentationKind::kPositions) return {};
   throw RepresentationError(
       fmt::format("representation={} is not available", get_representation_name(requested_kind)));
@@ -42,6 +44,11 @@ const Representation& RepresentationCatalog::get_representation(RepresentationCh
   if (!representation && choice.kind == RepresentationKind::kLabels) {
     representation =
         labels::create_label_representation(puzzle_, choice.parameters, space_, accountant_);
+  }
+  if (!representation && choice.kind == RepresentationKind::kMatrices) {
+    representation = create_matrix_representation(
+        std::make_shared<MatrixPlan>(puzzle_, choice.parameters, MatrixPlanLimits{4000000, 200000}),
+        space_, accountant_);
   }
   if (!representation) representation = create_position_representation(space_);
   return *representation;

@@ -1,0 +1,173 @@
+#include "search/matrices/item_board.h"
+#include <fmt/core.h>
+#include <algorithm>
+#include <numeric>
+#include <optional>
+#include <set>
+#include <tuple>
+#include <utility>
+#include "base/errors.h"
+#include "puzzle/position.h"
+
+namespace neroli {
+
+namespace {
+
+constexpr std::array<CellOffset, 4> kStepOffsets{{{0, -1}, {0, 1}, {-1, 0}, {1, 0}}};
+
+std::optional<CellIndex> step_anchor(const Puzzle& puzzle, const PieceClass& piece_class,
+                                     CellIndex anchor, CellOffset step) {
+  if (!(step.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically))
+    return std::nullopt;
+  const bool fits = std::ranges::all_of(piece_class.shape, [&](CellOffset offset) {
+    const int row = (anchor / puzzle.column_count) + step.row + offset.row;
+    const int column = (anchor % puzzle.column_count) + step.column + offset.column;
+    return row >= 0 && row < puzzle.row_count && column >= 0 && column < puzzle.column_count &&
+           piece_class.is_cell_allowed[(row * puzzle.column_count) + column];
+  });
+  if (!fits) return std::nullopt;
+  return anchor + (step.row * puzzle.column_count) + step.column;
+}
+
+std::vector<CellIndex> list_reachable_anchors(const Puzzle& puzzle, const PieceClass& piece_class) {
+  std::vector<CellIndex> anchors;
+  std::vector<bool> is_listed(puzzle.terrain.size());
+  const auto add_anchor = [&](CellIndex anchor) {
+    if (!is_listed[anchor]) anchors.push_back(anchor);
+    is_listed[anchor] = true;
+  };
+  for (const Piece& piece : piece_class.pieces) add_anchor(piece.start_anchor);
+  for (std::size_t index = 0; index < anchors.size();) {
+    const CellIndex anchor = anchors[index++];
+    for (const CellOffset step : kStepOffsets) {
+      if (const auto next = step_anchor(puzzle, piece_class, anchor, step)) add_anchor(*next);
+    }
+  }
+  return anchors;
+}
+
+// Returns the bit of each cell of the puzzle, or 0 if none of `placements` covers it.
+std::vector<CellSet> number_cells(const Puzzle& puzzle, const std::vector<Item>& placements,
+                                  Orientation orientation) {
+  std::set<std::tuple<int, int, CellIndex>> ordered_cells;
+  for (const Item& item : placements) {
+    for (const CellIndex cell :
+         get_covered_cells(puzzle, puzzle.classes[item.class_index], item.anchor)) {
+      const int column = cell % puzzle.column_count * ((orientation & 1) != 0 ? -1 : 1);
+      const int row = cell / puzzle.column_count * ((orientation & 2) != 0 ? -1 : 1);
+      ordered_cells.insert((orientation & 4) != 0 ? std::tuple(column, row, cell)
+                                                  : std::tuple(row, column, cell));
+    }
+    if (ordered_cells.size() > kMaxItemCellCount) {
+      throw RepresentationError(fmt::format(
+          "bit matrices cannot hold pieces that can cover more than {} cells", kMaxItemCellCount));
+    }
+  }
+  std::vector<CellSet> bits(puzzle.terrain.size());
+  CellSet bit = 1;
+  for (const auto& [major, minor, cell] : ordered_cells) bits[cell] = std::exchange(bit, bit << 1);
+  return bits;
+}
+
+}  // namespace
+
+ItemBoard::ItemBoard(const Puzzle& puzzle, Orientation orientation)
+    : class_count_(puzzle.classes.size()) {
+  for (std::uint16_t class_index = 0; class_index != class_count_; ++class_index) {
+    const PieceClass& piece_class = puzzle.classes[class_index];
+    piece_classes_.insert(piece_classes_.end(), piece_class.pieces.size(), class_index);
+    empty_count_ -= static_cast<int>(piece_class.pieces.size() * piece_class.shape.size());
+    for (const CellIndex anchor : list_reachable_anchors(puzzle, piece_class)) {
+      items_.push_back({.class_index = class_index, .anchor = anchor});
+    }
+  }
+  const std::vector<CellSet> bits = number_cells(puzzle, items_, orientation);
+  for (Item& item : items_) {
+    for (const CellIndex cell :
+         get_covered_cells(puzzle, puzzle.classes[item.class_index], item.anchor)) {
+      item.cells |= bits[cell];
+    }
+    if (puzzle.metric == Metric::kStep) {
+      item.parity = ((item.anchor / puzzle.column_count) + (item.anchor % puzzle.column_count)) % 2;
+    }
+  }
+  for (CellIndex cell = 0; cell != bits.size(); ++cell) {
+    if (bits[cell] == 0) continue;
+    items_.push_back({.cells = bits[cell],
+                      .class_index = static_cast<std::uint16_t>(class_count_),
+                      .anchor = cell});
+    all_cells_ |= bits[cell];
+    ++empty_count_;
+  }
+  std::ranges::stable_sort(items_, {},
+                           [](const Item& item) { return std::countr_zero(item.cells); });
+  assign_count_fields(puzzle);
+  index_items(puzzle);
+}
+
+// The fields fit, because there are no more items in a word than cells.
+void ItemBoard::assign_count_fields(const Puzzle& puzzle) {
+  std::vector<std::tuple<std::size_t, int, std::size_t>> fields{{0, -empty_count_, class_count_}};
+  for (std::size_t index = 0; index < class_count_; ++index) {
+    const PieceClass& piece_class = puzzle.classes[index];
+    fields.emplace_back(piece_class.shape.size(), -std::ssize(piece_class.pieces), index);
+  }
+  std::ranges::sort(fields);
+  ItemCounts unit = 1;
+  for (const auto& [area, negative_count, class_index] : fields) {
+    const auto count = static_cast<unsigned>(-negative_count);
+    const ItemCounts next_unit = unit << std::bit_width(count);
+    for (Item& item : items_) {
+      if (item.class_index != class_index) continue;
+      item.count_unit = unit;
+      item.count_field = next_unit - unit;
+    }
+    all_counts_ += count * std::exchange(unit, next_unit);
+  }
+}
+
+void ItemBoard::index_items(const Puzzle& puzzle) {
+  items_by_anchor_.assign(class_count_ + 1, std::vector(puzzle.terrain.size(), kNoItem));
+  for (ItemIndex index = 0; index != items_.size(); ++index) {
+    const Item& item = items_[index];
+    items_by_anchor_[item.class_index][item.anchor] = index;
+    if (!is_piece(item)) empty_items_[std::countr_zero(item.cells)] = index;
+  }
+  for (Item& item : items_) {
+    if (!is_piece(item)) continue;
+    for (std::size_t direction = 0; direction < kStepOffsets.size(); ++direction) {
+      const auto next = step_anchor(puzzle, puzzle.classes[item.class_index], item.anchor,
+                                    kStepOffsets[direction]);
+      if (next) item.steps[direction] = find_item(item.class_index, *next);
+    }
+  }
+}
+
+Word ItemBoard::encode_word(const Position& position) const {
+  std::array items_by_first_cell = empty_items_;
+  CellSet first_cells = all_cells_;
+  for (std::size_t piece = 0; piece < position.size(); ++piece) {
+    const ItemIndex index = find_item(piece_classes_[piece], position[piece]);
+    const CellSet cells = items_[index].cells;
+    items_by_first_cell[std::countr_zero(cells)] = index;
+    first_cells ^= cells & (cells - 1);
+  }
+  Word word(std::popcount(first_cells));
+  for (ItemIndex& index : word) {
+    index = items_by_first_cell[std::countr_zero(first_cells)];
+    first_cells &= first_cells - 1;
+  }
+  return word;
+}
+
+Position ItemBoard::decode_word(Word word) const {
+  std::ranges::sort(word, {}, [&](ItemIndex index) {
+    return std::pair(items_[index].class_index, items_[index].anchor);
+  });
+  Position position(piece_classes_.size());
+  for (std::size_t piece = 0; piece < position.size(); ++piece)
+    position[piece] = items_[word[piece]].anchor;
+  return position;
+}
+
+}  // namespace neroli

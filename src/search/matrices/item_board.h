@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+#include "puzzle/puzzle.h"
+
+namespace neroli {
+
+// Bit i is the i-th cell that any piece can cover, in the reading order of an orientation.
+using CellSet = std::uint64_t;
+inline constexpr int kMaxItemCellCount = 64;
+
+// Bit 0 mirrors the columns, bit 1 the rows, and bit 2 reads the board column by column.
+using Orientation = std::uint32_t;
+inline constexpr Orientation kOrientationCount = 8;
+
+// Items are numbered in ascending order of their first cells.
+using ItemIndex = std::uint16_t;
+inline constexpr ItemIndex kNoItem = 0xFFFF;
+// The items of a position, ascending.
+using Word = std::vector<ItemIndex>;
+
+// A count per class and one for the empty cells, in bit fields. Larger pieces have higher bits.
+using ItemCounts = std::uint64_t;
+
+// A piece of some class on some cells, or one empty cell.
+struct Item {
+  CellSet cells = 0;
+  ItemCounts count_unit = 0;
+  ItemCounts count_field = 0;
+  std::uint16_t class_index = 0;  // Past the puzzle's classes for an empty cell.
+  CellIndex anchor = 0;           // On the puzzle's board.
+  // Under the step metric, a move changes this bit of its piece. Otherwise it is 0.
+  std::uint8_t parity = 0;
+  std::array<ItemIndex, 4> steps{kNoItem, kNoItem, kNoItem, kNoItem};  // By direction.
+};
+
+// A puzzle as an exact cover of cells by items. Each class has only the placements that its pieces
+// can reach on an otherwise empty board. Immutable.
+class ItemBoard {
+ public:
+  // Throws RepresentationError if the pieces can cover more than kMaxItemCellCount cells.
+  ItemBoard(const Puzzle& puzzle, Orientation orientation);
+
+  [[nodiscard]] const std::vector<Item>& get_items() const { return items_; }
+  [[nodiscard]] const Item& get_item(ItemIndex index) const { return items_[index]; }
+  [[nodiscard]] CellSet get_all_cells() const { return all_cells_; }
+  [[nodiscard]] ItemCounts get_all_counts() const { return all_counts_; }
+  [[nodiscard]] int get_empty_count() const { return empty_count_; }
+  [[nodiscard]] bool is_piece(const Item& item) const { return item.class_index < class_count_; }
+
+  // Returns the item that leaves the lowest of `cells` empty.
+  [[nodiscard]] ItemIndex get_empty_item(CellSet cells) const {
+    return empty_items_[std::countr_zero(cells)];
+  }
+  // Returns kNoItem if there is none. The class count as `class_index` selects an empty cell.
+  [[nodiscard]] ItemIndex find_item(std::size_t class_index, CellIndex anchor) const {
+    return items_by_anchor_[class_index][anchor];
+  }
+
+  // Precondition: `position` is reachable.
+  [[nodiscard]] Word encode_word(const Position& position) const;
+  // `word` can be in any order.
+  [[nodiscard]] Position decode_word(Word word) const;
+
+ private:
+  void assign_count_fields(const Puzzle& puzzle);
+  void index_items(const Puzzle& puzzle);
+
+  std::size_t class_count_;
+  std::vector<std::uint16_t> piece_classes_;  // By index in a Position.
+  std::vector<Item> items_;
+  std::vector<std::vector<ItemIndex>> items_by_anchor_;
+  std::array<ItemIndex, kMaxItemCellCount> empty_items_{};
+  CellSet all_cells_ = 0;
+  ItemCounts all_counts_ = 0;
+  int empty_count_ = 0;
+};
+
+}  // namespace neroli

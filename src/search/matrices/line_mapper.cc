@@ -1,0 +1,129 @@
+#include "search/matrices/line_mapper.h"
+#include <algorithm>
+#include <bit>
+#include <boost/container/static_vector.hpp>
+#include <ranges>
+
+namespace neroli {
+
+namespace {
+
+using ItemList = boost::container::static_vector<ItemIndex, kMaxItemCellCount>;
+using Cursor = WordGraph::Cursor;
+
+// Walks the old and the new paths together, until they differ no more.
+struct LineMapper {
+  // Returns the first selected line from `line` on, or kMaxLineCount.
+  [[nodiscard]] std::uint32_t find_selected_line(std::uint32_t line) const {
+    std::uint64_t mask = ~std::uint64_t{0} << (line % 64);
+    for (std::uint32_t index = line / 64; index < selected_lines.size(); ++index) {
+      if (const std::uint64_t word = selected_lines[index] & mask)
+        return (64 * index) + std::countr_zero(word);
+      mask = ~std::uint64_t{0};
+    }
+    return kMaxLineCount;
+  }
+
+  // Follows those of `added` that are nearer to the cut than `item`, and removes them.
+  void insert_items(Cursor& target, std::span<const ItemIndex>& added, ItemIndex item) const {
+    for (; !added.empty() &&
+           (item == kNoItem || (side == kSuffixSide ? added[0] < item : added[0] > item));
+         added = added.subspan(1)) {
+      target = plan.graph.follow_item(target, side, added[0]);
+    }
+  }
+
+  // The paths of `source` are the lines from `first_line` to before `end_line`.
+  void map_paths(WordGraph::NodeIndex source, std::uint32_t first_line, std::uint32_t end_line,
+                 Cursor target, CellSet removed_cells, std::span<const ItemIndex> added) {
+    const auto edges = plan.graph.list_edges(source, side);
+    if (!added.empty()) insert_items(target, added, edges.empty() ? kNoItem : edges[0].item);
+    if (removed_cells == 0 && added.empty()) {
+      for (std::uint32_t line = first_line; line < end_line; ++line) {
+        images.push_back(
+            {line, target.first_ranks[lines.get_parity(line) ^ parity_change ^ target.parity]++});
+      }
+      next_line = find_selected_line(end_line);
+      return;
+    }
+    std::uint32_t edge_line = first_line;
+    for (auto edge = edges.begin(); next_line < end_line; ++edge) {
+      const std::uint32_t edge_end =
+          edge + 1 == edges.end() ? end_line
+                                  : first_line + edge[1].first_ranks[0] + edge[1].first_ranks[1];
+      if (next_line < edge_end) {
+        const CellSet cells = plan.board.get_item(edge->item).cells;
+        Cursor next_target = target;
+        std::span<const ItemIndex> rest = added;
+        if ((cells & removed_cells) == 0) {
+          insert_items(next_target, rest, edge->item);
+          next_target = plan.graph.follow_item(next_target, side, edge->item);
+        }
+        map_paths(edge->node, edge_line, edge_end, next_target, removed_cells & ~cells, rest);
+      }
+      edge_line = edge_end;
+    }
+  }
+
+  const MatrixPlan& plan;
+  Side side;
+  const LineSet& lines;
+  std::span<const std::uint64_t> selected_lines;
+  std::uint32_t parity_change;
+  std::vector<LineImage>& images;
+  std::uint32_t next_line = find_selected_line(0);
+};
+
+void add_handovers(const MatrixPlan& plan, Side long_side, const Cursor& taken, ItemList& items,
+                   std::vector<Handover>& handovers) {
+  if (plan.graph.get_node(taken.node).level == plan.cut_level) {
+    Cursor given{taken.node};
+    for (const ItemIndex item : std::views::reverse(items))
+      given = plan.graph.follow_item(given, get_other_side(long_side), item);
+    handovers.push_back({taken, given.first_ranks});
+    return;
+  }
+  for (const WordGraph::Edge& edge : plan.graph.list_edges(taken.node, long_side)) {
+    items.push_back(edge.item);
+    add_handovers(plan, long_side, taken.follow_edge(edge), items, handovers);
+    items.pop_back();
+  }
+}
+
+}  // namespace
+
+std::uint32_t get_parity_change(const ItemBoard& board, const MovePart& part) {
+  const auto get_parity = [&](ItemIndex piece) {
+    return piece == kNoItem ? 0 : board.get_item(piece).parity;
+  };
+  return get_parity(part.removed.piece) ^ get_parity(part.added.piece);
+}
+
+void map_lines(const MatrixPlan& plan, Side side, const LineSet& lines,
+               std::span<const std::uint64_t> selected_lines, const MovePart& part,
+               WordGraph::NodeIndex node, WordGraph::NodeIndex joint,
+               std::vector<LineImage>& images) {
+  ItemList added;
+  for (CellSet cells = part.added.empty_cells; cells != 0; cells &= cells - 1)
+    added.push_back(plan.board.get_empty_item(cells));
+  if (part.added.piece != kNoItem)
+    added.insert(std::ranges::lower_bound(added, part.added.piece), part.added.piece);
+  if (side == kPrefixSide) std::ranges::reverse(added);
+  const CellSet piece_cells =
+      part.removed.piece == kNoItem ? 0 : plan.board.get_item(part.removed.piece).cells;
+  LineMapper{plan, side, lines, selected_lines, get_parity_change(plan.board, part), images}
+      .map_paths(node, 0, plan.graph.get_node(node).count_paths(side), {joint},
+                 piece_cells | part.removed.empty_cells, {added.data(), added.size()});
+}
+
+Side get_long_side(const MatrixPlan& plan, WordGraph::NodeIndex joint) {
+  return plan.graph.get_node(joint).level > plan.cut_level ? kPrefixSide : kSuffixSide;
+}
+
+void list_handovers(const MatrixPlan& plan, WordGraph::NodeIndex joint,
+                    std::vector<Handover>& handovers) {
+  ItemList items;
+  add_handovers(plan, get_long_side(plan, joint), {joint}, items, handovers);
+}
+
+}  // namespace neroli

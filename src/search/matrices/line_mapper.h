@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+#include "search/matrices/line_set.h"
+#include "search/matrices/matrix_plan.h"
+
+namespace neroli {
+
+// What a crossing move does on one side of the cut.
+struct MovePart {
+  ItemPattern removed;
+  ItemPattern added;
+  auto operator<=>(const MovePart&) const = default;
+};
+
+std::uint32_t get_parity_change(const ItemBoard& board, const MovePart& part);
+
+struct LineImage {
+  std::uint32_t line = 0;
+  std::uint32_t rank = 0;
+};
+
+// Appends to `images` the rank that `part` gives each of the `selected_lines` of `node`, among the
+// paths of `joint`. That is the node at which the sides of the changed word meet.
+// Precondition: `lines` are those of `node` on `side`, and the selected ones have part.removed.
+void map_lines(const MatrixPlan& plan, Side side, const LineSet& lines,
+               std::span<const std::uint64_t> selected_lines, const MovePart& part,
+               WordGraph::NodeIndex node, WordGraph::NodeIndex joint,
+               std::vector<LineImage>& images);
+
+// A joint can lie on another level than the cut. Its long side then hands its nearest items over.
+struct Handover {
+  WordGraph::Cursor taken;  // From the joint along the long side, to a node of the cut.
+  ByParity given_ranks{};   // What those items add to the short side's rank, by its parity before.
+};
+
+Side get_long_side(const MatrixPlan& plan, WordGraph::NodeIndex joint);
+
+// Appends the handovers of `joint` to `handovers`, in ascending order of their ranks.
+void list_handovers(const MatrixPlan& plan, WordGraph::NodeIndex joint,
+                    std::vector<Handover>& handovers);
+
+}  // namespace neroli

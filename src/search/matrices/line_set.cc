@@ -1,0 +1,65 @@
+#include "search/matrices/line_set.h"
+#include <algorithm>
+
+namespace neroli {
+
+void LineSet::load_node(WordGraph::NodeIndex node) {
+  const CellSet suffix_cells = graph_.get_node(node).cells;
+  const CellSet cells_before_cut = (suffix_cells & -suffix_cells) - 1;
+  first_cells_ = side_ == kPrefixSide ? cells_before_cut : ~cells_before_cut;
+  empty_cells_ = 0;
+  line_counts_ = {};
+  ranks_.clear();
+  word_count_ = (graph_.get_node(node).count_paths(side_) + 63) / 64;
+  items_.clear();
+  bitmap_offsets_.assign(board_.get_items().size(), kNoBitmap);
+  bitmaps_.clear();
+  add_paths(node, 0);
+}
+
+void LineSet::add_paths(WordGraph::NodeIndex node, std::uint32_t parity) {
+  const auto edges = graph_.list_edges(node, side_);
+  if (edges.empty()) ranks_.push_back((2 * line_counts_[parity]++) + parity);
+  for (const WordGraph::Edge& edge : edges) {
+    const std::uint32_t first_line = ranks_.size();
+    add_paths(edge.node, parity ^ edge.parity);
+    mark_item(edge.item, first_line, ranks_.size());
+  }
+}
+
+inline void LineSet::mark_item(ItemIndex item, std::uint32_t first_line, std::uint32_t end_line) {
+  if (bitmap_offsets_[item] == kNoBitmap) [[unlikely]] {
+    bitmap_offsets_[item] = bitmaps_.size();
+    bitmaps_.resize(bitmaps_.size() + word_count_);
+    items_.push_back(item);
+    if (!board_.is_piece(board_.get_item(item))) empty_cells_ |= board_.get_item(item).cells;
+  }
+  std::uint64_t* const words = &bitmaps_[bitmap_offsets_[item]];
+  std::uint64_t mask = ~std::uint64_t{0} << (first_line % 64);
+  const std::uint32_t last_index = (end_line - 1) / 64;
+  for (std::uint32_t index = first_line / 64; index < last_index; ++index) {
+    words[index] |= mask;
+    mask = ~std::uint64_t{0};
+  }
+  words[last_index] |= mask & (~std::uint64_t{0} >> (-end_line % 64));
+}
+
+bool LineSet::select_lines(const ItemPattern& pattern, Bitmap& lines) const {
+  lines.assign(word_count_, ~std::uint64_t{0});
+  lines.back() >>= -ranks_.size() % 64;
+  if (pattern.piece != kNoItem && !intersect_lines(pattern.piece, lines)) return false;
+  for (CellSet cells = pattern.empty_cells; cells != 0; cells &= cells - 1) {
+    if (!intersect_lines(board_.get_empty_item(cells), lines)) return false;
+  }
+  return true;
+}
+
+bool LineSet::intersect_lines(ItemIndex item, Bitmap& lines) const {
+  if (bitmap_offsets_[item] == kNoBitmap) return false;
+  const std::uint64_t* item_word = &bitmaps_[bitmap_offsets_[item]];
+  std::uint64_t all_bits = 0;
+  for (std::uint64_t& word : lines) all_bits |= word &= *item_word++;
+  return all_bits != 0;
+}
+
+}  // namespace neroli

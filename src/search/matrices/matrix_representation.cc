@@ -1,0 +1,138 @@
+#include "search/matrices/matrix_representation.h"
+#include <algorithm>
+#include <bit>
+#include <iterator>
+#include <optional>
+#include <utility>
+#include "search/matrices/matrix_kernel.h"
+#include "search/matrices/matrix_record.h"
+#include "search/matrices/matrix_stepper.h"
+
+namespace neroli {
+
+namespace {
+
+struct LocatedKey {
+  MatrixBit bit;
+  std::uint32_t offset = 0;  // In the array of keys.
+};
+
+KeyWord get_matrix(const LocatedKey& key) { return key.bit.matrix; }
+
+class MatrixRepresentation final : public Representation {
+ public:
+  MatrixRepresentation(std::shared_ptr<const MatrixPlan> plan,
+                       std::shared_ptr<const PositionSpace> space,
+                       const MemoryAccountant& accountant)
+      : plan_(std::move(plan)), space_(std::move(space)), cache_(*plan_, accountant) {}
+  ~MatrixRepresentation() {
+    if (getenv("STAT")) {
+      double *s = g_stat, n = s[0];
+      fprintf(stderr,
+              "STAT rows %.1fM cols %.1fM pervisit %.0f vec %.3f touched %.3f G %.3f seeds %.3f "
+              "words %.3f colcand %.3f tests %.3f matches %.3f cross %.3f recs %.4f\n",
+              plan_->get_cut().path_counts[0] / 1e6, plan_->get_cut().path_counts[1] / 1e6,
+              n / s[6], s[1] / n, s[2] / n, s[3] / n, s[4] / n, s[5] / n, s[7] / n, s[8] / n,
+              s[9] / n, s[10] / n, s[11] / n);
+    }
+  }  // STATEND
+
+  [[nodiscard]] std::unique_ptr<DepthStepper> create_stepper(
+      std::size_t scratch_byte_limit) const override {
+    return create_matrix_stepper(*plan_, cache_, *space_, scratch_byte_limit);
+  }
+
+  [[nodiscard]] std::vector<OwnedRun> encode_keys(
+      RunRole role, std::span<const KeyWord> keys,
+      const PartitionMap& partition_map) const override {
+    std::vector<OwnedRun> runs;
+    RecordWriter writer(partition_map, runs);
+    std::vector<std::uint32_t> addresses;
+    std::vector<std::uint32_t> buffer;
+    const std::vector<LocatedKey> located_keys = locate_keys(keys);
+    for (auto key = located_keys.begin(); key != located_keys.end();) {
+      const MatrixIndex matrix = key->bit.matrix;
+      for (addresses.clear(); key != located_keys.end() && key->bit.matrix == matrix; ++key)
+        addresses.push_back(key->bit.address);
+      writer.append_record(matrix, role == kOlderRole || role == kPreviousRole
+                                       ? encode_panel_record(addresses, buffer)
+                                       : get_record_payload(addresses));
+    }
+    writer.finish_runs();
+    return runs;
+  }
+
+  [[nodiscard]] std::vector<KeyWord> find_keys(std::span<const KeyWord> keys,
+                                               std::uint64_t /*depth*/,
+                                               const RunSource& source) const override {
+    const std::vector<LocatedKey> located_keys = locate_keys(keys);
+    const auto select_keys = [&](PrefixInterval bounds) {
+      return std::span(std::ranges::lower_bound(located_keys, bounds.first, {}, get_matrix),
+                       std::ranges::upper_bound(located_keys, bounds.last, {}, get_matrix));
+    };
+    std::vector<KeyWord> found_keys;
+    const auto search_run = [&](const Run& run) {
+      for (const Chunk& chunk : run.chunks) {
+        std::span<const LocatedKey> query = select_keys({chunk.first_prefix, chunk.last_prefix});
+        if (query.empty()) continue;
+        parse_record(run, chunk).visit_words([&](std::uint32_t first_address, std::uint32_t word) {
+          for (; !query.empty() && query[0].bit.address < first_address + 32;
+               query = query.subspan(1)) {
+            const std::uint32_t address = query[0].bit.address;
+            if (address < first_address || (word >> (address % 32) & 1) == 0) continue;
+            std::ranges::copy(keys.subspan(query[0].offset, space_->get_key_word_count()),
+                              std::back_inserter(found_keys));
+          }
+        });
+      }
+    };
+    source([&](const PrefixInterval& bounds) { return !select_keys(bounds).empty(); }, search_run);
+    return found_keys;
+  }
+
+  [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t /*depth*/) const override {
+    Position smallest;
+    for (const Chunk& chunk : run.chunks) {
+      parse_record(run, chunk).visit_words([&](std::uint32_t first_address, std::uint32_t word) {
+        for (; word != 0; word &= word - 1) {
+          Position position = plan_->decode_position({static_cast<MatrixIndex>(chunk.first_prefix),
+                                                      first_address + std::countr_zero(word)});
+          if (smallest.empty() || position < smallest) smallest = std::move(position);
+        }
+      });
+    }
+    return space_->encode_position(smallest);
+  }
+
+ private:
+  static PanelRecord parse_record(const Run& run, const Chunk& chunk) {
+    return {get_chunk_slice(run, chunk).payload, kMaxLineCount};
+  }
+
+  // Returns the keys in ascending order of their bits.
+  [[nodiscard]] std::vector<LocatedKey> locate_keys(std::span<const KeyWord> keys) const {
+    const std::size_t word_count = space_->get_key_word_count();
+    std::vector<LocatedKey> located_keys;
+    located_keys.reserve(keys.size() / word_count);
+    for (std::uint32_t offset = 0; offset < keys.size(); offset += word_count) {
+      located_keys.push_back(
+          {plan_->encode_position(space_->decode_key(keys.subspan(offset, word_count))), offset});
+    }
+    std::ranges::sort(located_keys, {}, &LocatedKey::bit);
+    return located_keys;
+  }
+
+  std::shared_ptr<const MatrixPlan> plan_;
+  std::shared_ptr<const PositionSpace> space_;
+  mutable TableCache cache_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Representation> create_matrix_representation(
+    std::shared_ptr<const MatrixPlan> plan, std::shared_ptr<const PositionSpace> space,
+    const MemoryAccountant& accountant) {
+  return std::make_shared<MatrixRepresentation>(std::move(plan), std::move(space), accountant);
+}
+
+}  // namespace neroli

@@ -1,0 +1,121 @@
+// Included once per Highway target, after hwy/highway.h.
+#if defined(NEROLI_SEARCH_SIMD_PANEL_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEROLI_SEARCH_SIMD_PANEL_INL_H
+#undef NEROLI_SEARCH_SIMD_PANEL_INL_H
+#else
+#define NEROLI_SEARCH_SIMD_PANEL_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "search/matrices/block_tables.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace neroli::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+// A panel is one vector from AVX2 on, and otherwise several parts.
+using PartTag = hn::CappedTag<std::uint32_t, kPanelWordCount>;
+using Part = hn::Vec<PartTag>;
+inline constexpr std::uint32_t kPartLaneCount = hn::MaxLanes(PartTag());
+
+// Calls visit(word_offset) for each part of a panel.
+HWY_INLINE void visit_parts(const auto& visit) {
+  for (std::uint32_t offset = 0; offset < kPanelWordCount; offset += kPartLaneCount) visit(offset);
+}
+
+HWY_INLINE Part load_part(const std::uint32_t* words) { return hn::LoadU(PartTag(), words); }
+HWY_INLINE void store_part(Part part, std::uint32_t* words) { hn::StoreU(part, PartTag(), words); }
+HWY_INLINE Part broadcast_word(std::uint32_t word) { return hn::Set(PartTag(), word); }
+
+HWY_INLINE std::uint64_t load_word_pair(const std::uint32_t* words) {
+  std::uint64_t pair = 0;
+  hwy::CopyBytes<sizeof(pair)>(words, &pair);
+  return pair;
+}
+
+// Returns a bit per lane.
+HWY_INLINE std::uint32_t find_nonzero_lanes(Part part) {
+#if HWY_TARGET <= HWY_AVX3
+  return _mm256_test_epi32_mask(part.raw, part.raw);
+#else
+  std::array<std::uint8_t, 8> bits{};
+  hn::StoreMaskBits(PartTag(), hn::Eq(part, hn::Zero(PartTag())), bits.data());
+  return bits[0] ^ ((1U << kPartLaneCount) - 1);
+#endif
+}
+
+// Moves the lanes in `lane_bits` to the front, or with kIsInverse the front lanes to them and zeros
+// to the others.
+template <bool kIsInverse>
+HWY_INLINE Part permute_selected(Part part, std::uint32_t lane_bits) {
+  // An unused lane's index is negative.
+  alignas(64) static constexpr auto kIndices = [] {
+    std::array<std::array<std::int8_t, kPartLaneCount>, 1 << kPartLaneCount> indices{};
+    for (std::size_t bits = 0; bits < indices.size(); ++bits) {
+      indices[bits].fill(kIsInverse ? -128 : 0);
+      for (std::int8_t lane = 0, count = 0; lane != kPartLaneCount; ++lane) {
+        if ((bits >> lane & 1) == 0) continue;
+        indices[bits][kIsInverse ? lane : count] = kIsInverse ? count : lane;
+        ++count;
+      }
+    }
+    return indices;
+  }();
+  const hn::RebindToSigned<PartTag> signed_tag;
+  auto indices = hn::PromoteTo(
+      signed_tag, hn::LoadU(hn::Rebind<std::int8_t, PartTag>(), kIndices[lane_bits].data()));
+  const Part is_unused = hn::BitCast(PartTag(), hn::BroadcastSignBit(indices));
+  if constexpr (kIsInverse) indices = hn::Max(indices, hn::Zero(signed_tag));
+  part = hn::TableLookupLanes(part, hn::IndicesFromVec(PartTag(), indices));
+  return kIsInverse ? hn::AndNot(is_unused, part) : part;
+}
+
+// Returns the index of each lane's only set bit.
+HWY_INLINE Part find_bit_indices(Part single_bits) {
+  const auto value = hn::ConvertTo(hn::RebindToFloat<PartTag>(),
+                                   hn::BitCast(hn::RebindToSigned<PartTag>(), single_bits));
+  // The exponent's bias is 127, and the mask also drops the sign of bit 31.
+  const Part exponent = hn::ShiftRight<23>(hn::BitCast(PartTag(), value));
+  return hn::And(hn::Add(exponent, broadcast_word(1)), broadcast_word(31));
+}
+
+// Divides a panel's index into its row and its index in that row.
+class PanelDivider {
+ public:
+  explicit PanelDivider(std::uint32_t panel_count)
+      : panel_count_(panel_count), reciprocal_(((std::uint64_t{1} << kShift) / panel_count) + 1) {}
+
+  [[nodiscard]] HWY_INLINE std::array<std::uint32_t, 2> split_index(std::uint32_t index) const {
+    const std::uint32_t row = index * reciprocal_ >> kShift;
+    return {row, index - (row * panel_count_)};
+  }
+
+ private:
+  static constexpr int kShift = 40;
+  std::uint32_t panel_count_;
+  std::uint64_t reciprocal_;
+};
+
+// Calls visit(offset, values) for the parts of the list of `line`, and returns the list's size. It
+// visits at least a panel, so that most lists need no branch.
+HWY_INLINE std::uint32_t visit_list(const std::uint32_t* table_words, TableOffset line,
+                                    const auto& visit) {
+  const std::uint32_t size = table_words[line + 1] - table_words[line];
+  const std::uint32_t* const values = table_words + table_words[line];
+  visit_parts([&](std::size_t offset) HWY_ATTR { visit(offset, load_part(values + offset)); });
+  if (size > kPanelWordCount) [[unlikely]] {
+    for (std::size_t offset = kPanelWordCount; offset < size; offset += kPartLaneCount)
+      visit(offset, load_part(values + offset));
+  }
+  return size;
+}
+
+}  // namespace neroli::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
