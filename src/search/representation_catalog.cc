@@ -47,7 +47,7 @@ const Representation& RepresentationCatalog::get_representation(RepresentationCh
   }
   if (!representation && choice.kind == RepresentationKind::kMatrices) {
     representation = create_matrix_representation(
-        std::make_shared<MatrixPlan>(puzzle_, choice.parameters, MatrixPlanLimits{4000000, 200000}),
+        std::make_shared<MatrixPlan>(puzzle_, choice.parameters, MatrixPlanLimits{1000000, 200000}),
         space_, accountant_);
   }
   if (!representation) representation = create_position_representation(space_);

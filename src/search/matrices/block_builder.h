@@ -19,8 +19,6 @@ class BlockBuilder {
  private:
   // `encode_neighbor(line, swept_cells)` returns the list value of a move to that line.
   ByParity write_inner_moves(const LineSet& lines, const auto& encode_neighbor);
-  void write_goal(const Word& goal);
-  ByParity write_line_masks(const LineSet& lines, const LineSet::Bitmap& selected_lines);
 
   const MatrixPlan& plan_;
   std::array<LineSet, 2> lines_;  // By side.

@@ -10,43 +10,55 @@ namespace neroli {
 
 inline constexpr std::uint32_t kPanelWordCount = kPanelBitCount / 32;
 
-// An offset into BlockTables::words. Offsets of both parities are indexed by parity.
+inline double g_stat[16];
+#define STAT(i, n) g_stat[i] += (n)
+// An offset into BlockTables::words.
 using TableOffset = std::uint32_t;
 
-// Where the positions go that one crossing move takes out of one matrix.
-struct CrossingTarget {
-  MatrixIndex matrix = 0;  // In band 0.
-  std::uint32_t first_row = 0;
-  std::uint32_t first_column = 0;
-  BandLayout layout;
+// Fills one panel of another matrix from nine consecutive words of a row. Its layers follow it. A
+// layer has one word per word of the panel, which copies one bit field:
+//
+//   bits 0-4    the source of the word's bit 0, in the source word
+//   bits 5-7    that source word
+//   bits 16-21  the low bits of the word that are not in the field; 32 if there is no field
+//   bits 24-28  the same for the high bits
+struct ColumnShuffle {
+  std::int32_t source_offset = 0;     // In words from the start of the row; at least -1.
+  MatrixIndex target_matrix = 0;      // Of the even source rows.
+  ByParity target_addresses{};        // Of the panel for row 0, by the parity of the source rows.
+  std::uint32_t target_row_size = 0;  // In bits.
+  std::uint32_t layer_count = 0;
 };
-inline constexpr std::uint32_t kTargetWordCount = sizeof(CrossingTarget) / sizeof(std::uint32_t);
+inline constexpr std::uint32_t kShuffleWordCount = sizeof(ColumnShuffle) / sizeof(std::uint32_t);
 
-// For each 64 columns, a column map has a mask of two words, and the offset of the masked columns'
-// entries. An entry is (target index << kLineBitCount) + column.
-inline constexpr std::uint32_t kColumnMapPanelWordCount = kPanelWordCount + (kPanelBitCount / 64);
+// Column moves work on tiles of 32 rows of one panel. A transposed tile has a word per column.
+inline constexpr std::uint32_t kTileRowCount = 32;
+constexpr std::uint32_t get_transposed_index(std::uint32_t column) {
+  return (column & -kPanelBitCount) + (column % 32 * kPanelWordCount) +
+         (column % kPanelBitCount / 32);
+}
 
 // The moves of one block. Immutable.
 //
 // A list table has an offset per line, and one more. Each line's list ends where the next starts.
 struct BlockTables {
-  // The rows and the columns that satisfy one goal, as bitmaps by parity.
-  struct GoalMasks {
-    ByParity rows{};
-    ByParity columns{};
-  };
-
   ByParity row_counts{};
-  // List tables. A row's values are 2 * row * panel_count for each neighboring row, plus 1 if that
+  std::uint32_t panel_count = 0;  // Of a row of all bands.
+  // List tables. A row's values are 4 * row * panel_count for each neighboring row, plus 1 if that
   // move commutes with all crossing moves of the neighbor.
   ByParity row_moves{};
-  ByParity column_moves{};   // The neighboring columns.
-  ByParity row_crossings{};  // (group << kLineBitCount) + row.
-  // By matrix index modulo 4. A group is crossing moves that agree on the rows, and that no column
-  // allows two of. Its two words are the offsets of its column map and of its targets.
-  std::array<TableOffset, kMatricesPerBand> groups{};
+  ByParity column_moves{};   // The transposed indices of the neighboring columns.
+  ByParity row_crossings{};  // (product << kLineBitCount) + target row.
+  // A product is the crossing moves that map the columns of some rows in one way. This list table
+  // has the shuffles of each band and product, by the parity of the columns.
+  ByParity product_shuffles{};
+  // Where each product starts in a list of all row_crossings by product, and the list's size.
+  TableOffset product_offsets = 0;
+  std::uint32_t product_count = 0;
   std::uint32_t max_list_size = 0;
-  std::vector<GoalMasks> goals;
+  // By matrix index modulo 4, if the block has a goal position: for each row, 0 or the offset of
+  // the bitmap of its goal columns.
+  std::array<TableOffset, kMatricesPerBand> goal_masks{};
   // A whole panel can be read at any offset.
   std::vector<std::uint32_t> words;
 };

@@ -1,11 +1,11 @@
 #include "search/matrices/crossing_builder.h"
 #include <algorithm>
 #include <bit>
-#include <cstring>
 #include <map>
 #include <span>
+#include <utility>
 #include "base/errors.h"
-#include "search/matrices/line_mapper.h"
+#include "search/matrices/shuffle_builder.h"
 #include "search/matrices/table_writer.h"
 
 namespace neroli {
@@ -14,13 +14,7 @@ namespace {
 
 using NodeIndex = WordGraph::NodeIndex;
 
-std::uint32_t pack_entry(std::size_t index, std::uint32_t line) {
-  if (index >> (32 - kLineBitCount) != 0) {
-    throw RepresentationError(
-        "bit matrices cannot hold so many moves across the middle of the board");
-  }
-  return (index << kLineBitCount) + line;
-}
+constexpr std::uint32_t kMaxProductCount = 1U << (32 - kLineBitCount);
 
 struct CrossingMove {
   std::array<MovePart, 2> parts;  // By side.
@@ -29,16 +23,15 @@ struct CrossingMove {
 
 class CrossingBuilder {
  public:
-  CrossingBuilder(const MatrixPlan& plan, NodeIndex node, const std::array<LineSet, 2>& lines,
-                  BlockTables& tables)
+  CrossingBuilder(const MatrixPlan& plan, NodeIndex node, const std::array<LineSet, 2>& lines)
       : plan_(plan),
         node_(node),
         rows_(lines[kPrefixSide]),
         columns_(lines[kSuffixSide]),
-        tables_(tables),
-        swept_cells_(plan.graph.get_node(node).count_paths(kPrefixSide)) {}
+        crossing_cells_{std::vector<CellSet>(rows_.get_line_counts()[0]),
+                        std::vector<CellSet>(rows_.get_line_counts()[1])} {}
 
-  std::vector<CellSet> write_tables() && {
+  CrossingCells write_tables(BlockTables& tables) && {
     const std::vector<CrossingMove> moves = list_moves();
     for (auto first = moves.begin(); first != moves.end();) {
       const auto end = std::find_if(first, moves.end(), [&](const CrossingMove& move) {
@@ -47,24 +40,32 @@ class CrossingBuilder {
       add_row_part({first, end});
       first = end;
     }
-    for (MatrixIndex matrix = 0; matrix < kMatricesPerBand; ++matrix) {
-      tables_.groups[matrix] = tables_.words.size();
-      tables_.words.insert(tables_.words.end(), groups_[matrix].begin(), groups_[matrix].end());
+    tables.product_count = products_.size();
+    tables.product_offsets = allocate_words(tables, 1);
+    for (const Product& product : products_)
+      tables.words.push_back(tables.words.back() + product.row_count);
+    for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
+      tables.product_shuffles[parity] = write_shuffle_lists(parity, tables);
     }
-    tables_.row_crossings = row_lists_.write_lists(rows_.get_line_counts(), tables_);
-    return std::move(swept_cells_);
+    tables.row_crossings = row_lists_.write_lists(rows_.get_line_counts(), tables);
+    return std::move(crossing_cells_);
   }
 
  private:
-  // Column parts of which no column has two.
-  struct PartSet {
-    std::vector<MovePart> parts;
-    LineSet::Bitmap columns;
+  // The column parts that go with one or more row parts.
+  struct ColumnGroup {
+    Side long_side = kSuffixSide;
+    std::array<std::uint32_t, 2> parity_changes{};  // By side.
+    std::vector<Handover> handovers;
+    // By handover if the rows are the long side. Otherwise all handovers share the first product.
+    std::vector<std::uint32_t> products;
   };
+  using ColumnGroups = std::map<std::vector<const RankMap*>, ColumnGroup>;
 
-  struct ColumnMap {
-    ByParity offsets{};
-    std::vector<Handover> handovers;  // By target index, if the columns are the long side.
+  struct Product {
+    const ColumnGroups::value_type* group = nullptr;
+    std::size_t handover_index = 0;
+    std::uint32_t row_count = 0;
   };
 
   // Returns the moves that have items on both sides and may be legal, ascending by their parts.
@@ -102,173 +103,168 @@ class CrossingBuilder {
     return plan_.graph.find_node(counts, cells);
   }
 
-  // Adds the column part of `move` to the first set that it fits in. Returns false if no column
-  // allows it.
-  bool add_column_part(const CrossingMove& move, std::vector<PartSet>& sets) {
-    if (!columns_.select_lines(move.parts[kSuffixSide].removed, selected_columns_)) return false;
-    const auto set = std::ranges::find_if(sets, [&](const PartSet& other) {
-      return std::ranges::equal(other.columns, selected_columns_,
-                                [](auto left, auto right) { return (left & right) == 0; });
-    });
-    if (set == sets.end()) {
-      sets.push_back({{move.parts[kSuffixSide]}, selected_columns_});
-    } else {
-      set->parts.push_back(move.parts[kSuffixSide]);
-      std::ranges::transform(set->columns, selected_columns_, set->columns.begin(), std::bit_or());
-    }
-    return true;
+  // Returns nullptr if no column allows `part`.
+  const RankMap* map_columns(const MovePart& part) {
+    if (!columns_.select_lines(part.removed, selected_columns_)) return nullptr;
+    const auto [entry, is_new] = column_maps_.try_emplace(part);
+    if (is_new)
+      map_lines(plan_, kSuffixSide, selected_columns_, part, node_, find_joint(part),
+                entry->second);
+    return &entry->second;
   }
 
   // Precondition: `moves` have the same row part.
   void add_row_part(std::span<const CrossingMove> moves) {
     const MovePart& row_part = moves[0].parts[kPrefixSide];
     if (!rows_.select_lines(row_part.removed, selected_rows_)) return;
-    std::vector<PartSet> sets;
+    std::vector<const RankMap*> maps;
     CellSet swept_cells = 0;
+    const MovePart* legal_part = nullptr;
     for (const CrossingMove& move : moves) {
-      if (add_column_part(move, sets)) swept_cells |= move.swept_cells;
+      if (const RankMap* map = map_columns(move.parts[kSuffixSide])) {
+        maps.push_back(map);
+        swept_cells |= move.swept_cells;
+        legal_part = &move.parts[kSuffixSide];
+      }
     }
-    if (sets.empty()) return;
+    if (legal_part == nullptr) return;
 
-    joint_ = find_joint(sets[0].parts[0]);
-    row_parity_change_ = get_parity_change(plan_.board, row_part);
-    handovers_.clear();
-    list_handovers(plan_, joint_, handovers_);
-    std::vector<const ColumnMap*> maps;
-    for (PartSet& set : sets) {
-      const auto [entry, is_new] = column_maps_.try_emplace(std::move(set.parts));
-      if (is_new) entry->second = write_column_map(entry->first, set.columns);
-      maps.push_back(&entry->second);
+    const NodeIndex joint = find_joint(*legal_part);
+    const auto [entry, is_new] = column_groups_.try_emplace(std::move(maps));
+    ColumnGroup& group = entry->second;
+    if (is_new) {
+      group.long_side = get_long_side(plan_, joint);
+      group.parity_changes = {get_parity_change(plan_.board, row_part),
+                              get_parity_change(plan_.board, *legal_part)};
+      list_handovers(plan_, joint, group.handovers);
+      group.products.assign(group.handovers.size(), kMaxProductCount);
     }
+    map_lines(plan_, kPrefixSide, selected_rows_, row_part, node_, joint, row_map_);
+    for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity)
+      add_rows(*entry, parity, swept_cells);
+  }
 
-    const Handover* last_handover = nullptr;
-    std::size_t first_group = 0;
-    visit_images(kPrefixSide, row_part, selected_rows_,
-                 [&](std::uint32_t line, std::uint32_t rank, const Handover& handover) {
-                   if (std::exchange(last_handover, &handover) != &handover) {
-                     first_group = group_count_;
-                     for (const ColumnMap* map : maps)
-                       add_group(*map,
-                                 map->handovers.empty() ? std::span(&handover, 1) : map->handovers);
+  void add_rows(ColumnGroups::value_type& group, std::uint32_t parity, CellSet swept_cells) {
+    visit_ranges(row_map_, kPrefixSide, parity, group.second,
+                 [&](std::size_t handover_index, RankRange range) {
+                   std::uint32_t& product = group.second.products[handover_index];
+                   if (product == kMaxProductCount) {
+                     product = products_.size();
+                     products_.push_back({&group, handover_index});
                    }
-                   swept_cells_[line] |= swept_cells;
-                   for (std::size_t group = first_group; group < group_count_; ++group)
-                     row_lists_.add_value(rows_, line, pack_entry(group, rank));
+                   if (product == kMaxProductCount)
+                     throw RepresentationError(
+                         "bit matrices cannot hold so many moves across the middle of the board");
+                   products_[product].row_count += range.size;
+                   for (std::uint32_t offset = 0; offset < range.size; ++offset) {
+                     crossing_cells_[parity][range.source + offset] |= swept_cells;
+                     row_lists_.add_value(parity, range.source + offset,
+                                          (product << kLineBitCount) + range.target + offset);
+                   }
                  });
   }
 
-  // Calls visit(line, rank, handover) for the `selected_lines`, in ascending order. On the long
-  // side, the rank is that in the handover's block. On the short side, the handover means nothing.
-  void visit_images(Side side, const MovePart& part, const LineSet::Bitmap& selected_lines,
-                    const auto& visit) {
-    const LineSet& lines = side == kPrefixSide ? rows_ : columns_;
-    images_.clear();
-    map_lines(plan_, side, lines, selected_lines, part, node_, joint_, images_);
-    const std::uint32_t parity_change = get_parity_change(plan_.board, part);
-    const bool is_long_side = side == get_long_side(plan_, joint_);
-    const Handover* handover = handovers_.data();
-    for (auto [line, rank] : images_) {
-      const auto get_first_rank = [parity = lines.get_parity(line) ^
-                                            parity_change](const Handover& other) {
-        return other.taken.first_ranks[parity ^ other.taken.parity];
-      };
-      if (is_long_side) {
-        while (handover != &handovers_.back() && get_first_rank(handover[1]) <= rank) ++handover;
-        rank -= get_first_rank(*handover);
+  // Calls visit(handover index, range) for the ranges of `map`. On the long side, it divides them
+  // among the handovers, and their targets are ranks in the handover's block. On the short side,
+  // the index is 0.
+  static void visit_ranges(const RankMap& map, Side side, std::uint32_t parity,
+                           const ColumnGroup& group, const auto& visit) {
+    const auto get_first_rank = [&](std::size_t index) {
+      if (index == (side == group.long_side ? group.handovers.size() : 1)) return ~0U;
+      const WordGraph::Cursor& taken = group.handovers[index].taken;
+      return taken.first_ranks[parity ^ group.parity_changes[side] ^ taken.parity];
+    };
+    std::size_t index = 0;
+    for (RankRange range : map[parity]) {
+      while (range.size > 0) {
+        while (get_first_rank(index + 1) <= range.target) ++index;
+        const std::uint32_t size = std::min(range.size, get_first_rank(index + 1) - range.target);
+        visit(index, RankRange{range.source, range.target - get_first_rank(index), size});
+        range = {range.source + size, range.target + size, range.size - size};
       }
-      visit(line, rank, *handover);
     }
   }
 
-  ColumnMap write_column_map(const std::vector<MovePart>& parts,
-                             const LineSet::Bitmap& all_columns) {
-    ColumnMap map;
-    const bool is_long_side = get_long_side(plan_, joint_) == kSuffixSide;
-    column_entries_.resize(64 * all_columns.size());
-    for (const MovePart& part : parts) {
-      columns_.select_lines(part.removed, selected_columns_);
-      const Handover* last_handover = nullptr;
-      visit_images(kSuffixSide, part, selected_columns_,
-                   [&](std::uint32_t line, std::uint32_t rank, const Handover& handover) {
-                     if (is_long_side && std::exchange(last_handover, &handover) != &handover)
-                       map.handovers.push_back(handover);
-                     column_entries_[line] =
-                         pack_entry(is_long_side ? map.handovers.size() - 1 : 0, rank);
-                   });
+  TableOffset write_shuffle_lists(std::uint32_t parity, BlockTables& tables) {
+    const std::uint32_t band_count =
+        (std::ranges::max(columns_.get_line_counts()) + band_size_ - 1) / band_size_;
+    const TableOffset first_offset = allocate_words(tables, (band_count * products_.size()) + 1);
+    TableOffset offset = first_offset;
+    tables.words[offset] = tables.words.size();
+    for (std::uint32_t band = 0; band < band_count; ++band) {
+      for (const Product& product : products_) {
+        write_product(product, parity, band * band_size_, tables);
+        tables.words[++offset] = tables.words.size();
+      }
     }
-    for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
-      map.offsets[parity] = allocate_words(
-          tables_, std::size_t{count_line_panels(columns_)} * kColumnMapPanelWordCount);
-      std::vector<std::uint32_t>& words = tables_.words;
-      visit_bits(all_columns, [&](std::uint32_t line) {
-        if (columns_.get_parity(line) != parity) return;
-        const std::uint32_t bit = columns_.get_rank(line) % kPanelBitCount;
-        const TableOffset panel = map.offsets[parity] + (columns_.get_rank(line) / kPanelBitCount *
-                                                         kColumnMapPanelWordCount);
-        words[panel + (bit / 32)] |= 1U << (bit % 32);
-        TableOffset& first_entry = words[panel + kPanelWordCount + (bit / 64)];
-        if (first_entry == 0) first_entry = words.size();
-        words.push_back(column_entries_[line]);
+    return first_offset;
+  }
+
+  void write_product(const Product& product, std::uint32_t parity, std::uint32_t first_column,
+                     BlockTables& tables) {
+    const ColumnGroup& group = product.group->second;
+    column_ranges_.resize(std::max(column_ranges_.size(), group.handovers.size()));
+    for (const RankMap* map : product.group->first) {
+      visit_ranges(*map, kSuffixSide, parity, group, [&](std::size_t index, RankRange range) {
+        const std::uint32_t first = std::max(range.source, first_column);
+        const std::uint32_t end = std::min(range.source + range.size, first_column + band_size_);
+        if (first < end)
+          column_ranges_[index].push_back(
+              {first - first_column, range.target + first - range.source, end - first});
       });
     }
-    return map;
-  }
-
-  // Returns where `handover` takes the positions of `matrix`, an index modulo 4.
-  [[nodiscard]] CrossingTarget find_target(const Handover& handover, MatrixIndex matrix) const {
-    std::array parities{(matrix / kOddRowsBit) ^ row_parity_change_,
-                        (matrix % 2) ^ row_parity_change_ ^ plan_.move_parity};
-    const Side short_side = get_other_side(get_long_side(plan_, joint_));
-    std::array<std::uint32_t, 2> first_lines{};
-    first_lines[short_side] = handover.given_ranks[parities[short_side]];
-    for (std::uint32_t& parity : parities) parity ^= handover.taken.parity;
-    const MatrixBlock& block = plan_.get_node_block(handover.taken.node);
-    return {block.first_matrix + (parities[kPrefixSide] * kOddRowsBit) + parities[kSuffixSide],
-            first_lines[kPrefixSide], first_lines[kSuffixSide], block.layout};
-  }
-
-  void add_group(const ColumnMap& map, std::span<const Handover> handovers) {
-    ++group_count_;
-    for (MatrixIndex matrix = 0; matrix < (plan_.move_parity == 0 ? 1 : kMatricesPerBand);
-         ++matrix) {
-      TableOffset offset = allocate_words(tables_, handovers.size() * kTargetWordCount);
-      groups_[matrix].push_back(map.offsets[matrix % 2]);
-      groups_[matrix].push_back(offset);
-      for (const Handover& handover : handovers) {
-        const CrossingTarget target = find_target(handover, matrix);
-        std::memcpy(&tables_.words[offset], &target, sizeof(target));
-        offset += kTargetWordCount;
+    const bool are_rows_long = group.long_side == kPrefixSide;
+    for (std::size_t index = 0; index < (are_rows_long ? 1 : group.handovers.size()); ++index) {
+      if (column_ranges_[index].empty()) continue;
+      const Handover& handover = group.handovers[product.handover_index + index];
+      const std::uint32_t joint_parity = parity ^ group.parity_changes[kSuffixSide];
+      for (RankRange& range : column_ranges_[index]) {
+        if (are_rows_long) range.target += handover.given_ranks[joint_parity];
+        shuffles_.add_range(range);
       }
+      column_ranges_[index].clear();
+      shuffles_.write_shuffles(find_target(group, handover, joint_parity), tables);
     }
+  }
+
+  [[nodiscard]] CrossingTarget find_target(const ColumnGroup& group, const Handover& handover,
+                                           std::uint32_t joint_column_parity) const {
+    const MatrixBlock& block = plan_.get_node_block(handover.taken.node);
+    const std::uint32_t joint_row_parity = group.parity_changes[kPrefixSide];
+    CrossingTarget target{block.layout,
+                          block.first_matrix +
+                              ((joint_row_parity ^ handover.taken.parity) * kOddRowsBit) +
+                              (joint_column_parity ^ handover.taken.parity)};
+    if (group.long_side == kSuffixSide)
+      target.first_rows = {handover.given_ranks[joint_row_parity],
+                           handover.given_ranks[joint_row_parity ^ 1]};
+    return target;
   }
 
   const MatrixPlan& plan_;
   NodeIndex node_;
   const LineSet& rows_;
   const LineSet& columns_;
-  BlockTables& tables_;
-  std::vector<CellSet> swept_cells_;
+  CrossingCells crossing_cells_;
+  std::uint32_t band_size_ = 1U << plan_.get_node_block(node_).layout.band_shift;
   ListCollector row_lists_;
-  std::array<std::vector<std::uint32_t>, kMatricesPerBand> groups_;
-  std::size_t group_count_ = 0;
-  std::map<std::vector<MovePart>, ColumnMap> column_maps_;
+  std::map<MovePart, RankMap> column_maps_;
+  ColumnGroups column_groups_;
+  std::vector<Product> products_;
 
-  // The rest describes the current row part.
-  NodeIndex joint_ = 0;
-  std::uint32_t row_parity_change_ = 0;
-  std::vector<Handover> handovers_;
+  // The rest is scratch memory.
   LineSet::Bitmap selected_rows_;
   LineSet::Bitmap selected_columns_;
-  std::vector<LineImage> images_;
-  std::vector<std::uint32_t> column_entries_;
+  RankMap row_map_;
+  std::vector<std::vector<RankRange>> column_ranges_;  // By handover.
+  ShuffleBuilder shuffles_;
 };
 
 }  // namespace
 
-std::vector<CellSet> write_crossing_tables(const MatrixPlan& plan, NodeIndex node,
-                                           const std::array<LineSet, 2>& lines,
-                                           BlockTables& tables) {
-  return CrossingBuilder(plan, node, lines, tables).write_tables();
+CrossingCells write_crossing_tables(const MatrixPlan& plan, NodeIndex node,
+                                    const std::array<LineSet, 2>& lines, BlockTables& tables) {
+  return CrossingBuilder(plan, node, lines).write_tables(tables);
 }
 
 }  // namespace neroli

@@ -7,11 +7,13 @@
 
 namespace neroli {
 
+// By the parity and the rank of a row: the cells that the row's crossing moves sweep.
+using CrossingCells = std::array<std::vector<CellSet>, 2>;
+
 // Appends the tables of the moves that leave the block of `node`, whose rows and columns are
-// `lines`. Returns, by row, the cells that the row's crossing moves sweep. Throws
+// `lines`. Throws
 // RepresentationError.
-std::vector<CellSet> write_crossing_tables(const MatrixPlan& plan, WordGraph::NodeIndex node,
-                                           const std::array<LineSet, 2>& lines,
-                                           BlockTables& tables);
+CrossingCells write_crossing_tables(const MatrixPlan& plan, WordGraph::NodeIndex node,
+                                    const std::array<LineSet, 2>& lines, BlockTables& tables);
 
 }  // namespace neroli

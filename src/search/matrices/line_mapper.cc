@@ -33,20 +33,36 @@ struct LineMapper {
     }
   }
 
-  // The paths of `source` are the lines from `first_line` to before `end_line`.
-  void map_paths(WordGraph::NodeIndex source, std::uint32_t first_line, std::uint32_t end_line,
-                 Cursor target, CellSet removed_cells, std::span<const ItemIndex> added) {
-    const auto edges = plan.graph.list_edges(source, side);
+  static std::uint32_t get_first_line(const Cursor& cursor) {
+    return cursor.first_ranks[0] + cursor.first_ranks[1];
+  }
+
+  // Maps all paths of the cursors' common node.
+  void add_ranges(const Cursor& source, const Cursor& target) {
+    for (std::uint32_t parity = 0; parity <= plan.move_parity; ++parity) {
+      const RankRange range{source.first_ranks[parity], target.first_ranks[parity],
+                            plan.graph.get_node(source.node).path_counts[side][parity]};
+      std::vector<RankRange>& ranges = map[source.parity ^ parity];
+      if (!ranges.empty() && ranges.back().source + ranges.back().size == range.source &&
+          ranges.back().target + ranges.back().size == range.target) {
+        ranges.back().size += range.size;
+      } else if (range.size > 0) {
+        ranges.push_back(range);
+      }
+    }
+  }
+
+  // The paths of `source` are the lines before `end_line`.
+  void map_paths(const Cursor& source, std::uint32_t end_line, Cursor target, CellSet removed_cells,
+                 std::span<const ItemIndex> added) {
+    const auto edges = plan.graph.list_edges(source.node, side);
     if (!added.empty()) insert_items(target, added, edges.empty() ? kNoItem : edges[0].item);
     if (removed_cells == 0 && added.empty()) {
-      for (std::uint32_t line = first_line; line < end_line; ++line) {
-        images.push_back(
-            {line, target.first_ranks[lines.get_parity(line) ^ parity_change ^ target.parity]++});
-      }
+      add_ranges(source, target);
       next_line = find_selected_line(end_line);
       return;
     }
-    std::uint32_t edge_line = first_line;
+    const std::uint32_t first_line = get_first_line(source);
     for (auto edge = edges.begin(); next_line < end_line; ++edge) {
       const std::uint32_t edge_end =
           edge + 1 == edges.end() ? end_line
@@ -59,18 +75,15 @@ struct LineMapper {
           insert_items(next_target, rest, edge->item);
           next_target = plan.graph.follow_item(next_target, side, edge->item);
         }
-        map_paths(edge->node, edge_line, edge_end, next_target, removed_cells & ~cells, rest);
+        map_paths(source.follow_edge(*edge), edge_end, next_target, removed_cells & ~cells, rest);
       }
-      edge_line = edge_end;
     }
   }
 
   const MatrixPlan& plan;
   Side side;
-  const LineSet& lines;
   std::span<const std::uint64_t> selected_lines;
-  std::uint32_t parity_change;
-  std::vector<LineImage>& images;
+  RankMap& map;
   std::uint32_t next_line = find_selected_line(0);
 };
 
@@ -99,10 +112,9 @@ std::uint32_t get_parity_change(const ItemBoard& board, const MovePart& part) {
   return get_parity(part.removed.piece) ^ get_parity(part.added.piece);
 }
 
-void map_lines(const MatrixPlan& plan, Side side, const LineSet& lines,
-               std::span<const std::uint64_t> selected_lines, const MovePart& part,
-               WordGraph::NodeIndex node, WordGraph::NodeIndex joint,
-               std::vector<LineImage>& images) {
+void map_lines(const MatrixPlan& plan, Side side, std::span<const std::uint64_t> selected_lines,
+               const MovePart& part, WordGraph::NodeIndex node, WordGraph::NodeIndex joint,
+               RankMap& map) {
   ItemList added;
   for (CellSet cells = part.added.empty_cells; cells != 0; cells &= cells - 1)
     added.push_back(plan.board.get_empty_item(cells));
@@ -111,9 +123,10 @@ void map_lines(const MatrixPlan& plan, Side side, const LineSet& lines,
   if (side == kPrefixSide) std::ranges::reverse(added);
   const CellSet piece_cells =
       part.removed.piece == kNoItem ? 0 : plan.board.get_item(part.removed.piece).cells;
-  LineMapper{plan, side, lines, selected_lines, get_parity_change(plan.board, part), images}
-      .map_paths(node, 0, plan.graph.get_node(node).count_paths(side), {joint},
-                 piece_cells | part.removed.empty_cells, {added.data(), added.size()});
+  for (std::vector<RankRange>& ranges : map) ranges.clear();
+  LineMapper{plan, side, selected_lines, map}.map_paths(
+      {node}, plan.graph.get_node(node).count_paths(side), {joint},
+      piece_cells | part.removed.empty_cells, {added.data(), added.size()});
 }
 
 Side get_long_side(const MatrixPlan& plan, WordGraph::NodeIndex joint) {

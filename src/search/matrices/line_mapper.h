@@ -17,18 +17,20 @@ struct MovePart {
 
 std::uint32_t get_parity_change(const ItemBoard& board, const MovePart& part);
 
-struct LineImage {
-  std::uint32_t line = 0;
-  std::uint32_t rank = 0;
+// Maps `size` consecutive ranks of one parity.
+struct RankRange {
+  std::uint32_t source = 0;
+  std::uint32_t target = 0;
+  std::uint32_t size = 0;
 };
+using RankMap = std::array<std::vector<RankRange>, 2>;  // By the source's parity, ascending.
 
-// Appends to `images` the rank that `part` gives each of the `selected_lines` of `node`, among the
+// Sets `map` to the rank that `part` gives each of the `selected_lines` of `node`, among the
 // paths of `joint`. That is the node at which the sides of the changed word meet.
-// Precondition: `lines` are those of `node` on `side`, and the selected ones have part.removed.
-void map_lines(const MatrixPlan& plan, Side side, const LineSet& lines,
-               std::span<const std::uint64_t> selected_lines, const MovePart& part,
-               WordGraph::NodeIndex node, WordGraph::NodeIndex joint,
-               std::vector<LineImage>& images);
+// Precondition: those are the lines on `side` that have part.removed.
+void map_lines(const MatrixPlan& plan, Side side, std::span<const std::uint64_t> selected_lines,
+               const MovePart& part, WordGraph::NodeIndex node, WordGraph::NodeIndex joint,
+               RankMap& map);
 
 // A joint can lie on another level than the cut. Its long side then hands its nearest items over.
 struct Handover {

@@ -16,17 +16,33 @@ HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 namespace {
 
-constexpr std::size_t kAccumulatorWordCount = 2 * kPanelWordCount;
+// The offsets of a panel's accumulators. A row move goes to the second if it commutes with all
+// crossing moves of its target row.
+constexpr std::size_t kRowMoveOffset = 0;
+constexpr std::size_t kCommutingOffset = kPanelWordCount;
+constexpr std::size_t kCandidateOffset = 2 * kCommutingOffset;
+constexpr std::size_t kKnownOffset = 3 * kCommutingOffset;
+constexpr std::size_t kAccumulatorWordCount = 4 * kCommutingOffset;
 // The panels of one pass stay in the first-level cache.
 constexpr std::size_t kPassPanelCount = 128;
 
-// Calls visit(word_offset, part) for the parts of a record's panel, and advances `words` past it.
-HWY_INLINE void decode_parts(std::uint32_t header, const std::uint32_t*& words, const auto& visit) {
-  visit_parts([&](std::uint32_t offset) HWY_ATTR {
-    const std::uint32_t lane_bits = header >> offset & ((1U << kPartLaneCount) - 1);
-    visit(offset, permute_selected<true>(load_part(words), lane_bits));
-    words += hwy::PopCount(lane_bits);
-  });
+// Returns the part at `offset` of a record's panel, and advances `words` past it.
+HWY_INLINE Part read_part(std::uint32_t header, std::uint32_t offset, const std::uint32_t*& words) {
+  const std::uint32_t lane_bits = header >> offset & ((1U << kPartLaneCount) - 1);
+  return permute_selected<true>(load_part(std::exchange(words, words + hwy::PopCount(lane_bits))),
+                                lane_bits);
+}
+
+// Counts the panels from `first` to `end`, and makes a record of them in the array of their words.
+CompletedMatrix finish_record(MatrixIndex matrix, PanelOutput first, PanelOutput end) {
+  if (end.header == first.header) return {};
+  std::fill_n(end.word, kPanelWordCount, 0);
+  std::uint64_t count = 0;
+  for (const std::uint32_t* word = first.word; word < end.word; word += kPanelWordCount) {
+    for (std::size_t index = 0; index < kPanelWordCount; index += 2)
+      count += hwy::PopCount(load_word_pair(word + index));
+  }
+  return {finish_panel_record(matrix, first, end), count};
 }
 
 // Each loop is over a flat list and has no data-dependent branch, so that cache misses overlap.
@@ -35,35 +51,43 @@ class MatrixCompletion {
   MatrixCompletion(const MatrixVisit& visit, MatrixScratch& scratch)
       : visit_(visit),
         scratch_(scratch),
-        area_(visit.row_count * visit.layout.panel_count),
+        area_(visit.tables->row_counts[visit.matrix / kOddRowsBit % 2] * visit.layout.panel_count),
         accumulators_(scratch.accumulators.reserve_words(area_ * kAccumulatorWordCount)),
         touched_flags_(
             reinterpret_cast<std::uint8_t*>(scratch.touched_flags.reserve_words(area_ / 4))) {}
 
   CompletedMatrix run_passes() {
-    for (const PanelRecord& record : visit_.known) decode_panels(record.headers, record.words);
     for (const PanelRecord& record : visit_.parents) move_rows(record);
-    scratch_.seed_count = 0;
-    if (!visit_.candidates.empty()) mark_known_positions();
-    for (const RecordWords addresses : visit_.candidates) add_candidates(addresses);
-    clear_known_positions();
+    for (const PanelRecord& record : visit_.known) add_record(record, kKnownOffset);
+    for (const PanelRecord& record : visit_.candidates) add_record(record, kCandidateOffset);
     return encode_record(list_touched_panels());
   }
 
  private:
-  // Appends panels to the known ones, and returns the end of their words.
-  HWY_NOINLINE const std::uint32_t* decode_panels(RecordWords headers, const std::uint32_t* words) {
-    const std::size_t first = known_count_;
-    known_count_ += headers.size();
-    std::uint32_t* panel =
-        scratch_.panels.reserve_words(known_count_ * kPanelWordCount) + (first * kPanelWordCount);
-    std::uint32_t* index = scratch_.panel_indices.reserve_words(known_count_) + first;
-    for (const std::uint32_t header : headers) {
-      decode_parts(header, words, [&](std::uint32_t offset, Part part) HWY_ATTR {
-        store_part(part, panel + offset);
+  HWY_NOINLINE void add_record(const PanelRecord& record, std::size_t accumulator_offset) {
+    std::uint32_t* const accumulators = accumulators_ + accumulator_offset;
+    std::uint8_t* const touched_flags = touched_flags_;
+    const std::size_t area = area_;
+    const std::uint32_t* words = record.words;
+    for (const std::uint32_t header : RecordWords(record.headers)) {
+      const std::size_t index = header / kPanelBitCount;
+      if (index >= area) [[unlikely]]
+        throw CorruptDataError("a panel is outside its matrix");
+      visit_parts([&](std::uint32_t offset) HWY_ATTR {
+        merge_part(read_part(header, offset, words),
+                   accumulators + (index * kAccumulatorWordCount) + offset);
       });
+      touched_flags[index] = 0xFF;
+    }
+  }
+
+  // Returns the end of the panels' words.
+  HWY_NOINLINE const std::uint32_t* decode_panels(RecordWords headers, const std::uint32_t* words) {
+    std::uint32_t* panel = scratch_.lists[2].reserve_words(kPassPanelCount * kPanelWordCount);
+    for (const std::uint32_t header : headers) {
+      visit_parts([&](std::uint32_t offset)
+                      HWY_ATTR { store_part(read_part(header, offset, words), panel + offset); });
       panel += kPanelWordCount;
-      *index++ = header / kPanelBitCount;
     }
     return words;
   }
@@ -71,13 +95,11 @@ class MatrixCompletion {
   void move_rows(const PanelRecord& record) {
     const std::uint32_t* words = record.words;
     for (RecordWords headers = record.headers; !headers.empty();) {
-      const std::size_t first = known_count_;
-      const std::size_t count = std::min(headers.size(), kPassPanelCount);
-      words = decode_panels(headers.first(count), words);
-      apply_row_moves(first, list_row_moves(headers.first(count)));
-      // With parity, the parents are in another matrix.
-      if (visit_.move_parity != 0) known_count_ = first;
-      headers = headers.subspan(count);
+      const RecordWords pass = headers.first(std::min(headers.size(), kPassPanelCount));
+      const std::size_t move_count = list_row_moves(pass);
+      words = decode_panels(pass, words);
+      apply_row_moves(move_count);
+      headers = headers.subspan(pass.size());
     }
   }
 
@@ -94,7 +116,7 @@ class MatrixCompletion {
     Part source = broadcast_word(0);
     for (const std::uint32_t header : headers) {
       const auto [row, panel] = divider.split_index(header / kPanelBitCount);
-      const Part panel_offset = broadcast_word(2 * panel);
+      const Part panel_offset = broadcast_word(4 * panel);
       count += visit_list(table_words, lists + row, [&](std::size_t offset, Part values) HWY_ATTR {
         store_part(source, sources + count + offset);
         store_part(hn::Add(values, panel_offset), targets + count + offset);
@@ -104,68 +126,20 @@ class MatrixCompletion {
     return count;
   }
 
-  HWY_NOINLINE void apply_row_moves(std::size_t first_panel, std::size_t count) {
-    const std::uint32_t* const panels =
-        scratch_.panels.get_words() + (first_panel * kPanelWordCount);
+  HWY_NOINLINE void apply_row_moves(std::size_t count) {
+    const std::uint32_t* const panels = scratch_.lists[2].get_words();
     const std::uint32_t* const sources = scratch_.lists[0].get_words();
     const std::uint32_t* const targets = scratch_.lists[1].get_words();
     std::uint32_t* const accumulators = accumulators_;
     std::uint8_t* const touched_flags = touched_flags_;
-    for (std::size_t index = 0; index < count; ++index) {
+    scratch_.prefetches.interleave(count, [&](std::size_t index) HWY_ATTR {
       const std::size_t target = targets[index];
       const std::uint32_t* const panel = panels + sources[index];
       std::uint32_t* const sum = accumulators + (target * kPanelWordCount);
-      visit_parts([&](std::uint32_t offset) HWY_ATTR {
-        store_part(hn::Or(load_part(sum + offset), load_part(panel + offset)), sum + offset);
-      });
-      touched_flags[target / 2] = 0xFF;
-    }
-  }
-
-  HWY_INLINE void visit_known_parts(const auto& visit) {
-    const std::uint32_t* panel = scratch_.panels.get_words();
-    std::uint32_t* const accumulators = accumulators_;
-    for (const std::size_t index : RecordWords(scratch_.panel_indices.get_words(), known_count_)) {
-      visit_parts([&](std::uint32_t offset) HWY_ATTR {
-        visit(load_part(panel + offset), accumulators + (index * kAccumulatorWordCount) + offset);
-      });
-      panel += kPanelWordCount;
-    }
-  }
-
-  // Keeps the known candidates out of the seeds.
-  HWY_NOINLINE void mark_known_positions() {
-    visit_known_parts([](Part known, std::uint32_t* sum) HWY_ATTR {
-      store_part(hn::Or(known, load_part(sum + kPanelWordCount)), sum + kPanelWordCount);
+      visit_parts([&](std::uint32_t offset)
+                      HWY_ATTR { merge_part(load_part(panel + offset), sum + offset); });
+      touched_flags[target / 4] = 0xFF;
     });
-  }
-
-  HWY_NOINLINE void clear_known_positions() {
-    visit_known_parts([](Part known, std::uint32_t* sum) HWY_ATTR {
-      store_part(hn::AndNot(known, load_part(sum)), sum);
-      store_part(hn::AndNot(known, load_part(sum + kPanelWordCount)), sum + kPanelWordCount);
-    });
-  }
-
-  HWY_NOINLINE void add_candidates(RecordWords addresses) {
-    std::size_t count = scratch_.seed_count;
-    std::uint32_t* const seeds = scratch_.seeds.reserve_words(count + addresses.size());
-    std::uint32_t* const accumulators = accumulators_;
-    std::uint8_t* const touched_flags = touched_flags_;
-    const std::size_t area = area_;
-    for (const std::uint32_t address : addresses) {
-      const std::size_t panel = address / kPanelBitCount;
-      if (panel >= area) [[unlikely]]
-        throw CorruptDataError("a candidate is outside its matrix");
-      std::uint32_t* const sum = accumulators + (panel * kPanelWordCount) + (address / 32);
-      const std::uint32_t word = sum[0];
-      const std::uint32_t is_new = ~(word | sum[kPanelWordCount]) >> (address % 32) & 1;
-      sum[0] = word | (1U << (address % 32));
-      touched_flags[panel] = 0xFF;
-      seeds[count] = address;
-      count += is_new;
-    }
-    scratch_.seed_count = count;
   }
 
   // Clears the flags.
@@ -193,55 +167,52 @@ class MatrixCompletion {
     return {indices, count};
   }
 
-  // Clears the accumulators, and keeps the positions that need crossing moves.
+  // Clears the accumulators, and keeps the positions that need column moves or crossing moves.
   HWY_NOINLINE CompletedMatrix encode_record(RecordWords touched_panels) {
     const std::size_t capacity =
         (touched_panels.size() * (kPanelWordCount + 1)) + kPanelRecordOverhead;
-    std::uint32_t* const words = scratch_.record.reserve_words(capacity);
-    std::uint32_t* const headers = scratch_.lists[1].reserve_words(touched_panels.size());
-    std::uint32_t* const panels = scratch_.panels.reserve_words(capacity);
-    std::uint32_t* const panel_indices =
-        scratch_.panel_indices.reserve_words(touched_panels.size());
+    const PanelOutput first{scratch_.lists[1].reserve_words(touched_panels.size()),
+                            scratch_.record.reserve_words(capacity)};
+    std::uint32_t* const crossing_rows =
+        scratch_.crossing_rows.reserve_words(std::size_t{area_} * kPanelWordCount) +
+        kPanelWordCount;
+    std::uint32_t* const crossing_indices =
+        scratch_.crossing_indices.reserve_words(touched_panels.size());
+    std::uint32_t* const seed_panels = scratch_.seed_panels.reserve_words(capacity);
+    std::uint32_t* const seed_indices = scratch_.seed_indices.reserve_words(touched_panels.size());
     std::uint32_t* const accumulators = accumulators_;
-    std::size_t word_count = 0;
-    std::size_t header_count = 0;
-    std::size_t panel_count = 0;
+    PanelOutput output = first;
+    std::size_t crossing_count = 0;
+    std::size_t seed_count = 0;
     for (const std::size_t index : touched_panels) {
-      std::uint32_t* const sum = accumulators + (index * kAccumulatorWordCount);
-      std::uint32_t all_lane_bits = 0;
-      std::uint32_t crossing_lane_bits = 0;
-      visit_parts([&](std::uint32_t offset) HWY_ATTR {
-        const Part first = load_part(sum + offset);
-        const Part second = load_part(sum + kPanelWordCount + offset);
-        store_part(broadcast_word(0), sum + offset);
-        store_part(broadcast_word(0), sum + kPanelWordCount + offset);
-        const std::uint32_t lane_bits = find_nonzero_lanes(hn::Or(first, second));
-        store_part(permute_selected<false>(hn::Or(first, second), lane_bits), words + word_count);
-        word_count += hwy::PopCount(lane_bits);
-        all_lane_bits |= lane_bits << offset;
-        store_part(hn::AndNot(second, first), panels + (panel_count * kPanelWordCount) + offset);
-        crossing_lane_bits |= find_nonzero_lanes(hn::AndNot(second, first));
+      bool has_crossings = false;
+      bool has_seeds = false;
+      write_panel(index * kPanelBitCount, output, [&](std::uint32_t offset) HWY_ATTR {
+        std::uint32_t* const sums = accumulators + (index * kAccumulatorWordCount) + offset;
+        const Part commuting = take_part(sums + kCommutingOffset);
+        const Part moved = hn::Or(commuting, take_part(sums + kRowMoveOffset));
+        const Part positions = hn::AndNot(take_part(sums + kKnownOffset),
+                                          hn::Or(moved, take_part(sums + kCandidateOffset)));
+        const Part crossings = hn::AndNot(commuting, positions);
+        store_part(crossings, crossing_rows + (index * kPanelWordCount) + offset);
+        has_crossings |= find_nonzero_lanes(crossings) != 0;
+        const Part seeds = hn::AndNot(moved, positions);
+        store_part(seeds, seed_panels + (seed_count * kPanelWordCount) + offset);
+        has_seeds |= find_nonzero_lanes(seeds) != 0;
+        return positions;
       });
-      headers[header_count] = (index * kPanelBitCount) + all_lane_bits;
-      header_count += all_lane_bits != 0 ? 1 : 0;
-      panel_indices[panel_count] = index;
-      panel_count += crossing_lane_bits != 0 ? 1 : 0;
+      crossing_indices[crossing_count] = seed_indices[seed_count] = index;
+      crossing_count += static_cast<std::size_t>(has_crossings);
+      seed_count += static_cast<std::size_t>(has_seeds);
     }
-    scratch_.crossing_panel_count = panel_count;
-    if (header_count == 0) return {};
-    words[word_count] = 0;
-    std::uint64_t position_count = 0;
-    for (std::size_t index = 0; index < word_count; index += 2)
-      position_count += hwy::PopCount(load_word_pair(words + index));
-    STAT(0, position_count);
-    STAT(1, header_count);
+    scratch_.crossing_count = crossing_count;
+    scratch_.seed_count = seed_count;
+    STAT(1, output.header - first.header);
     STAT(2, touched_panels.size());
-    STAT(3, panel_count);
-    STAT(4, scratch_.seed_count);
-    STAT(5, word_count);
+    STAT(3, crossing_count);
+    STAT(4, seed_count);
     STAT(6, 1);
-    return {finish_panel_record({words, capacity}, word_count, {headers, header_count}),
-            position_count};
+    return finish_record(visit_.matrix, first, output);
   }
 
   const MatrixVisit& visit_;
@@ -249,40 +220,43 @@ class MatrixCompletion {
   std::uint32_t area_;  // In panels.
   std::uint32_t* accumulators_;
   std::uint8_t* touched_flags_;
-  std::size_t known_count_ = 0;  // Of scratch_.panels.
 };
 
-std::uint64_t count_goal_bits(const MatrixVisit& visit, const PanelRecord& record,
-                              std::vector<std::uint32_t>* addresses) {
+CompletedMatrix select_goal_panels(const MatrixVisit& visit, const PanelRecord& record,
+                                   MatrixScratch& scratch) {
   const std::uint32_t* const table_words = visit.tables->words.data();
   const PanelDivider divider(visit.layout.panel_count);
-  const std::uint32_t* words = record.words;
-  std::uint64_t count = 0;
-  for (const std::uint32_t header : record.headers) {
-    const auto [row, panel] = divider.split_index(header / kPanelBitCount);
-    std::array<std::uint32_t, kPanelWordCount> bits{};
-    for (const BlockTables::GoalMasks& goal : visit.tables->goals) {
-      if ((table_words[goal.rows[visit.matrix / kOddRowsBit % 2] + (row / 32)] >> (row % 32) & 1) ==
-          0)
-        continue;
-      const std::uint32_t* const mask = table_words + goal.columns[visit.matrix % 2] +
-                                        (visit.first_column / 32) +
-                                        (std::size_t{panel} * kPanelWordCount);
-      visit_parts([&](std::uint32_t offset) HWY_ATTR {
-        store_part(hn::Or(load_part(&bits[offset]), load_part(mask + offset)), &bits[offset]);
-      });
-    }
-    decode_parts(header, words, [&](std::uint32_t offset, Part part) HWY_ATTR {
-      store_part(hn::And(load_part(&bits[offset]), part), &bits[offset]);
-    });
-    for (std::uint32_t index = 0; index < kPanelWordCount; index += 2) {
-      std::uint64_t pair = load_word_pair(&bits[index]);
-      count += hwy::PopCount(pair);
-      for (; addresses != nullptr && pair != 0; pair &= pair - 1)
-        addresses->push_back((header & -kPanelBitCount) + (32 * index) + std::countr_zero(pair));
-    }
+  const TableOffset* const row_masks =
+      table_words + visit.tables->goal_masks[visit.matrix % kMatricesPerBand];
+  // Most rows allow no goal. The others' panels are listed as their headers and their words'
+  // offsets.
+  std::uint32_t* const first_selected = scratch.lists[0].reserve_words(2 * record.headers.size());
+  std::uint32_t* selected = first_selected;
+  std::uint32_t word_offset = 0;
+  for (const std::uint32_t header : RecordWords(record.headers)) {
+    selected[0] = header;
+    selected[1] = word_offset;
+    word_offset += hwy::PopCount(header & 0xFF);
+    selected += 2 * static_cast<std::size_t>(
+                        row_masks[divider.split_index(header / kPanelBitCount)[0]] != 0);
   }
-  return count;
+  const std::size_t panel_count = (selected - first_selected) / 2;
+  const std::size_t capacity = (panel_count * (kPanelWordCount + 1)) + kPanelRecordOverhead;
+  const PanelOutput first{scratch.lists[1].reserve_words(panel_count),
+                          scratch.lists[2].reserve_words(capacity)};
+  PanelOutput output = first;
+  const std::uint32_t* const band_masks = table_words + (visit.first_column / 32);
+  for (const std::uint32_t* entry = first_selected; entry != selected; entry += 2) {
+    const std::uint32_t header = entry[0];
+    const auto [row, panel] = divider.split_index(header / kPanelBitCount);
+    const std::uint32_t* const mask =
+        band_masks + row_masks[row] + (std::size_t{panel} * kPanelWordCount);
+    const std::uint32_t* words = record.words + entry[1];
+    write_panel(header & -kPanelBitCount, output, [&](std::uint32_t offset) HWY_ATTR {
+      return hn::And(read_part(header, offset, words), load_part(mask + offset));
+    });
+  }
+  return finish_record(visit.matrix, first, output);
 }
 
 CompletedMatrix run_completion(const MatrixVisit& visit, MatrixScratch& scratch) {
@@ -297,11 +271,11 @@ HWY_AFTER_NAMESPACE();
 namespace neroli {
 
 HWY_EXPORT(run_completion);
-HWY_EXPORT(count_goal_bits);
+HWY_EXPORT(select_goal_panels);
 
-std::uint64_t count_goals(const MatrixVisit& visit, const PanelRecord& record,
-                          std::vector<std::uint32_t>* addresses) {
-  return HWY_DYNAMIC_DISPATCH(count_goal_bits)(visit, record, addresses);
+CompletedMatrix select_goals(const MatrixVisit& visit, const PanelRecord& record,
+                             MatrixScratch& scratch) {
+  return HWY_DYNAMIC_DISPATCH(select_goal_panels)(visit, record, scratch);
 }
 
 CompletedMatrix complete_matrix(const MatrixVisit& visit, MatrixScratch& scratch) {

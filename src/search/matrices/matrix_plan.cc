@@ -64,10 +64,10 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, Orientation orientation,
   }
 }
 
-std::uint32_t MatrixPlan::find_block(std::uint64_t matrix) const {
-  if (matrix / kMatricesPerBand >= blocks_by_band.size())
-    throw CorruptDataError(fmt::format("matrix={} does not exist", matrix));
-  return blocks_by_band[matrix / kMatricesPerBand];
+std::uint32_t MatrixPlan::find_block(std::uint64_t band) const {
+  if (band >= blocks_by_band.size())
+    throw CorruptDataError(fmt::format("band={} does not exist", band));
+  return blocks_by_band[band];
 }
 
 MatrixBit MatrixPlan::encode_position(const Position& position) const {
@@ -90,7 +90,7 @@ MatrixBit MatrixPlan::encode_position(const Position& position) const {
 }
 
 Position MatrixPlan::decode_position(MatrixBit bit) const {
-  const auto& [node, first_matrix, layout] = blocks[find_block(bit.matrix)];
+  const auto& [node, first_matrix, layout] = blocks[find_block(bit.matrix / kMatricesPerBand)];
   const std::uint32_t row_size = layout.panel_count * kPanelBitCount;
   const std::uint32_t band = (bit.matrix - first_matrix) / kMatricesPerBand;
   const std::array ranks{bit.address / row_size,

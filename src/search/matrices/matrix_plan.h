@@ -16,7 +16,7 @@ inline constexpr std::uint32_t kLineBitCount = 20;
 inline constexpr std::uint32_t kMaxLineCount = 1U << kLineBitCount;
 
 // A matrix's index is its block's first one, plus 4 * band, plus these bits for odd rows and odd
-// columns. It is also the prefix of the matrix's records.
+// columns. The matrices of one band exchange rows, so their records share a prefix: the index / 4.
 using MatrixIndex = std::uint32_t;
 inline constexpr MatrixIndex kOddRowsBit = 2;
 inline constexpr MatrixIndex kOddColumnsBit = 1;
@@ -63,8 +63,8 @@ struct MatrixPlan {
   // Throws RepresentationError.
   MatrixPlan(const Puzzle& puzzle, Orientation orientation, const MatrixPlanLimits& limits);
 
-  // Throws CorruptDataError if there is no such matrix.
-  [[nodiscard]] std::uint32_t find_block(std::uint64_t matrix) const;
+  // Throws CorruptDataError if there is no such band.
+  [[nodiscard]] std::uint32_t find_block(std::uint64_t band) const;
   // Precondition: `position` is reachable.
   [[nodiscard]] MatrixBit encode_position(const Position& position) const;
   // Throws CorruptDataError if `bit` is no position.

@@ -5,38 +5,32 @@
 
 namespace neroli {
 
-RecordWords get_record_words(std::string_view payload) {
-  return {reinterpret_cast<const std::uint32_t*>(payload.data()),
-          payload.size() / sizeof(std::uint32_t)};
-}
-
-std::string_view get_record_payload(RecordWords words) {
-  return {reinterpret_cast<const char*>(words.data()), words.size_bytes()};
-}
-
-PanelRecord::PanelRecord(std::string_view payload, std::uint32_t panel_count) {
-  const RecordWords all_words = get_record_words(payload);
-  if (all_words.size() > kPanelRecordOverhead && all_words.back() < all_words.size()) {
-    headers = all_words.last(all_words.back() + 1).first(all_words.back());
-    words = all_words.data();
+PanelRecord::PanelRecord(std::string_view payload) {
+  const RecordWords all_words(reinterpret_cast<const std::uint32_t*>(payload.data()),
+                              payload.size() / sizeof(std::uint32_t));
+  const std::size_t panel_count =
+      all_words.size() > kPanelRecordOverhead ? all_words.back() / kMatricesPerBand : 0;
+  if (panel_count == 0 || panel_count >= all_words.size()) {
+    throw CorruptDataError(
+        fmt::format("a record of {} bytes has panel_count={}", payload.size(), panel_count));
   }
-  if (headers.empty() || headers.back() / kPanelBitCount >= panel_count) {
-    throw CorruptDataError(fmt::format("a record of {} bytes does not fit a matrix of {} panels",
-                                       payload.size(), panel_count));
-  }
+  index_in_band = all_words.back() % kMatricesPerBand;
+  headers = all_words.last(panel_count + 1).first(panel_count);
+  words = all_words.data();
 }
 
-std::string_view finish_panel_record(std::span<std::uint32_t> buffer, std::size_t word_count,
-                                     RecordWords headers) {
-  const std::size_t trailer_size = std::max<std::size_t>(headers.size() + 1, kPanelRecordOverhead);
-  const auto trailer = buffer.subspan(word_count, trailer_size);
+std::string_view finish_panel_record(MatrixIndex matrix, PanelOutput first, PanelOutput end) {
+  const std::size_t panel_count = end.header - first.header;
+  const std::span trailer(end.word, std::max<std::size_t>(panel_count + 1, kPanelRecordOverhead));
   std::ranges::fill(trailer.first<kPanelRecordOverhead>(), 0);
-  std::ranges::copy(headers, trailer.last(headers.size() + 1).begin());
-  trailer.back() = headers.size();
-  return get_record_payload(buffer.first(word_count + trailer_size));
+  std::copy(first.header, end.header, trailer.last(panel_count + 1).begin());
+  trailer.back() = (panel_count * kMatricesPerBand) + (matrix % kMatricesPerBand);
+  return {reinterpret_cast<const char*>(first.word),
+          (end.word - first.word + trailer.size()) * sizeof(std::uint32_t)};
 }
 
-std::string_view encode_panel_record(RecordWords addresses, std::vector<std::uint32_t>& buffer) {
+std::string_view encode_panel_record(MatrixIndex matrix, RecordWords addresses,
+                                     std::vector<std::uint32_t>& buffer) {
   std::vector<std::uint32_t> headers;
   buffer.clear();
   for (const std::uint32_t address : addresses) {
@@ -49,7 +43,20 @@ std::string_view encode_panel_record(RecordWords addresses, std::vector<std::uin
   }
   const std::size_t word_count = buffer.size();
   buffer.resize(word_count + headers.size() + kPanelRecordOverhead);
-  return finish_panel_record(buffer, word_count, headers);
+  return finish_panel_record(matrix, {headers.data(), buffer.data()},
+                             {headers.data() + headers.size(), &buffer[word_count]});
+}
+
+void keep_smallest_position(const MatrixPlan& plan, const RecordView& record,
+                            std::optional<Position>& smallest) {
+  const PanelRecord panels(record.payload);
+  const MatrixIndex matrix = (record.prefix * kMatricesPerBand) + panels.index_in_band;
+  panels.visit_words([&](std::uint32_t first_address, std::uint32_t word) {
+    for (; word != 0; word &= word - 1) {
+      Position position = plan.decode_position({matrix, first_address + std::countr_zero(word)});
+      if (!smallest || position < *smallest) smallest = std::move(position);
+    }
+  });
 }
 
 }  // namespace neroli

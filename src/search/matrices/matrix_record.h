@@ -2,26 +2,24 @@
 
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 #include "search/matrices/block_tables.h"
+#include "search/runs/record_run.h"
 
 namespace neroli {
 
-// The payloads of a matrix's records, as specified in docs/bit-matrices.md. Both kinds are arrays
-// of little-endian 32-bit words. A candidate or goal record lists addresses, in any order.
 using RecordWords = std::span<const std::uint32_t>;
 
-RecordWords get_record_words(std::string_view payload);
-std::string_view get_record_payload(RecordWords words);
-
-// A record of the positions of one depth: the nonzero words of the nonzero panels.
+// A set of positions of one matrix, as specified in docs/bit-matrices.md: the nonzero words of its
+// nonzero panels. Those of a complete depth are ascending. Candidates can repeat, in any order.
 struct PanelRecord {
-  // Throws CorruptDataError unless every panel's index is below `panel_count`.
-  PanelRecord(std::string_view payload, std::uint32_t panel_count);
+  // Throws CorruptDataError.
+  explicit PanelRecord(std::string_view payload);
 
-  // Calls visit(address of the word's first bit, word) for each nonzero word, in ascending order.
+  // Calls visit(address of the word's first bit, word) for each nonzero word.
   void visit_words(const auto& visit) const {
     const std::uint32_t* word = words;
     for (const std::uint32_t header : headers) {
@@ -31,18 +29,29 @@ struct PanelRecord {
     }
   }
 
-  RecordWords headers;  // Ascending: a panel's first address, plus a bit per nonzero word.
+  MatrixIndex index_in_band = 0;
+  RecordWords headers;                   // A panel's first address, plus a bit per nonzero word.
   const std::uint32_t* words = nullptr;  // A whole panel can be read at any of them.
 };
 
 // The words that finish_panel_record adds, at most, besides the headers.
 inline constexpr std::uint32_t kPanelRecordOverhead = kPanelWordCount;
 
-// Completes a record whose first `word_count` words are in `buffer`.
-std::string_view finish_panel_record(std::span<std::uint32_t> buffer, std::size_t word_count,
-                                     RecordWords headers);
+// Where the next panel of a PanelRecord is written.
+struct PanelOutput {
+  std::uint32_t* header = nullptr;
+  std::uint32_t* word = nullptr;
+};
+
+// Completes the record of the panels from `first` to `end`, in the array of their words.
+std::string_view finish_panel_record(MatrixIndex matrix, PanelOutput first, PanelOutput end);
 
 // Returns the record of the ascending `addresses`, which is valid until `buffer` changes.
-std::string_view encode_panel_record(RecordWords addresses, std::vector<std::uint32_t>& buffer);
+std::string_view encode_panel_record(MatrixIndex matrix, RecordWords addresses,
+                                     std::vector<std::uint32_t>& buffer);
+
+// Replaces `smallest` with any smaller position of `record`.
+void keep_smallest_position(const MatrixPlan& plan, const RecordView& record,
+                            std::optional<Position>& smallest);
 
 }  // namespace neroli

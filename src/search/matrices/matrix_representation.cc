@@ -29,11 +29,12 @@ class MatrixRepresentation final : public Representation {
     if (getenv("STAT")) {
       double *s = g_stat, n = s[0];
       fprintf(stderr,
-              "STAT rows %.1fM cols %.1fM pervisit %.0f vec %.3f touched %.3f G %.3f seeds %.3f "
-              "words %.3f colcand %.3f tests %.3f matches %.3f cross %.3f recs %.4f\n",
+              "STAT rows %.1fM cols %.1fM pervisit %.0f vec %.3f touched %.3f G %.3f seedv %.3f "
+              "tiles %.4f coledges %.3f lines %.3f shuffles %.4f shuffled %.3f layers %.3f cand "
+              "%.3f recs %.4f tab %.0fMB\n",
               plan_->get_cut().path_counts[0] / 1e6, plan_->get_cut().path_counts[1] / 1e6,
               n / s[6], s[1] / n, s[2] / n, s[3] / n, s[4] / n, s[5] / n, s[7] / n, s[8] / n,
-              s[9] / n, s[10] / n, s[11] / n);
+              s[12] / n, s[9] / n, s[13] / n, s[10] / n, s[11] / n, s[14] / 1e6);
     }
   }  // STATEND
 
@@ -43,7 +44,7 @@ class MatrixRepresentation final : public Representation {
   }
 
   [[nodiscard]] std::vector<OwnedRun> encode_keys(
-      RunRole role, std::span<const KeyWord> keys,
+      RunRole /*role*/, std::span<const KeyWord> keys,
       const PartitionMap& partition_map) const override {
     std::vector<OwnedRun> runs;
     RecordWriter writer(partition_map, runs);
@@ -54,9 +55,8 @@ class MatrixRepresentation final : public Representation {
       const MatrixIndex matrix = key->bit.matrix;
       for (addresses.clear(); key != located_keys.end() && key->bit.matrix == matrix; ++key)
         addresses.push_back(key->bit.address);
-      writer.append_record(matrix, role == kOlderRole || role == kPreviousRole
-                                       ? encode_panel_record(addresses, buffer)
-                                       : get_record_payload(addresses));
+      writer.append_record(matrix / kMatricesPerBand,
+                           encode_panel_record(matrix, addresses, buffer));
     }
     writer.finish_runs();
     return runs;
@@ -73,9 +73,10 @@ class MatrixRepresentation final : public Representation {
     std::vector<KeyWord> found_keys;
     const auto search_run = [&](const Run& run) {
       for (const Chunk& chunk : run.chunks) {
-        std::span<const LocatedKey> query = select_keys({chunk.first_prefix, chunk.last_prefix});
+        const auto [matrix, record] = parse_record(run, chunk);
+        std::span<const LocatedKey> query = select_keys({matrix, matrix});
         if (query.empty()) continue;
-        parse_record(run, chunk).visit_words([&](std::uint32_t first_address, std::uint32_t word) {
+        record.visit_words([&](std::uint32_t first_address, std::uint32_t word) {
           for (; !query.empty() && query[0].bit.address < first_address + 32;
                query = query.subspan(1)) {
             const std::uint32_t address = query[0].bit.address;
@@ -86,27 +87,28 @@ class MatrixRepresentation final : public Representation {
         });
       }
     };
-    source([&](const PrefixInterval& bounds) { return !select_keys(bounds).empty(); }, search_run);
+    source(
+        [&](const PrefixInterval& bounds) {
+          return !select_keys(
+                      {bounds.first * kMatricesPerBand, ((bounds.last + 1) * kMatricesPerBand) - 1})
+                      .empty();
+        },
+        search_run);
     return found_keys;
   }
 
   [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t /*depth*/) const override {
-    Position smallest;
-    for (const Chunk& chunk : run.chunks) {
-      parse_record(run, chunk).visit_words([&](std::uint32_t first_address, std::uint32_t word) {
-        for (; word != 0; word &= word - 1) {
-          Position position = plan_->decode_position({static_cast<MatrixIndex>(chunk.first_prefix),
-                                                      first_address + std::countr_zero(word)});
-          if (smallest.empty() || position < smallest) smallest = std::move(position);
-        }
-      });
-    }
-    return space_->encode_position(smallest);
+    std::optional<Position> smallest;
+    for (const Chunk& chunk : run.chunks)
+      keep_smallest_position(*plan_, {chunk.first_prefix, get_chunk_slice(run, chunk).payload},
+                             smallest);
+    return smallest ? space_->encode_position(*smallest) : Key();
   }
 
  private:
-  static PanelRecord parse_record(const Run& run, const Chunk& chunk) {
-    return {get_chunk_slice(run, chunk).payload, kMaxLineCount};
+  static std::pair<MatrixIndex, PanelRecord> parse_record(const Run& run, const Chunk& chunk) {
+    const PanelRecord record(get_chunk_slice(run, chunk).payload);
+    return {(chunk.first_prefix * kMatricesPerBand) + record.index_in_band, record};
   }
 
   // Returns the keys in ascending order of their bits.

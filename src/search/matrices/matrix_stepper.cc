@@ -3,7 +3,6 @@
 #include <bit>
 #include <optional>
 #include <utility>
-#include "search/matrices/candidate_sorter.h"
 #include "search/matrices/matrix_kernel.h"
 #include "search/runs/record_run.h"
 
@@ -11,8 +10,8 @@ namespace neroli {
 
 namespace {
 
-// Successors per sort. The sort stays in the second-level cache.
-constexpr std::size_t kMaxSortedSuccessorCount = 48 << 10;
+// Successors are grouped by matrix while they are still in the cache.
+constexpr std::size_t kMaxSuccessorBytes = 210 << 10;
 constexpr std::array kMatrixInputRoles{kOlderRole, kPreviousRole, kCandidateRole};
 
 class MatrixStepper final : public DepthStepper {
@@ -23,7 +22,7 @@ class MatrixStepper final : public DepthStepper {
         cache_(cache),
         space_(space),
         builder_(plan),
-        sorter_(plan.blocks_by_band.size() * kMatricesPerBand) {}
+        successors_(plan.blocks_by_band.size() * kMatricesPerBand) {}
 
   StepOutput run_step(const StepInput& input) override {
     Task task(input);
@@ -33,14 +32,19 @@ class MatrixStepper final : public DepthStepper {
           list_records(input.slices[role], input.intervals, records_[role]);
       unread_records[role] = records_[role];
     }
-    while (!input.stop_token.stop_requested() && take_band(unread_records)) {
-      visit_band(task);
-      if (successors_.size >= kMaxSortedSuccessorCount) write_successors(task);
+    for (Band band = take_band(unread_records, input.depth);
+         band.index != kMaxPrefix && !input.stop_token.stop_requested();) {
+      if (!band.tables) band.tables = cache_.get_tables(band.block, input.depth, builder_);
+      Band next_band = take_band(unread_records, input.depth);
+      if (next_band.block == band.block) next_band.tables = band.tables;
+      plan_prefetches(next_band, next_band.block != band.block);
+      visit_band(band, task);
+      band = std::move(next_band);
+      if (successors_.get_byte_count() >= kMaxSuccessorBytes) write_successors(task);
       if (task.undrained_bytes > input.output_byte_limit) drain_output(task);
     }
     write_successors(task);
     for (RecordWriter* writer : {&task.depth_writer, &task.goal_writer}) writer->finish_runs();
-    for (RecordWriter& writer : task.column_writers) writer.finish_runs();
     if (task.smallest_goal) task.output.smallest_goal = space_.encode_position(*task.smallest_goal);
     return std::move(task.output);
   }
@@ -58,140 +62,117 @@ class MatrixStepper final : public DepthStepper {
     StepOutput output;
     RecordWriter depth_writer = create_writer(kPreviousRole);
     RecordWriter goal_writer = create_writer(kGoalRole);
-    RecordWriter sorted_writer = create_writer(kCandidateRole);
-    // By the parity of the columns, because only the targets of one parity ascend.
-    std::array<RecordWriter, 2> column_writers{create_writer(kCandidateRole),
-                                               create_writer(kCandidateRole)};
+    RecordWriter candidate_writer = create_writer(kCandidateRole);
     std::uint64_t undrained_bytes = 0;
     std::optional<Position> smallest_goal;
-    std::uint32_t block_index = 0;
-    std::shared_ptr<const BlockTables> tables;  // Of that block.
   };
 
-  // Moves the records of the next band that has any work to band_records_, if there is one.
-  bool take_band(RoleArray<std::span<const RecordView>>& unread_records) {
-    KeyWord prefix = kMaxPrefix;
+  struct Band {
+    KeyWord index = kMaxPrefix;
+    std::uint32_t block = 0;
+    std::shared_ptr<const BlockTables> tables;
+    RoleArray<std::span<const RecordView>> records;
+  };
+
+  // Returns the next band that has any work, with its tables if they are cached.
+  Band take_band(RoleArray<std::span<const RecordView>>& unread_records, std::uint64_t depth) {
+    Band band;
     for (const RunRole role : {kPreviousRole, kCandidateRole}) {
-      if (!unread_records[role].empty()) prefix = std::min(prefix, unread_records[role][0].prefix);
+      if (!unread_records[role].empty())
+        band.index = std::min(band.index, unread_records[role][0].prefix);
     }
-    if (prefix == kMaxPrefix) return false;
-    block_index_ = plan_.find_block(prefix);
-    first_matrix_ = prefix - (prefix % kMatricesPerBand);
+    if (band.index == kMaxPrefix) return band;
+    band.block = plan_.find_block(band.index);
+    band.tables = cache_.find_tables(band.block, depth);
     for (const RunRole role : kMatrixInputRoles) {
       std::span<const RecordView>& records = unread_records[role];
-      const auto take_records_below = [&](KeyWord end_prefix) {
-        const auto end = std::ranges::find_if(
-            records, [&](const RecordView& record) { return record.prefix >= end_prefix; });
-        return std::span(std::exchange(records, {end, records.end()}).begin(), end);
-      };
-      take_records_below(first_matrix_);
-      for (MatrixIndex index = 0; index < kMatricesPerBand; ++index)
-        band_records_[role][index] = take_records_below(first_matrix_ + index + 1);
+      const auto first = std::ranges::find_if(
+          records, [&](const RecordView& record) { return record.prefix >= band.index; });
+      const auto end = std::find_if(first, records.end(), [&](const RecordView& record) {
+        return record.prefix > band.index;
+      });
+      band.records[role] = {first, end};
+      records = {end, records.end()};
     }
-    return true;
+    return band;
   }
 
-  void visit_band(Task& task) {
-    if (!task.tables || task.block_index != block_index_) {
-      task.block_index = block_index_;
-      task.tables = cache_.get_tables(block_index_, task.input.depth, builder_);
-    }
-    for (MatrixIndex index = 0; index < kMatricesPerBand; ++index) {
-      const MatrixIndex parent_index = index ^ (plan_.move_parity * kOddRowsBit);
-      if (band_records_[kPreviousRole][parent_index].empty() &&
-          band_records_[kCandidateRole][index].empty())
-        continue;
-      describe_visit(*task.tables, index, parent_index);
-      const CompletedMatrix matrix = complete_matrix(visit_, scratch_);
-      if (matrix.position_count == 0) continue;
-      record_positions(matrix, task);
-      expand_matrix(task);
-    }
-  }
-
-  void describe_visit(const BlockTables& tables, MatrixIndex index, MatrixIndex parent_index) {
-    const MatrixBlock& block = plan_.blocks[block_index_];
-    const ByParity& row_counts = tables.row_counts;
-    visit_.tables = &tables;
-    visit_.layout = block.layout;
-    visit_.matrix = first_matrix_ + index;
-    visit_.row_count = row_counts[index / kOddRowsBit];
-    visit_.first_column = (first_matrix_ - block.first_matrix) / kMatricesPerBand
-                          << block.layout.band_shift;
-    visit_.move_parity = plan_.move_parity;
-    const auto add_records = [&](RunRole role, MatrixIndex source,
-                                 std::vector<PanelRecord>& records) {
-      for (const RecordView& record : band_records_[role][source]) {
-        records.emplace_back(record.payload,
-                             row_counts[source / kOddRowsBit] * block.layout.panel_count);
+  void plan_prefetches(const Band& band, bool includes_tables) {
+    scratch_.prefetches.clear();
+    for (const RunRole role : kMatrixInputRoles) {
+      for (const RecordView& record : band.records[role]) {
+        __builtin_prefetch(record.payload.data());
+        __builtin_prefetch(record.payload.data() + record.payload.size());
+        if (record.payload.size() > 128)
+          scratch_.prefetches.add_range(std::as_bytes(std::span(record.payload)));
       }
-    };
-    visit_.parents.clear();
-    add_records(kPreviousRole, parent_index, visit_.parents);
-    visit_.known.clear();
-    add_records(kOlderRole, index, visit_.known);
-    if (index != parent_index) add_records(kPreviousRole, index, visit_.known);
-    visit_.candidates.clear();
-    for (const RecordView& record : band_records_[kCandidateRole][index])
-      visit_.candidates.push_back(get_record_words(record.payload));
+    }
+    if (includes_tables && band.tables)
+      scratch_.prefetches.add_range(std::as_bytes(std::span(band.tables->words)));
   }
 
-  void record_positions(const CompletedMatrix& matrix, Task& task) {
-    task.depth_writer.append_record(visit_.matrix, matrix.record);
-    task.undrained_bytes += matrix.record.size();
-    task.output.position_counts[0] += matrix.position_count;
-    ++task.output.expanded_record_count;
-    const bool takes_sample =
-        task.input.collect_sample && task.output.expanded_record_count <= kMaxSampleKeyCount;
-    if (!takes_sample && visit_.tables->goals.empty()) return;
-    const PanelRecord record(matrix.record, kMaxLineCount);
-    if (takes_sample) {
+  void visit_band(const Band& band, Task& task) {
+    for (MatrixVisit& visit : visits_) {
+      for (auto* records : {&visit.parents, &visit.known, &visit.candidates}) records->clear();
+    }
+    for (const RunRole role : kMatrixInputRoles) {
+      for (const RecordView& view : band.records[role]) {
+        const PanelRecord record(view.payload);
+        MatrixVisit& visit = visits_[record.index_in_band];
+        (role == kCandidateRole ? visit.candidates : visit.known).push_back(record);
+        if (role == kPreviousRole)
+          visits_[record.index_in_band ^ (plan_.move_parity * kOddRowsBit)].parents.push_back(
+              record);
+      }
+    }
+    const MatrixBlock& block = plan_.blocks[band.block];
+    MatrixIndex matrix = band.index * kMatricesPerBand;
+    for (MatrixVisit& visit : visits_) {
+      visit.matrix = matrix++;
+      if (visit.parents.empty() && visit.candidates.empty()) continue;
+      visit.tables = band.tables.get();
+      visit.layout = block.layout;
+      visit.first_column = (visit.matrix - block.first_matrix) / kMatricesPerBand
+                           << block.layout.band_shift;
+      visit.move_parity = plan_.move_parity;
+      const CompletedMatrix completed = complete_matrix(visit, scratch_);
+      if (completed.position_count == 0) continue;
+      record_positions(visit, completed, task);
+      append_column_successors(visit, scratch_, successors_);
+      append_crossing_successors(visit, scratch_, successors_);
+    }
+  }
+
+  void record_positions(const MatrixVisit& visit, const CompletedMatrix& completed, Task& task) {
+    task.depth_writer.append_record(visit.matrix / kMatricesPerBand, completed.record);
+    task.undrained_bytes += completed.record.size();
+    task.output.position_counts[0] += completed.position_count;
+    STAT(0, completed.position_count);
+    const PanelRecord record(completed.record);
+    if (++task.output.expanded_record_count <= kMaxSampleKeyCount && task.input.collect_sample) {
       const std::uint32_t header = record.headers[0];
       const std::uint32_t address = (header & -kPanelBitCount) + (32 * std::countr_zero(header)) +
                                     std::countr_zero(record.words[0]);
-      std::ranges::copy(space_.encode_position(plan_.decode_position({visit_.matrix, address})),
+      std::ranges::copy(space_.encode_position(plan_.decode_position({visit.matrix, address})),
                         std::back_inserter(task.output.sample_keys));
     }
-    if (!visit_.tables->goals.empty()) record_goals(record, task);
-  }
-
-  void record_goals(const PanelRecord& record, Task& task) {
-    const bool lists_goals = task.input.collect_goals || task.input.find_smallest_goal;
-    goal_addresses_.clear();
-    task.output.goal_count += count_goals(visit_, record, lists_goals ? &goal_addresses_ : nullptr);
-    if (goal_addresses_.empty()) return;
+    if (visit.tables->goal_masks[0] == 0) return;
+    const CompletedMatrix goals = select_goals(visit, record, scratch_);
+    if (goals.position_count == 0) return;
+    task.output.goal_count += goals.position_count;
     if (task.input.collect_goals) {
-      task.goal_writer.append_record(visit_.matrix, get_record_payload(goal_addresses_));
-      task.undrained_bytes += std::span(goal_addresses_).size_bytes();
+      task.goal_writer.append_record(visit.matrix / kMatricesPerBand, goals.record);
+      task.undrained_bytes += goals.record.size();
     }
-    if (!task.input.find_smallest_goal) return;
-    for (const std::uint32_t address : goal_addresses_) {
-      Position position = plan_.decode_position({visit_.matrix, address});
-      if (!task.smallest_goal || position < *task.smallest_goal)
-        task.smallest_goal = std::move(position);
-    }
-  }
-
-  void expand_matrix(Task& task) {
-    append_crossing_successors(visit_, scratch_, successors_);
-    if (visit_.layout.band_shift < kLineBitCount) {
-      append_column_successors(visit_, scratch_, successors_);
-    } else if (const RecordWords addresses = list_column_successors(visit_, scratch_);
-               !addresses.empty()) {
-      task.column_writers[visit_.matrix % 2].append_record(visit_.matrix ^ plan_.move_parity,
-                                                           get_record_payload(addresses));
-      count_successors(addresses.size(), task);
-    }
-  }
-
-  static void count_successors(std::size_t count, Task& task) {
-    task.output.successor_count += count;
-    task.undrained_bytes += count * sizeof(std::uint32_t);
+    if (task.input.find_smallest_goal)
+      keep_smallest_position(plan_, {visit.matrix / kMatricesPerBand, goals.record},
+                             task.smallest_goal);
   }
 
   void write_successors(Task& task) {
-    count_successors(successors_.size, task);
-    sorter_.write_records(successors_, task.sorted_writer);
+    task.output.successor_count += successors_.get_panel_count();
+    task.undrained_bytes += successors_.get_byte_count();
+    successors_.write_records(task.candidate_writer);
   }
 
   static void drain_output(Task& task) {
@@ -204,17 +185,10 @@ class MatrixStepper final : public DepthStepper {
   TableCache& cache_;
   const PositionSpace& space_;
   BlockBuilder builder_;
-  CandidateSorter sorter_;
   MatrixScratch scratch_;
-  MatrixBitList successors_;
+  SuccessorBuffer successors_;
   RoleArray<std::vector<RecordView>> records_;
-  std::vector<std::uint32_t> goal_addresses_;
-
-  // The rest describes the current band.
-  std::uint32_t block_index_ = 0;
-  MatrixIndex first_matrix_ = 0;
-  RoleArray<std::array<std::span<const RecordView>, kMatricesPerBand>> band_records_;
-  MatrixVisit visit_;
+  std::array<MatrixVisit, kMatricesPerBand> visits_;
 };
 
 }  // namespace

@@ -12,7 +12,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "search/matrices/block_tables.h"
+#include "search/matrices/successor_buffer.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -53,6 +53,12 @@ HWY_INLINE std::uint32_t find_nonzero_lanes(Part part) {
 // to the others.
 template <bool kIsInverse>
 HWY_INLINE Part permute_selected(Part part, std::uint32_t lane_bits) {
+#if HWY_TARGET <= HWY_AVX3
+  // The zero-masking forms have a false dependency on their destination register on AMD CPUs.
+  if constexpr (!kIsInverse) return {_mm256_mask_compress_epi32(part.raw, lane_bits, part.raw)};
+  return {
+      _mm256_maskz_mov_epi32(lane_bits, _mm256_mask_expand_epi32(part.raw, lane_bits, part.raw))};
+#else
   // An unused lane's index is negative.
   alignas(64) static constexpr auto kIndices = [] {
     std::array<std::array<std::int8_t, kPartLaneCount>, 1 << kPartLaneCount> indices{};
@@ -73,15 +79,32 @@ HWY_INLINE Part permute_selected(Part part, std::uint32_t lane_bits) {
   if constexpr (kIsInverse) indices = hn::Max(indices, hn::Zero(signed_tag));
   part = hn::TableLookupLanes(part, hn::IndicesFromVec(PartTag(), indices));
   return kIsInverse ? hn::AndNot(is_unused, part) : part;
+#endif
 }
 
-// Returns the index of each lane's only set bit.
-HWY_INLINE Part find_bit_indices(Part single_bits) {
-  const auto value = hn::ConvertTo(hn::RebindToFloat<PartTag>(),
-                                   hn::BitCast(hn::RebindToSigned<PartTag>(), single_bits));
-  // The exponent's bias is 127, and the mask also drops the sign of bit 31.
-  const Part exponent = hn::ShiftRight<23>(hn::BitCast(PartTag(), value));
-  return hn::And(hn::Add(exponent, broadcast_word(1)), broadcast_word(31));
+HWY_INLINE void merge_part(Part part, std::uint32_t* words) {
+  store_part(hn::Or(part, load_part(words)), words);
+}
+
+// Returns the part at `words`, and leaves zeros there.
+HWY_INLINE Part take_part(std::uint32_t* words) {
+  const Part part = load_part(words);
+  store_part(broadcast_word(0), words);
+  return part;
+}
+
+// Appends the panel whose parts are get_part(word_offset), unless it is zero. It has no branch.
+HWY_INLINE void write_panel(std::uint32_t address, PanelOutput& output, const auto& get_part) {
+  std::uint32_t all_lane_bits = 0;
+  visit_parts([&](std::uint32_t offset) HWY_ATTR {
+    const Part part = get_part(offset);
+    const std::uint32_t lane_bits = find_nonzero_lanes(part);
+    store_part(permute_selected<false>(part, lane_bits), output.word);
+    output.word += hwy::PopCount(lane_bits);
+    all_lane_bits |= lane_bits << offset;
+  });
+  *output.header = address + all_lane_bits;
+  output.header += (all_lane_bits + 0xFF) >> 8;
 }
 
 // Divides a panel's index into its row and its index in that row.

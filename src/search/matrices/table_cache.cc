@@ -19,13 +19,16 @@ TableCache::TableCache(const MatrixPlan& plan, MemoryAccountant accountant)
       evictor_(accountant_.add_evictor(
           [this](std::uint64_t byte_count) { evict_tables(byte_count, kUnlimited); })) {}
 
+std::shared_ptr<const BlockTables> TableCache::find_tables(std::uint32_t block,
+                                                           std::uint64_t depth) {
+  const std::scoped_lock lock(get_mutex(block));
+  entries_[block].depth = depth;
+  return entries_[block].tables;
+}
+
 std::shared_ptr<const BlockTables> TableCache::get_tables(std::uint32_t block, std::uint64_t depth,
                                                           BlockBuilder& builder) {
-  Entry& entry = entries_[block];
-  if (const std::scoped_lock lock(get_mutex(block)); entry.tables) {
-    entry.depth = depth;
-    return entry.tables;
-  }
+  if (auto tables = find_tables(block, depth)) return tables;
   // Reusing the memory of idle tables is much cheaper than touching new pages.
   if (std::uint64_t swept_depth = swept_depth_;
       depth >= swept_depth + (kIdleDepthCount / 3) && depth > kIdleDepthCount &&
@@ -33,13 +36,13 @@ std::shared_ptr<const BlockTables> TableCache::get_tables(std::uint32_t block, s
     evict_tables(kUnlimited, depth - kIdleDepthCount);
   }
   auto tables = std::make_shared<const BlockTables>(builder.build_tables(plan_.blocks[block]));
-  const std::size_t byte_count = sizeof(BlockTables) + std::span(tables->words).size_bytes() +
-                                 std::span(tables->goals).size_bytes();
+  const std::size_t byte_count = sizeof(BlockTables) + std::span(tables->words).size_bytes();
+  STAT(14, byte_count);
   // Every depth visits the blocks in the same order, so replacing one table by another gains
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {
     const std::scoped_lock lock(get_mutex(block));
-    entry = {tables, std::move(*memory), depth};
+    entries_[block] = {tables, std::move(*memory), depth};
   }
   return tables;
 }

@@ -21,6 +21,8 @@ class TableCache {
   // Builds the tables unless they are cached. Throws RepresentationError.
   std::shared_ptr<const BlockTables> get_tables(std::uint32_t block, std::uint64_t depth,
                                                 BlockBuilder& builder);
+  // Returns nullptr unless the tables are cached.
+  std::shared_ptr<const BlockTables> find_tables(std::uint32_t block, std::uint64_t depth);
 
  private:
   struct Entry {

@@ -12,8 +12,8 @@ namespace neroli {
 // The lists of the lines of one side, in any order.
 class ListCollector {
  public:
-  void add_value(const LineSet& lines, std::uint32_t line, std::uint32_t value) {
-    entries_[lines.get_parity(line)].push_back({lines.get_rank(line), value});
+  void add_value(std::uint32_t parity, std::uint32_t rank, std::uint32_t value) {
+    entries_[parity].push_back({rank, value});
   }
 
   // Appends a list table per parity to `tables`, returns their offsets, and empties the collector.
