@@ -15,19 +15,30 @@ inline double g_stat[16];
 // An offset into BlockTables::words.
 using TableOffset = std::uint32_t;
 
-// Fills one panel of another matrix from nine consecutive words of a row. Its layers follow it. A
-// layer has one word per word of the panel, which copies one bit field:
+// A panel's header is its index in its matrix times this, plus a bit per nonzero word.
+inline constexpr std::uint32_t kHeaderUnit = 1U << kPanelWordCount;
+
+// What one shuffle instruction of the processor reads and writes. It changes no result.
+struct ShuffleShape {
+  std::uint32_t source_word_count = 0;
+  std::uint32_t target_word_count = 0;
+};
+
+// Fills consecutive words of a panel of another matrix from consecutive words of a row. It is
+// followed by a mask of the bits that it reads, if those are few, and by its layers. A layer has
+// one word per target word, which copies one bit field:
 //
-//   bits 0-4    the source of the word's bit 0, in the source word
-//   bits 5-7    that source word
-//   bits 16-21  the low bits of the word that are not in the field; 32 if there is no field
+//   bits 0-9    the source of the target word's bit 0, modulo the size of the source
+//   bits 16-20  the low bits of the target word that are not in the field
 //   bits 24-28  the same for the high bits
 struct ColumnShuffle {
-  std::int32_t source_offset = 0;     // In words from the start of the row; at least -1.
-  MatrixIndex target_matrix = 0;      // Of the even source rows.
-  ByParity target_addresses{};        // Of the panel for row 0, by the parity of the source rows.
-  std::uint32_t target_row_size = 0;  // In bits.
-  std::uint32_t layer_count = 0;
+  MatrixIndex target_matrix = 0;                 // Of the even source rows.
+  std::uint16_t source_offset = 0;               // In words from the start of the row.
+  std::array<std::uint16_t, 2> target_panels{};  // Of row 0, by the parity of the source rows.
+  std::uint16_t target_panel_count = 0;          // Per row.
+  std::uint16_t layer_count = 0;
+  std::uint8_t target_offset = 0;  // In words from the start of the panel.
+  bool has_mask = false;
 };
 inline constexpr std::uint32_t kShuffleWordCount = sizeof(ColumnShuffle) / sizeof(std::uint32_t);
 
@@ -48,7 +59,7 @@ struct BlockTables {
   // move commutes with all crossing moves of the neighbor.
   ByParity row_moves{};
   ByParity column_moves{};   // The transposed indices of the neighboring columns.
-  ByParity row_crossings{};  // (product << kLineBitCount) + target row.
+  ByParity row_crossings{};  // product * kMaxPanelCount + target row.
   // A product is the crossing moves that map the columns of some rows in one way. This list table
   // has the shuffles of each band and product, by the parity of the columns.
   ByParity product_shuffles{};

@@ -99,7 +99,7 @@ class ColumnMover {
         move_tiles(kTileRowCount);
         row_count = 1;
       }
-      row_addresses_[row_count - 1] = (index - panel) * kPanelBitCount;
+      row_panels_[row_count - 1] = index - panel;
       std::uint32_t* const tile_row =
           source_tiles_ + (panel * kTileWordCount) + ((row_count - 1) * kPanelWordCount);
       std::uint32_t* const columns = source_columns_ + (std::size_t{panel} * kPanelWordCount);
@@ -149,25 +149,20 @@ class ColumnMover {
   HWY_NOINLINE std::size_t list_column_moves(
       std::uint32_t panel, const std::array<std::uint32_t, kPanelWordCount>& columns) {
     const std::size_t capacity = std::size_t{kPanelBitCount} * visit_.tables->max_list_size;
-    std::uint32_t* const words = scratch_.lists[0].reserve_words(capacity);
-    std::uint32_t* const targets = scratch_.lists[1].reserve_words(capacity);
+    ListOutput moves{scratch_.lists[0].reserve_words(capacity),
+                     scratch_.lists[1].reserve_words(capacity)};
     const std::uint32_t* const table_words = visit_.tables->words.data();
     const std::uint32_t* tile = source_tiles_ + (panel * kTileWordCount);
     TableOffset lists = visit_.tables->column_moves[visit_.matrix % 2] + visit_.first_column +
                         (panel * kPanelBitCount);
-    std::size_t count = 0;
     for (std::size_t index = 0; index < kPanelWordCount; index += 2, tile += 2, lists += 64) {
       for (std::uint64_t bits = load_word_pair(&columns[index]); bits != 0; bits &= bits - 1) {
         const std::uint32_t column = hwy::Num0BitsBelowLS1Bit_Nonzero64(bits);
-        const Part word = broadcast_word(tile[get_transposed_index(column)]);
-        count +=
-            visit_list(table_words, lists + column, [&](std::size_t offset, Part values) HWY_ATTR {
-              store_part(word, words + count + offset);
-              store_part(values, targets + count + offset);
-            });
+        moves.size +=
+            moves.write_list(table_words, lists + column, tile[get_transposed_index(column)]);
       }
     }
-    return count;
+    return moves.size;
   }
 
   HWY_NOINLINE void apply_column_moves(std::size_t count) {
@@ -193,9 +188,9 @@ class ColumnMover {
         (visit_.matrix ^ visit_.move_parity) - band_offset, 0, panel * kPanelBitCount);
     PanelOutput output = successors_.begin_batch(row_count);
     for (std::size_t row = 0; row < row_count; ++row) {
-      write_panel(row_addresses_[row] + target.address, output, [&](std::uint32_t offset) HWY_ATTR {
-        return load_part(tile + (row * kPanelWordCount) + offset);
-      });
+      write_panel(row_panels_[row] + (target.address / kPanelBitCount), output,
+                  [&](std::uint32_t offset)
+                      HWY_ATTR { return load_part(tile + (row * kPanelWordCount) + offset); });
     }
     successors_.end_batch(target.matrix, output);
     clear_tile(tile);
@@ -209,7 +204,7 @@ class ColumnMover {
   std::uint32_t* source_columns_;
   std::uint32_t* target_tiles_;
   std::uint8_t* target_flags_;
-  std::array<std::uint32_t, kTileRowCount> row_addresses_{};
+  std::array<std::uint32_t, kTileRowCount> row_panels_{};
 };
 
 void move_columns(const MatrixVisit& visit, MatrixScratch& scratch, SuccessorBuffer& successors) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 #include "base/errors.h"
+#include "search/matrices/matrix_kernel.h"
 #include "search/matrices/shuffle_builder.h"
 #include "search/matrices/table_writer.h"
 
@@ -14,7 +15,7 @@ namespace {
 
 using NodeIndex = WordGraph::NodeIndex;
 
-constexpr std::uint32_t kMaxProductCount = 1U << (32 - kLineBitCount);
+constexpr std::uint32_t kMaxProductCount = (1U << 16) - 1;
 
 struct CrossingMove {
   std::array<MovePart, 2> parts;  // By side.
@@ -159,7 +160,7 @@ class CrossingBuilder {
                    for (std::uint32_t offset = 0; offset < range.size; ++offset) {
                      crossing_cells_[parity][range.source + offset] |= swept_cells;
                      row_lists_.add_value(parity, range.source + offset,
-                                          (product << kLineBitCount) + range.target + offset);
+                                          (product * kMaxPanelCount) + range.target + offset);
                    }
                  });
   }
@@ -257,7 +258,7 @@ class CrossingBuilder {
   LineSet::Bitmap selected_columns_;
   RankMap row_map_;
   std::vector<std::vector<RankRange>> column_ranges_;  // By handover.
-  ShuffleBuilder shuffles_;
+  ShuffleBuilder shuffles_{get_shuffle_shape()};
 };
 
 }  // namespace

@@ -13,22 +13,6 @@ namespace neroli {
 
 namespace {
 
-constexpr std::array<CellOffset, 4> kStepOffsets{{{0, -1}, {0, 1}, {-1, 0}, {1, 0}}};
-
-std::optional<CellIndex> step_anchor(const Puzzle& puzzle, const PieceClass& piece_class,
-                                     CellIndex anchor, CellOffset step) {
-  if (!(step.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically))
-    return std::nullopt;
-  const bool fits = std::ranges::all_of(piece_class.shape, [&](CellOffset offset) {
-    const int row = (anchor / puzzle.column_count) + step.row + offset.row;
-    const int column = (anchor % puzzle.column_count) + step.column + offset.column;
-    return row >= 0 && row < puzzle.row_count && column >= 0 && column < puzzle.column_count &&
-           piece_class.is_cell_allowed[(row * puzzle.column_count) + column];
-  });
-  if (!fits) return std::nullopt;
-  return anchor + (step.row * puzzle.column_count) + step.column;
-}
-
 std::vector<CellIndex> list_reachable_anchors(const Puzzle& puzzle, const PieceClass& piece_class) {
   std::vector<CellIndex> anchors;
   std::vector<bool> is_listed(puzzle.terrain.size());

@@ -70,7 +70,7 @@ class MatrixCompletion {
     const std::size_t area = area_;
     const std::uint32_t* words = record.words;
     for (const std::uint32_t header : RecordWords(record.headers)) {
-      const std::size_t index = header / kPanelBitCount;
+      const std::size_t index = header / kHeaderUnit;
       if (index >= area) [[unlikely]]
         throw CorruptDataError("a panel is outside its matrix");
       visit_parts([&](std::uint32_t offset) HWY_ATTR {
@@ -106,24 +106,19 @@ class MatrixCompletion {
   // Lists the source and the accumulator panel of each move, and returns their count.
   HWY_NOINLINE std::size_t list_row_moves(RecordWords headers) {
     const std::size_t capacity = kPassPanelCount * visit_.tables->max_list_size;
-    std::uint32_t* const sources = scratch_.lists[0].reserve_words(capacity);
-    std::uint32_t* const targets = scratch_.lists[1].reserve_words(capacity);
+    ListOutput moves{scratch_.lists[0].reserve_words(capacity),
+                     scratch_.lists[1].reserve_words(capacity)};
     const std::uint32_t* const table_words = visit_.tables->words.data();
     const TableOffset lists =
         visit_.tables->row_moves[(visit_.matrix / kOddRowsBit % 2) ^ visit_.move_parity];
     const PanelDivider divider(visit_.layout.panel_count);
-    std::size_t count = 0;
-    Part source = broadcast_word(0);
+    std::uint32_t source = 0;
     for (const std::uint32_t header : headers) {
-      const auto [row, panel] = divider.split_index(header / kPanelBitCount);
-      const Part panel_offset = broadcast_word(4 * panel);
-      count += visit_list(table_words, lists + row, [&](std::size_t offset, Part values) HWY_ATTR {
-        store_part(source, sources + count + offset);
-        store_part(hn::Add(values, panel_offset), targets + count + offset);
-      });
-      source = hn::Add(source, broadcast_word(kPanelWordCount));
+      const auto [row, panel] = divider.split_index(header / kHeaderUnit);
+      moves.size += moves.write_list(table_words, lists + row, source, 4 * panel);
+      source += kPanelWordCount;
     }
-    return count;
+    return moves.size;
   }
 
   HWY_NOINLINE void apply_row_moves(std::size_t count) {
@@ -174,8 +169,7 @@ class MatrixCompletion {
     const PanelOutput first{scratch_.lists[1].reserve_words(touched_panels.size()),
                             scratch_.record.reserve_words(capacity)};
     std::uint32_t* const crossing_rows =
-        scratch_.crossing_rows.reserve_words(std::size_t{area_} * kPanelWordCount) +
-        kPanelWordCount;
+        scratch_.crossing_rows.reserve_words(std::size_t{area_} * kPanelWordCount);
     std::uint32_t* const crossing_indices =
         scratch_.crossing_indices.reserve_words(touched_panels.size());
     std::uint32_t* const seed_panels = scratch_.seed_panels.reserve_words(capacity);
@@ -187,7 +181,7 @@ class MatrixCompletion {
     for (const std::size_t index : touched_panels) {
       bool has_crossings = false;
       bool has_seeds = false;
-      write_panel(index * kPanelBitCount, output, [&](std::uint32_t offset) HWY_ATTR {
+      write_panel(index, output, [&](std::uint32_t offset) HWY_ATTR {
         std::uint32_t* const sums = accumulators + (index * kAccumulatorWordCount) + offset;
         const Part commuting = take_part(sums + kCommutingOffset);
         const Part moved = hn::Or(commuting, take_part(sums + kRowMoveOffset));
@@ -236,9 +230,9 @@ CompletedMatrix select_goal_panels(const MatrixVisit& visit, const PanelRecord& 
   for (const std::uint32_t header : RecordWords(record.headers)) {
     selected[0] = header;
     selected[1] = word_offset;
-    word_offset += hwy::PopCount(header & 0xFF);
-    selected += 2 * static_cast<std::size_t>(
-                        row_masks[divider.split_index(header / kPanelBitCount)[0]] != 0);
+    word_offset += hwy::PopCount(header % kHeaderUnit);
+    selected +=
+        2 * static_cast<std::size_t>(row_masks[divider.split_index(header / kHeaderUnit)[0]] != 0);
   }
   const std::size_t panel_count = (selected - first_selected) / 2;
   const std::size_t capacity = (panel_count * (kPanelWordCount + 1)) + kPanelRecordOverhead;
@@ -248,11 +242,11 @@ CompletedMatrix select_goal_panels(const MatrixVisit& visit, const PanelRecord& 
   const std::uint32_t* const band_masks = table_words + (visit.first_column / 32);
   for (const std::uint32_t* entry = first_selected; entry != selected; entry += 2) {
     const std::uint32_t header = entry[0];
-    const auto [row, panel] = divider.split_index(header / kPanelBitCount);
+    const auto [row, panel] = divider.split_index(header / kHeaderUnit);
     const std::uint32_t* const mask =
         band_masks + row_masks[row] + (std::size_t{panel} * kPanelWordCount);
     const std::uint32_t* words = record.words + entry[1];
-    write_panel(header & -kPanelBitCount, output, [&](std::uint32_t offset) HWY_ATTR {
+    write_panel(header / kHeaderUnit, output, [&](std::uint32_t offset) HWY_ATTR {
       return hn::And(read_part(header, offset, words), load_part(mask + offset));
     });
   }

@@ -30,7 +30,7 @@ struct MatrixScratch {
   // Four panels per panel of the matrix. They and the next five arrays are zero between visits.
   WordArray accumulators;
   WordArray touched_flags;  // A byte per panel.
-  WordArray crossing_rows;  // A panel of zeros, then the positions that need their crossing moves.
+  WordArray crossing_rows;  // The positions that need their crossing moves.
   WordArray source_tiles;
   WordArray source_columns;  // The union of the rows of the source tiles.
   WordArray target_tiles;
@@ -56,6 +56,8 @@ CompletedMatrix complete_matrix(const MatrixVisit& visit, MatrixScratch& scratch
 // Returns the goal positions of `record`. Precondition: the block has goal masks.
 CompletedMatrix select_goals(const MatrixVisit& visit, const PanelRecord& record,
                              MatrixScratch& scratch);
+
+ShuffleShape get_shuffle_shape();
 
 // Both must follow each complete_matrix that has found positions. They omit the successors that a
 // row move from another position of this depth also leads to.

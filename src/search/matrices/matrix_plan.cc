@@ -11,12 +11,14 @@ namespace neroli {
 
 namespace {
 
-// The accumulators take 64 bytes per panel.
-constexpr std::uint32_t kMaxBandPanelCount = 1 << 14;
+// The accumulators take 320 bytes per panel.
+const std::uint32_t kMaxBandPanelCount = getenv("BAND") ? atoi(getenv("BAND")) : 4096;
 
 std::uint32_t choose_cut_level(const WordGraph& graph) {
   const auto estimate_cost = [](const WordGraph::Level& level) {
-    if (std::ranges::max(level.max_path_counts) >= kMaxLineCount) return HUGE_VAL;
+    if (level.max_path_counts[kPrefixSide] > kMaxPanelCount ||
+        level.max_path_counts[kSuffixSide] >= kMaxLineCount)
+      return HUGE_VAL;
     return level.path_counts[kPrefixSide] + level.path_counts[kSuffixSide];
   };
   const auto level = std::ranges::min_element(graph.get_levels(), {}, estimate_cost);

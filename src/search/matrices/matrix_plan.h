@@ -9,9 +9,11 @@
 namespace neroli {
 
 // A row of a matrix is a whole number of panels.
-inline constexpr std::uint32_t kPanelShift = 8;
+inline constexpr std::uint32_t kPanelShift = 9;
 inline constexpr std::uint32_t kPanelBitCount = 1U << kPanelShift;
-// A block has fewer rows than this, and fewer columns.
+// A matrix has at most this many panels, and so at most as many rows.
+inline constexpr std::uint32_t kMaxPanelCount = 1U << 16;
+// A block has fewer columns than this.
 inline constexpr std::uint32_t kLineBitCount = 20;
 inline constexpr std::uint32_t kMaxLineCount = 1U << kLineBitCount;
 

@@ -34,8 +34,9 @@ std::string_view encode_panel_record(MatrixIndex matrix, RecordWords addresses,
   std::vector<std::uint32_t> headers;
   buffer.clear();
   for (const std::uint32_t address : addresses) {
-    if (headers.empty() || (headers.back() ^ address) >= kPanelBitCount)
-      headers.push_back(address & -kPanelBitCount);
+    const std::uint32_t panel = address / kPanelBitCount;
+    if (headers.empty() || headers.back() / kHeaderUnit != panel)
+      headers.push_back(panel * kHeaderUnit);
     const std::uint32_t lane_bit = 1U << (address % kPanelBitCount / 32);
     if ((headers.back() & lane_bit) == 0) buffer.push_back(0);
     headers.back() |= lane_bit;

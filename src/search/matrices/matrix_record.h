@@ -23,14 +23,14 @@ struct PanelRecord {
   void visit_words(const auto& visit) const {
     const std::uint32_t* word = words;
     for (const std::uint32_t header : headers) {
-      for (std::uint32_t lanes = header & 0xFF; lanes != 0; lanes &= lanes - 1) {
-        visit((header & ~0xFFU) + (32 * std::countr_zero(lanes)), *word++);
+      for (std::uint32_t lanes = header % kHeaderUnit; lanes != 0; lanes &= lanes - 1) {
+        visit((header / kHeaderUnit * kPanelBitCount) + (32 * std::countr_zero(lanes)), *word++);
       }
     }
   }
 
   MatrixIndex index_in_band = 0;
-  RecordWords headers;                   // A panel's first address, plus a bit per nonzero word.
+  RecordWords headers;
   const std::uint32_t* words = nullptr;  // A whole panel can be read at any of them.
 };
 

@@ -31,10 +31,10 @@ class MatrixRepresentation final : public Representation {
       fprintf(stderr,
               "STAT rows %.1fM cols %.1fM pervisit %.0f vec %.3f touched %.3f G %.3f seedv %.3f "
               "tiles %.4f coledges %.3f lines %.3f shuffles %.4f shuffled %.3f layers %.3f cand "
-              "%.3f recs %.4f tab %.0fMB\n",
+              "%.3f recs %.4f tab %.0fMB tested %.3f\n",
               plan_->get_cut().path_counts[0] / 1e6, plan_->get_cut().path_counts[1] / 1e6,
               n / s[6], s[1] / n, s[2] / n, s[3] / n, s[4] / n, s[5] / n, s[7] / n, s[8] / n,
-              s[12] / n, s[9] / n, s[13] / n, s[10] / n, s[11] / n, s[14] / 1e6);
+              s[12] / n, s[9] / n, s[13] / n, s[10] / n, s[11] / n, s[14] / 1e6, s[15] / n);
     }
   }  // STATEND
 

@@ -151,7 +151,8 @@ class MatrixStepper final : public DepthStepper {
     const PanelRecord record(completed.record);
     if (++task.output.expanded_record_count <= kMaxSampleKeyCount && task.input.collect_sample) {
       const std::uint32_t header = record.headers[0];
-      const std::uint32_t address = (header & -kPanelBitCount) + (32 * std::countr_zero(header)) +
+      const std::uint32_t address = (header / kHeaderUnit * kPanelBitCount) +
+                                    (32 * std::countr_zero(header)) +
                                     std::countr_zero(record.words[0]);
       std::ranges::copy(space_.encode_position(plan_.decode_position({visit.matrix, address})),
                         std::back_inserter(task.output.sample_keys));

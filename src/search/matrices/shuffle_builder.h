@@ -17,18 +17,18 @@ struct CrossingTarget {
 // Turns maps of columns into as few ColumnShuffles as it can.
 class ShuffleBuilder {
  public:
+  explicit ShuffleBuilder(ShuffleShape shape) : shape_(shape) {}
+
   void add_range(RankRange range);
   // Appends the shuffles of the added ranges to tables.words, and forgets the ranges.
   void write_shuffles(const CrossingTarget& target, BlockTables& tables);
 
  private:
-  // The part of a range inside one target word.
-  struct Field {
-    std::uint32_t target_word = 0;
-    std::int32_t source_bit = 0;  // Of the target word's bit 0.
-    std::uint32_t mask_code = 0;  // The high half of its layer word.
-  };
-  std::vector<Field> fields_;
+  void write_shuffle(std::span<const RankRange> fields, const CrossingTarget& target,
+                     BlockTables& tables) const;
+
+  ShuffleShape shape_;
+  std::vector<RankRange> fields_;  // Each is inside one target word.
 };
 
 }  // namespace neroli

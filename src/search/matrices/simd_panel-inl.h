@@ -18,7 +18,7 @@ HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-// A panel is one vector from AVX2 on, and otherwise several parts.
+// A panel is one vector with AVX-512, and otherwise several parts.
 using PartTag = hn::CappedTag<std::uint32_t, kPanelWordCount>;
 using Part = hn::Vec<PartTag>;
 inline constexpr std::uint32_t kPartLaneCount = hn::MaxLanes(PartTag());
@@ -41,7 +41,7 @@ HWY_INLINE std::uint64_t load_word_pair(const std::uint32_t* words) {
 // Returns a bit per lane.
 HWY_INLINE std::uint32_t find_nonzero_lanes(Part part) {
 #if HWY_TARGET <= HWY_AVX3
-  return _mm256_test_epi32_mask(part.raw, part.raw);
+  return _mm512_test_epi32_mask(part.raw, part.raw);
 #else
   std::array<std::uint8_t, 8> bits{};
   hn::StoreMaskBits(PartTag(), hn::Eq(part, hn::Zero(PartTag())), bits.data());
@@ -55,9 +55,9 @@ template <bool kIsInverse>
 HWY_INLINE Part permute_selected(Part part, std::uint32_t lane_bits) {
 #if HWY_TARGET <= HWY_AVX3
   // The zero-masking forms have a false dependency on their destination register on AMD CPUs.
-  if constexpr (!kIsInverse) return {_mm256_mask_compress_epi32(part.raw, lane_bits, part.raw)};
+  if constexpr (!kIsInverse) return {_mm512_mask_compress_epi32(part.raw, lane_bits, part.raw)};
   return {
-      _mm256_maskz_mov_epi32(lane_bits, _mm256_mask_expand_epi32(part.raw, lane_bits, part.raw))};
+      _mm512_maskz_mov_epi32(lane_bits, _mm512_mask_expand_epi32(part.raw, lane_bits, part.raw))};
 #else
   // An unused lane's index is negative.
   alignas(64) static constexpr auto kIndices = [] {
@@ -93,18 +93,27 @@ HWY_INLINE Part take_part(std::uint32_t* words) {
   return part;
 }
 
-// Appends the panel whose parts are get_part(word_offset), unless it is zero. It has no branch.
-HWY_INLINE void write_panel(std::uint32_t address, PanelOutput& output, const auto& get_part) {
-  std::uint32_t all_lane_bits = 0;
-  visit_parts([&](std::uint32_t offset) HWY_ATTR {
-    const Part part = get_part(offset);
-    const std::uint32_t lane_bits = find_nonzero_lanes(part);
-    store_part(permute_selected<false>(part, lane_bits), output.word);
-    output.word += hwy::PopCount(lane_bits);
-    all_lane_bits |= lane_bits << offset;
-  });
-  *output.header = address + all_lane_bits;
-  output.header += (all_lane_bits + 0xFF) >> 8;
+// Appends the nonzero words of `part`, and returns a bit for each.
+HWY_INLINE std::uint32_t write_words(Part part, PanelOutput& output) {
+  const std::uint32_t lane_bits = find_nonzero_lanes(part);
+  store_part(permute_selected<false>(part, lane_bits), output.word);
+  output.word += hwy::PopCount(lane_bits);
+  return lane_bits;
+}
+
+// Ends a panel, unless it has no word. It has no branch.
+HWY_INLINE void write_header(std::uint32_t empty_header, std::uint32_t word_bits,
+                             PanelOutput& output) {
+  *output.header = empty_header + word_bits;
+  output.header += (word_bits + kHeaderUnit - 1) / kHeaderUnit;
+}
+
+// Appends the panel whose parts are get_part(word_offset), unless it is zero.
+HWY_INLINE void write_panel(std::uint32_t index, PanelOutput& output, const auto& get_part) {
+  std::uint32_t word_bits = 0;
+  visit_parts([&](std::uint32_t offset)
+                  HWY_ATTR { word_bits |= write_words(get_part(offset), output) << offset; });
+  write_header(index * kHeaderUnit, word_bits, output);
 }
 
 // Divides a panel's index into its row and its index in that row.
@@ -124,19 +133,35 @@ class PanelDivider {
   std::uint64_t reciprocal_;
 };
 
-// Calls visit(offset, values) for the parts of the list of `line`, and returns the list's size. It
-// visits at least a panel, so that most lists need no branch.
-HWY_INLINE std::uint32_t visit_list(const std::uint32_t* table_words, TableOffset line,
-                                    const auto& visit) {
-  const std::uint32_t size = table_words[line + 1] - table_words[line];
-  const std::uint32_t* const values = table_words + table_words[line];
-  visit_parts([&](std::size_t offset) HWY_ATTR { visit(offset, load_part(values + offset)); });
-  if (size > kPanelWordCount) [[unlikely]] {
-    for (std::size_t offset = kPanelWordCount; offset < size; offset += kPartLaneCount)
-      visit(offset, load_part(values + offset));
+// Two arrays that receive the values of many lists of a list table, each with a source.
+struct ListOutput {
+  std::uint32_t* sources = nullptr;
+  std::uint32_t* values = nullptr;
+  std::size_t size = 0;
+
+  // Writes the list of `line`, plus `addend`, past the end, and returns its size. Most lists need
+  // no branch.
+  HWY_INLINE std::size_t write_list(const std::uint32_t* table_words, std::size_t line,
+                                    std::uint32_t source, std::uint32_t addend = 0) const {
+    const std::size_t list_size = table_words[line + 1] - table_words[line];
+    const std::uint32_t* const list = table_words + table_words[line];
+    const auto copy_values = [&](std::size_t first) HWY_ATTR {
+      const hn::CappedTag<std::uint32_t, kStepSize> tag;
+      for (std::size_t offset = first; offset != first + kStepSize; offset += hn::MaxLanes(tag)) {
+        hn::StoreU(hn::Add(hn::LoadU(tag, list + offset), hn::Set(tag, addend)), tag,
+                   values + size + offset);
+        hn::StoreU(hn::Set(tag, source), tag, sources + size + offset);
+      }
+    };
+    copy_values(0);
+    if (list_size > kStepSize) [[unlikely]] {
+      for (std::size_t first = kStepSize; first < list_size; first += kStepSize) copy_values(first);
+    }
+    return list_size;
   }
-  return size;
-}
+
+  static constexpr std::size_t kStepSize = 8;
+};
 
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
