@@ -1,9 +1,10 @@
 #include "search/representation_catalog.h"
-#include <fmt/core.h>
+#include <numeric>
 #include <utility>
 #include "base/errors.h"
 #include "search/labels/label_choice.h"
 #include "search/labels/label_representation.h"
+#include "search/matrices/matrix_choice.h"
 #include "search/matrices/matrix_representation.h"
 #include "search/positions/position_representation.h"
 
@@ -22,20 +23,59 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
     const std::optional<std::uint32_t> parameters = labels::propose_label_parameters(puzzle_);
     if (parameters) return {RepresentationKind::kLabels, *parameters};
   }
-  if (requested_kind == RepresentationKind::kMatrices) return {requested_kind, 0};
-  if (requested_kind <= RepresentationKind::kPositions) return {};
-  throw RepresentationError(
-      fmt::format("representation={} is not available", get_representation_name(requested_kind)));
+  if (requested_kind != RepresentationKind::kMatrices) return {};
+  return keep_matrix_plan(
+      choose_matrix_plan(puzzle_, get_matrix_plan_limits(accountant_.get_capacity_bytes())));
 }
 
-bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> /*histogram*/,
-                                          std::uint64_t /*position_count*/) const {
-  return false;
+bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> histogram,
+                                          std::uint64_t position_count) const {
+  return puzzle_.kind == PuzzleKind::kSliding && is_matrix_choice_due(histogram, position_count);
 }
 
-RepresentationChoice RepresentationCatalog::choose_next(
-    std::span<const std::uint64_t> /*histogram*/) {
-  return {};
+RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uint64_t> histogram) {
+  const std::uint64_t memory_bytes = accountant_.get_capacity_bytes();
+  std::shared_ptr<const MatrixPlan> plan = get_kept_plan();
+  if (!plan)
+    plan =
+        propose_matrix_plan(puzzle_, std::reduce(histogram.begin(), histogram.end()), memory_bytes);
+  if (!plan) return {};
+  const RepresentationChoice choice = keep_matrix_plan(plan);
+  return are_matrices_faster(*plan, histogram, memory_bytes) ? choice : RepresentationChoice();
+}
+
+RepresentationChoice RepresentationCatalog::choose_small_matrices() {
+  constexpr std::size_t kMaxSize = 10'000;
+  try {
+    return keep_matrix_plan(
+        choose_matrix_plan(puzzle_, {.node_count = kMaxSize, .move_count = kMaxSize}));
+  } catch (const RepresentationError&) {
+    return {};
+  }
+}
+
+RepresentationChoice RepresentationCatalog::keep_matrix_plan(
+    const std::shared_ptr<const MatrixPlan>& plan) {
+  const std::scoped_lock lock(plan_mutex_);
+  matrix_plan_ = plan;
+  plan_memory_ = accountant_.charge_bytes(plan->graph.count_nodes() * kGraphBytesPerNode);
+  return {RepresentationKind::kMatrices, plan->orientation};
+}
+
+std::shared_ptr<const MatrixPlan> RepresentationCatalog::get_kept_plan() {
+  const std::scoped_lock lock(plan_mutex_);
+  return matrix_plan_;
+}
+
+std::shared_ptr<const Representation> RepresentationCatalog::create_matrices(
+    Orientation orientation) {
+  std::shared_ptr<const MatrixPlan> plan = get_kept_plan();
+  if (!plan || plan->orientation != orientation) {
+    plan = std::make_shared<MatrixPlan>(puzzle_, orientation,
+                                        get_matrix_plan_limits(accountant_.get_capacity_bytes()));
+    keep_matrix_plan(plan);
+  }
+  return create_matrix_representation(std::move(plan), space_, accountant_);
 }
 
 const Representation& RepresentationCatalog::get_representation(RepresentationChoice choice) {
@@ -46,9 +86,7 @@ const Representation& RepresentationCatalog::get_representation(RepresentationCh
         labels::create_label_representation(puzzle_, choice.parameters, space_, accountant_);
   }
   if (!representation && choice.kind == RepresentationKind::kMatrices) {
-    representation = create_matrix_representation(
-        std::make_shared<MatrixPlan>(puzzle_, choice.parameters, MatrixPlanLimits{1000000, 200000}),
-        space_, accountant_);
+    representation = create_matrices(choice.parameters);
   }
   if (!representation) representation = create_position_representation(space_);
   return *representation;

@@ -13,6 +13,8 @@
 
 namespace neroli {
 
+struct MatrixPlan;
+
 // Identifies a representation of one puzzle.
 struct RepresentationChoice {
   RepresentationKind kind = RepresentationKind::kPositions;
@@ -28,9 +30,9 @@ struct RepresentationChoice {
   auto operator<=>(const RepresentationChoice&) const = default;
 };
 
-// Chooses and creates the representations of one puzzle. A choice is a pure function of the puzzle
-// and the arguments: it depends on neither the processor nor the cluster. Only the constructor is
-// quick. Thread-safe.
+// Chooses and creates the representations of one puzzle. A choice is a pure function of the puzzle,
+// the memory limit and the arguments: it depends on neither the processor nor the cluster. Only the
+// constructor is quick. Thread-safe.
 class RepresentationCatalog {
  public:
   RepresentationCatalog(Puzzle puzzle, std::shared_ptr<const PositionSpace> space,
@@ -46,15 +48,25 @@ class RepresentationCatalog {
   // Returns the representation that such a search continues with, which can be the same.
   RepresentationChoice choose_next(std::span<const std::uint64_t> histogram);
 
+  // Returns matrices if their plan is tiny, whether or not they are faster.
+  RepresentationChoice choose_small_matrices();
+
   // The result lives as long as the catalog. Throws RepresentationError.
   const Representation& get_representation(RepresentationChoice choice);
 
  private:
+  RepresentationChoice keep_matrix_plan(const std::shared_ptr<const MatrixPlan>& plan);
+  std::shared_ptr<const MatrixPlan> get_kept_plan();
+  std::shared_ptr<const Representation> create_matrices(std::uint32_t orientation);
+
   Puzzle puzzle_;
   std::shared_ptr<const PositionSpace> space_;
   MemoryAccountant accountant_;  // For tables.
   std::mutex mutex_;
   std::map<RepresentationChoice, std::shared_ptr<const Representation>> representations_;
+  std::mutex plan_mutex_;
+  std::shared_ptr<const MatrixPlan> matrix_plan_;  // The last one that was built.
+  MemoryReservation plan_memory_;
 };
 
 }  // namespace neroli

@@ -14,17 +14,21 @@
 namespace neroli::simulation {
 namespace {
 
+RepresentationCheck check_random_lot(std::uint64_t seed) {
+  return check_representation(generate_random_lot(seed), RepresentationKind::kLabels, seed);
+}
+
 // Prints the failures, and returns their number.
-std::size_t check_lots(std::uint64_t first_seed, std::uint64_t seed_count) {
+std::size_t count_failures(RepresentationCheck (*run_check)(std::uint64_t),
+                           std::uint64_t first_seed, std::uint64_t seed_count) {
   std::size_t failure_count = 0;
   for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {
-    const RepresentationCheck check =
-        check_representation(generate_random_lot(seed), RepresentationKind::kLabels, seed);
+    const RepresentationCheck check = run_check(seed);
     if (check.error.empty() && check.difference.empty()) continue;
     fmt::print("seed={} FAILED {}{}\n", seed, check.error, check.difference);
     ++failure_count;
   }
-  fmt::print("lots={} failures={}\n", seed_count, failure_count);
+  fmt::print("puzzles={} failures={}\n", seed_count, failure_count);
   return failure_count;
 }
 
@@ -35,6 +39,7 @@ int run_program(int argument_count, char** arguments) {
   bool is_logged = false;
   bool stops_at_failure = false;
   bool checks_lots = false;
+  bool checks_matrices = false;
   CLI::App app("Simulates a cluster under faults, and prints one line per seed and per probe.");
   app.add_option("first_seed", first_seed, "The first seed")->required();
   app.add_option("seed_count", seed_count, "The number of consecutive seeds");
@@ -44,8 +49,12 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--stop-at-failure", stops_at_failure, "Runs no seed after one that fails");
   app.add_flag("--lots", checks_lots,
                "Compares lane labels with the reference on random lots instead");
+  app.add_flag("--matrices", checks_matrices,
+               "Compares bit matrices with the reference on random puzzles instead");
   CLI11_PARSE(app, argument_count, arguments);
-  if (checks_lots) return check_lots(first_seed, seed_count) == 0 ? 0 : 1;
+  if (checks_lots) return count_failures(check_random_lot, first_seed, seed_count) == 0 ? 0 : 1;
+  if (checks_matrices)
+    return count_failures(check_random_matrices, first_seed, seed_count) == 0 ? 0 : 1;
 
   bool has_failed = false;
   for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {

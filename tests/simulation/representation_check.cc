@@ -1,6 +1,10 @@
 #include "tests/simulation/representation_check.h"
+#include <hwy/targets.h>
 #include <nlohmann/json.hpp>
+#include "base/errors.h"
 #include "puzzle/result_json.h"
+#include "search/matrices/matrix_choice.h"
+#include "testing/puzzle_generator/random_puzzle.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -67,6 +71,26 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
   if (!ended_job.outcome) return {ended_job.error, ""};
   return {"", find_difference(*ended_job.outcome, expected, has_faults) +
                   find_solution_only_difference(job, kind, expected.result)};
+}
+
+RepresentationCheck check_random_matrices(std::uint64_t seed) {
+  constexpr MatrixPlanLimits kLimits{.node_count = 30'000, .move_count = 30'000};
+  const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  for (std::uint64_t puzzle_seed = seed;; puzzle_seed += std::uint64_t{1} << 32) {
+    const Puzzle puzzle = generate_random_puzzle(puzzle_seed);
+    try {
+      choose_matrix_plan(puzzle, kLimits);
+    } catch (const RepresentationError&) {
+      continue;
+    }
+    // 0 allows every target, including those that this file does not list.
+    const std::size_t index = seed % (targets.size() + 2);
+    hwy::SetSupportedTargetsForTest(index < targets.size() ? targets[index] : 0);
+    const RepresentationCheck check =
+        check_representation(puzzle, RepresentationKind::kMatrices, seed);
+    hwy::SetSupportedTargetsForTest(0);
+    return check;
+  }
 }
 
 }  // namespace neroli::simulation

@@ -18,4 +18,7 @@ struct RepresentationCheck {
 RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKind kind,
                                          std::uint64_t seed);
 
+// Checks bit matrices on a random puzzle whose plan is small, with one of the instruction sets.
+RepresentationCheck check_random_matrices(std::uint64_t seed);
+
 }  // namespace neroli::simulation

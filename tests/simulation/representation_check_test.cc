@@ -26,6 +26,13 @@ TEST(RepresentationCheckTest, LabelsEqualTheReferenceWithEachInstructionSet) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+TEST(RepresentationCheckTest, MatricesEqualTheReferenceWithEachInstructionSet) {
+  for (std::uint64_t seed = 0; seed < 140; ++seed) {
+    const RepresentationCheck check = check_random_matrices(seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
 }  // namespace
 
 }  // namespace neroli::simulation

@@ -50,6 +50,7 @@ SearchTuning draw_tuning(Random& random) {
   tuning.silence_timeout = random.draw_duration(1100ms, 2750ms);
   tuning.straggler_timeout = draw_log_uniform(random, 1ms, 500ms);
   tuning.min_exclusion = draw_log_uniform(random, 100ms, 4s);
+  if (random.draw_boolean(0.3)) tuning.conversion_depth = draw_log_uniform(random, 1, 30) - 1;
   if (random.draw_boolean(0.3)) tuning.run_memory_bytes = draw_log_uniform(random, 1, 20'000);
   if (random.draw_boolean(0.3)) tuning.trace_memory_bytes = draw_log_uniform(random, 3000, 30'000);
   return tuning;

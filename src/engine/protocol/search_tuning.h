@@ -81,6 +81,8 @@ struct SearchTuning {
   std::optional<std::uint64_t> run_memory_bytes;
   // Replaces the memory for the solution trace that is derived from the node's limit.
   std::optional<std::uint64_t> trace_memory_bytes;
+  // Replaces the choice of the next representation by a change to bit matrices at this depth.
+  std::optional<std::uint64_t> conversion_depth;
 };
 
 }  // namespace neroli

@@ -158,8 +158,9 @@ bool MemberTable::is_choice_due() const {
              RepresentationKind::kAuto &&
          !state_.is_replay() && state_.representation_id() == 0 &&
          !state_.is_measuring_distance() &&
-         context_->prepared->catalog.is_choice_due(
-             {histogram.data(), histogram.data() + histogram.size()}, state_.progress());
+         (state_.depth() == context_->node.tuning.conversion_depth ||
+          context_->prepared->catalog.is_choice_due(
+              {histogram.data(), histogram.data() + histogram.size()}, state_.progress()));
 }
 
 void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,

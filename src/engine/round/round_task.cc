@@ -180,8 +180,11 @@ void execute(const RoundInput& input, const StartTask& task, TaskResult& result)
 }
 
 void execute(const RoundInput& input, const ChoiceTask& task, TaskResult& result) {
-  result.summary.set_representation_id(
-      input.context->prepared->catalog.choose_next(task.histogram).encode_id());
+  RepresentationCatalog& catalog = input.context->prepared->catalog;
+  const RepresentationChoice choice = input.context->node.tuning.conversion_depth
+                                          ? catalog.choose_small_matrices()
+                                          : catalog.choose_next(task.histogram);
+  result.summary.set_representation_id(choice.encode_id());
 }
 
 void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) {
@@ -190,8 +193,10 @@ void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) 
   decode_slice(run->load_slice({}).slice, input.context->space->get_key_word_count(), keys);
   add_digest(*result.summary.mutable_read_digests(), task.role,
              compute_digest(keys, input.context->space->get_key_word_count()));
-  write_runs(input.get_representation().encode_keys(task.role, keys, *input.output_map), task.role,
-             input, result);
+  // Only the steps of single positions read kAcceptedRole.
+  const RunRole role = task.role == kAcceptedRole ? kCandidateRole : task.role;
+  write_runs(input.get_representation().encode_keys(role, keys, *input.output_map), role, input,
+             result);
 }
 
 void execute(const RoundInput& input, TransferTask& task, TaskResult& result) {

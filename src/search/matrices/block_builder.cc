@@ -1,7 +1,13 @@
 #include "search/matrices/block_builder.h"
+#include <algorithm>
 #include <bit>
-#include "search/matrices/crossing_builder.h"
+#include <iterator>
+#include <numeric>
+#include <utility>
 #include "search/matrices/goal_masks.h"
+#include "search/matrices/matrix_kernel.h"
+#include "search/matrices/product_writer.h"
+#include "search/matrices/table_writer.h"
 
 namespace neroli {
 
@@ -10,52 +16,96 @@ BlockBuilder::BlockBuilder(const MatrixPlan& plan)
       lines_{LineSet(plan.board, plan.graph, kPrefixSide),
              LineSet(plan.board, plan.graph, kSuffixSide)} {}
 
-ByParity BlockBuilder::write_inner_moves(const LineSet& lines, const auto& encode_neighbor) {
-  auto& [sources, targets] = bitmaps_;
+void BlockBuilder::visit_inner_moves(Side side, const auto& visit, const auto& finish_move) {
+  const LineSet& lines = lines_[side];
+  LineSet::Bitmap& sources = bitmaps_[0];
+  LineSet::Bitmap& targets = bitmaps_[1];
   for (const ItemIndex item : lines.get_items()) {
     const CellSet usable_cells = lines.get_empty_cells() | plan_.board.get_item(item).cells;
     for (const ItemMove& move : plan_.rules.moves[item]) {
-      // Each move also adds its reverse.
       if (move.target < move.source || (move.swept_cells & ~usable_cells) != 0 ||
           !lines.is_inner_move(move) ||
           !lines.select_lines(lines.get_pattern(move.source, move.swept_cells), sources)) {
         continue;
       }
       lines.select_lines(lines.get_pattern(move.target, move.swept_cells), targets);
-      std::uint32_t word_index = 0;
-      visit_bits(sources, [&, &target_words = targets](std::uint32_t source) {
-        while (target_words[word_index] == 0) ++word_index;
-        std::uint64_t& word = target_words[word_index];
-        const std::uint32_t target = (64 * word_index) + std::countr_zero(word);
-        word &= word - 1;
-        lists_.add_value(lines.get_parity(source), lines.get_rank(source),
-                         encode_neighbor(target, move.swept_cells));
-        lists_.add_value(lines.get_parity(target), lines.get_rank(target),
-                         encode_neighbor(source, move.swept_cells));
-      });
+      target_lines_.clear();
+      visit_bits(targets, [&](std::uint32_t line) { target_lines_.push_back(line); });
+      const std::uint32_t* target = target_lines_.data();
+      visit_bits(sources, [&](std::uint32_t line) { visit(line, *target++); });
+      finish_move();
     }
   }
-  return lists_.write_lists(lines.get_line_counts(), tables_);
+}
+
+void BlockBuilder::write_neighbors(Side side) {
+  const LineSet& lines = lines_[side];
+  const auto add_edges = [&](std::uint32_t source, std::uint32_t target) {
+    const std::uint16_t source_rank = lines.get_rank(source);
+    const std::uint16_t target_rank = lines.get_rank(target);
+    edges_[lines.get_parity(source)].push_back({source_rank, target_rank});
+    edges_[lines.get_parity(target)].push_back({target_rank, source_rank});
+  };
+  visit_inner_moves(side, add_edges, [] {});
+  for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
+    auto& edges = edges_[parity];
+    if (edges.empty()) continue;
+    // Each line's offset starts at the end of its list, and moves to the start.
+    offsets_.assign(lines.get_line_counts()[parity] + 1, 0);
+    for (const auto& [source, target] : edges) ++offsets_[source];
+    tables_.max_neighbor_count = std::max(tables_.max_neighbor_count, std::ranges::max(offsets_));
+    const std::uint32_t first_offset = 2 * (tables_.words.size() + offsets_.size());
+    std::inclusive_scan(offsets_.begin(), offsets_.end(), offsets_.begin(), std::plus(),
+                        first_offset);
+    neighbors_.resize(edges.size());
+    for (const auto& [source, target] : edges)
+      neighbors_[--offsets_[source] - first_offset] = target;
+    tables_.neighbors[side][parity] = append_array(tables_, offsets_);
+    append_array(tables_, neighbors_);
+    edges.clear();
+  }
+}
+
+void BlockBuilder::add_column_crossings(const MatrixBlock& block) {
+  const LineSet& columns = lines_[kSuffixSide];
+  const auto store_map = [&](RankMap& map) {
+    CrossingList::LineMap stored;
+    for (const std::uint32_t parity : {0, 1}) {
+      stored.firsts[parity] = crossings_.ranges.size();
+      stored.sizes[parity] = map[parity].size();
+      std::ranges::copy(std::exchange(map[parity], {}), std::back_inserter(crossings_.ranges));
+    }
+    return stored;
+  };
+  std::array<RankMap, 2> maps;  // A move and its reverse.
+  for (const std::uint32_t parity : {0, 1})
+    append_range(maps[0][parity], {0, 0, tables_.line_counts[kPrefixSide][parity]});
+  const CrossingList::LineMap same_rows = store_map(maps[0]);
+  const auto add_columns = [&](std::uint32_t source, std::uint32_t target) {
+    append_range(maps[0][columns.get_parity(source)],
+                 {columns.get_rank(source), columns.get_rank(target), 1});
+    append_range(maps[1][columns.get_parity(target)],
+                 {columns.get_rank(target), columns.get_rank(source), 1});
+  };
+  visit_inner_moves(kSuffixSide, add_columns, [&] {
+    for (RankMap& map : maps)
+      crossings_.crossings.push_back(
+          {&block, plan_.move_parity * get_parity_bit(kSuffixSide), {same_rows, store_map(map)}});
+  });
 }
 
 const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
-  for (LineSet& lines : lines_) lines.load_node(block.node);
-  tables_.words.clear();
-  tables_.max_list_size = 0;
-  const CrossingCells crossing_cells = write_crossing_tables(plan_, block.node, lines_, tables_);
-  const LineSet& rows = lines_[kPrefixSide];
-  const LineSet& columns = lines_[kSuffixSide];
-  tables_.panel_count = count_line_panels(columns);
-  tables_.row_counts = rows.get_line_counts();
-  tables_.row_moves = write_inner_moves(rows, [&](std::uint32_t line, CellSet swept_cells) {
-    return (4 * rows.get_rank(line) * block.layout.panel_count) +
-           ((swept_cells & crossing_cells[rows.get_parity(line)][rows.get_rank(line)]) == 0 ? 1
-                                                                                            : 0);
-  });
-  tables_.column_moves =
-      write_inner_moves(columns, [&](std::uint32_t line, CellSet /*swept_cells*/) {
-        return get_transposed_index(columns.get_rank(line));
-      });
+  // Offset 0 means that there is no table.
+  tables_ = {.words = std::move(tables_.words)};
+  tables_.words.assign(1, 0);
+  for (const Side side : kSides) {
+    lines_[side].load_node(block.node);
+    tables_.line_counts[side] = lines_[side].get_line_counts();
+  }
+  list_crossings(plan_, block.node, lines_, crossings_);
+  write_neighbors(kPrefixSide);
+  block.layout.has_bands() ? add_column_crossings(block) : write_neighbors(kSuffixSide);
+  write_products(plan_, block, crossings_, get_vector_shape(), tables_);
   write_goal_masks(plan_.rules.goals, lines_, tables_);
   allocate_words(tables_, kPanelWordCount);
   return tables_;

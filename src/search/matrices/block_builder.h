@@ -2,7 +2,8 @@
 
 #include <array>
 #include <span>
-#include "search/matrices/table_writer.h"
+#include "search/matrices/block_tables.h"
+#include "search/matrices/crossing_list.h"
 
 namespace neroli {
 
@@ -15,15 +16,26 @@ class BlockBuilder {
 
   // The result is valid until the next call. Throws RepresentationError.
   const BlockTables& build_tables(const MatrixBlock& block);
+  // The other arrays are about twice as large as the tables.
+  [[nodiscard]] std::size_t estimate_byte_count() const {
+    return 3 * tables_.words.capacity() * sizeof(std::uint32_t);
+  }
 
  private:
-  // `encode_neighbor(line, swept_cells)` returns the list value of a move to that line.
-  ByParity write_inner_moves(const LineSet& lines, const auto& encode_neighbor);
+  // Calls visit(source line, target line) for the lines of each move inside `side`, in ascending
+  // order, and then finish_move(). It omits one of each move and its reverse.
+  void visit_inner_moves(Side side, const auto& visit, const auto& finish_move);
+  void write_neighbors(Side side);
+  void add_column_crossings(const MatrixBlock& block);
 
   const MatrixPlan& plan_;
   std::array<LineSet, 2> lines_;  // By side.
   std::array<LineSet::Bitmap, 2> bitmaps_;
-  ListCollector lists_;
+  std::array<std::vector<std::array<std::uint16_t, 2>>, 2> edges_;  // By parity: source and target.
+  std::vector<std::uint32_t> target_lines_;
+  std::vector<std::uint32_t> offsets_;
+  std::vector<std::uint16_t> neighbors_;
+  CrossingList crossings_;
   BlockTables tables_;
 };
 

@@ -8,65 +8,69 @@
 
 namespace neroli {
 
-inline constexpr std::uint32_t kPanelWordCount = kPanelBitCount / 32;
-
-inline double g_stat[16];
-#define STAT(i, n) g_stat[i] += (n)
 // An offset into BlockTables::words.
 using TableOffset = std::uint32_t;
 
-// A panel's header is its index in its matrix times this, plus a bit per nonzero word.
-inline constexpr std::uint32_t kHeaderUnit = 1U << kPanelWordCount;
-
-// What one shuffle instruction of the processor reads and writes. It changes no result.
-struct ShuffleShape {
-  std::uint32_t source_word_count = 0;
-  std::uint32_t target_word_count = 0;
+// What one vector instruction of the processor reads and writes. It shapes the tables, which stay
+// on their node, and changes no result.
+struct VectorShape {
+  std::uint32_t lane_count = 0;  // Of 32 bits.
+  bool has_two_sources = false;
 };
 
-// Fills consecutive words of a panel of another matrix from consecutive words of a row. It is
-// followed by a mask of the bits that it reads, if those are few, and by its layers. A layer has
-// one word per target word, which copies one bit field:
+// Some of the lane_count lines from `first_line` on, which one product moves.
+struct LineWindow {
+  std::uint16_t first_line = 0;
+  std::uint16_t line_bits = 0;
+  std::uint32_t product = 0;
+};
+
+// Fills lane_count words of a line of another matrix, from one or two vectors of a source line. Its
+// layers follow it. A layer has one word per target word, which copies one bit field:
 //
-//   bits 0-9    the source of the target word's bit 0, modulo the size of the source
+//   bits 0-9    the source of the target word's bit 0, modulo the size of the sources
 //   bits 16-20  the low bits of the target word that are not in the field
 //   bits 24-28  the same for the high bits
-struct ColumnShuffle {
-  MatrixIndex target_matrix = 0;                 // Of the even source rows.
-  std::uint16_t source_offset = 0;               // In words from the start of the row.
-  std::array<std::uint16_t, 2> target_panels{};  // Of row 0, by the parity of the source rows.
-  std::uint16_t target_panel_count = 0;          // Per row.
-  std::uint16_t layer_count = 0;
-  std::uint8_t target_offset = 0;  // In words from the start of the panel.
-  bool has_mask = false;
+struct BitShuffle {
+  std::array<std::uint32_t, 2>
+      source_offsets{};             // In words from the start of the matrix, for line 0.
+  std::uint32_t target_offset = 0;  // The same.
+  std::uint32_t layer_count = 0;
 };
-inline constexpr std::uint32_t kShuffleWordCount = sizeof(ColumnShuffle) / sizeof(std::uint32_t);
 
-// Column moves work on tiles of 32 rows of one panel. A transposed tile has a word per column.
-inline constexpr std::uint32_t kTileRowCount = 32;
-constexpr std::uint32_t get_transposed_index(std::uint32_t column) {
-  return (column & -kPanelBitCount) + (column % 32 * kPanelWordCount) +
-         (column % kPanelBitCount / 32);
-}
+// A move across the cut maps some rows and some columns, both in order, into one other matrix. Its
+// product picks the lines of one side, and shuffles their bits by the other side's map.
+struct Product {
+  MatrixIndex target_matrix = 0;  // Of the source matrix with even rows and columns.
+  TableOffset shuffles = 0;
+  std::uint32_t shuffle_count = 0;
+};
+
+// The products of one band that pick the lines of one side.
+struct ProductSet {
+  std::uint32_t product_count = 0;
+  ByParity products{};  // By the parity of the other side.
+  // By the parity of the picked side. Every product has a window, and they are ascending by
+  // product.
+  ByParity windows{};
+  ByParity window_counts{};
+  ByParity target_lines{};  // 16 bits for each line of each window.
+};
 
 // The moves of one block. Immutable.
-//
-// A list table has an offset per line, and one more. Each line's list ends where the next starts.
 struct BlockTables {
-  ByParity row_counts{};
-  std::uint32_t panel_count = 0;  // Of a row of all bands.
-  // List tables. A row's values are 4 * row * panel_count for each neighboring row, plus 1 if that
-  // move commutes with all crossing moves of the neighbor.
-  ByParity row_moves{};
-  ByParity column_moves{};   // The transposed indices of the neighboring columns.
-  ByParity row_crossings{};  // product * kMaxPanelCount + target row.
-  // A product is the crossing moves that map the columns of some rows in one way. This list table
-  // has the shuffles of each band and product, by the parity of the columns.
-  ByParity product_shuffles{};
-  // Where each product starts in a list of all row_crossings by product, and the list's size.
-  TableOffset product_offsets = 0;
-  std::uint32_t product_count = 0;
-  std::uint32_t max_list_size = 0;
+  template <typename Value>
+  [[nodiscard]] const Value* get_array(TableOffset offset) const {
+    return reinterpret_cast<const Value*>(words.data() + offset);
+  }
+
+  std::array<ByParity, 2> line_counts{};  // By side.
+  // By side and parity: an offset per line and one more, in 16-bit units, to the lines that one
+  // move inside that side leads to. In a block with bands, the moves of the columns are products
+  // instead.
+  std::array<ByParity, 2> neighbors{};
+  std::uint32_t max_neighbor_count = 0;
+  TableOffset product_sets = 0;  // By band and side.
   // By matrix index modulo 4, if the block has a goal position: for each row, 0 or the offset of
   // the bitmap of its goal columns.
   std::array<TableOffset, kMatricesPerBand> goal_masks{};

@@ -20,7 +20,8 @@ ByParity write_column_mask(const LineSet& columns, const LineSet::Bitmap& select
                            BlockTables& tables) {
   ByParity offsets{};
   for (TableOffset& offset : offsets)
-    offset = allocate_words(tables, std::size_t{count_line_panels(columns)} * kPanelWordCount);
+    offset = allocate_words(tables,
+                            (std::ranges::max(columns.get_line_counts()) / 32) + kPanelWordCount);
   visit_bits(selected_columns, [&](std::uint32_t line) {
     const std::uint32_t rank = columns.get_rank(line);
     tables.words[offsets[columns.get_parity(line)] + (rank / 32)] |= 1U << (rank % 32);
@@ -58,7 +59,7 @@ void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>&
     tables.goal_masks[matrix] =
         allocate_words(tables, columns.get_line_counts()[matrix % 2] == 0
                                    ? 0
-                                   : rows.get_line_counts()[matrix / kOddRowsBit]);
+                                   : rows.get_line_counts()[get_side_parity(matrix, kPrefixSide)]);
   }
   std::vector<ByParity> offsets(masks.size());
   for (std::uint32_t row = 0; row < mask_indices.size(); ++row) {
@@ -67,8 +68,9 @@ void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>&
     if (offsets[index][0] == 0) offsets[index] = write_column_mask(columns, masks[index], tables);
     for (const std::uint32_t parity : {0, 1}) {
       if (columns.get_line_counts()[parity] == 0) continue;
-      tables.words[tables.goal_masks[(rows.get_parity(row) * kOddRowsBit) + parity] +
-                   rows.get_rank(row)] = offsets[index][parity];
+      tables
+          .words[tables.goal_masks[(rows.get_parity(row) * get_parity_bit(kPrefixSide)) + parity] +
+                 rows.get_rank(row)] = offsets[index][parity];
     }
   }
 }

@@ -13,7 +13,7 @@ using Cursor = WordGraph::Cursor;
 
 // Walks the old and the new paths together, until they differ no more.
 struct LineMapper {
-  // Returns the first selected line from `line` on, or kMaxLineCount.
+  // Returns the first selected line from `line` on, or kMaxBlockColumnCount.
   [[nodiscard]] std::uint32_t find_selected_line(std::uint32_t line) const {
     std::uint64_t mask = ~std::uint64_t{0} << (line % 64);
     for (std::uint32_t index = line / 64; index < selected_lines.size(); ++index) {
@@ -21,7 +21,7 @@ struct LineMapper {
         return (64 * index) + std::countr_zero(word);
       mask = ~std::uint64_t{0};
     }
-    return kMaxLineCount;
+    return kMaxBlockColumnCount;
   }
 
   // Follows those of `added` that are nearer to the cut than `item`, and removes them.
@@ -42,13 +42,7 @@ struct LineMapper {
     for (std::uint32_t parity = 0; parity <= plan.move_parity; ++parity) {
       const RankRange range{source.first_ranks[parity], target.first_ranks[parity],
                             plan.graph.get_node(source.node).path_counts[side][parity]};
-      std::vector<RankRange>& ranges = map[source.parity ^ parity];
-      if (!ranges.empty() && ranges.back().source + ranges.back().size == range.source &&
-          ranges.back().target + ranges.back().size == range.target) {
-        ranges.back().size += range.size;
-      } else if (range.size > 0) {
-        ranges.push_back(range);
-      }
+      append_range(map[source.parity ^ parity], range);
     }
   }
 

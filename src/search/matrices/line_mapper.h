@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -12,7 +13,6 @@ namespace neroli {
 struct MovePart {
   ItemPattern removed;
   ItemPattern added;
-  auto operator<=>(const MovePart&) const = default;
 };
 
 std::uint32_t get_parity_change(const ItemBoard& board, const MovePart& part);
@@ -22,8 +22,25 @@ struct RankRange {
   std::uint32_t source = 0;
   std::uint32_t target = 0;
   std::uint32_t size = 0;
+
+  // Removes and returns the first `max_size` ranks, or all.
+  RankRange take_front(std::uint32_t max_size) {
+    const RankRange front{source, target, std::min(size, max_size)};
+    *this = {source + front.size, target + front.size, size - front.size};
+    return front;
+  }
 };
 using RankMap = std::array<std::vector<RankRange>, 2>;  // By the source's parity, ascending.
+
+// Extends the last range instead if `range` continues it.
+inline void append_range(std::vector<RankRange>& ranges, RankRange range) {
+  if (!ranges.empty() && ranges.back().source + ranges.back().size == range.source &&
+      ranges.back().target + ranges.back().size == range.target) {
+    ranges.back().size += range.size;
+  } else if (range.size > 0) {
+    ranges.push_back(range);
+  }
+}
 
 // Sets `map` to the rank that `part` gives each of the `selected_lines` of `node`, among the
 // paths of `joint`. That is the node at which the sides of the changed word meet.

@@ -22,7 +22,6 @@ void visit_bits(std::span<const std::uint64_t> words, const auto& visit) {
 struct ItemPattern {
   CellSet empty_cells = 0;
   ItemIndex piece = kNoItem;
-  auto operator<=>(const ItemPattern&) const = default;
 };
 
 // The rows or the columns of one block, with a bitmap per item of the lines that have it. Lines of

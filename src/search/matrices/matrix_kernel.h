@@ -15,55 +15,54 @@ namespace neroli {
 // One matrix at one depth.
 struct MatrixVisit {
   const BlockTables* tables = nullptr;
-  BandLayout layout;
+  MatrixLayout layout;
   MatrixIndex matrix = 0;
-  std::uint32_t first_column = 0;  // Of the band.
+  std::uint32_t band = 0;  // In its block.
   std::uint32_t move_parity = 0;
-  std::vector<PanelRecord> parents;  // The previous depth of the matrix that row moves come from.
-  // This matrix at the two previous depths.
-  std::vector<PanelRecord> known;
+  // By side: that side of the previous depth of the matrix that its inner moves come from.
+  std::array<std::vector<PanelRecord>, 2> parents;
+  std::vector<PanelRecord> known;  // The rows of this matrix at the two previous depths.
   std::vector<PanelRecord> candidates;
 };
 
-// The memory of the kernel, which holds the results of the last visit.
+// The memory of the kernel, which holds the matrix of the current visit.
 struct MatrixScratch {
-  // Four panels per panel of the matrix. They and the next five arrays are zero between visits.
-  WordArray accumulators;
-  WordArray touched_flags;  // A byte per panel.
-  WordArray crossing_rows;  // The positions that need their crossing moves.
-  WordArray source_tiles;
-  WordArray source_columns;  // The union of the rows of the source tiles.
-  WordArray target_tiles;
-  WordArray crossing_indices;  // Of the nonzero panels of crossing_rows, ascending.
-  std::size_t crossing_count = 0;
-  WordArray seed_panels;   // The nonzero panels of the positions that need their column moves.
-  WordArray seed_indices;  // Ascending.
-  std::size_t seed_count = 0;
-  WordArray record;
-  std::array<WordArray, 4> lists;  // Temporary.
-  PrefetchQueue prefetches;        // What the next visits read.
+  // These three are zero between visits.
+  WordArray panels;
+  WordArray panel_flags;  // A byte per panel.
+  WordArray tiles;
+  WordArray panel_bits;              // A bit per panel, which is set if the panel can be nonzero.
+  std::array<WordArray, 2> records;  // By side.
+  std::array<WordArray, 3> lists;    // Temporary.
+  PrefetchQueue prefetches;          // What the next visits read.
+
+  [[nodiscard]] std::size_t get_byte_count() const {
+    std::size_t byte_count = panels.get_byte_count();
+    for (const WordArray& array : records) byte_count += array.get_byte_count();
+    for (const WordArray& array : lists) byte_count += array.get_byte_count();
+    return byte_count;
+  }
 };
 
+// Positions of one matrix. The records are empty without a position.
 struct CompletedMatrix {
-  std::string_view record;  // Valid until the next call of the kernel. Empty without a position.
+  std::array<std::string_view, 2> records;  // By side.
   std::uint64_t position_count = 0;
 };
 
-// Applies the row moves to the parents, adds the candidates and removes the known positions.
-// Throws CorruptDataError.
+VectorShape get_vector_shape();
+
+// Applies the inner moves to the parents, adds the candidates and removes the known positions. If
+// any position is left, send_crossings must follow. Throws CorruptDataError.
 CompletedMatrix complete_matrix(const MatrixVisit& visit, MatrixScratch& scratch);
 
-// Returns the goal positions of `record`. Precondition: the block has goal masks.
-CompletedMatrix select_goals(const MatrixVisit& visit, const PanelRecord& record,
+// Returns the goal positions of `rows`, as rows, which are valid until the next call of the kernel.
+// Precondition: the block has goal masks.
+CompletedMatrix select_goals(const MatrixVisit& visit, const PanelRecord& rows,
                              MatrixScratch& scratch);
 
-ShuffleShape get_shuffle_shape();
-
-// Both must follow each complete_matrix that has found positions. They omit the successors that a
-// row move from another position of this depth also leads to.
-void append_column_successors(const MatrixVisit& visit, MatrixScratch& scratch,
-                              SuccessorBuffer& successors);
-void append_crossing_successors(const MatrixVisit& visit, MatrixScratch& scratch,
-                                SuccessorBuffer& successors);
+// Applies the products to the completed matrix, and clears it.
+void send_crossings(const MatrixVisit& visit, const CompletedMatrix& matrix, MatrixScratch& scratch,
+                    SuccessorBuffer& successors);
 
 }  // namespace neroli

@@ -11,39 +11,32 @@ namespace neroli {
 
 namespace {
 
-// The accumulators take 320 bytes per panel.
-const std::uint32_t kMaxBandPanelCount = getenv("BAND") ? atoi(getenv("BAND")) : 4096;
-
 std::uint32_t choose_cut_level(const WordGraph& graph) {
-  const auto estimate_cost = [](const WordGraph::Level& level) {
-    if (level.max_path_counts[kPrefixSide] > kMaxPanelCount ||
-        level.max_path_counts[kSuffixSide] >= kMaxLineCount)
-      return HUGE_VAL;
-    return level.path_counts[kPrefixSide] + level.path_counts[kSuffixSide];
+  const std::vector<WordGraph::Level>& levels = graph.get_levels();
+  std::vector<std::uint32_t> indices(levels.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, {},
+                           [&](std::uint32_t index) { return levels[index].count_lines(); });
+  const auto can_hold_block = [&](WordGraph::NodeIndex node) {
+    const auto& [row_counts, column_counts] = graph.get_node(node).path_counts;
+    return MatrixLayout::can_hold(std::ranges::max(row_counts), std::ranges::max(column_counts));
   };
-  const auto level = std::ranges::min_element(graph.get_levels(), {}, estimate_cost);
-  if (std::isinf(estimate_cost(*level))) {
-    throw RepresentationError(
-        fmt::format("bit matrices cannot hold a half of the board with {} arrangements or more",
-                    kMaxLineCount));
+  for (const std::uint32_t index : indices) {
+    const WordGraph::Level& level = levels[index];
+    if (level.max_path_count < kMaxBlockColumnCount &&
+        std::ranges::all_of(std::views::iota(level.first_node, level.first_node + level.node_count),
+                            can_hold_block))
+      return index;
   }
-  return level - graph.get_levels().begin() + (getenv("DL") ? atoi(getenv("DL")) : 0);
-}
-
-BandLayout choose_band_layout(std::uint32_t row_count, std::uint32_t column_count) {
-  const std::uint32_t panel_count = (column_count + kPanelBitCount - 1) / kPanelBitCount;
-  const std::uint32_t max_panel_count = std::max(kMaxBandPanelCount / row_count, 1U);
-  if (panel_count <= max_panel_count)
-    return {.panel_count = static_cast<std::uint16_t>(panel_count)};
-  const std::uint32_t shift = std::bit_width(max_panel_count) - 1;
-  return {static_cast<std::uint16_t>(1 << shift), static_cast<std::uint8_t>(kPanelShift + shift)};
+  throw RepresentationError("bit matrices cannot hold so many arrangements of half of the board");
 }
 
 }  // namespace
 
 MatrixPlan::MatrixPlan(const Puzzle& puzzle, Orientation orientation,
                        const MatrixPlanLimits& limits)
-    : board(puzzle, orientation),
+    : orientation(orientation),
+      board(puzzle, orientation),
       rules(puzzle, board, limits.move_count),
       graph(board, limits.node_count),
       move_parity(puzzle.metric == Metric::kStep ? 1 : 0),
@@ -57,9 +50,9 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, Orientation orientation,
   for (const WordGraph::NodeIndex node : nodes) {
     const auto& [row_counts, column_counts] = graph.get_node(node).path_counts;
     const std::uint32_t column_count = std::ranges::max(column_counts);
-    const MatrixBlock block{node,
-                            static_cast<MatrixIndex>(blocks_by_band.size() * kMatricesPerBand),
-                            choose_band_layout(std::ranges::max(row_counts), column_count)};
+    const MatrixBlock block{
+        node, static_cast<MatrixIndex>(blocks_by_band.size() * kMatricesPerBand),
+        MatrixLayout(std::ranges::max(row_counts), column_count, limits.matrix_panel_count)};
     blocks_by_band.insert(blocks_by_band.end(), ((column_count - 1) >> block.layout.band_shift) + 1,
                           blocks.size());
     blocks_by_node[node - get_cut().first_node] = blocks.emplace_back(block);
@@ -87,24 +80,31 @@ MatrixBit MatrixPlan::encode_position(const Position& position) const {
   for (const ItemIndex item : std::views::reverse(std::span(word).first(cut_level)))
     row = graph.follow_item(row, kPrefixSide, item);
   for (const ItemIndex item : suffix) column = graph.follow_item(column, kSuffixSide, item);
-  return block.layout.locate_bit(block.first_matrix + (row.parity * kOddRowsBit) + column.parity,
-                                 row.first_ranks[0], column.first_ranks[0]);
+  const std::uint32_t band = column.first_ranks[0] >> block.layout.band_shift;
+  const std::uint32_t bit = column.first_ranks[0] & (block.layout.get_band_size() - 1);
+  const std::uint32_t panel_index =
+      block.layout.get_panel_index(kPrefixSide, bit / kPanelBitCount) + row.first_ranks[0];
+  return {block.first_matrix + (band * kMatricesPerBand) +
+              (row.parity * get_parity_bit(kPrefixSide)) + column.parity,
+          (panel_index * kPanelBitCount) + (bit % kPanelBitCount)};
 }
 
 Position MatrixPlan::decode_position(MatrixBit bit) const {
   const auto& [node, first_matrix, layout] = blocks[find_block(bit.matrix / kMatricesPerBand)];
-  const std::uint32_t row_size = layout.panel_count * kPanelBitCount;
-  const std::uint32_t band = (bit.matrix - first_matrix) / kMatricesPerBand;
-  const std::array ranks{bit.address / row_size,
-                         (band << layout.band_shift) + (bit.address % row_size)};
-  const std::array parities{bit.matrix / kOddRowsBit % 2, bit.matrix % 2};
+  const std::uint32_t panel_index = bit.address / kPanelBitCount;
+  const std::uint32_t first_column = (bit.matrix - first_matrix) / kMatricesPerBand
+                                     << layout.band_shift;
+  const std::array ranks{panel_index % layout.pitches[kPrefixSide],
+                         first_column +
+                             (panel_index / layout.pitches[kPrefixSide] * kPanelBitCount) +
+                             (bit.address % kPanelBitCount)};
   Word word;
   word.reserve(graph.get_levels().size());
   for (const Side side : kSides) {
-    if (ranks[side] >= graph.get_node(node).path_counts[side][parities[side]]) {
+    if (ranks[side] >= graph.get_node(node).path_counts[side][get_side_parity(bit.matrix, side)]) {
       throw CorruptDataError(fmt::format("matrix={} has no address={}", bit.matrix, bit.address));
     }
-    graph.append_path(node, side, parities[side], ranks[side], word);
+    graph.append_path(node, side, get_side_parity(bit.matrix, side), ranks[side], word);
   }
   return board.decode_word(std::move(word));
 }

@@ -4,58 +4,24 @@
 #include <cstdint>
 #include <vector>
 #include "search/matrices/item_rules.h"
-#include "search/matrices/word_graph.h"
+#include "search/matrices/matrix_layout.h"
 
 namespace neroli {
-
-// A row of a matrix is a whole number of panels.
-inline constexpr std::uint32_t kPanelShift = 9;
-inline constexpr std::uint32_t kPanelBitCount = 1U << kPanelShift;
-// A matrix has at most this many panels, and so at most as many rows.
-inline constexpr std::uint32_t kMaxPanelCount = 1U << 16;
-// A block has fewer columns than this.
-inline constexpr std::uint32_t kLineBitCount = 20;
-inline constexpr std::uint32_t kMaxLineCount = 1U << kLineBitCount;
-
-// A matrix's index is its block's first one, plus 4 * band, plus these bits for odd rows and odd
-// columns. The matrices of one band exchange rows, so their records share a prefix: the index / 4.
-using MatrixIndex = std::uint32_t;
-inline constexpr MatrixIndex kOddRowsBit = 2;
-inline constexpr MatrixIndex kOddColumnsBit = 1;
-inline constexpr MatrixIndex kMatricesPerBand = 4;
-
-// One position.
-struct MatrixBit {
-  MatrixIndex matrix = 0;
-  std::uint32_t address = 0;  // The bit's index in row-major order.
-  auto operator<=>(const MatrixBit&) const = default;
-};
-
-// How the columns of a block are divided into bands, whose matrices fit in the cache.
-struct BandLayout {
-  std::uint16_t panel_count = 1;            // Per row of one band.
-  std::uint8_t band_shift = kLineBitCount;  // A band has 2^band_shift columns.
-
-  [[nodiscard]] std::uint32_t get_column_mask() const { return (1U << band_shift) - 1; }
-  // `matrix` is in band 0.
-  [[nodiscard]] MatrixBit locate_bit(MatrixIndex matrix, std::uint32_t row,
-                                     std::uint32_t column) const {
-    return {matrix + ((column >> band_shift) * kMatricesPerBand),
-            (row * panel_count * kPanelBitCount) + (column & get_column_mask())};
-  }
-};
 
 // The words through one node of the cut. Its rows are the prefixes, and its columns the suffixes.
 struct MatrixBlock {
   WordGraph::NodeIndex node = 0;
   MatrixIndex first_matrix = 0;
-  BandLayout layout;
+  MatrixLayout layout;
 };
 
 // What a MatrixPlan may cost.
 struct MatrixPlanLimits {
   std::size_t node_count = 0;
   std::size_t move_count = 0;
+  // At most 2^15. Moves between bands cost more than cache misses, so only large blocks are
+  // divided.
+  std::uint32_t matrix_panel_count = 1 << 15;
 };
 
 // Cuts a puzzle's words at one level of their graph, and numbers every legal position. Neighboring
@@ -72,6 +38,13 @@ struct MatrixPlan {
   // Throws CorruptDataError if `bit` is no position.
   [[nodiscard]] Position decode_position(MatrixBit bit) const;
 
+  // Returns the cost of the tables and of a visit of every block, in lines.
+  [[nodiscard]] double estimate_size() const {
+    constexpr double kLinesPerBlock = 500;
+    return get_cut().count_lines() + (kLinesPerBlock * get_cut().node_count);
+  }
+
+  Orientation orientation;
   ItemBoard board;
   ItemRules rules;
   WordGraph graph;

@@ -13,11 +13,17 @@ namespace neroli {
 
 using RecordWords = std::span<const std::uint32_t>;
 
+// A panel's header is its index in its matrix times this, plus a bit per nonzero word.
+inline constexpr std::uint32_t kHeaderUnit = 1U << kPanelWordCount;
+
 // A set of positions of one matrix, as specified in docs/bit-matrices.md: the nonzero words of its
 // nonzero panels. Those of a complete depth are ascending. Candidates can repeat, in any order.
 struct PanelRecord {
   // Throws CorruptDataError.
   explicit PanelRecord(std::string_view payload);
+
+  // Includes the padding of a record of few panels.
+  [[nodiscard]] std::size_t count_words() const { return headers.data() - words; }
 
   // Calls visit(address of the word's first bit, word) for each nonzero word.
   void visit_words(const auto& visit) const {

@@ -24,23 +24,14 @@ class MatrixRepresentation final : public Representation {
   MatrixRepresentation(std::shared_ptr<const MatrixPlan> plan,
                        std::shared_ptr<const PositionSpace> space,
                        const MemoryAccountant& accountant)
-      : plan_(std::move(plan)), space_(std::move(space)), cache_(*plan_, accountant) {}
-  ~MatrixRepresentation() {
-    if (getenv("STAT")) {
-      double *s = g_stat, n = s[0];
-      fprintf(stderr,
-              "STAT rows %.1fM cols %.1fM pervisit %.0f vec %.3f touched %.3f G %.3f seedv %.3f "
-              "tiles %.4f coledges %.3f lines %.3f shuffles %.4f shuffled %.3f layers %.3f cand "
-              "%.3f recs %.4f tab %.0fMB tested %.3f\n",
-              plan_->get_cut().path_counts[0] / 1e6, plan_->get_cut().path_counts[1] / 1e6,
-              n / s[6], s[1] / n, s[2] / n, s[3] / n, s[4] / n, s[5] / n, s[7] / n, s[8] / n,
-              s[12] / n, s[9] / n, s[13] / n, s[10] / n, s[11] / n, s[14] / 1e6, s[15] / n);
-    }
-  }  // STATEND
+      : plan_(std::move(plan)),
+        space_(std::move(space)),
+        cache_(*plan_, accountant),
+        accountant_(accountant) {}
 
   [[nodiscard]] std::unique_ptr<DepthStepper> create_stepper(
       std::size_t scratch_byte_limit) const override {
-    return create_matrix_stepper(*plan_, cache_, *space_, scratch_byte_limit);
+    return create_matrix_stepper(*plan_, cache_, *space_, accountant_, scratch_byte_limit);
   }
 
   [[nodiscard]] std::vector<OwnedRun> encode_keys(
@@ -127,6 +118,7 @@ class MatrixRepresentation final : public Representation {
   std::shared_ptr<const MatrixPlan> plan_;
   std::shared_ptr<const PositionSpace> space_;
   mutable TableCache cache_;
+  MemoryAccountant accountant_;
 };
 
 }  // namespace

@@ -12,15 +12,20 @@ namespace {
 
 // Successors are grouped by matrix while they are still in the cache.
 constexpr std::size_t kMaxSuccessorBytes = 210 << 10;
-constexpr std::array kMatrixInputRoles{kOlderRole, kPreviousRole, kCandidateRole};
+constexpr std::array kMatrixInputRoles{kOlderRole, kCandidateRole, kPrivateRole, kPreviousRole};
+// The rows of a depth are read for two more depths, and its columns for one.
+constexpr std::array kSideRoles{kPreviousRole, kPrivateRole};
 
 class MatrixStepper final : public DepthStepper {
  public:
   MatrixStepper(const MatrixPlan& plan, TableCache& cache, const PositionSpace& space,
-                std::size_t /*scratch_byte_limit*/)
+                const MemoryAccountant& accountant, std::size_t scratch_byte_limit)
       : plan_(plan),
         cache_(cache),
         space_(space),
+        accountant_(accountant),
+        excess_memory_(accountant.charge_bytes(0)),
+        scratch_byte_limit_(scratch_byte_limit),
         builder_(plan),
         successors_(plan.blocks_by_band.size() * kMatricesPerBand) {}
 
@@ -32,19 +37,22 @@ class MatrixStepper final : public DepthStepper {
           list_records(input.slices[role], input.intervals, records_[role]);
       unread_records[role] = records_[role];
     }
-    for (Band band = take_band(unread_records, input.depth);
-         band.index != kMaxPrefix && !input.stop_token.stop_requested();) {
+    for (Band band = take_band(unread_records, input.depth); band.index != kMaxPrefix;) {
       if (!band.tables) band.tables = cache_.get_tables(band.block, input.depth, builder_);
       Band next_band = take_band(unread_records, input.depth);
       if (next_band.block == band.block) next_band.tables = band.tables;
       plan_prefetches(next_band, next_band.block != band.block);
+      const std::uint64_t earlier_count = task.output.position_counts[0];
       visit_band(band, task);
+      input.report_progress(task.output.position_counts[0] - earlier_count, {});
       band = std::move(next_band);
       if (successors_.get_byte_count() >= kMaxSuccessorBytes) write_successors(task);
       if (task.undrained_bytes > input.output_byte_limit) drain_output(task);
     }
     write_successors(task);
-    for (RecordWriter* writer : {&task.depth_writer, &task.goal_writer}) writer->finish_runs();
+    for (RecordWriter* writer :
+         {&task.side_writers[kPrefixSide], &task.side_writers[kSuffixSide], &task.goal_writer})
+      writer->finish_runs();
     if (task.smallest_goal) task.output.smallest_goal = space_.encode_position(*task.smallest_goal);
     return std::move(task.output);
   }
@@ -60,7 +68,8 @@ class MatrixStepper final : public DepthStepper {
 
     const StepInput& input;
     StepOutput output;
-    RecordWriter depth_writer = create_writer(kPreviousRole);
+    std::array<RecordWriter, 2> side_writers{create_writer(kSideRoles[kPrefixSide]),
+                                             create_writer(kSideRoles[kSuffixSide])};
     RecordWriter goal_writer = create_writer(kGoalRole);
     RecordWriter candidate_writer = create_writer(kCandidateRole);
     std::uint64_t undrained_bytes = 0;
@@ -98,57 +107,77 @@ class MatrixStepper final : public DepthStepper {
   }
 
   void plan_prefetches(const Band& band, bool includes_tables) {
+    // A thin depth reads little of the tables.
+    constexpr std::size_t kMaxTableBytesPerRecordByte = 32;
     scratch_.prefetches.clear();
+    std::size_t parent_bytes = 0;
+    for (const RecordView& record : band.records[kPreviousRole])
+      parent_bytes += record.payload.size();
+    if (includes_tables && band.tables) {
+      const auto bytes = std::as_bytes(std::span(band.tables->words));
+      if (bytes.size() < kMaxTableBytesPerRecordByte * parent_bytes)
+        scratch_.prefetches.add_range(bytes);
+    }
     for (const RunRole role : kMatrixInputRoles) {
       for (const RecordView& record : band.records[role]) {
         __builtin_prefetch(record.payload.data());
-        __builtin_prefetch(record.payload.data() + record.payload.size());
+        __builtin_prefetch(record.payload.data() + record.payload.size() - 1);
         if (record.payload.size() > 128)
           scratch_.prefetches.add_range(std::as_bytes(std::span(record.payload)));
       }
     }
-    if (includes_tables && band.tables)
-      scratch_.prefetches.add_range(std::as_bytes(std::span(band.tables->words)));
   }
 
-  void visit_band(const Band& band, Task& task) {
+  void distribute_records(const Band& band) {
     for (MatrixVisit& visit : visits_) {
-      for (auto* records : {&visit.parents, &visit.known, &visit.candidates}) records->clear();
+      for (auto* records : {&visit.parents[kPrefixSide], &visit.parents[kSuffixSide], &visit.known,
+                            &visit.candidates})
+        records->clear();
     }
     for (const RunRole role : kMatrixInputRoles) {
       for (const RecordView& view : band.records[role]) {
         const PanelRecord record(view.payload);
         MatrixVisit& visit = visits_[record.index_in_band];
-        (role == kCandidateRole ? visit.candidates : visit.known).push_back(record);
-        if (role == kPreviousRole)
-          visits_[record.index_in_band ^ (plan_.move_parity * kOddRowsBit)].parents.push_back(
-              record);
+        if (role != kPrivateRole)
+          (role == kCandidateRole ? visit.candidates : visit.known).push_back(record);
+        for (const Side side : kSides) {
+          if (role == kSideRoles[side])
+            visits_[record.index_in_band ^ (plan_.move_parity * get_parity_bit(side))]
+                .parents[side]
+                .push_back(record);
+        }
       }
     }
+  }
+
+  void visit_band(const Band& band, Task& task) {
+    distribute_records(band);
     const MatrixBlock& block = plan_.blocks[band.block];
     MatrixIndex matrix = band.index * kMatricesPerBand;
     for (MatrixVisit& visit : visits_) {
       visit.matrix = matrix++;
-      if (visit.parents.empty() && visit.candidates.empty()) continue;
+      if (visit.parents[kPrefixSide].empty() && visit.parents[kSuffixSide].empty() &&
+          visit.candidates.empty())
+        continue;
       visit.tables = band.tables.get();
       visit.layout = block.layout;
-      visit.first_column = (visit.matrix - block.first_matrix) / kMatricesPerBand
-                           << block.layout.band_shift;
+      visit.band = (visit.matrix - block.first_matrix) / kMatricesPerBand;
       visit.move_parity = plan_.move_parity;
       const CompletedMatrix completed = complete_matrix(visit, scratch_);
       if (completed.position_count == 0) continue;
       record_positions(visit, completed, task);
-      append_column_successors(visit, scratch_, successors_);
-      append_crossing_successors(visit, scratch_, successors_);
+      send_crossings(visit, completed, scratch_, successors_);
     }
   }
 
   void record_positions(const MatrixVisit& visit, const CompletedMatrix& completed, Task& task) {
-    task.depth_writer.append_record(visit.matrix / kMatricesPerBand, completed.record);
-    task.undrained_bytes += completed.record.size();
+    for (const Side side : kSides) {
+      task.side_writers[side].append_record(visit.matrix / kMatricesPerBand,
+                                            completed.records[side]);
+      task.undrained_bytes += completed.records[side].size();
+    }
     task.output.position_counts[0] += completed.position_count;
-    STAT(0, completed.position_count);
-    const PanelRecord record(completed.record);
+    const PanelRecord record(completed.records[kPrefixSide]);
     if (++task.output.expanded_record_count <= kMaxSampleKeyCount && task.input.collect_sample) {
       const std::uint32_t header = record.headers[0];
       const std::uint32_t address = (header / kHeaderUnit * kPanelBitCount) +
@@ -162,11 +191,11 @@ class MatrixStepper final : public DepthStepper {
     if (goals.position_count == 0) return;
     task.output.goal_count += goals.position_count;
     if (task.input.collect_goals) {
-      task.goal_writer.append_record(visit.matrix / kMatricesPerBand, goals.record);
-      task.undrained_bytes += goals.record.size();
+      task.goal_writer.append_record(visit.matrix / kMatricesPerBand, goals.records[kPrefixSide]);
+      task.undrained_bytes += goals.records[kPrefixSide].size();
     }
     if (task.input.find_smallest_goal)
-      keep_smallest_position(plan_, {visit.matrix / kMatricesPerBand, goals.record},
+      keep_smallest_position(plan_, {visit.matrix / kMatricesPerBand, goals.records[kPrefixSide]},
                              task.smallest_goal);
   }
 
@@ -174,17 +203,29 @@ class MatrixStepper final : public DepthStepper {
     task.output.successor_count += successors_.get_panel_count();
     task.undrained_bytes += successors_.get_byte_count();
     successors_.write_records(task.candidate_writer);
+    charge_excess_memory();
+  }
+
+  // The largest block so far decides the scratch memory.
+  void charge_excess_memory() {
+    const std::size_t byte_count = scratch_.get_byte_count() + successors_.get_capacity_bytes() +
+                                   builder_.estimate_byte_count();
+    if (byte_count <= scratch_byte_limit_ + excess_memory_.get_byte_count()) return;
+    excess_memory_.set_byte_count(byte_count - scratch_byte_limit_);
+    accountant_.restore_headroom();
   }
 
   static void drain_output(Task& task) {
-    for (const RunRole role : {kPreviousRole, kCandidateRole, kGoalRole})
-      task.input.drain_runs(role, task.output.runs[role]);
+    for (const RunRole role : kRunRoles) task.input.drain_runs(role, task.output.runs[role]);
     task.undrained_bytes = 0;
   }
 
   const MatrixPlan& plan_;
   TableCache& cache_;
   const PositionSpace& space_;
+  MemoryAccountant accountant_;
+  MemoryReservation excess_memory_;
+  std::size_t scratch_byte_limit_;
   BlockBuilder builder_;
   MatrixScratch scratch_;
   SuccessorBuffer successors_;
@@ -196,8 +237,9 @@ class MatrixStepper final : public DepthStepper {
 
 std::unique_ptr<DepthStepper> create_matrix_stepper(const MatrixPlan& plan, TableCache& cache,
                                                     const PositionSpace& space,
+                                                    const MemoryAccountant& accountant,
                                                     std::size_t scratch_byte_limit) {
-  return std::make_unique<MatrixStepper>(plan, cache, space, scratch_byte_limit);
+  return std::make_unique<MatrixStepper>(plan, cache, space, accountant, scratch_byte_limit);
 }
 
 }  // namespace neroli

@@ -8,9 +8,11 @@
 
 namespace neroli {
 
-// The references must outlive the stepper.
+// The first three must outlive the stepper. It charges scratch memory beyond the limit to
+// `accountant`.
 std::unique_ptr<DepthStepper> create_matrix_stepper(const MatrixPlan& plan, TableCache& cache,
                                                     const PositionSpace& space,
+                                                    const MemoryAccountant& accountant,
                                                     std::size_t scratch_byte_limit);
 
 }  // namespace neroli

@@ -11,6 +11,8 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <utility>
 
 #include "search/matrices/successor_buffer.h"
 
@@ -31,12 +33,6 @@ HWY_INLINE void visit_parts(const auto& visit) {
 HWY_INLINE Part load_part(const std::uint32_t* words) { return hn::LoadU(PartTag(), words); }
 HWY_INLINE void store_part(Part part, std::uint32_t* words) { hn::StoreU(part, PartTag(), words); }
 HWY_INLINE Part broadcast_word(std::uint32_t word) { return hn::Set(PartTag(), word); }
-
-HWY_INLINE std::uint64_t load_word_pair(const std::uint32_t* words) {
-  std::uint64_t pair = 0;
-  hwy::CopyBytes<sizeof(pair)>(words, &pair);
-  return pair;
-}
 
 // Returns a bit per lane.
 HWY_INLINE std::uint32_t find_nonzero_lanes(Part part) {
@@ -116,52 +112,44 @@ HWY_INLINE void write_panel(std::uint32_t index, PanelOutput& output, const auto
   write_header(index * kHeaderUnit, word_bits, output);
 }
 
-// Divides a panel's index into its row and its index in that row.
+// Divides a panel's index on its side into its index in its line, and that line.
 class PanelDivider {
  public:
-  explicit PanelDivider(std::uint32_t panel_count)
-      : panel_count_(panel_count), reciprocal_(((std::uint64_t{1} << kShift) / panel_count) + 1) {}
+  explicit PanelDivider(std::uint32_t pitch)
+      : pitch_(pitch), reciprocal_(((std::uint64_t{1} << kShift) / pitch) + 1) {}
 
   [[nodiscard]] HWY_INLINE std::array<std::uint32_t, 2> split_index(std::uint32_t index) const {
-    const std::uint32_t row = index * reciprocal_ >> kShift;
-    return {row, index - (row * panel_count_)};
+    const std::uint32_t panel = index * reciprocal_ >> kShift;
+    return {panel, index - (panel * pitch_)};
   }
 
  private:
   static constexpr int kShift = 40;
-  std::uint32_t panel_count_;
+  std::uint32_t pitch_;
   std::uint64_t reciprocal_;
 };
 
-// Two arrays that receive the values of many lists of a list table, each with a source.
-struct ListOutput {
-  std::uint32_t* sources = nullptr;
-  std::uint32_t* values = nullptr;
-  std::size_t size = 0;
+// Returns the part at `offset` of a record's panel, and advances `words` past it.
+HWY_INLINE Part read_part(std::uint32_t header, std::uint32_t offset, const std::uint32_t*& words) {
+  const std::uint32_t lane_bits = header >> offset & ((1U << kPartLaneCount) - 1);
+  return permute_selected<true>(load_part(std::exchange(words, words + hwy::PopCount(lane_bits))),
+                                lane_bits);
+}
 
-  // Writes the list of `line`, plus `addend`, past the end, and returns its size. Most lists need
-  // no branch.
-  HWY_INLINE std::size_t write_list(const std::uint32_t* table_words, std::size_t line,
-                                    std::uint32_t source, std::uint32_t addend = 0) const {
-    const std::size_t list_size = table_words[line + 1] - table_words[line];
-    const std::uint32_t* const list = table_words + table_words[line];
-    const auto copy_values = [&](std::size_t first) HWY_ATTR {
-      const hn::CappedTag<std::uint32_t, kStepSize> tag;
-      for (std::size_t offset = first; offset != first + kStepSize; offset += hn::MaxLanes(tag)) {
-        hn::StoreU(hn::Add(hn::LoadU(tag, list + offset), hn::Set(tag, addend)), tag,
-                   values + size + offset);
-        hn::StoreU(hn::Set(tag, source), tag, sources + size + offset);
-      }
-    };
-    copy_values(0);
-    if (list_size > kStepSize) [[unlikely]] {
-      for (std::size_t first = kStepSize; first < list_size; first += kStepSize) copy_values(first);
-    }
-    return list_size;
-  }
+HWY_INLINE std::uint8_t* get_bytes(WordArray& array) {
+  return reinterpret_cast<std::uint8_t*>(array.get_words());
+}
 
-  static constexpr std::size_t kStepSize = 8;
-};
+template <typename Value>
+HWY_INLINE Value load_unaligned(const void* bytes) {
+  Value value = 0;
+  std::memcpy(&value, bytes, sizeof(value));
+  return value;
+}
+
+HWY_INLINE Part load_half_words(const std::uint16_t* values) {
+  return hn::PromoteTo(PartTag(), hn::LoadU(hn::Rebind<std::uint16_t, PartTag>(), values));
+}
 
 }  // namespace neroli::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -17,20 +17,14 @@
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
 
-inline constexpr bool kHasTwoSourceParts = HWY_TARGET != HWY_AVX2;
-inline constexpr ShuffleShape kShuffleShape{
-    kHasTwoSourceParts ? 2 * kPartLaneCount : kPartLaneCount, kPartLaneCount};
+inline constexpr VectorShape kVectorShape{kPartLaneCount, HWY_TARGET != HWY_AVX2};
 
-// The words that a ColumnShuffle reads of one row.
+// The words that a BitShuffle reads of one line.
 class ShuffleSource {
  public:
-  HWY_INLINE explicit ShuffleSource(const std::uint32_t* words)
-      : low_(load_part(words)),
-        high_(kHasTwoSourceParts ? load_part(words + kPartLaneCount) : broadcast_word(0)) {}
-
-  [[nodiscard]] HWY_INLINE bool intersects(const ShuffleSource& other) const {
-    return find_nonzero_lanes(hn::Or(hn::And(low_, other.low_), hn::And(high_, other.high_))) != 0;
-  }
+  HWY_INLINE ShuffleSource(const std::uint32_t* low_words, const std::uint32_t* high_words)
+      : low_(load_part(low_words)),
+        high_(kVectorShape.has_two_sources ? load_part(high_words) : low_) {}
 
   // The indices are modulo the number of words.
   [[nodiscard]] HWY_INLINE Part select_words(Part indices) const {
@@ -39,7 +33,7 @@ class ShuffleSource {
 #elif HWY_TARGET == HWY_AVX2
     return {_mm256_permutevar8x32_epi32(low_.raw, indices.raw)};
 #else
-    std::array<std::uint32_t, kShuffleShape.source_word_count> words;
+    std::array<std::uint32_t, std::size_t{2} * kPartLaneCount> words;
     store_part(low_, words.data());
     store_part(high_, words.data() + kPartLaneCount);
     return hn::GatherIndex(PartTag(), words.data(),
@@ -53,7 +47,7 @@ class ShuffleSource {
   Part high_;
 };
 
-// One layer of a ColumnShuffle, ready to be applied to many rows.
+// One layer of a BitShuffle, ready to be applied to many lines.
 class ShuffleLayer {
  public:
   ShuffleLayer() = default;

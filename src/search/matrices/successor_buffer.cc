@@ -34,12 +34,10 @@ std::string_view SuccessorBuffer::join_batches(MatrixIndex matrix) {
     end.word = copy_words(words_.get_words() + before.word_end,
                           batches_[index].word_end - before.word_end, end.word);
   }
-  STAT(11, 1);
   return finish_panel_record(matrix, {headers, words}, end);
 }
 
 void SuccessorBuffer::write_records(RecordWriter& writer) {
-  STAT(10, get_panel_count());
   joined_headers_.reserve_words(get_panel_count());
   record_.reserve_words((get_byte_count() / sizeof(std::uint32_t)) + kPanelRecordOverhead);
   visit_bits(used_flags_, [&](MatrixIndex matrix) {

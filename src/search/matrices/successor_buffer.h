@@ -40,6 +40,10 @@ class SuccessorBuffer {
     return (get_panel_count() + batches_.back().word_end) * sizeof(std::uint32_t);
   }
 
+  [[nodiscard]] std::size_t get_capacity_bytes() const {
+    return (2 * headers_.get_byte_count()) + words_.get_byte_count() + record_.get_byte_count();
+  }
+
   // Writes one record per matrix, finishes the writer's runs and empties the buffer.
   void write_records(RecordWriter& writer);
 

@@ -37,7 +37,6 @@ std::shared_ptr<const BlockTables> TableCache::get_tables(std::uint32_t block, s
   }
   auto tables = std::make_shared<const BlockTables>(builder.build_tables(plan_.blocks[block]));
   const std::size_t byte_count = sizeof(BlockTables) + std::span(tables->words).size_bytes();
-  STAT(14, byte_count);
   // Every depth visits the blocks in the same order, so replacing one table by another gains
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {

@@ -108,7 +108,7 @@ void WordGraph::rank_paths(Side side) {
     }
     Level& level = levels_[node.level];
     level.path_counts[side] += totals[index];
-    level.max_path_counts[side] = std::max(level.max_path_counts[side], totals[index]);
+    level.max_path_count = std::max(level.max_path_count, totals[index]);
   }
 }
 

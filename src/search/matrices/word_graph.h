@@ -19,6 +19,9 @@ constexpr Side get_other_side(Side side) { return side == kPrefixSide ? kSuffixS
 // A value for the even paths and one for the odd paths. A path has the parity of its items' sum.
 using ByParity = std::array<std::uint32_t, 2>;
 
+// An upper estimate of the memory of a graph, also during its construction.
+inline constexpr std::size_t kGraphBytesPerNode = 220;
+
 // All legal words of an ItemBoard, as the paths of a layered graph. A node is what a prefix leaves
 // to its suffix, and its level is the length of that prefix. The paths on one side of a node are
 // ranked by parity, with the item next to the node most significant. Immutable.
@@ -65,8 +68,10 @@ class WordGraph {
   struct Level {
     NodeIndex first_node = 0;
     std::uint32_t node_count = 0;
-    std::array<double, 2> path_counts{};      // By side: the sum over the nodes.
-    std::array<double, 2> max_path_counts{};  // By side: of one node.
+    std::array<double, 2> path_counts{};  // By side: the sum over the nodes.
+    double max_path_count = 0;            // Of one side of one node.
+
+    [[nodiscard]] double count_lines() const { return path_counts[0] + path_counts[1]; }
   };
 
   // Throws RepresentationError if the construction visits more than `max_node_count` nodes.
@@ -76,6 +81,7 @@ class WordGraph {
   // Returns the number of legal positions, reachable or not.
   [[nodiscard]] double count_words() const { return levels_.back().path_counts[kPrefixSide]; }
 
+  [[nodiscard]] std::size_t count_nodes() const { return nodes_.size(); }
   // Node 0 is the empty prefix.
   [[nodiscard]] const Node& get_node(NodeIndex node) const { return nodes_[node]; }
   // Precondition: some word has such a suffix.

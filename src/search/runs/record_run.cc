@@ -1,5 +1,6 @@
 #include "search/runs/record_run.h"
 #include <algorithm>
+#include <bit>
 #include <utility>
 #include "search/runs/run_writer.h"
 
@@ -69,8 +70,14 @@ void RecordWriter::finish_runs() {
 
 void RecordWriter::close_run(std::uint32_t owner, Run& run) {
   if (run.chunks.empty()) return;
-  // A nearly full run is not worth a copy.
-  if (8 * run.payload.size() < 7 * run.payload.capacity()) run.payload.shrink_to_fit();
+  // Few distinct sizes keep the allocator's free lists short.
+  const std::size_t granularity = std::max<std::size_t>(std::bit_floor(run.payload.size()) / 4, 1);
+  const std::size_t capacity = (run.payload.size() + granularity - 1) & -granularity;
+  if (capacity + granularity < run.payload.capacity()) {
+    std::string payload;
+    payload.reserve(capacity);
+    run.payload.swap(payload.append(run.payload));
+  }
   run.chunks.shrink_to_fit();
   output_.push_back({owner, std::exchange(run, {})});
 }

@@ -1,0 +1,143 @@
+#include "search/matrices/matrix_choice.h"
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numeric>
+#include <utility>
+#include <vector>
+#include "base/errors.h"
+
+namespace neroli {
+
+namespace {
+
+// journal/matrix-choice.md has the measurements behind these constants.
+// Matrices are as fast as single positions at this many reachable positions per line.
+constexpr double kBreakEvenDensity = 45;
+
+double compute_density(const MatrixPlan& plan) {
+  return plan.graph.count_words() / plan.estimate_size();
+}
+
+// Estimates the logarithm of the number of outlines that the pieces before a central cut can have
+// behind it. Each outline divides the blocks. It is an integer, so that every processor agrees.
+std::uint64_t score_outlines(const Puzzle& puzzle, Orientation orientation) {
+  const ItemBoard board(puzzle, orientation);
+  std::vector<double> placement_counts(puzzle.classes.size() + 1);
+  for (const Item& item : board.get_items()) ++placement_counts[item.class_index];
+  const int cell_count = std::popcount(board.get_all_cells());
+  double score = 0;
+  for (int cut = cell_count * 35 / 100; cut <= cell_count * 65 / 100; ++cut) {
+    std::array<double, kMaxItemCellCount> probabilities{};
+    for (const Item& item : board.get_items()) {
+      if (std::countr_zero(item.cells) >= cut) break;
+      for (CellSet cells = item.cells >> cut; cells != 0; cells &= cells - 1) {
+        probabilities[std::countr_zero(cells)] +=
+            static_cast<double>(puzzle.classes[item.class_index].pieces.size()) /
+            placement_counts[item.class_index];
+      }
+    }
+    for (const double probability : probabilities)
+      score += std::log2(std::sqrt(std::min(probability, 0.5)) +
+                         std::sqrt(1 - std::min(probability, 0.5)));
+  }
+  return std::lround(100 * score);
+}
+
+std::vector<Orientation> rank_orientations(const Puzzle& puzzle) {
+  std::vector<std::pair<std::uint64_t, Orientation>> scores;
+  for (Orientation orientation = 0; orientation < kOrientationCount; ++orientation) {
+    const std::uint64_t score = score_outlines(puzzle, orientation);
+    // A mirror image along the cut with the same score has the same blocks.
+    const Orientation mirror_image = orientation ^ (orientation < 4 ? 1 : 2);
+    if (std::ranges::count(scores, std::pair(score, mirror_image)) == 0)
+      scores.emplace_back(score, orientation);
+  }
+  std::ranges::sort(scores);
+  std::vector<Orientation> orientations;
+  for (const auto& [score, orientation] : scores) {
+    if (4 * score <= 5 * scores[0].first) orientations.push_back(orientation);
+  }
+  return orientations;
+}
+
+}  // namespace
+
+std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
+                                                     const MatrixPlanLimits& limits,
+                                                     double min_density) {
+  // The whole search waits for this choice. Graphs of this many nodes take about 30 ms.
+  constexpr std::size_t kComparedNodeCount = 100'000;
+  std::shared_ptr<const MatrixPlan> best_plan;
+  std::size_t node_count = 0;
+  for (const Orientation orientation : rank_orientations(puzzle)) {
+    try {
+      auto plan = std::make_shared<const MatrixPlan>(puzzle, orientation, limits);
+      node_count += plan->graph.count_nodes();
+      if (!best_plan || plan->estimate_size() < best_plan->estimate_size())
+        best_plan = std::move(plan);
+    } catch (const RepresentationError&) {
+      if (!best_plan) throw;
+      break;
+    }
+    if (node_count >= kComparedNodeCount || compute_density(*best_plan) < min_density) break;
+  }
+  return best_plan;
+}
+
+MatrixPlanLimits get_matrix_plan_limits(std::uint64_t memory_bytes) {
+  // A larger graph would take seconds on every node.
+  constexpr std::size_t kMaxNodeCount = 3'000'000;
+  constexpr std::size_t kMaxMoveCount = 200'000;
+  return {std::min(kMaxNodeCount, memory_bytes / 2 / kGraphBytesPerNode), kMaxMoveCount};
+}
+
+bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_t position_count) {
+  constexpr std::uint64_t kMinPositionCount = 1 << 21;
+  return position_count >= kMinPositionCount &&
+         position_count - histogram.back() < std::bit_floor(position_count);
+}
+
+std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
+                                                      std::uint64_t position_count,
+                                                      std::uint64_t memory_bytes) {
+  // A node costs as much as a few positions.
+  constexpr std::uint64_t kPositionsPerNode = 8;
+  MatrixPlanLimits limits = get_matrix_plan_limits(memory_bytes);
+  // An earlier call has already failed with the full limits.
+  if (position_count / kPositionsPerNode > 4 * limits.node_count) return nullptr;
+  limits.node_count = std::min(limits.node_count, position_count / kPositionsPerNode);
+  try {
+    return choose_matrix_plan(puzzle, limits, kBreakEvenDensity);
+  } catch (const RepresentationError&) {
+    return nullptr;
+  }
+}
+
+bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,
+                         std::uint64_t memory_bytes) {
+  // With less memory, most tables are built again at every depth.
+  constexpr double kMinBytesPerLine = 4;
+  constexpr double kScratchBytes = 64 << 20;
+  // A smaller search gains little, and its growth says little.
+  constexpr double kMinPositionCount = 150e6;
+  // Denser plans win even if few legal positions are reachable, so they need less evidence.
+  constexpr double kSafeDensity = 3 * kBreakEvenDensity;
+  // The logarithm of the factor that a count still grows by, over its last depth's share.
+  constexpr double kGrowthExponent = 28;
+
+  const double density = compute_density(plan);
+  const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
+  const double break_even_count = kBreakEvenDensity * plan.estimate_size();
+  const double remaining_count =
+      position_count *
+      std::expm1(kGrowthExponent * static_cast<double>(histogram.back()) / position_count);
+  return static_cast<double>(memory_bytes) >=
+             kScratchBytes + (kMinBytesPerLine * plan.estimate_size()) &&
+         plan.graph.count_words() - position_count >= break_even_count &&
+         remaining_count >=
+             std::max(kMinPositionCount,
+                      break_even_count * std::min(std::pow(kSafeDensity / density, 2), 1.0));
+}
+
+}  // namespace neroli

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include "search/matrices/matrix_plan.h"
+
+namespace neroli {
+
+// Returns the limits of a plan on a node whose tables and runs can take `memory_bytes`.
+MatrixPlanLimits get_matrix_plan_limits(std::uint64_t memory_bytes);
+
+// Returns the plan of the best orientation that a short search finds. It stops at a plan with fewer
+// than `min_density` legal positions per line. Throws RepresentationError.
+std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
+                                                     const MatrixPlanLimits& limits,
+                                                     double min_density = 0);
+
+// A search of single positions reconsiders matrices whenever its count has doubled. Both arguments
+// describe its complete depths.
+bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_t position_count);
+
+// Returns nullptr if a plan would cost too much for a search that has found `position_count`
+// positions.
+std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
+                                                      std::uint64_t position_count,
+                                                      std::uint64_t memory_bytes);
+
+// Returns true if the rest of the search is likely to repay the plan's tables.
+bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,
+                         std::uint64_t memory_bytes);
+
+}  // namespace neroli

@@ -1,0 +1,95 @@
+#include "search/matrices/matrix_representation.h"
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+#include <algorithm>
+#include <utility>
+#include "base/errors.h"
+#include "puzzle/formats/native_format.h"
+#include "search/matrices/matrix_choice.h"
+#include "search/positions/position_representation.h"
+
+namespace neroli {
+
+namespace {
+
+Puzzle create_tray(const std::string& metric, const std::string& rows) {
+  return parse_toml_puzzle("metric = '" + metric + "'\ndistinct = true\nstart = " + rows).puzzle;
+}
+
+std::vector<std::uint64_t> count_first_depths(const Representation& representation,
+                                              const PositionSpace& space, std::size_t depth_count) {
+  const PartitionMap partition_map;
+  const std::unique_ptr<DepthStepper> stepper = representation.create_stepper(2 << 20);
+  RoleArray<std::vector<OwnedRun>> runs;
+  runs[kCandidateRole] =
+      representation.encode_keys(kCandidateRole, space.get_start_key(), partition_map);
+  std::vector<std::uint64_t> histogram;
+  while (histogram.size() < depth_count) {
+    StepInput input{.depth = histogram.size(),
+                    .intervals = {PrefixInterval{}},
+                    .partition_map = &partition_map};
+    for (const RunRole role : kRunRoles) {
+      for (const auto& [owner, run] : runs[role])
+        input.slices[role].push_back({run.chunks, run.payload});
+    }
+    StepOutput output = stepper->run_step(input);
+    histogram.push_back(output.position_counts.at(0));
+    for (const RunRole role : kRunRoles) {
+      if (const auto next_role = get_next_role(role))
+        std::ranges::move(runs[role], std::back_inserter(output.runs[*next_role]));
+    }
+    runs = std::move(output.runs);
+  }
+  return histogram;
+}
+
+TEST(MatrixRepresentationTest, BandsAndUncachedTablesChangeNoCount) {
+  constexpr std::size_t kDepthCount = 20;
+  for (const std::string metric : {"step", "slide", "piece"}) {
+    const Puzzle puzzle = create_tray(metric, "['AB...', 'CD...', '.....']");
+    const auto space = create_position_space(puzzle);
+    const auto plan = std::make_shared<const MatrixPlan>(
+        puzzle, 0,
+        MatrixPlanLimits{.node_count = 100'000, .move_count = 100'000, .matrix_panel_count = 1});
+    ASSERT_GT(plan->blocks_by_band.size(), plan->blocks.size());
+    const auto expected_counts =
+        count_first_depths(*create_position_representation(space), *space, kDepthCount);
+    for (const auto& [targets, memory_bytes] : {std::pair<std::int64_t, std::uint64_t>{0, 0},
+                                                {hwy::SupportedTargets() & -HWY_AVX2, 1 << 30}}) {
+      hwy::SetSupportedTargetsForTest(targets);
+      EXPECT_EQ(count_first_depths(
+                    *create_matrix_representation(plan, space, MemoryAccountant(memory_bytes)),
+                    *space, kDepthCount),
+                expected_counts)
+          << metric << " targets=" << targets;
+      hwy::SetSupportedTargetsForTest(0);
+    }
+  }
+}
+
+TEST(MatrixRepresentationTest, PlanCountsAndNumbersTheLegalPositions) {
+  const Puzzle puzzle = parse_toml_puzzle("start = ['AAB', 'C..']").puzzle;
+  const auto space = create_position_space(puzzle);
+  const Position start = space->decode_key(space->get_start_key());
+  for (Orientation orientation = 0; orientation < kOrientationCount; ++orientation) {
+    const MatrixPlan plan(puzzle, orientation, {.node_count = 100, .move_count = 100});
+    // The domino has 4 placements, and the two squares take 2 of the other 4 cells.
+    EXPECT_EQ(plan.graph.count_words(), 24);
+    EXPECT_EQ(plan.decode_position(plan.encode_position(start)), start);
+  }
+  EXPECT_THROW(MatrixPlan(puzzle, 0, {.node_count = 3, .move_count = 100}), RepresentationError);
+}
+
+TEST(MatrixRepresentationTest, OnlyAGrowingSearchWithEnoughMemoryChangesToMatrices) {
+  constexpr std::uint64_t kAmpleBytes = 1 << 30;
+  const auto plan = choose_matrix_plan(create_tray("step", "['AABCH', 'DEF.I', 'G...J', 'G.K##']"),
+                                       get_matrix_plan_limits(kAmpleBytes));
+  const std::vector<std::uint64_t> growing{500'000, 800'000, 1'200'000};
+  EXPECT_TRUE(are_matrices_faster(*plan, growing, kAmpleBytes));
+  EXPECT_FALSE(are_matrices_faster(*plan, growing, 20 << 20));
+  EXPECT_FALSE(are_matrices_faster(*plan, std::vector<std::uint64_t>(100, 25'000), kAmpleBytes));
+}
+
+}  // namespace
+
+}  // namespace neroli

@@ -1,0 +1,233 @@
+#include "search/matrices/product_writer.h"
+#include <algorithm>
+#include <array>
+#include <span>
+#include <tuple>
+#include <utility>
+#include <vector>
+#include "search/matrices/shuffle_writer.h"
+#include "search/matrices/table_writer.h"
+
+namespace neroli {
+
+namespace {
+
+using Crossing = CrossingList::Crossing;
+
+// The columns of one band in the source block and of one in the target block.
+struct BandPair {
+  std::uint32_t first_source = 0;
+  std::uint32_t source_size = 0;
+  std::uint32_t first_target = 0;
+  std::uint32_t target_size = 0;
+};
+
+// Sets `output` to the parts of the ascending `ranges` that stay inside `bands`, relative to those.
+void clip_ranges(std::span<const RankRange> ranges, Side side, const BandPair& bands,
+                 std::vector<RankRange>& output) {
+  if (side == kPrefixSide ||
+      std::min(bands.source_size, bands.target_size) > kMaxBlockColumnCount) {
+    output.assign(ranges.begin(), ranges.end());
+    return;
+  }
+  output.clear();
+  const auto is_before = [&](const RankRange& range) {
+    return range.source + range.size <= bands.first_source ||
+           range.target + range.size <= bands.first_target;
+  };
+  for (auto next = std::ranges::partition_point(ranges, is_before); next != ranges.end(); ++next) {
+    RankRange range = *next;
+    range.take_front(std::max(std::max(range.source, bands.first_source) - range.source,
+                              std::max(range.target, bands.first_target) - range.target));
+    range.source -= bands.first_source;
+    range.target -= bands.first_target;
+    if (range.source >= bands.source_size || range.target >= bands.target_size) return;
+    output.push_back(range.take_front(
+        std::min(bands.source_size - range.source, bands.target_size - range.target)));
+  }
+}
+
+class ProductWriter {
+ public:
+  ProductWriter(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
+                VectorShape shape, BlockTables& tables)
+      : parity_count_(plan.move_parity + 1),
+        layout_(block.layout),
+        list_(list),
+        shape_(shape),
+        tables_(tables) {}
+
+  void write_product_sets() {
+    std::array<std::vector<const Crossing*>, 2> crossings;
+    for (const Crossing& crossing : list_.crossings)
+      crossings[choose_picked_side(crossing)].push_back(&crossing);
+    for (const Side side : kSides)
+      std::ranges::sort(crossings[side], {}, [side](const Crossing* crossing) {
+        return get_product_key(*crossing, side);
+      });
+    std::vector<ProductSet> sets;
+    for (std::uint32_t column = 0; column < std::ranges::max(tables_.line_counts[kSuffixSide]);
+         column += layout_.get_band_size()) {
+      for (const Side side : kSides)
+        sets.push_back(write_product_set(crossings[side], side, column));
+    }
+    tables_.product_sets = append_array(tables_, sets);
+  }
+
+ private:
+  // What one map costs if its lines are picked, or its bits shuffled.
+  struct MapCost {
+    std::uint64_t line_count = 0;
+    std::uint64_t instruction_count = 0;
+  };
+
+  [[nodiscard]] MapCost estimate_cost(const CrossingList::LineMap& map) const {
+    constexpr std::uint32_t kLoopLineCount = 8;
+    constexpr std::uint32_t kShuffleInstructionCount = 16;
+    constexpr std::uint32_t kLayerInstructionCount = 5;
+    const int vector_shift = std::countr_zero(32 * shape_.lane_count);
+    MapCost cost;
+    for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
+      const std::span<const RankRange> ranges = list_.get_ranges(map, parity);
+      if (ranges.empty()) continue;
+      std::uint32_t line_count = 0;
+      for (const RankRange& range : ranges) line_count += range.size;
+      const std::uint32_t last_target = ranges.back().target + ranges.back().size - 1;
+      const std::uint32_t source_span =
+          ranges.back().source + ranges.back().size - ranges[0].source;
+      const std::uint32_t shuffle_count = std::min<std::uint32_t>(
+          1 + std::max((last_target >> vector_shift) - (ranges[0].target >> vector_shift),
+                       source_span >> vector_shift >> (shape_.has_two_sources ? 1 : 0)),
+          ranges.size() + (line_count >> vector_shift) + 1);
+      const std::uint32_t layer_count =
+          1 + (3 * (ranges.size() - 1) / 2 / (1 + ((last_target - ranges[0].target) / 32)));
+      cost.line_count += kLoopLineCount + line_count;
+      cost.instruction_count += std::uint64_t{shuffle_count} *
+                                (kShuffleInstructionCount + (kLayerInstructionCount * layer_count));
+    }
+    return cost;
+  }
+
+  [[nodiscard]] Side choose_picked_side(const Crossing& crossing) const {
+    const MapCost rows = estimate_cost(crossing.maps[kPrefixSide]);
+    const MapCost columns = estimate_cost(crossing.maps[kSuffixSide]);
+    return rows.line_count * columns.instruction_count <=
+                   columns.line_count * rows.instruction_count
+               ? kPrefixSide
+               : kSuffixSide;
+  }
+
+  // Crossings that differ only in their picked lines share a product.
+  static std::uint64_t get_product_key(const Crossing& crossing, Side picked_side) {
+    const CrossingList::LineMap& map = crossing.maps[get_other_side(picked_side)];
+    return (std::uint64_t{crossing.target->first_matrix + crossing.parity_bits} << 32) +
+           map.firsts[map.sizes[0] == 0 ? 1 : 0];
+  }
+
+  ProductSet write_product_set(std::span<const Crossing* const> crossings, Side side,
+                               std::uint32_t first_column) {
+    for (auto first = crossings.begin(); first != crossings.end();) {
+      const auto end = std::find_if(first, crossings.end(), [&](const Crossing* other) {
+        return get_product_key(*other, side) != get_product_key(**first, side);
+      });
+      const std::span group(std::exchange(first, end), end);
+      const std::uint32_t target_size = group[0]->target->layout.get_band_size();
+      for (const std::uint32_t band : list_target_bands(group, first_column)) {
+        add_product(group, side,
+                    {first_column, layout_.get_band_size(), band * target_size, target_size});
+      }
+    }
+    ProductSet set{.product_count = static_cast<std::uint32_t>(products_[0].size())};
+    for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
+      set.window_counts[parity] = windows_[parity].size();
+      set.windows[parity] = append_array(tables_, windows_[parity]);
+      set.target_lines[parity] = append_array(tables_, target_lines_[parity]);
+      set.products[parity] = append_array(tables_, products_[parity]);
+      windows_[parity].clear();
+      target_lines_[parity].clear();
+      products_[parity].clear();
+    }
+    return set;
+  }
+
+  const std::vector<std::uint32_t>& list_target_bands(std::span<const Crossing* const> group,
+                                                      std::uint32_t first_column) {
+    const MatrixLayout& target = group[0]->target->layout;
+    target_bands_.clear();
+    if (!layout_.has_bands() && !target.has_bands()) return target_bands_ = {0};
+    for (const Crossing* crossing : group) {
+      for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
+        clip_ranges(list_.get_ranges(crossing->maps[kSuffixSide], parity), kSuffixSide,
+                    {first_column, layout_.get_band_size(), 0, kMaxBlockColumnCount}, ranges_);
+        for (const RankRange& range : ranges_) {
+          for (std::uint32_t band = range.target >> target.band_shift;
+               band <= (range.target + range.size - 1) >> target.band_shift; ++band) {
+            if (target_bands_.empty() || target_bands_.back() != band)
+              target_bands_.push_back(band);
+          }
+        }
+      }
+    }
+    std::ranges::sort(target_bands_);
+    target_bands_.erase(std::ranges::unique(target_bands_).begin(), target_bands_.end());
+    return target_bands_;
+  }
+
+  void add_product(std::span<const Crossing* const> group, Side side, const BandPair& bands) {
+    const Crossing& first = *group[0];
+    const Side other_side = get_other_side(side);
+    const MatrixIndex target_matrix =
+        first.target->first_matrix +
+        ((bands.first_target >> first.target->layout.band_shift) * kMatricesPerBand) +
+        first.parity_bits;
+    for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
+      windows_[parity].push_back({.product = static_cast<std::uint32_t>(products_[parity].size())});
+      for (const Crossing* crossing : group) {
+        clip_ranges(list_.get_ranges(crossing->maps[side], parity), side, bands, ranges_);
+        for (const RankRange& range : ranges_) add_lines(range, parity);
+      }
+      clip_ranges(list_.get_ranges(first.maps[other_side], parity), other_side, bands, ranges_);
+      const TableOffset offset = tables_.words.size();
+      products_[parity].push_back(
+          {target_matrix, offset,
+           write_shuffles(ranges_, side, layout_, first.target->layout, shape_, tables_)});
+    }
+  }
+
+  void add_lines(RankRange range, std::uint32_t parity) {
+    std::vector<LineWindow>& windows = windows_[parity];
+    for (std::uint32_t offset = 0; offset < range.size; ++offset)
+      target_lines_[parity].push_back(range.target + offset);
+    while (range.size > 0) {
+      const LineWindow last = windows.back();
+      const std::uint32_t lane = range.source - last.first_line;
+      if (last.line_bits != 0 && (lane >= shape_.lane_count || last.line_bits >> lane != 0))
+        windows.push_back({.product = last.product});
+      LineWindow& window = windows.back();
+      if (window.line_bits == 0) window.first_line = range.source;
+      const RankRange part = range.take_front(window.first_line + shape_.lane_count - range.source);
+      window.line_bits |= ((1U << part.size) - 1) << (part.source - window.first_line);
+    }
+  }
+
+  std::uint32_t parity_count_;
+  MatrixLayout layout_;
+  const CrossingList& list_;
+  VectorShape shape_;
+  BlockTables& tables_;
+  std::vector<RankRange> ranges_;
+  std::vector<std::uint32_t> target_bands_;
+  // The current set, by parity.
+  std::array<std::vector<LineWindow>, 2> windows_;
+  std::array<std::vector<std::uint16_t>, 2> target_lines_;
+  std::array<std::vector<Product>, 2> products_;
+};
+
+}  // namespace
+
+void write_products(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
+                    VectorShape shape, BlockTables& tables) {
+  ProductWriter(plan, block, list, shape, tables).write_product_sets();
+}
+
+}  // namespace neroli

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "search/matrices/block_tables.h"
+#include "search/matrices/crossing_list.h"
+
+namespace neroli {
+
+// Sets tables.product_sets to the products of `list`, which are moves from `block`.
+void write_products(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
+                    VectorShape shape, BlockTables& tables);
+
+}  // namespace neroli
