@@ -34,6 +34,7 @@ class ThreadPool final : public Executor {
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
   // While no other short work runs, it may start on one thread beyond `thread_count`.
   void submit_short_work(std::function<void()> work, std::function<void()> completion) override;
+  // While no other work of `owner` runs, it may start on one of two threads beyond `thread_count`.
   void submit_owned_work(const void* owner, std::function<void()> work,
                          std::function<void()> completion) override;
   [[nodiscard]] std::size_t get_thread_count() const override { return thread_count_; }

@@ -54,6 +54,23 @@ TEST_F(ThreadPoolTest, RunsShortWorkBesideLongWork) {
   EXPECT_TRUE(wait_for_completions(5));
 }
 
+TEST_F(ThreadPoolTest, RunsTheWorkOfAnotherOwnerBesideLongWork) {
+  std::latch latch(1);
+  ThreadPool pool(io_context_, 1, ThreadPriority::kLow, "test");
+  const int first_owner = 0;
+  const int second_owner = 0;
+  bool has_second_task_run = false;
+  const auto count_completion = [this] { ++completion_count_; };
+  pool.submit_owned_work(&first_owner, [&] { latch.wait(); }, count_completion);
+  pool.submit_owned_work(&first_owner, [&] { has_second_task_run = true; }, count_completion);
+  pool.submit_owned_work(&second_owner, [] {}, count_completion);
+  pool.submit_owned_work(&second_owner, [] {}, count_completion);
+  EXPECT_TRUE(wait_for_completions(2));
+  EXPECT_FALSE(has_second_task_run);
+  latch.count_down();
+  EXPECT_TRUE(wait_for_completions(4));
+}
+
 TEST_F(ThreadPoolTest, DestroysWorkOnTheEventThread) {
   ThreadPool pool(io_context_, 1, ThreadPriority::kNormal, "test");
   std::thread::id destroying_thread;

@@ -21,6 +21,16 @@ class BenchTest(CommandTest):
         self.assertEqual(job["statistics"]["positions_expanded"], 838)
         self.assertEqual(os.listdir(self.temporary_directory), [])
 
+    def test_measures_mixed_traffic(self):
+        command = [sys.executable, "-B", REPOSITORY / "bench" / "mixed_traffic", "--binary", BINARY]
+        command += ["burst", "medium", "small", "--config", self.start_cluster("main", 3)]
+        command += ["--burst", PARKING, "--burst-size", 10, "--medium", PARKING, "--repeats", 1]
+        output = self.run_program(*command, "--warm-up", 0, "--pack-size", 20).stdout
+        burst, medium, small = map(json.loads, output.splitlines())
+        self.assertEqual((burst["job_count"], burst["machine_count"]), (10, 3))
+        self.assertEqual(list(medium["beside_seconds"]), ["small-parking"])
+        self.assertGreater(small["job_count"], 0)
+
     def test_fails_on_a_wrong_answer(self):
         self.write_file("wrong.expected.json", '{"reachable_positions": 839}')
         puzzle = self.write_file("wrong.toml", PARKING.read_text())

@@ -1,6 +1,7 @@
 """Workers that join and leave a cluster, and large jobs that share it."""
 
 import json
+import shutil
 import socket
 import subprocess
 import tomllib
@@ -38,11 +39,15 @@ class WorkerTest(CommandTest):
             return json.load(response)
 
     def start_workers(self, worker_count):
+        # A worker gets no token.
+        config = self.write_file("worker/cluster.toml", self.config.read_text())
+        shutil.copy(self.config.parent / "secret", config.parent)
         workers = []
         for index in range(worker_count):
             with socket.create_server(("127.0.0.1", 0)) as listener:
                 port = listener.getsockname()[1]
             command = [BINARY, "worker", "--address", f"localhost:{port}", "--bind", "127.0.0.1"]
+            command += ["--config", config]
             command += ["--data-dir", self.directory / f"worker-{index}", *NODE_RESOURCES]
             workers.append(
                 self.enterContext(subprocess.Popen(map(str, command), env=self.environment))
@@ -78,6 +83,29 @@ class WorkerTest(CommandTest):
             worker.kill()
         self.wait_for_width(job_id, 1)
         wait_until(lambda: not self.get_cluster()["workers"], "no worker is listed")
+
+    def test_node_listens_at_its_bind_address(self):
+        self.run_neroli("cluster", "down", "--dir", self.config.parent)
+        address = tomllib.loads(self.config.read_text())["nodes"][0]["peer_address"]
+        command = [
+            BINARY,
+            "node",
+            "--id",
+            "0",
+            "--data-dir",
+            self.directory / "node",
+            "--bind",
+            "127.0.0.2",
+        ]
+        node = self.enterContext(subprocess.Popen(command, env=self.environment))
+        self.addCleanup(node.kill)
+
+        def is_listening(host):
+            with socket.socket() as connection:
+                return connection.connect_ex((host, int(address.split(":")[1]))) == 0
+
+        wait_until(lambda: is_listening("127.0.0.2"), "the node listens")
+        self.assertFalse(is_listening("127.0.0.1"))
 
     def test_rejects_unreachable_address_and_the_directory_of_a_node(self):
         arguments = ("worker", "--address", "0.0.0.0:1", "--data-dir", "worker")
