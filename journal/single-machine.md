@@ -1,7 +1,7 @@
 # The engine's overhead on one machine
 
 **Problem.** `sliding-step-2g` took 11 s on 32 cores, against a target of 7 s, and 32 cores gave only 17
-times the rate of one. `docs/performance.md` describes the idle and the busy machine.
+times the rate of one. [The figures of 0.3.0](figures-0.3.0-one-machine.md#method) describe the idle and the busy machine.
 
 ## Where the time goes
 

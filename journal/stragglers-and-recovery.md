@@ -51,7 +51,7 @@ paused driver 6.0 s (one run each, against 17.5 s). The member's timeline:
 
 575 slots are 25 by 23, and a prime count of rows needs 30 links per member instead of 16. Other factors would
 need connections outside the grid, which were not tried. The changes marked 2 were not measured apart;
-`docs/cluster-performance.md` has their sum.
+[The cluster figures](figures-0.3.0-cluster.md#with-failures) have their sum.
 
 The earlier run that expanded 20% again was no fault: 2.5 s between checkpoints were 15 wide depths.
 

@@ -17,6 +17,9 @@ code and ISA-L have neither.
 | A `$ORIGIN` run path | Not built: a binary in `/tmp` would load libraries from a world-writable directory. |
 | The launcher copies them and sets `LD_LIBRARY_PATH` | Chosen. The two files have 39 KB and 331 KB. |
 
+libcsv has an archive and was first linked statically. Its license, the LGPL, would then require the package to ship
+object files for relinking. It is now a third shared library that the launcher copies.
+
 ## Compiling fmt and spdlog once
 
 In a fresh root file system, building the program took 1,250 s of CPU at af1c36a, and even small files

@@ -1,8 +1,8 @@
-# Performance on a cluster
+# Releases 0.2.0 and 0.3.0 on a cluster
 
 Each node runs on its own virtual machine with one core (AMD EPYC, AVX-512) and 4 GiB. The machines
 share hosts, their speeds vary by a factor of 2 and more, and their network is tunnelled through the
-node's own core, so it is slower than a LAN. [Performance](performance.md) covers one machine.
+node's own core, so it is slower than a LAN. [Another entry](figures-0.3.0-one-machine.md) covers one machine.
 
 Times run from submission to the final result, with default settings and durability on:
 
@@ -19,7 +19,7 @@ machines](#up-to-64-machines) shows how it differs.
 | measurement | result | target | aim |
 | --- | --- | --- | --- |
 | `sliding-step-40g`, 38.8 billion positions | 13.3 to 14.4 s | 40 s | 20 s |
-| its [bytes between nodes](architecture.md#limits) per position | 1.06 to 1.17 | 8 | 4 |
+| its [bytes between nodes](../docs/engine.md#limits) per position | 1.06 to 1.17 | 8 | 4 |
 | `tiles-2x7-44g`, 43.6 billion positions | 24.7 to 26.5 s | 40 s | 20 s |
 | Huarong Dao at 10 jobs/s during `sliding-step-40g`, which then took 14.0 to 16.0 s | p99 266 to 389 ms | 1 s | 250 ms |
 | `parking-deep` | 0.18 to 0.19 s | 1 s | |
@@ -32,7 +32,7 @@ The timelines show what limits the two large jobs:
 | --- | --- | --- |
 | search and relaying after the previous depth has ended, mean over the nodes | 2.2 | 5.7 to 6.8 |
 | waiting for each depth's slowest node | 8.4 to 9.4 | 14.8 to 15.9 |
-| the [lookahead](architecture.md#lookahead), within that wait | 4.5 to 5.2 | 6.5 to 6.7 |
+| the [lookahead](../docs/engine.md#lookahead), within that wait | 4.5 to 5.2 | 6.5 to 6.7 |
 | exchange after the slowest node | 2.5 to 2.8 | 3.8 to 4.5 |
 
 Machines that are slow for several depths in a row cause most of the wait. At that commit, the tiles also sent 6.5 bytes
@@ -71,11 +71,11 @@ driver and the client's node, the client waits 3.8 s longer.
 
 On 32 machines, `sliding-step-40g` takes 120 to 126 s and 281 MiB per node at commit `04f6ea6` (target: 240 s; aim: 100 s).
 
-[The journal](../journal/stragglers-and-recovery.md) has runs with a slow processor, disk or link.
+[The journal](stragglers-and-recovery.md) has runs with a slow processor, disk or link.
 
 ## Scaling
 
-![Seconds per job by machine count](images/scaling.svg)
+![Seconds per job by machine count](scaling-0.3.0.svg)
 
 | machines | `sliding-step-2g`, seconds | bytes per position | tag `baseline`, seconds |
 | ---: | --- | --- | --- |
@@ -105,7 +105,7 @@ On 9 machines at commit `5087d76`, alternating with a build that saves no checkp
 
 On this network, the bound on their cost decides when checkpoints are saved. A loss at the widest
 depth of `sliding-step-2g` therefore repeats 7 to 25% of the positions (four runs), which **misses** the limit of 10%.
-[Meeting it would take longer](../journal/checkpoint-cost.md), even with that loss.
+[Meeting it would take longer](checkpoint-cost.md), even with that loss.
 
 ## Sizing
 
@@ -123,3 +123,37 @@ The widest depth holds 1 to 4% of a sliding design's positions, and about 8% of 
 **Projection, not a measurement:** 650 billion positions in the `step` metric on 1,000 such machines (992 in
 whole rows), with 300 wide depths and 2.2% in the widest, would take 80 to 100 s, 180 MiB of memory and at most
 0.7 GB of disk per node.
+
+## Job records and membership
+
+Node processes on one 32-core virtual machine with one disk, beside other work.
+
+Packs, with `neroli solve FILE --config FILE --force` on a running local cluster, 24 cores, a load average of 15 to 42 and commit f5d6da2. The rows are 660 of Fogleman's database, repeated for the larger pack.
+
+| rows | nodes × threads | runs | seconds |
+| --- | --- | --- | --- |
+| 660 | 1 × 8 / 8 × 1 | 5 | 0.40 to 0.44 / 0.32 to 0.36 |
+| 10,000 | 8 × 1 / 64 × 1 | 3 | 3.9 to 4.9 / 6.8 to 9.3 |
+
+Membership and catch-up, at a load average of 30 to 160 and commit d3f4aad. Single runs unless a range is given.
+
+| measurement | nodes | result |
+| --- | --- | --- |
+| from the last process start until all are healthy | 3 / 600 / 1,000 | 0.05 to 0.1 s / 1.6 s / 3.3 s |
+| idle CPU of the busiest node | 600 / 1,000 | 0.5% / 0.7% of a core |
+| a killed / stopped follower leaves the view | 600 | 0.14 s / 2.4 s |
+| a killed / stopped coordinator leaves the view | 600 | 0.7 s / 2.5 s |
+| 295 stopped nodes, the coordinator among them, leave the view | 600 | 4.6 s |
+| with 100,000 records: restart / catch-up of an empty disk | 3 | 2.7 s / 12 s |
+
+## Load balancing
+
+[`balance_benchmark`](../docs/benchmark.md#load-balancing) at commit `97af1e9`, on a loaded machine:
+
+| workload | members | `imbalance` | `migrated_B` | `report_B` | `balancing_us` |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `sliding-skewed` | 64 | 1.12 | 0.15 | 1,700 | 190 |
+| `parking-slide-70m` | 64 | 1.47 | 0.38 | 3,800 | 240 |
+| `sliding-step-2g` | 64 | 1.06 | 0.08 | 1,300 | 220 |
+| `sliding-step-2g` | 600 | 1.12 | 0.15 | 10,400 | 380 |
+| `sliding-step-2g`, `--positions-per-thread 25000` | 1,000 | 1.14 | 0.16 | 17,600 | 570 |

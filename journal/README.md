@@ -1,0 +1,61 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their figures, and what failed. An entry
+describes the code of its time, so its names and figures can be outdated. [The manual](../README.md#documentation)
+describes the current release.
+
+## Searching on one core
+
+| entry | question |
+| --- | --- |
+| [Key layout](key-layout.md), [bit planes](bit-planes.md) | Which bits encode a position, and in which order? |
+| [Move generation](move-generation.md), [lane generator](lane-generator.md) | How are moves generated in vectors? |
+| [Omitted successors](omitted-successors.md) | Which moves need not be generated? |
+| [Block table](block-table.md), [block filter](block-filter.md), [bitmap records](bitmap-records.md) | How are duplicates removed? |
+| [Block sort](block-sort.md), [run codec](run-codec.md) | How are keys sorted and compressed? |
+
+## Searching on many machines
+
+| entry | question |
+| --- | --- |
+| [Ownership and balancing](ownership-and-balancing.md) | Who owns a position, and how does the load stay even? |
+| [Depth exchange](depth-exchange.md), [lookahead](lookahead.md) | How does a depth end, and what runs during the wait? |
+| [Transport](transport.md), [hedged frames](hedged-frames.md) | What does a message cost, and what if one link stalls? |
+| [Machine shares](machine-shares.md) | How do jobs share nodes and workers? |
+| [Single machine](single-machine.md), [threads and allocator](threads-and-allocator.md) | What does the engine cost on many cores? |
+| [Memory and task limits](memory-and-task-limits.md), [replies](reply-memory.md), [requests](request-memory.md) | How does `--memory` hold? |
+
+## Failures
+
+| entry | question |
+| --- | --- |
+| [Checkpoints and trace](checkpoints-and-trace.md), [checkpoint cost](checkpoint-cost.md) | What is saved during a search, and at what cost? |
+| [Stragglers](stragglers-and-recovery.md), [repeated failures](repeated-failures.md) | How does a search advance despite slow and failing nodes? |
+| [Job records](job-records.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
+| [Catch-up](catch-up.md), [damaged and foreign data](damaged-and-foreign-data.md) | When can a node trust its disk, or an import? |
+
+## Checks
+
+| entry | question |
+| --- | --- |
+| [Reference solver](reference-solver.md) | What are results compared with? |
+| [Simulation](simulation.md), [checking the catch-up](checking-catch-up.md) | Which bugs do the simulator and the models find? |
+| [Promise check](promise-check.md), [on separate machines](separate-machines-check.md) | Do real processes keep the guarantees? |
+| [Interface review](interface-review.md) | What did a model that had not written the code find? |
+| [Tooling](tooling.md) | How is the program linked, and what does CI cost? |
+
+## Tools for designers
+
+| entry | question |
+| --- | --- |
+| [Ambiguous input](ambiguous-input.md) | What if a file has two readings? |
+| [Generation](generation.md), [analysis](analysis.md), [booklet](booklet.md) | How are packs made, checked and printed? |
+| [Forecast](forecast.md) | How large is a puzzle, and how long will it take? |
+| [Command line](command-line.md) | How does `solve` start a cluster, submit a pack and retry? |
+| [Finding jobs](finding-jobs.md) | How is a list selected from a million jobs? |
+
+## Figures of releases
+
+| entry | content |
+| --- | --- |
+| 0.3.0 on [one machine](figures-0.3.0-one-machine.md) and on [a cluster](figures-0.3.0-cluster.md) | Times, targets, misses, and comparisons with other solvers |
