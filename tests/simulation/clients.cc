@@ -104,6 +104,9 @@ std::size_t Clients::create_job() {
   submission.options.solution_only = puzzle.result.solvable.has_value() &&
                                      !submission.options.find_hardest_start &&
                                      random_.draw_boolean(0.1);
+  if (puzzle.is_lot && random_.draw_boolean(0.5)) {
+    submission.options.representation = RepresentationKind::kLabels;
+  }
   submission.priority =
       random_.draw_element(std::array{JobPriority::kLow, JobPriority::kNormal, JobPriority::kHigh});
   const std::string id = format_job_id(compute_job_id(submission));

@@ -37,7 +37,8 @@ const SolvedPuzzle& get_solved_puzzle(const std::string& name,
 SolvedPuzzle solve_puzzle(const std::string& name, const Puzzle& puzzle) {
   const ReferenceOptions options{.thread_count = 1};
   SolvedPuzzle solved{name, serialize_puzzle(puzzle), solve_reference(puzzle, options),
-                      find_reference_hardest_start(puzzle, options)};
+                      find_reference_hardest_start(puzzle, options),
+                      puzzle.kind == PuzzleKind::kParking};
   CHECK(verify_result(puzzle, solved.result).empty(),
         "the reference solution of {} does not replay", name);
   return solved;

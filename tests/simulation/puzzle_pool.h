@@ -15,6 +15,7 @@ struct SolvedPuzzle {
   std::string canonical_puzzle;
   PuzzleResult result;
   std::optional<HardestStart> hardest_start;
+  bool is_lot = false;
 };
 
 SolvedPuzzle solve_puzzle(const std::string& name, const Puzzle& puzzle);

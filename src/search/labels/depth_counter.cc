@@ -85,12 +85,9 @@ class VectorDepthCounter final : public DepthCounter {
       }
       if (label.depth < base.depth) base = label;
     }
-    std::uint64_t position_count = 1;
-    std::size_t degree = 0;
-    for (const StateId state : std::span(base.states, column_count_)) {
-      position_count = multiply_counts(position_count, automaton_.get_state(state).placement_count);
-      degree += automaton_.get_state(state).max_cost;
-    }
+    const std::span states(base.states, column_count_);
+    const std::uint64_t position_count = count_positions(automaton_, states);
+    const std::size_t degree = automaton_.sum_max_costs(states);
     return {base, differing_columns,
             static_cast<std::uint32_t>(hwy::RoundUpTo(degree + 1, kBlockSize)),
             static_cast<std::size_t>(base.depth - first_depth), position_count};

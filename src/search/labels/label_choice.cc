@@ -23,6 +23,8 @@ constexpr double kMinSmallLotRecordSize = 100;
 constexpr double kMinQuickRecordSize = 3;
 constexpr double kMinRecordSize = 16;
 
+constexpr int kPrefixPercent = 47;
+
 // Returns an upper bound of the number of positions.
 double multiply_placement_counts(const Lot& lot) {
   double product = 1;
@@ -36,7 +38,8 @@ std::uint32_t choose_prefix(const Puzzle& puzzle, bool is_transposed) {
   const LabelLayout layout(puzzle, {is_transposed, 0});
   int row_bit_count = 0;
   for (const KeyedLane& row : layout.rows) row_bit_count += std::popcount(row.key_mask);
-  return LabelParameters{is_transposed, row_bit_count / 2}.encode_bits();
+  // Fewer bits leave too few buckets for the threads; more enlarge the share of the dictionaries.
+  return LabelParameters{is_transposed, row_bit_count * kPrefixPercent / 100}.encode_bits();
 }
 
 std::uint32_t choose_orientation(const Puzzle& puzzle, const std::array<double, 2>& record_sizes) {

@@ -107,11 +107,9 @@ class LabelStepper final : public DepthStepper {
   }
 
   void finish_bucket(Task& task, KeyWord prefix) {
+    table_.classify_labels(task.input.depth);
     // Earlier steps have compared the other labels with the tombstones.
-    table_.select_labels(unexpanded_indices_, [depth = task.input.depth](const Label& label) {
-      return label.get_relative_depth(depth) >= 0;
-    });
-    tombstones_.remove_labels(table_, get_span(unexpanded_indices_));
+    tombstones_.remove_labels(table_, get_span(table_.unexpanded_indices));
     retirer_.retire_final_records();
     if (task.input.has_position_limit) bound_uncounted_positions(task);
     if (task.input.find_smallest_goal) find_smallest_goal(task);
@@ -153,7 +151,7 @@ class LabelStepper final : public DepthStepper {
   void expand_labels(Task& task) {
     std::array<Label, kExpansionGroupSize> group;
     std::size_t group_size = 0;
-    for (const LabelIndex index : get_span(unexpanded_indices_)) {
+    for (const LabelIndex index : get_span(table_.unexpanded_indices)) {
       const Label& label = table_.labels[index];
       group[group_size] = label;
       group_size += (label.get_relative_depth(task.input.depth) == 0) & !table_.is_removed[index];
@@ -255,7 +253,6 @@ class LabelStepper final : public DepthStepper {
   LabelEncoder encoder_;
   LabelTable<Label> table_;
   std::size_t loaded_label_count_ = 0;  // The encoder already has the states of these labels.
-  Buffer<LabelIndex> unexpanded_indices_;
   LabelJoiner joiner_;
   TombstoneList<Label> tombstones_;
   RecordRetirer<Label> retirer_;

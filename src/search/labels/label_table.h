@@ -24,6 +24,10 @@ struct LabelTable {
   int hash_shift = 0;
   Buffer<Label> candidates;  // The input of LabelJoiner::join_candidates.
 
+  // Both lists can include removed labels.
+  Buffer<LabelIndex> unexpanded_indices;  // The labels of the step's depth or more.
+  Buffer<LabelIndex> final_indices;  // Those that give every position less than the step's depth.
+
   [[nodiscard]] std::size_t get_slot(typename Label::Key key) const {
     return hash_key(key) >> hash_shift;
   }
@@ -67,15 +71,20 @@ struct LabelTable {
     return {output, count};
   }
 
-  // Replaces `indices` with those of the labels that satisfy `predicate` and are not removed.
-  void select_labels(Buffer<LabelIndex>& indices, const auto& predicate) const {
-    resize_buffer(indices, labels.size());
-    std::size_t count = 0;
-    for (std::size_t index = 0; index < labels.size(); ++index) {
-      indices[count] = index;
-      count += predicate(labels[index]) & !is_removed[index];
+  // Sets unexpanded_indices and final_indices.
+  void classify_labels(std::uint64_t step_depth) {
+    resize_buffer(unexpanded_indices, labels.size());
+    resize_buffer(final_indices, labels.size());
+    LabelIndex* next_unexpanded = unexpanded_indices.data();
+    LabelIndex* next_final = final_indices.data();
+    for (LabelIndex index = 0; const Label& label : get_span(labels)) {
+      const int depth = label.get_relative_depth(step_depth);
+      *next_unexpanded = *next_final = index++;
+      next_unexpanded += depth >= 0;
+      next_final += depth + label.max_cost < 0;
     }
-    resize_buffer(indices, count);
+    resize_buffer(unexpanded_indices, next_unexpanded - unexpanded_indices.data());
+    resize_buffer(final_indices, next_final - final_indices.data());
   }
 };
 

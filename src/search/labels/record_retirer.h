@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -36,15 +37,12 @@ class RecordRetirer {
 
   // Retires each record in which one label gives every position less than the step's depth. If the
   // bucket has no position of that depth or more, it retires all records, so that the search ends
-  // with its last depth. Precondition: the step's candidates are joined.
+  // with its last depth. Precondition: the table's labels are classified.
   void retire_final_records() {
-    table_.select_labels(indices_, [depth = depth_](const Label& label) {
-      return label.get_relative_depth(depth) + label.max_cost < 0;
-    });
-    retire_selected_records(-1);
+    retire_records(get_span(table_.final_indices), -1);
     if (has_unfinished_record()) return;
-    table_.select_labels(indices_, [](const Label& /*label*/) { return true; });
-    retire_selected_records(automaton_.get_layout().diameter);
+    retire_records(std::views::iota(std::size_t{0}, table_.labels.size()),
+                   automaton_.get_layout().diameter);
   }
 
   // The last element counts the depth before the step's.
@@ -56,12 +54,12 @@ class RecordRetirer {
  private:
   [[nodiscard]] int get_first_depth() const { return -static_cast<int>(histogram_.size()); }
 
-  void retire_selected_records(int max_depth) {
-    if (indices_.empty()) return;
+  void retire_records(const auto& label_indices, int max_depth) {
+    if (label_indices.empty()) return;
     resize_buffer(views_, table_.labels.size());
     records_.clear();
     LabelView* next_view = views_.data();
-    for (const LabelIndex index : get_span(indices_)) {
+    for (const std::size_t index : label_indices) {
       if (table_.is_removed[index]) continue;
       const Label& label = table_.labels[index];
       next_view += records_.emplace_back(table_.remove_record(label.key, depth_, next_view)).size();
@@ -113,7 +111,6 @@ class RecordRetirer {
   std::vector<std::uint64_t> histogram_;
   std::uint64_t goal_count_ = 0;
   Buffer<Label> goal_labels_;
-  Buffer<LabelIndex> indices_;
   Buffer<LabelView> views_;
   std::vector<RecordLabels> records_;
   std::vector<std::uint64_t> trial_histogram_;

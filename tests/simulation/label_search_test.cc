@@ -1,0 +1,83 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "puzzle/canonical_form.h"
+#include "puzzle/resolver.h"
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+using ::testing::HasSubstr;
+
+// Returns a lot with one car of two cells in each row, so that the cars are independent.
+SolvedPuzzle create_independent_lot(int car_count, int offset_count) {
+  PuzzleDefinition definition{.kind = PuzzleKind::kParking, .target = "A"};
+  for (int car = 0; car < car_count; ++car) {
+    definition.start +=
+        std::string(2, static_cast<char>('A' + car)) + std::string(offset_count - 1, '.') + "\n";
+  }
+  SolvedPuzzle lot;
+  lot.canonical_puzzle = serialize_puzzle(resolve_puzzle(definition).puzzle);
+  return lot;
+}
+
+Job run_lot_job(const SolvedPuzzle& puzzle, const JobOptions& options = {}) {
+  LargeJob job(create_large_job_scenario(3, 1), puzzle);
+  job.submit_job(0, options);
+  return job.wait_for_end(0);
+}
+
+TEST(LabelSearchTest, CountsExactlyBeyondThePrecisionOfADouble) {
+  constexpr int kCarCount = 22;
+  const Job job = run_lot_job(create_independent_lot(kCarCount, 7), {.find_hardest_start = true});
+  ASSERT_TRUE(job.outcome) << job.error;
+
+  // The coefficients of (1 + 6x)^22.
+  std::vector<std::uint64_t> expected_histogram(kCarCount + 1);
+  expected_histogram[0] = 1;
+  for (int car = 1; car <= kCarCount; ++car) {
+    for (int depth = car; depth > 0; --depth)
+      expected_histogram[depth] += 6 * expected_histogram[depth - 1];
+  }
+  constexpr std::uint64_t kGoalCount = 558'545'864'083'284'007;  // 7^21.
+  const PuzzleResult& result = job.outcome->result;
+  EXPECT_EQ(result.depth_histogram, expected_histogram);
+  EXPECT_EQ(result.reachable_positions, 7 * kGoalCount);
+  EXPECT_EQ(result.goal_positions, kGoalCount);
+  EXPECT_EQ(result.optimal_moves, 1);
+  EXPECT_THAT(job.outcome->hardest_start->distance_histogram,
+              ::testing::ElementsAre(kGoalCount, 6 * kGoalCount));
+}
+
+TEST(LabelSearchTest, FailsInsteadOfWrappingACount) {
+  // 2^63 positions, 2^64, and 2^104 with single depths beyond 2^64.
+  for (const auto& [car_count, offset_count] : {std::pair(21, 8), {16, 16}, {26, 16}}) {
+    const Job job = run_lot_job(create_independent_lot(car_count, offset_count));
+    EXPECT_FALSE(job.outcome);
+    EXPECT_THAT(job.error, HasSubstr("more than 9223372036854775807 positions"));
+  }
+}
+
+TEST(LabelSearchTest, EnforcesThePositionLimitBeforeItCountsARecord) {
+  const Job job = run_lot_job(create_independent_lot(20, 4), {.max_positions = 1000});
+  EXPECT_THAT(job.error, HasSubstr("max_positions=1000"));
+  EXPECT_GT(get_probe_counts().count("engine.position_limit_within_depth"), 0);
+}
+
+TEST(LabelSearchTest, ChoosesPositionsForASmallLot) {
+  const Job job = run_lot_job(get_workload("small-parking"));
+  ASSERT_TRUE(job.outcome) << job.error;
+  EXPECT_EQ(job.outcome->statistics.representation, RepresentationKind::kPositions);
+}
+
+TEST(LabelSearchTest, RejectsASlidingPuzzle) {
+  const Job job =
+      run_lot_job(get_workload("small-distinct"), {.representation = RepresentationKind::kLabels});
+  EXPECT_THAT(job.error, HasSubstr("stays in one row or column"));
+}
+
+}  // namespace
+}  // namespace neroli::simulation
