@@ -37,8 +37,10 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
     const bool has_slow_links =
         delay > kSlowdownFactor * usual_delay &&
         std::chrono::milliseconds(delay - usual_delay) > std::min(elapsed / 4, kAlwaysCostlyDelay);
+    // An idle driver has measured its speed long ago, possibly with another representation.
+    const bool is_idle = slot == 0 && summary.is_driver_idle();
     const bool has_slow_processor =
-        is_large_round && speed > 0 && speed * kSlowdownFactor < usual_speed;
+        is_large_round && !is_idle && speed > 0 && speed * kSlowdownFactor < usual_speed;
     if (!has_slow_links && !has_slow_processor) continue;
     const NodeId node_id = state.members(slot).node_id();
     Suspect& suspect = suspects_[node_id] = old_suspects[node_id];

@@ -43,6 +43,13 @@ TEST_F(StragglerDetectorTest, ModerateDifferencesAreTolerated) {
   EXPECT_THAT(add_rounds(100, 50ms), IsEmpty());
 }
 
+TEST_F(StragglerDetectorTest, IgnoresTheSpeedOfAnIdleDriver) {
+  summary.set_worker_speeds(0, 10);
+  summary.set_is_driver_idle(true);
+  add_sum(*summary.mutable_counters(), kExpandedCounter, 8'000'000);
+  EXPECT_THAT(add_rounds(10), IsEmpty());
+}
+
 TEST_F(StragglerDetectorTest, FindsEachMemberWithSlowLinksAfterSeveralRounds) {
   summary.set_link_milliseconds(1, 900);
   summary.set_link_milliseconds(5, 100);
