@@ -50,6 +50,7 @@ std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthSte
   RunSet accepted;
   RunSet candidates;
   accepted.runs.push_back(encode_run(space.get_start_key(), space.get_key_word_count()));
+  std::uint64_t total_count = 0;
   for (std::vector<std::uint64_t> histogram;;) {
     const std::size_t depth = histogram.size();
     std::vector<const Run*> input_runs;
@@ -84,6 +85,8 @@ std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthSte
     for (RunSet* set : {&older, &previous, &accepted, &candidates}) set->check_digest(depth);
     if (position_count == 0) return histogram;
     histogram.push_back(position_count);
+    total_count += position_count;
+    if (total_count >= options.max_positions) return histogram;
     std::ranges::move(admitted.runs, std::back_inserter(accepted.runs));
     older = std::exchange(previous, std::exchange(accepted, std::move(next_accepted)));
     candidates = std::move(next_candidates);

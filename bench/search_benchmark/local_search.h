@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <vector>
 
 #include "search/positions/depth_step.h"
@@ -19,9 +20,11 @@ struct LocalSearchOptions {
   std::function<DepthPlan(const std::vector<const Run*>&)> plan_depth;
   std::function<void(std::size_t depth, const DepthPlan&, const StepOutput&)> observe_step;
   bool collect_goals = false;
+  // The search ends after the depth that reaches this many positions.
+  std::uint64_t max_positions = std::numeric_limits<std::uint64_t>::max();
 };
 
-// Runs a whole search on the calling thread and returns the depth histogram. Aborts if the digests
+// Runs a search on the calling thread and returns the depth histogram. Aborts if the digests
 // that a depth reads differ from those that were written.
 std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthStepper& stepper,
                                             const LocalSearchOptions& options);

@@ -9,7 +9,9 @@
 #include <chrono>
 #include <filesystem>
 #include <fstream>
+#include <limits>
 #include <nlohmann/json.hpp>
+#include <optional>
 
 #include "local_search.h"
 #include "puzzle/formats/puzzle_file.h"
@@ -58,10 +60,33 @@ DepthPlan plan_tasks(const std::vector<const Run*>& runs) {
   return plan;
 }
 
+struct BenchmarkOptions {
+  int word_bit_limit = kMaxWordBitCount;
+  bool keeps_all_moves = false;
+  std::uint64_t max_positions = std::numeric_limits<std::uint64_t>::max();
+};
+
+// Returns whether `histogram` agrees with the puzzle's expected file, or std::nullopt if that has
+// no histogram. Unless both are complete, only their common depths are compared.
+std::optional<bool> check_histogram(std::filesystem::path path,
+                                    std::vector<std::uint64_t> histogram, bool is_complete) {
+  std::ifstream file(path.replace_extension(".expected.json"));
+  if (!file.is_open()) return std::nullopt;
+  const nlohmann::json result = nlohmann::json::parse(file);
+  const bool has_all_depths = result.contains("depth_histogram");
+  std::vector<std::uint64_t> expected = result.value(
+      has_all_depths ? "depth_histogram" : "depth_histogram_prefix", std::vector<std::uint64_t>());
+  if (expected.empty()) return std::nullopt;
+  if (!is_complete && expected.size() > histogram.size()) expected.resize(histogram.size());
+  if (!has_all_depths && histogram.size() > expected.size()) histogram.resize(expected.size());
+  return histogram == expected;
+}
+
 // Returns false if the histogram differs from the expected one.
-bool run_benchmark(std::filesystem::path path, int word_bit_limit, bool keeps_all_moves) {
+bool run_benchmark(const std::filesystem::path& path, const BenchmarkOptions& options) {
   const auto space = std::make_shared<TimedSpace>(
-      create_position_space(read_single_puzzle(path).puzzle, word_bit_limit), keeps_all_moves);
+      create_position_space(read_single_puzzle(path).puzzle, options.word_bit_limit),
+      options.keeps_all_moves);
   RunTotals table_totals;
   RunTotals admitted_totals;
   RunTotals candidate_totals;
@@ -78,19 +103,18 @@ bool run_benchmark(std::filesystem::path path, int word_bit_limit, bool keeps_al
   const auto start_time = std::chrono::steady_clock::now();
   const std::vector<std::uint64_t> histogram =
       run_local_search(*space, *create_depth_stepper(space, kScratchByteLimit),
-                       {.plan_depth = plan_tasks, .observe_step = observe_step});
+                       {.plan_depth = plan_tasks,
+                        .observe_step = observe_step,
+                        .max_positions = options.max_positions});
   const Nanoseconds duration = std::chrono::steady_clock::now() - start_time;
 
-  std::ifstream expected_file(path.replace_extension(".expected.json"));
-  const bool is_checked = expected_file.is_open();
-  const bool is_wrong =
-      is_checked && nlohmann::json::parse(expected_file).at("depth_histogram") != histogram;
+  const std::optional<bool> is_correct =
+      check_histogram(path, histogram, position_count < static_cast<double>(options.max_positions));
   const double generator_time = space->get_generator_time().count() / position_count;
   fmt::print("{}: {} positions, {} depths, {}-word keys, {:.3f} s, {:.1f} M/s, histogram {}\n",
-             path.stem().stem().string(), position_count, histogram.size(),
-             space->get_key_word_count(), duration.count() / 1e9,
-             position_count / duration.count() * 1e3,
-             is_wrong ? "WRONG" : (is_checked ? "correct" : "not checked"));
+             path.stem().string(), position_count, histogram.size(), space->get_key_word_count(),
+             duration.count() / 1e9, position_count / duration.count() * 1e3,
+             is_correct ? (*is_correct ? "correct" : "WRONG") : "not checked");
   fmt::print(
       "  per position: {:.1f} ns generator, {:.1f} ns step; {:.2f} successors, {:.2f} cross-block "
       "candidates ({:.1f}%), {:.2f} admitted\n  bytes per key: {:.2f} stored, {:.2f} candidate\n",
@@ -100,26 +124,26 @@ bool run_benchmark(std::filesystem::path path, int word_bit_limit, bool keeps_al
       admitted_totals.key_count / position_count,
       table_totals.byte_count / std::max(1.0, table_totals.key_count),
       candidate_totals.byte_count / std::max(1.0, candidate_totals.key_count));
-  return !is_wrong;
+  return is_correct.value_or(true);
 }
 
 int run_benchmarks(int argument_count, char** arguments) {
   CLI::App app("Single-thread search benchmark");
   std::vector<std::string> paths;
   bool use_avx2 = false;
-  bool keeps_all_moves = false;
-  int word_bit_limit = kMaxWordBitCount;
+  BenchmarkOptions options;
   app.add_option("puzzles", paths, "Puzzle files")->required();
   app.add_flag("--avx2", use_avx2, "Do not use AVX-512");
-  app.add_flag("--all-moves", keeps_all_moves, "Omit no successor, which counts the legal moves");
-  app.add_option("--word-bits", word_bit_limit, "Key bits per word; fewer force wide keys")
+  app.add_flag("--all-moves", options.keeps_all_moves,
+               "Omit no successor, which counts the legal moves");
+  app.add_option("--word-bits", options.word_bit_limit, "Key bits per word; fewer force wide keys")
       ->check(CLI::Range(1, kMaxWordBitCount));
+  app.add_option("--max-positions", options.max_positions,
+                 "Stop after the depth that reaches this many positions");
   CLI11_PARSE(app, argument_count, arguments);
   if (use_avx2) hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL);
   return std::ranges::all_of(paths,
-                             [&](const std::string& path) {
-                               return run_benchmark(path, word_bit_limit, keeps_all_moves);
-                             })
+                             [&](const std::string& path) { return run_benchmark(path, options); })
              ? 0
              : 1;
 }
