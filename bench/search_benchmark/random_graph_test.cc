@@ -165,7 +165,7 @@ void check_random_graph(const GraphShape& shape, std::uint64_t seed) {
 
 TEST(RandomGraphTest, MatchesBreadthFirstSearchForEveryKeyWidth) {
   std::uint64_t seed = 0;
-  for (const std::size_t key_word_count : {1, 2, 3, 4, 8, 16, 32, 64}) {
+  for (const std::size_t key_word_count : {1, 2, 3, 4, 5, 6, 7, 11, 32, 64}) {
     for (const std::size_t vertex_count : {1, 2, 10, 100, 300, 1000, 4000}) {
       check_random_graph({key_word_count, vertex_count, false}, ++seed);
       check_random_graph({key_word_count, vertex_count, true}, ++seed);
@@ -192,6 +192,9 @@ TEST(RandomGraphTest, MatchesBreadthFirstSearchOnEveryTarget) {
         check_random_graph({key_word_count, vertex_count, false}, ++seed);
         check_random_graph({key_word_count, vertex_count, true}, ++seed);
       }
+    }
+    for (const std::size_t key_word_count : {3, 4, 5, 9}) {
+      check_random_graph({key_word_count, 3000, false}, seed + key_word_count);
     }
   }
   hwy::SetSupportedTargetsForTest(0);

@@ -4,7 +4,7 @@
 #include <memory>
 #include <utility>
 
-#include "search/moves/position_space.h"
+#include "search/moves/forwarding_generator.h"
 
 namespace neroli {
 
@@ -42,34 +42,26 @@ class TimedSpace final : public PositionSpace {
   }
 
  private:
-  class TimedGenerator final : public MoveGenerator {
+  class TimedGenerator final : public ForwardingGenerator {
    public:
     TimedGenerator(std::unique_ptr<MoveGenerator> generator, bool keeps_all_moves,
                    Nanoseconds& total_time)
-        : generator_(std::move(generator)),
+        : ForwardingGenerator(std::move(generator)),
           keeps_all_moves_(keeps_all_moves),
           total_time_(total_time) {}
 
-    [[nodiscard]] std::size_t get_max_batch_size() const override {
-      return generator_->get_max_batch_size();
-    }
-
     [[nodiscard]] bool can_omit_successors() const override {
-      return !keeps_all_moves_ && generator_->can_omit_successors();
-    }
-    void set_previous_depth(const DuplicateFilter* filter) override {
-      generator_->set_previous_depth(filter);
+      return !keeps_all_moves_ && ForwardingGenerator::can_omit_successors();
     }
 
     Expansion expand_keys(std::span<const KeyWord> keys) override {
       const auto start_time = std::chrono::steady_clock::now();
-      const Expansion expansion = generator_->expand_keys(keys);
+      const Expansion expansion = ForwardingGenerator::expand_keys(keys);
       total_time_ += std::chrono::steady_clock::now() - start_time;
       return expansion;
     }
 
    private:
-    std::unique_ptr<MoveGenerator> generator_;
     bool keeps_all_moves_;
     Nanoseconds& total_time_;
   };

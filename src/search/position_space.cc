@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "search/moves/board/board_layout.h"
+#include "search/moves/board/weighted_generator.h"
 #include "search/moves/key_packing.h"
 #include "search/moves/lane/lane_layout.h"
 
@@ -28,7 +29,7 @@ std::size_t compute_max_move_count(const Puzzle& puzzle) {
 }
 
 template <typename Layout>
-class LayoutSpace final : public PositionSpace {
+class LayoutSpace : public PositionSpace {
  public:
   LayoutSpace(const Puzzle& puzzle, Layout layout)
       : layout_(std::move(layout)),
@@ -44,13 +45,13 @@ class LayoutSpace final : public PositionSpace {
   [[nodiscard]] Key encode_position(const Position& position) const override {
     Key key(layout_.key_word_count);
     layout_.write_key(position, key);
-    toggle_prefix_hash(std::span(key));
+    layout_.prefix_hash.toggle_hash(key);
     return key;
   }
 
   [[nodiscard]] Position decode_key(std::span<const KeyWord> key) const override {
     Key fields(key.begin(), key.end());
-    toggle_prefix_hash(std::span(fields));
+    layout_.prefix_hash.toggle_hash(fields);
     return layout_.read_position(fields);
   }
 
@@ -82,6 +83,30 @@ class LayoutSpace final : public PositionSpace {
   Position start_;
 };
 
+class WeightedSpace final : public LayoutSpace<BoardLayout> {
+ public:
+  WeightedSpace(const Puzzle& puzzle, const BoardLayout& layout, Reduction reduction)
+      : LayoutSpace(puzzle, layout),
+        reduction_(std::move(reduction)),
+        reduced_layout_(layout),
+        table_(apply_reduction(reduction_, reduced_layout_)) {}
+
+  [[nodiscard]] const Reduction* get_reduction() const override { return &reduction_; }
+
+  void replace_implicit_keys(std::span<KeyWord> keys) const override {
+    neroli::replace_implicit_keys(reduced_layout_, table_, keys);
+  }
+
+  [[nodiscard]] std::unique_ptr<MoveGenerator> create_move_generator() const override {
+    return create_weighted_generator(reduced_layout_, table_);
+  }
+
+ private:
+  Reduction reduction_;
+  BoardLayout reduced_layout_;
+  WeightTable table_;
+};
+
 }  // namespace
 
 std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
@@ -91,6 +116,15 @@ std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
   }
   return std::make_shared<LayoutSpace<BoardLayout>>(puzzle,
                                                     plan_board_layout(puzzle, word_bit_limit));
+}
+
+std::shared_ptr<const PositionSpace> create_weighted_space(const Puzzle& puzzle,
+                                                           int word_bit_limit) {
+  if (plan_lane_layout(puzzle, word_bit_limit)) return nullptr;
+  BoardLayout layout = plan_board_layout(puzzle, word_bit_limit);
+  std::optional<Reduction> reduction = find_reduction(puzzle, layout.piece_anchors);
+  if (!reduction) return nullptr;
+  return std::make_shared<WeightedSpace>(puzzle, layout, std::move(*reduction));
 }
 
 }  // namespace neroli

@@ -22,6 +22,7 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
   if (requested_kind == RepresentationKind::kAuto) {
     const std::optional<std::uint32_t> parameters = labels::propose_label_parameters(puzzle_);
     if (parameters) return {RepresentationKind::kLabels, *parameters};
+    if (get_weighted_space()) return kWeightedPositions;
   }
   if (requested_kind != RepresentationKind::kMatrices) return {};
   return keep_matrix_plan(
@@ -88,8 +89,17 @@ const Representation& RepresentationCatalog::get_representation(RepresentationCh
   if (!representation && choice.kind == RepresentationKind::kMatrices) {
     representation = create_matrices(choice.parameters);
   }
-  if (!representation) representation = create_position_representation(space_);
+  if (!representation) {
+    representation = create_position_representation(
+        choice == kWeightedPositions ? get_weighted_space() : space_);
+  }
   return *representation;
+}
+
+const std::shared_ptr<const PositionSpace>& RepresentationCatalog::get_weighted_space() {
+  std::call_once(weighted_space_flag_,
+                 [this] { weighted_space_ = create_weighted_space(puzzle_); });
+  return weighted_space_;
 }
 
 }  // namespace neroli

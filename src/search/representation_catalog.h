@@ -30,6 +30,10 @@ struct RepresentationChoice {
   auto operator<=>(const RepresentationChoice&) const = default;
 };
 
+// Positions that also stand for those on the implicit anchors of a Reduction. Their runs are those
+// of the default choice, but they can only search from the start.
+inline constexpr RepresentationChoice kWeightedPositions{RepresentationKind::kPositions, 1};
+
 // Chooses and creates the representations of one puzzle. A choice is a pure function of the puzzle,
 // the memory limit and the arguments: it depends on neither the processor nor the cluster. Only the
 // constructor is quick. Thread-safe.
@@ -54,6 +58,9 @@ class RepresentationCatalog {
   // The result lives as long as the catalog. Throws RepresentationError.
   const Representation& get_representation(RepresentationChoice choice);
 
+  // Returns the result of create_weighted_space.
+  const std::shared_ptr<const PositionSpace>& get_weighted_space();
+
  private:
   RepresentationChoice keep_matrix_plan(const std::shared_ptr<const MatrixPlan>& plan);
   std::shared_ptr<const MatrixPlan> get_kept_plan();
@@ -62,6 +69,8 @@ class RepresentationCatalog {
   Puzzle puzzle_;
   std::shared_ptr<const PositionSpace> space_;
   MemoryAccountant accountant_;  // For tables.
+  std::once_flag weighted_space_flag_;
+  std::shared_ptr<const PositionSpace> weighted_space_;
   std::mutex mutex_;
   std::map<RepresentationChoice, std::shared_ptr<const Representation>> representations_;
   std::mutex plan_mutex_;

@@ -141,7 +141,7 @@ TEST_F(MoveGeneratorTest, MatchesReferenceOnUnboundedPuzzlesOfEveryKeyWidth) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     check_puzzle(generate_unbounded_puzzle(seed), seed % 100 == 0 ? 200'000 : 5'000);
   }
-  EXPECT_THAT(key_word_counts_, testing::IsSupersetOf({1, 2, 4, 8, 16, 32, 64}));
+  EXPECT_THAT(key_word_counts_, testing::IsSupersetOf({1, 2, 3, 4, 5, 6, 7, 8, 9, 17, 32}));
 }
 
 TEST_F(MoveGeneratorTest, MatchesReferenceOnTilePuzzles) {

@@ -31,12 +31,12 @@ TEST(PositionSpaceTest, FitsEachLargeWorkloadInOneWord) {
 
 // A checkpoint survives an upgrade unless kKeyEncodingVersion changes, so its keys must too.
 TEST(PositionSpaceTest, KeepsTheKeysOfItsEncodingVersion) {
-  static_assert(kKeyEncodingVersion == 6, "record the keys of the new version");
+  static_assert(kKeyEncodingVersion == 7, "record the keys of the new version");
   const std::map<std::string, Key> expected_keys{
       {"parking-slide-2g", {0x16e11a85569c257}},
       {"sliding-step-40g", {0x156e306b4d73ac}},
       {"tiles-2x7-44g", {0xc381933f0152a}},
-      {"untuned-sliding-14x14", {0x4e002180587929c, 0x18416c898d51bd04}},
+      {"untuned-sliding-14x14", {0x4e002180587929c, 0x18416c898d518952}},
       {"untuned-sliding-32x32", {0x1d0c}},
       {"untuned-sliding-many-classes", {0x60cd454ef8e}},
       {"untuned-sliding-wide-key", {0x741ea83623bf7ef}},
@@ -63,7 +63,7 @@ TEST(PositionSpaceTest, RanksAxisLockedPiecesWithinTheirOwnLanes) {
 TEST(PositionSpaceTest, GivesWideKeysDistinctPrefixesWhileTheTopPieceStays) {
   const Puzzle puzzle = parse_toml_puzzle("start = '''\nAA...\nAABB.\n.....\n....C'''").puzzle;
   const auto space = create_position_space(puzzle, /*word_bit_limit=*/1);
-  ASSERT_EQ(space->get_key_word_count(), 4);
+  ASSERT_EQ(space->get_key_word_count(), 3);
   std::set<KeyWord> prefixes;
   for (CellIndex cell = 10; cell < 14; ++cell) {
     prefixes.insert(space->encode_position({0, cell, 19}).back());

@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
+#include <tuple>
 
 #include "base/probe.h"
 #include "testing/puzzle_generator/random_puzzle.h"
@@ -16,6 +17,14 @@ namespace {
 
 RepresentationCheck check_random_lot(std::uint64_t seed) {
   return check_representation(generate_random_lot(seed), RepresentationKind::kLabels, seed);
+}
+
+RepresentationCheck check_random_yards(std::uint64_t seed) {
+  return check_representation(generate_weighted_puzzle(seed), RepresentationKind::kAuto, seed);
+}
+
+RepresentationCheck check_random_wide_keys(std::uint64_t seed) {
+  return check_representation(generate_wide_puzzle(seed), RepresentationKind::kPositions, seed);
 }
 
 // Prints the failures, and returns their number.
@@ -38,8 +47,7 @@ int run_program(int argument_count, char** arguments) {
   std::optional<std::size_t> node_count;
   bool is_logged = false;
   bool stops_at_failure = false;
-  bool checks_lots = false;
-  bool checks_matrices = false;
+  RepresentationCheck (*run_check)(std::uint64_t) = nullptr;
   CLI::App app("Simulates a cluster under faults, and prints one line per seed and per probe.");
   app.add_option("first_seed", first_seed, "The first seed")->required();
   app.add_option("seed_count", seed_count, "The number of consecutive seeds");
@@ -47,14 +55,17 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 1000));
   app.add_flag("--log", is_logged, "Prints the scenario and the log of all nodes");
   app.add_flag("--stop-at-failure", stops_at_failure, "Runs no seed after one that fails");
-  app.add_flag("--lots", checks_lots,
-               "Compares lane labels with the reference on random lots instead");
-  app.add_flag("--matrices", checks_matrices,
-               "Compares bit matrices with the reference on random puzzles instead");
+  for (const auto& [flag, check, subject] :
+       {std::tuple("--lots", &check_random_lot, "lane labels"),
+        std::tuple("--matrices", &check_random_matrices, "bit matrices"),
+        std::tuple("--yards", &check_random_yards, "weighted positions"),
+        std::tuple("--wide", &check_random_wide_keys, "keys of several words")}) {
+    app.add_flag_callback(
+        flag, [&run_check, check] { run_check = check; },
+        fmt::format("Compares {} with the reference on random puzzles instead", subject));
+  }
   CLI11_PARSE(app, argument_count, arguments);
-  if (checks_lots) return count_failures(check_random_lot, first_seed, seed_count) == 0 ? 0 : 1;
-  if (checks_matrices)
-    return count_failures(check_random_matrices, first_seed, seed_count) == 0 ? 0 : 1;
+  if (run_check != nullptr) return count_failures(run_check, first_seed, seed_count) == 0 ? 0 : 1;
 
   bool has_failed = false;
   for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {

@@ -12,12 +12,14 @@
 #include "reference/solver.h"
 #include "reference/verifier.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/simulation/representation_check.h"
 
 namespace neroli::simulation {
 namespace {
 
 // Solving a puzzle costs more than simulating its search, so seeds share a pool.
 constexpr std::uint64_t kRandomPuzzleCount = 300;
+constexpr std::uint64_t kWeightedPuzzleCount = 40;
 constexpr std::array kWorkloadNames = {
     "small-huarong-dao-step",   "small-huarong-dao-piece", "small-parking",
     "small-disconnected-piece", "small-interchangeable",   "small-distinct",
@@ -52,9 +54,11 @@ const SolvedPuzzle& get_workload(const std::string& name) {
 
 const SolvedPuzzle& draw_puzzle(Random& random) {
   if (random.draw_boolean(0.02)) return get_workload(random.draw_element(kWorkloadNames));
-  const std::uint64_t seed = random.draw_integer(1, kRandomPuzzleCount);
-  return get_solved_puzzle(fmt::format("random-{}", seed),
-                           [seed] { return generate_random_puzzle(seed); });
+  const std::uint64_t seed = random.draw_integer(1, kRandomPuzzleCount + kWeightedPuzzleCount);
+  return get_solved_puzzle(fmt::format("random-{}", seed), [seed] {
+    return seed <= kRandomPuzzleCount ? generate_random_puzzle(seed)
+                                      : generate_weighted_puzzle(seed);
+  });
 }
 
 const SolvedPuzzle& draw_deep_puzzle(Random& random) {

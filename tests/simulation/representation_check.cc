@@ -4,7 +4,9 @@
 #include "base/errors.h"
 #include "puzzle/result_json.h"
 #include "search/matrices/matrix_choice.h"
+#include "search/moves/position_space.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "testing/puzzle_generator/yard_puzzle.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -90,6 +92,19 @@ RepresentationCheck check_random_matrices(std::uint64_t seed) {
         check_representation(puzzle, RepresentationKind::kMatrices, seed);
     hwy::SetSupportedTargetsForTest(0);
     return check;
+  }
+}
+
+Puzzle generate_weighted_puzzle(std::uint64_t seed) {
+  return generate_yard_puzzle(
+      seed, [](const Puzzle& puzzle) { return create_weighted_space(puzzle) != nullptr; });
+}
+
+Puzzle generate_wide_puzzle(std::uint64_t seed) {
+  for (;; seed += std::uint64_t{1} << 32) {
+    Puzzle puzzle =
+        generate_random_puzzle(seed, seed % 4 == 0 ? BoardSize::kLarge : BoardSize::kMedium);
+    if (create_position_space(puzzle)->get_key_word_count() > 1) return puzzle;
   }
 }
 

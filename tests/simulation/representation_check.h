@@ -21,4 +21,8 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
 // Checks bit matrices on a random puzzle whose plan is small, with one of the instruction sets.
 RepresentationCheck check_random_matrices(std::uint64_t seed);
 
+// Seeded random puzzles: one that has a reduction, and one whose key has several words.
+Puzzle generate_weighted_puzzle(std::uint64_t seed);
+Puzzle generate_wide_puzzle(std::uint64_t seed);
+
 }  // namespace neroli::simulation

@@ -15,6 +15,22 @@ TEST(RepresentationCheckTest, PositionsEqualTheReference) {
   }
 }
 
+TEST(RepresentationCheckTest, WeightedPositionsEqualTheReference) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    const RepresentationCheck check =
+        check_representation(generate_weighted_puzzle(seed), RepresentationKind::kAuto, seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
+TEST(RepresentationCheckTest, KeysOfSeveralWordsEqualTheReference) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    const RepresentationCheck check =
+        check_representation(generate_wide_puzzle(seed), RepresentationKind::kPositions, seed);
+    EXPECT_EQ(check.error + check.difference, "") << "seed=" << seed;
+  }
+}
+
 TEST(RepresentationCheckTest, LabelsEqualTheReferenceWithEachInstructionSet) {
   const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
   for (std::uint64_t seed = 0; seed < 70; ++seed) {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "design/forecast/reachable_anchors.h"
+#include "search/moves/reachable_anchors.h"
 
 namespace neroli {
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/errors.h"
@@ -25,7 +26,8 @@ void append_keys(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys
 }  // namespace
 
 PathReconstruction::PathReconstruction(std::shared_ptr<const PositionSpace> space,
-                                       const wire::SearchState& state, std::uint64_t max_bytes)
+                                       const wire::SearchState& state, std::uint64_t max_bytes,
+                                       const Reduction* reduction)
     : space_(std::move(space)),
       generator_(space_->create_move_generator()),
       key_word_count_(space_->get_key_word_count()),
@@ -33,7 +35,18 @@ PathReconstruction::PathReconstruction(std::shared_ptr<const PositionSpace> spac
       max_bytes_(max_bytes),
       layers_(state.trace_layers().begin(), state.trace_layers().end()),
       path_{Key(state.goal_key().begin(), state.goal_key().end())},
-      depth_(state.goal_depth()) {}
+      origin_(path_.back()),
+      depth_(state.goal_depth()) {
+  if (reduction == nullptr) return;
+  Position position = space_->decode_key(origin_);
+  const ImplicitAnchor* anchor = reduction->find_anchor(position);
+  if (anchor == nullptr || anchor->delay == 0) return;
+  reduction_ = reduction;
+  position[reduction->piece_index] = anchor->entrance;
+  origin_ = space_->encode_position(position);
+  depth_ -= anchor->delay;
+  std::erase_if(layers_, [&](const auto& layer) { return layer.depth() >= depth_; });
+}
 
 void PathReconstruction::remove_duplicates(std::vector<KeyWord>& keys) {
   keys.resize(sorter_.sort_unique_keys(keys).size());
@@ -108,6 +121,31 @@ void PathReconstruction::pop_distance_layer() {
   if (outer.is_whole) whole_marks_.push_back(std::move(outer.marked_keys));
 }
 
+bool PathReconstruction::extend_delayed_path(std::span<const KeyWord> predecessors) {
+  const std::size_t piece_index = reduction_->piece_index;
+  Position position = space_->decode_key(path_.back());
+  const CellIndex entrance = reduction_->find_anchor(position)->entrance;
+  std::optional<Position> smallest;
+  for (; !predecessors.empty(); predecessors = predecessors.subspan(key_word_count_)) {
+    Position other = space_->decode_key(predecessors.first(key_word_count_));
+    if (other[piece_index] == entrance && (!smallest || other < *smallest))
+      smallest = std::move(other);
+  }
+  if (smallest) origin_ = space_->encode_position(*smallest);
+  while (reduction_->get_delay(position) > 0) {
+    if (smallest) (*smallest)[piece_index] = position[piece_index];
+    position[piece_index] = reduction_->find_anchor(position)->predecessor;
+    if (smallest && *smallest < position) {
+      path_.push_back(space_->encode_position(*smallest));
+      return true;
+    }
+    path_.push_back(space_->encode_position(position));
+  }
+  reduction_ = nullptr;
+  origin_ = path_.back();
+  return false;
+}
+
 // The neighbors of one position are always a whole distance layer, so the path grows by at least
 // one move.
 void PathReconstruction::extend_path() {
@@ -117,15 +155,20 @@ void PathReconstruction::extend_path() {
   }
   distance_layers_.clear();
   for (; !whole_marks_.empty(); whole_marks_.pop_back(), --depth_) {
-    path_.push_back(
-        space_->find_smallest_position(select_neighbors(path_.back(), whole_marks_.back())));
+    const std::vector<KeyWord> predecessors = select_neighbors(origin_, whole_marks_.back());
+    if (reduction_ == nullptr) {
+      origin_ = path_.emplace_back(space_->find_smallest_position(predecessors));
+    } else if (!extend_delayed_path(predecessors)) {
+      break;
+    }
   }
+  whole_marks_.clear();
   if (!layers_.empty() && get_radius() == 0) layers_.pop_back();
 }
 
 std::span<const KeyWord> PathReconstruction::prepare_query() {
   while (depth_ > 0) {
-    if (distance_layers_.empty()) distance_layers_.push_back({path_.back()});
+    if (distance_layers_.empty()) distance_layers_.push_back({origin_});
     const DistanceLayer& distance_layer = distance_layers_.back();
     if (distance_layer.expanded_word_count == distance_layer.keys.size()) {
       distance_layers_.size() > 1 ? pop_distance_layer() : extend_path();

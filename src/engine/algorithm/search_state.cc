@@ -33,6 +33,27 @@ void select_smallest_key(const wire::RoundSummary& summary, const PositionSpace&
   key.Assign(smallest.begin(), smallest.end());
 }
 
+// A step of weighted positions can report a goal of a later depth, which the steps up to that depth
+// can still replace.
+void select_goal(wire::SearchState& state, const wire::RoundSummary& summary,
+                 const PositionSpace& space) {
+  if (summary.selected_keys().empty() && state.pending_goal_key().empty()) return;
+  wire::RoundSummary goals;
+  goals.mutable_selected_keys()->Swap(state.mutable_pending_goal_key());
+  goals.set_goal_delay(state.goal_depth() - state.depth());
+  add_selected_keys(goals, Key(summary.selected_keys().begin(), summary.selected_keys().end()),
+                    summary.goal_delay());
+  state.set_goal_depth(state.depth() + goals.goal_delay());
+  if (goals.goal_delay() > 0) {
+    record_probe("engine.delayed_goal");
+    state.set_has_delayed_goal(true);
+  }
+  const bool is_final =
+      goals.goal_delay() == 0 || get_sum(summary.counters(), kExpandedRecordCounter) == 0;
+  select_smallest_key(goals, space,
+                      is_final ? *state.mutable_goal_key() : *state.mutable_pending_goal_key());
+}
+
 void count_positions(wire::SearchState& state, const wire::RoundSummary& summary,
                      const PositionSpace& space) {
   SumList& histogram = state.is_measuring_distance() ? *state.mutable_distance_histogram()
@@ -45,10 +66,7 @@ void count_positions(wire::SearchState& state, const wire::RoundSummary& summary
   state.set_unfinished_depth_count(summary.unfinished_depth_count());
   if (state.is_measuring_distance()) return;
   state.set_goal_count(state.goal_count() + get_sum(summary.counters(), kGoalCounter));
-  if (state.goal_key().empty() && !summary.selected_keys().empty()) {
-    state.set_goal_depth(state.depth());
-    select_smallest_key(summary, space, *state.mutable_goal_key());
-  }
+  if (state.goal_key().empty()) select_goal(state, summary, space);
 }
 
 void end_exhausted_search(wire::SearchState& state, const AttemptContext& context) {
@@ -73,6 +91,7 @@ void start_at_goals(wire::SearchState& state, const wire::RoundSummary& summary)
   add_digest(*state.mutable_expected_digests(), kCandidateRole,
              get_digest(summary.read_digests(), kGoalRole));
   state.set_is_measuring_distance(true);
+  if (state.representation_id() == kWeightedPositions.encode_id()) state.clear_representation_id();
   state.set_depth(0);
   state.set_action(wire::ROUND_ACTION_STEP);
 }

@@ -23,7 +23,10 @@ constexpr int kMaxWatchedCount = 16;
 // Belongs to a worker while advance_trace runs, and otherwise to the event thread.
 struct TraceQueryRunner::Work {
   Work(const AttemptContext& context, const wire::SearchState& state)
-      : puzzle(context.prepared), trace(context.space, state, context.node.memory.trace_bytes) {
+      : puzzle(context.prepared),
+        trace(context.space, state, context.node.memory.trace_bytes,
+              state.has_delayed_goal() ? puzzle->catalog.get_weighted_space()->get_reduction()
+                                       : nullptr) {
     query.set_canonical_puzzle(context.invite.canonical_puzzle());
     query.set_search_id(state.search_id());
     query.set_attempt_id(context.invite.attempt_id());

@@ -88,7 +88,9 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   if (later.has_offers()) summary.mutable_offers()->MergeFrom(later.offers());
   summary.mutable_samples()->MergeFrom(later.samples());
   summary.set_source_count(summary.source_count() + later.source_count());
-  summary.mutable_selected_keys()->MergeFrom(later.selected_keys());
+  add_selected_keys(
+      summary, {later.selected_keys().data(), static_cast<std::size_t>(later.selected_keys_size())},
+      later.goal_delay());
   summary.mutable_added_members()->MergeFrom(later.added_members());
   summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
   summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
@@ -98,6 +100,17 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_requests_snapshot(summary.requests_snapshot() || later.requests_snapshot());
   summary.set_requests_suspension(summary.requests_suspension() || later.requests_suspension());
   summary.set_requests_checkpoint(summary.requests_checkpoint() || later.requests_checkpoint());
+}
+
+void add_selected_keys(wire::RoundSummary& summary, std::span<const std::uint64_t> keys,
+                       std::uint32_t goal_delay) {
+  if (keys.empty()) return;
+  if (summary.selected_keys().empty() || goal_delay < summary.goal_delay()) {
+    summary.clear_selected_keys();
+    summary.set_goal_delay(goal_delay);
+  }
+  if (goal_delay == summary.goal_delay())
+    summary.mutable_selected_keys()->Add(keys.begin(), keys.end());
 }
 
 }  // namespace neroli

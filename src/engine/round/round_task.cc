@@ -89,9 +89,7 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
   summary.set_unfinished_depth_count(
       std::max(summary.unfinished_depth_count(), output.unfinished_depth_count));
   count_neighbors(*input.context->space, output.sample_keys, counters);
-  if (const std::optional<Key>& key = output.smallest_goal) {
-    summary.mutable_selected_keys()->Add(key->begin(), key->end());
-  }
+  if (output.smallest_goal) add_selected_keys(summary, *output.smallest_goal, output.goal_delay);
   for (const RunRole role : kRunRoles) {
     add_digest(*summary.mutable_read_digests(), role, output.read_digests[role]);
     write_runs(std::move(output.runs[role]), role, input, result);

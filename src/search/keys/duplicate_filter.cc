@@ -16,6 +16,7 @@
 #include <hwy/highway.h>
 
 #include "search/keys/simd_compress-inl.h"
+#include "search/keys/simd_keys-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -28,8 +29,9 @@ struct Slots {
   int index_bit_count;
 };
 
-// The hash of a key is the sum of its 32-bit halves, each times its own multiplier. AVX2 has no
-// 64-bit multiplication.
+// The hash of a key of one or two words is the sum of its 32-bit halves, each times its own
+// multiplier: AVX2 has no 64-bit multiplication. A wider key needs only word 0 and its prefix,
+// which has a hash of the others.
 using HashTag = hn::CappedTag<std::uint32_t, 16>;
 constexpr std::size_t kHashLaneCount = hn::MaxLanes(HashTag());
 
@@ -67,7 +69,18 @@ template <typename WordCount>
 HWY_INLINE void compute_slot_offsets(const KeyWord* keys, std::size_t key_count,
                                      WordCount word_count, Slots slots, OffsetArray& slot_offsets) {
   const int shift = 32 - slots.index_bit_count;
-  if constexpr (!std::is_integral_v<WordCount>) {
+  if (word_count > 2) {
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < key_count; ++index) {
+      const KeyWord* key = keys + (index * word_count);
+      const KeyWord hash =
+          (std::rotl(key[0] * kHashMultiplier, 32) + key[word_count - 1]) * kHashMultiplier;
+      slot_offsets[index] = (hash >> (32 + shift)) * word_count;
+      __builtin_prefetch(slots.words + slot_offsets[index]);
+    }
+    return;
+  }
+  if constexpr (kIsCountAtMost<WordCount, 2>) {
     const HashTag tag;
     const auto shifts = hn::Set(tag, shift);
     const auto compute_vector = [&](std::size_t index) HWY_ATTR {
@@ -128,7 +141,7 @@ HWY_INLINE auto load_slots(const KeyWord* slot_words, const std::uint32_t* offse
 }
 
 template <typename WordCount>
-constexpr bool kIsVectorizable = kWordLaneCount > 1 && requires { requires WordCount::value <= 2; };
+constexpr bool kIsVectorizable = kWordLaneCount > 1 && kIsCountAtMost<WordCount, 2>;
 
 // Writes the keys that differ from their slots to `output`, which may start at or before `keys`,
 // and returns their word count. If kListsHits, writes `first_index` plus the index of each other

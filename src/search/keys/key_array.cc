@@ -8,6 +8,7 @@
 #include <hwy/highway.h>
 
 #include "search/keys/simd_compress-inl.h"
+#include "search/keys/simd_keys-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -19,27 +20,27 @@ HWY_INLINE hn::Vec<WordTag> mix_words(hn::Vec<WordTag> words) {
 }
 
 std::uint64_t sum_key_hashes(std::span<const KeyWord> keys, std::size_t key_word_count) {
-  const WordTag tag;
-  auto sums = hn::Zero(tag);
-  std::size_t offset = 0;
-  if (key_word_count == 1) {
-    for (; offset + kWordLaneCount <= keys.size(); offset += kWordLaneCount) {
-      sums = hn::Add(sums, mix_words(hn::LoadU(tag, &keys[offset])));
+  return specialize_word_count(key_word_count, [keys](auto word_count) HWY_ATTR {
+    const WordTag tag;
+    auto sums = hn::Zero(tag);
+    std::size_t offset = 0;
+    if constexpr (kIsCountAtMost<decltype(word_count), 4>) {
+      constexpr std::size_t kStride = word_count * kWordLaneCount;
+      for (; offset + kStride <= keys.size(); offset += kStride) {
+        const auto words = load_key_words<word_count>(&keys[offset]);
+        auto hashes = hn::Zero(tag);
+#pragma GCC unroll 4
+        for (std::size_t word = 0; word < words.size(); ++word) {
+          hashes = mix_words(hn::Xor(hashes, words[word]));
+        }
+        sums = hn::Add(sums, hashes);
+      }
     }
-  } else if (key_word_count == 2) {
-    for (; offset + (2 * kWordLaneCount) <= keys.size(); offset += 2 * kWordLaneCount) {
-      hn::Vec<WordTag> low_words;
-      hn::Vec<WordTag> prefixes;
-      hn::LoadInterleaved2(tag, &keys[offset], low_words, prefixes);
-      sums = hn::Add(sums, mix_words(hn::Xor(mix_words(low_words), prefixes)));
-    }
-  }
-  std::uint64_t sum = hn::GetLane(hn::SumOfLanes(tag, sums));
-  specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
+    std::uint64_t sum = hn::GetLane(hn::SumOfLanes(tag, sums));
     for (; offset < keys.size(); offset += word_count)
       sum += hash_key(keys.subspan(offset, word_count));
+    return sum;
   });
-  return sum;
 }
 
 // Returns the number of words inside `interval`.
@@ -62,15 +63,18 @@ std::size_t partition_words(std::span<KeyWord> keys, std::size_t key_word_count,
       inside_count += store_compressed(words, hn::Not(is_outside), &keys[inside_count]);
     }
   }
-  specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
-    for (; offset < keys.size(); offset += word_count) {
-      const bool is_inside = keys[offset + word_count - 1] - interval.first <= span;
-      copy_key(&keys[offset], word_count, outside_words + offset - inside_count);
-      copy_key(&keys[offset], word_count, &keys[inside_count]);
-      inside_count += static_cast<std::size_t>(is_inside) * word_count;
+  return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
+    KeyWord* inside_end = keys.data() + inside_count;
+    KeyWord* outside_end = outside_words + offset - inside_count;
+    for (const KeyWord *key = keys.data() + offset, *end = keys.data() + keys.size(); key < end;
+         key += word_count) {
+      const bool is_inside = key[word_count - 1] - interval.first <= span;
+      copy_key(key, word_count, is_inside ? inside_end : outside_end);
+      inside_end += static_cast<std::size_t>(is_inside) * word_count;
+      outside_end += static_cast<std::size_t>(!is_inside) * word_count;
     }
+    return static_cast<std::size_t>(inside_end - keys.data());
   });
-  return inside_count;
 }
 
 }  // namespace neroli::HWY_NAMESPACE

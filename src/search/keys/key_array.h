@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <span>
 #include <type_traits>
 
@@ -16,19 +15,18 @@ namespace neroli {
 
 inline constexpr std::uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
 
-// Calls `function` with `key_word_count`, as a compile-time constant if it is a power of two up to
-// kMaxConstant, so that the loops over the words of one key unroll.
-template <std::size_t kMaxConstant = 4>
+// Calls `function` with `key_word_count`, as a compile-time constant if it is at most 6, so that
+// the loops over the words of one key unroll.
+template <std::size_t kWordCount = 1>
 [[gnu::always_inline]] inline auto specialize_word_count(std::size_t key_word_count,
                                                          const auto& function) {
-  static_assert(kMaxConstant == 4 || kMaxConstant == 8);
-  if (key_word_count == 1) return function(std::integral_constant<std::size_t, 1>());
-  if (key_word_count == 2) return function(std::integral_constant<std::size_t, 2>());
-  if (key_word_count == 4) return function(std::integral_constant<std::size_t, 4>());
-  if constexpr (kMaxConstant == 8) {
-    if (key_word_count == 8) return function(std::integral_constant<std::size_t, 8>());
+  if constexpr (kWordCount > 6) {
+    return function(key_word_count);
+  } else {
+    if (key_word_count == kWordCount)
+      return function(std::integral_constant<std::size_t, kWordCount>());
+    return specialize_word_count<kWordCount + 1>(key_word_count, function);
   }
-  return function(key_word_count);
 }
 
 // The checksum of a KeyDigest is the sum of these hashes, so they are part of the run format.
@@ -41,24 +39,19 @@ inline std::uint64_t hash_key(std::span<const KeyWord> key) {
   return hash;
 }
 
-// Precondition: the two keys are the same or do not overlap.
-inline void copy_key(const KeyWord* source, std::size_t key_word_count, KeyWord* destination) {
-  if (key_word_count % 2 != 0) destination[key_word_count - 1] = source[key_word_count - 1];
-  for (std::size_t word = 0; word + 2 <= key_word_count; word += 2) {
-    std::memmove(destination + word, source + word, 2 * sizeof(KeyWord));
-  }
-}
-
-// Has no branch if `key_word_count` is a constant.
+// Has no branch if `key_word_count` is a constant of at most 4.
 [[gnu::always_inline]] inline bool is_key_less(const KeyWord* left, const KeyWord* right,
                                                std::size_t key_word_count) {
-  if (key_word_count == 2) {
-    __extension__ using Pair = unsigned __int128;
-    return ((Pair{left[1]} << 64) | left[0]) < ((Pair{right[1]} << 64) | right[0]);
+  if (key_word_count == 1) return left[0] < right[0];
+  if (key_word_count > 4) {
+    std::size_t word = key_word_count - 1;
+    while (word > 0 && left[word] == right[word]) --word;
+    return left[word] < right[word];
   }
-  bool is_less = left[0] < right[0];
-  for (std::size_t word = 1; word < key_word_count; ++word) {
-    is_less = (left[word] < right[word]) | ((left[word] == right[word]) & is_less);
+  __extension__ using Pair = unsigned __int128;
+  bool is_less = ((Pair{left[1]} << 64) | left[0]) < ((Pair{right[1]} << 64) | right[0]);
+  for (std::size_t word = 2; word < key_word_count; ++word) {
+    is_less = (Pair{left[word]} << 64) < ((Pair{right[word]} << 64) | KeyWord{is_less});
   }
   return is_less;
 }

@@ -15,6 +15,7 @@
 
 #include "search/keys/simd_bits-inl.h"
 #include "search/keys/simd_compress-inl.h"
+#include "search/keys/simd_keys-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -23,28 +24,23 @@ constexpr std::size_t kGroupSize = KeySubtractor::kGroupSize;
 // Beyond this ratio of two arrays' sizes, searching the larger one is faster than merging.
 constexpr std::size_t kMinSkewedRatio = 5;
 
-// Returns one bit for each key of the group `keys` that is not in the group `known_keys`.
+// Returns one bit for each key of the group `keys` that is not in the group `known_keys`, whose
+// keys have `known_stride` words. It compares their first and their last word.
 template <std::size_t kWordCount>
-HWY_INLINE unsigned compare_groups(const KeyWord* keys, const KeyWord* known_keys) {
+HWY_INLINE unsigned compare_groups(const KeyWord* keys, const KeyWord* known_keys,
+                                   std::size_t known_stride = kWordCount) {
   const WordTag tag;
   unsigned known_bits = 0;
 #pragma GCC unroll 8
   for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
-    hn::Vec<WordTag> columns[kWordCount];
-    const KeyWord* words = keys + (lane * kWordCount);
-    if constexpr (kWordCount == 1) {
-      columns[0] = hn::LoadU(tag, words);
-    } else if constexpr (kWordCount == 2) {
-      hn::LoadInterleaved2(tag, words, columns[0], columns[1]);
-    } else {
-      hn::LoadInterleaved4(tag, words, columns[0], columns[1], columns[2], columns[3]);
-    }
+    const auto columns = load_key_words<kWordCount>(keys + (lane * kWordCount));
     const auto compute_difference = [&](std::size_t index) HWY_ATTR {
-      const KeyWord* known_key = known_keys + (index * kWordCount);
+      const KeyWord* known_key = known_keys + (index * known_stride);
       // Unlike Highway's XOR, a subtraction can broadcast its operand from memory.
       auto difference = hn::Sub(columns[0], hn::Set(tag, known_key[0]));
       for (std::size_t word = 1; word < kWordCount; ++word) {
-        difference = hn::Or(difference, hn::Xor(columns[word], hn::Set(tag, known_key[word])));
+        difference =
+            hn::Or(difference, hn::Xor(columns[word], hn::Set(tag, known_key[known_stride - 1])));
       }
       return difference;
     };
@@ -68,6 +64,25 @@ HWY_INLINE unsigned compare_groups(const KeyWord* keys, const KeyWord* known_key
     }
 #endif
     known_bits |= unsigned{get_mask_bits(is_known)} << lane;
+  }
+  return ~known_bits;
+}
+
+// compare_groups for keys of over two words. It compares their `outer_words` first.
+HWY_INLINE unsigned compare_wide_groups(const KeyWord* keys, const KeyWord* outer_words,
+                                        const KeyWord* known_keys, std::size_t word_count) {
+  unsigned known_bits = 0;
+  for (auto bits =
+           static_cast<std::uint8_t>(~compare_groups<2>(outer_words, known_keys, word_count));
+       bits != 0; bits &= bits - 1) {
+    const int lane = std::countr_zero(bits);
+    bool is_known = false;
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      is_known |=
+          are_keys_equal(keys + (lane * word_count), known_keys + (index * word_count), word_count);
+    }
+    known_bits |= static_cast<unsigned>(is_known) << lane;
   }
   return ~known_bits;
 }
@@ -142,55 +157,72 @@ HWY_INLINE void mark_by_search(std::span<const KeyWord> keys, std::span<const Ke
   }
 }
 
-// Clears the bits of the keys from word `offset` to `size` that are in [known_keys, known_end).
-template <std::size_t kWordCount>
+// Clears the bits of the keys from `index` to before `end_index` that are in
+// [known_keys, known_end).
+template <typename WordCount>
 struct Merge {
-  static constexpr std::integral_constant<std::size_t, kWordCount> kWords{};
-  static constexpr std::size_t kGroupWordCount = kGroupSize * kWordCount;
-
+  [[no_unique_address]] WordCount word_count;
   const KeyWord* keys;
+  const KeyWord* outer_words;
   std::uint8_t* bitmap;
   const KeyWord* known_keys;
   const KeyWord* known_end;
-  std::size_t offset;
-  std::size_t size;
+  std::size_t index;
+  std::size_t end_index;
+
+  [[nodiscard]] HWY_INLINE const KeyWord* get_key(std::size_t key_index) const {
+    return keys + (key_index * word_count);
+  }
 
   [[nodiscard]] HWY_INLINE bool has_groups() const {
-    return offset + kGroupWordCount <= size &&
-           known_end - known_keys >= static_cast<std::ptrdiff_t>(kGroupWordCount);
+    return index + kGroupSize <= end_index &&
+           known_end - known_keys >= static_cast<std::ptrdiff_t>(kGroupSize * word_count);
   }
 
   // Compares a group of each array, and advances the lesser one.
   HWY_INLINE void advance_group() {
-    constexpr std::size_t kLastKey = kGroupWordCount - kWordCount;
-    bitmap[offset / kGroupWordCount] &= compare_groups<kWordCount>(keys + offset, known_keys);
+    if constexpr (kIsCountAtMost<WordCount, 2>) {
+      bitmap[index / kGroupSize] &= compare_groups<WordCount::value>(get_key(index), known_keys);
+    } else {
+      bitmap[index / kGroupSize] &=
+          compare_wide_groups(get_key(index), outer_words + (2 * index), known_keys, word_count);
+    }
     // A branch would be unpredictable.
     const std::size_t advance =
-        kGroupWordCount & -static_cast<std::size_t>(
-                              is_key_less(keys + offset + kLastKey, known_keys + kLastKey, kWords));
-    offset += advance;
-    known_keys += advance ^ kGroupWordCount;
+        kGroupSize & -static_cast<std::size_t>(
+                         is_key_less(get_key(index + kGroupSize - 1),
+                                     known_keys + ((kGroupSize - 1) * word_count), word_count));
+    index += advance;
+    known_keys += (advance ^ kGroupSize) * word_count;
   }
 
   HWY_NOINLINE void finish_merge() {
     while (has_groups()) advance_group();
-    mark_by_search({keys + offset, keys + size}, {known_keys, known_end}, kWords,
-                   bitmap + (offset / kGroupWordCount));
+    mark_by_search({get_key(index), get_key(end_index)}, {known_keys, known_end}, word_count,
+                   bitmap + (index / kGroupSize));
   }
 };
 
 // Like mark_by_search, for arrays of similar sizes.
-template <std::size_t kWordCount>
-HWY_INLINE void mark_by_merge(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
+template <typename WordCount>
+HWY_INLINE void mark_by_merge(std::span<const KeyWord> keys, const KeyWord* outer_words,
+                              std::span<const KeyWord> known_keys, WordCount word_count,
                               std::uint8_t* bitmap) {
-  using Part = Merge<kWordCount>;
-  Part high{keys.data(), bitmap,     known_keys.data(), known_keys.data() + known_keys.size(),
-            0,           keys.size()};
-  if (keys.size() >= 8 * Part::kGroupWordCount) {
+  using Part = Merge<WordCount>;
+  Part high{word_count,
+            keys.data(),
+            outer_words,
+            bitmap,
+            known_keys.data(),
+            known_keys.data() + known_keys.size(),
+            0,
+            keys.size() / word_count};
+  if (high.end_index >= 8 * kGroupSize) {
     // Each step waits for the loads of the one before, so two halves are merged side by side.
     Part low = high;
-    low.size = high.offset = keys.size() / Part::kGroupWordCount / 2 * Part::kGroupWordCount;
-    low.known_end = high.known_keys += count_words_below(known_keys, kWordCount, &keys[low.size]);
+    low.end_index = high.index = high.end_index / kGroupSize / 2 * kGroupSize;
+    low.known_end = high.known_keys +=
+        count_words_below(known_keys, word_count, high.get_key(high.index));
     while (low.has_groups() && high.has_groups()) {
       low.advance_group();
       high.advance_group();
@@ -200,15 +232,17 @@ HWY_INLINE void mark_by_merge(std::span<const KeyWord> keys, std::span<const Key
   Part(high).finish_merge();
 }
 
-void mark_known_keys(std::span<const KeyWord> keys, std::span<const KeyWord> known_keys,
-                     std::size_t key_word_count, std::uint8_t* bitmap) {
+// For keys of over two words, `outer_words` has word 0 and the prefix of each of `keys`.
+void mark_known_keys(std::span<const KeyWord> keys, const KeyWord* outer_words,
+                     std::span<const KeyWord> known_keys, std::size_t key_word_count,
+                     std::uint8_t* bitmap) {
   const auto [min_size, max_size] = std::minmax({keys.size(), known_keys.size()});
   specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
-    if constexpr (!std::is_integral_v<decltype(word_count)>) {
-      if (max_size < kMinSkewedRatio * min_size)
-        return mark_by_merge<word_count>(keys, known_keys, bitmap);
+    if (max_size < kMinSkewedRatio * min_size) {
+      mark_by_merge(keys, outer_words, known_keys, word_count, bitmap);
+    } else {
+      mark_by_search(keys, known_keys, word_count, bitmap);
     }
-    mark_by_search(keys, known_keys, word_count, bitmap);
   });
 }
 
@@ -249,14 +283,24 @@ std::span<KeyWord> KeySubtractor::subtract_keys(std::span<KeyWord> keys,
   if (keys.empty() || segments.empty()) return keys;
   const std::size_t group_word_count = kGroupSize * key_word_count_;
   survivor_bitmap_.assign((keys.size() / group_word_count) + 1, 0xFF);
+  KeyWord* outer_words = keys.data();
+  if (key_word_count_ > 2) {
+    const std::size_t key_count = keys.size() / key_word_count_;
+    outer_words = outer_words_.reserve_words(2 * key_count);
+    for (std::size_t index = 0, stride = key_word_count_; index < key_count; ++index) {
+      outer_words[2 * index] = keys[index * stride];
+      outer_words[(2 * index) + 1] = keys[((index + 1) * stride) - 1];
+    }
+  }
   for (const std::span<const KeyWord> segment : segments) {
     const std::size_t group =
         count_words_below(keys, key_word_count_, segment.data()) / group_word_count;
     const auto rest = keys.subspan(group * group_word_count);
     const auto overlap = rest.first(count_words_up_to(rest, key_word_count_, segment.back()));
     if (overlap.empty()) continue;
-    HWY_DYNAMIC_DISPATCH(mark_known_keys)(overlap, segment, key_word_count_,
-                                          &survivor_bitmap_[group]);
+    HWY_DYNAMIC_DISPATCH(mark_known_keys)(
+        overlap, outer_words + (group * kGroupSize * std::min<std::size_t>(2, key_word_count_)),
+        segment, key_word_count_, &survivor_bitmap_[group]);
   }
   return keys.first(
       HWY_DYNAMIC_DISPATCH(compact_keys)(keys, key_word_count_, survivor_bitmap_.data()));

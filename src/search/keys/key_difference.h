@@ -23,6 +23,7 @@ class KeySubtractor {
 
  private:
   std::size_t key_word_count_;
+  KeyBuffer outer_words_;
   std::vector<std::uint8_t> survivor_bitmap_;
 };
 

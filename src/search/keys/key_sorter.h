@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
+#include <vector>
 
 #include "search/keys/key_buffer.h"
 #include "search/keys/word_sort.h"
@@ -20,6 +22,7 @@ class KeySorter {
   std::size_t key_word_count_;
   SortScratch scratch_;
   KeyBuffer entries_;
+  std::vector<std::uint32_t> group_slots_;
   KeyBuffer spare_keys_;
 };
 

@@ -17,8 +17,11 @@ class KeyBatch {
  public:
   // Columns are padded to a multiple of this many rows with copies of the last key.
   static constexpr std::size_t kRowMultiple = 64;
+  // Up to this width, vector code converts between keys and columns.
+  static constexpr std::size_t kMaxJoinedWordCount = 4;
 
-  KeyBatch(std::size_t key_word_count, std::size_t max_key_count);
+  // `prefix_hash` must outlive the batch.
+  KeyBatch(std::size_t key_word_count, const PrefixHash& prefix_hash, std::size_t max_key_count);
 
   // Starts a batch with no successors and no goals. `keys` must outlive the batch.
   // Precondition: `keys` has 1 to max_key_count keys.
@@ -46,7 +49,13 @@ class KeyBatch {
   [[nodiscard]] const KeyWord* get_index_column() const { return get_key_column(key_word_count_); }
 
   // Records that the key at `index` satisfies the goal. Ignores the padding rows.
-  void add_goal(std::size_t index);
+  void add_goal(std::size_t index) {
+    if (index >= key_count_) return;
+    const std::span<const KeyWord> rest = keys_.subspan(index * key_word_count_);
+    // A copy of constant size needs no call.
+    key_word_count_ == 1 ? goal_keys_.append_words(rest.first(1))
+                         : goal_keys_.append_words(rest.first(key_word_count_));
+  }
 
   // For one-word keys: returns where to write `count` more successors, and as many padding rows as
   // a ColumnArray has.
@@ -56,8 +65,9 @@ class KeyBatch {
     return output;
   }
 
-  // For two-word keys: appends one successor per row of the two `columns`.
-  void append_word_pairs(ColumnView columns, std::size_t row_count);
+  // For keys of 2 to kMaxJoinedWordCount words: appends one successor per row of `columns`, which
+  // are all its words.
+  void append_joined_successors(ColumnView columns, std::size_t row_count);
 
   // For keys of two or more words: appends one successor per element of `parent_indices`. It is the
   // parent's key, with word changed_word_indices[i] replaced by column i of `changed_words`.
@@ -78,9 +88,13 @@ class KeyBatch {
 
  private:
   std::size_t key_word_count_;
+  const PrefixHash& prefix_hash_;
   std::size_t key_count_ = 0;
   std::span<const KeyWord> keys_;
   ColumnArray key_columns_;
+  ColumnArray term_columns_;     // For append_wide_successors: each word's term of the prefix.
+  std::vector<bool> has_terms_;  // By word.
+  KeyBuffer successor_terms_;
   Key varying_bits_;
   KeyBuffer successors_;
   KeyBuffer goal_keys_;

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <bit>
 #include <cstddef>
 #include <span>
 #include <vector>
 
 #include "search/moves/position_space.h"
+#include "search/moves/prefix_hash.h"
 
 namespace neroli {
 
@@ -30,45 +30,24 @@ struct KeyField {
 KeyField assign_column(KeyField field, std::size_t first_column,
                        std::vector<std::size_t>& word_indices);
 
+// At most 2 to this power positions differ only in the bits that the prefix hash ignores.
+inline constexpr int kMinUnhashedBitCount = 24;
+
 struct KeyPacking {
-  std::size_t word_count = 1;  // A power of two.
+  std::size_t word_count = 1;
+  PrefixHash prefix_hash;
   std::vector<KeyField> fields;
 };
 
 // Packs fields of the given `widths`, the first one most significant, into words of at most
 // `word_bit_limit` bits; a wider field gets a word of its own. Unused bits are the high bits of
-// each word, and unused words are those after word 0. Precondition: every width is under 64.
-KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit);
+// each word. Precondition: every width is under 64.
+KeyPacking pack_fields(std::span<const int> widths, int word_bit_limit,
+                       int unhashed_bit_count = kMinUnhashedBitCount);
 
-// Like pack_fields, but if the key has several words, the top word gets a later run of fields, and
+// Like pack_fields, but if the key can have two words, the top word gets a later run of fields, and
 // the first fields follow it. The prefix hash then covers the pieces that move least often, instead
 // of those that move next most often to the last ones.
 KeyPacking pack_rotated_fields(std::span<const int> widths, int word_bit_limit);
-
-inline constexpr KeyWord kWordHashMultiplier = 0x9E3779B97F4A7C15;
-
-// Only the high bits of the result are well mixed.
-inline KeyWord hash_words(std::span<const KeyWord> words) {
-  KeyWord hash = 0;
-  for (const KeyWord word : words) hash = (std::rotl(hash, 32) + word) * kWordHashMultiplier;
-  return hash;
-}
-
-inline constexpr int kPrefixHashWidth = 16;
-inline constexpr int kUnhashedBitCount = 24;
-
-// Returns a hash of the lower words. It ignores their lowest bits, so the most mobile pieces do not
-// change it. Precondition: `key` has at least two words.
-[[gnu::always_inline]] inline KeyWord compute_prefix_hash(std::span<const KeyWord> key) {
-  const KeyWord middle_hash = hash_words(key.subspan(1, key.size() - 2));
-  return ((middle_hash + (key.front() >> kUnhashedBitCount)) * kWordHashMultiplier) >>
-         (64 - kPrefixHashWidth);
-}
-
-// XORs that hash into the prefix, so that a wide key has many prefixes even if the pieces of its
-// top word never move. Is its own inverse, and leaves a one-word key unchanged.
-[[gnu::always_inline]] inline void toggle_prefix_hash(std::span<KeyWord> key) {
-  if (key.size() > 1) key.back() ^= compute_prefix_hash(key);
-}
 
 }  // namespace neroli

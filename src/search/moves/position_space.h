@@ -9,6 +9,7 @@
 
 #include "puzzle/puzzle.h"
 #include "search/keys/key.h"
+#include "search/moves/reduction.h"
 
 namespace neroli {
 
@@ -35,18 +36,28 @@ class MoveGenerator {
   // On a large board, one position can have 100 MB of successors. Once expand_keys holds
   // `word_limit` words of them, it may pass them to `sink` instead of returning them.
   virtual void set_successor_sink(std::size_t /*word_limit*/, const SuccessorSink& /*sink*/) {}
+  // Returns an upper bound of the successors per input key that it adds between two tests of
+  // `word_limit`.
+  [[nodiscard]] virtual std::size_t get_max_pass_move_count() const { return SIZE_MAX; }
 
   struct Expansion {
     // Every key that is one move from an input key, in any order: one per (input, neighbor) pair,
     // unless set_previous_depth allows fewer.
     std::span<KeyWord> successors;
-    // The input keys that satisfy the goal.
+    // The input keys, and the implicit positions that they stand for, that satisfy the goal.
     std::span<const KeyWord> goal_keys;
+    // The implicit positions that the input keys stand for, by delay.
+    std::span<const std::uint64_t> implicit_counts = {};
   };
 
   // The spans are valid until the next call, and 64 readable bytes follow each.
   // Precondition: `keys` has 1 to get_max_batch_size() valid keys.
   virtual Expansion expand_keys(std::span<const KeyWord> keys) = 0;
+
+  // Like expand_keys, but returns only those of `keys` that satisfy the goal.
+  virtual std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) {
+    return expand_keys(keys).goal_keys;
+  }
 };
 
 // The key encoding of one puzzle. Immutable and thread-safe. The encoding is a pure function of the
@@ -74,18 +85,27 @@ class PositionSpace {
   // Returns the key with the smallest Position. Precondition: `keys` is not empty.
   [[nodiscard]] virtual Key find_smallest_position(std::span<const KeyWord> keys) const = 0;
 
+  // If it is not null, the generator makes no move to an implicit anchor, and counts those instead.
+  [[nodiscard]] virtual const Reduction* get_reduction() const { return nullptr; }
+  // Moves the piece from each implicit anchor without a delay to its entrance.
+  virtual void replace_implicit_keys(std::span<KeyWord> /*keys*/) const {}
+
   // The generator must not outlive this object.
   [[nodiscard]] virtual std::unique_ptr<MoveGenerator> create_move_generator() const = 0;
 };
 
 // Changes whenever the key of any position changes. Logs of another version are ignored.
-inline constexpr std::uint32_t kKeyEncodingVersion = 6;
+inline constexpr std::uint32_t kKeyEncodingVersion = 7;
 
 // The top bit of every key word is 0.
 inline constexpr int kMaxWordBitCount = 63;
 
 // Tests pass a smaller `word_bit_limit` to give any puzzle wide keys.
 std::shared_ptr<const PositionSpace> create_position_space(const Puzzle& puzzle,
+                                                           int word_bit_limit = kMaxWordBitCount);
+
+// Returns a space with the same keys whose get_reduction() is not null, or null if there is none.
+std::shared_ptr<const PositionSpace> create_weighted_space(const Puzzle& puzzle,
                                                            int word_bit_limit = kMaxWordBitCount);
 
 }  // namespace neroli

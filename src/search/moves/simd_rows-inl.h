@@ -183,6 +183,34 @@ HWY_NOINLINE std::size_t expand_rows(const Iterator iterator, ColumnArray& rows,
   return row_count;
 }
 
+// Reads eight vectors that are `input_stride` words apart, and writes eight. In each lane, a group
+// of eight kWidth-bit elements and the same groups of the other vectors form a matrix, which it
+// transposes. The output may be the input.
+template <std::size_t kWidth>
+HWY_INLINE void transpose_elements(const KeyWord* input, std::size_t input_stride, KeyWord* output,
+                                   std::size_t output_stride) {
+  std::array<WordVector, 8> rows;
+  HWY_UNROLL(8)
+  for (std::size_t row = 0; row < 8; ++row) rows[row] = load_words(input + (row * input_stride));
+  const auto exchange_rows = [&]<std::size_t kStep>(Constant<kStep>) NEROLI_INLINE_LAMBDA {
+    constexpr int kShift = kStep * kWidth;
+    const WordVector low_blocks = broadcast_word(~KeyWord{0} / ((KeyWord{1} << kShift) + 1));
+    HWY_UNROLL(8)
+    for (std::size_t row = 0; row < 8; ++row) {
+      if ((row & kStep) != 0) continue;
+      const WordVector change =
+          (hn::ShiftRight<kShift>(rows[row]) ^ rows[row | kStep]) & low_blocks;
+      rows[row] ^= hn::ShiftLeft<kShift>(change);
+      rows[row | kStep] ^= change;
+    }
+  };
+  exchange_rows(Constant<1>{});
+  exchange_rows(Constant<2>{});
+  exchange_rows(Constant<4>{});
+  HWY_UNROLL(8)
+  for (std::size_t row = 0; row < 8; ++row) store_words(rows[row], output + (row * output_stride));
+}
+
 // Subtracts 1 from each lane's multiword integer.
 template <std::size_t kCount>
 HWY_INLINE std::array<WordVector, kCount> decrement_words(std::array<WordVector, kCount> words) {
@@ -218,12 +246,14 @@ HWY_INLINE WordVector merge_words(const std::array<WordVector, kCount>& words) {
 
 // An iterator for expand_rows over a bit set. A row's element is the lowest bit of its set, which
 // stays in the row.
+template <std::size_t kWordCount>
 struct BitIterator {
-  static constexpr std::size_t kStateColumnCount = 1;
+  static constexpr std::size_t kStateColumnCount = kWordCount;
 
-  static HWY_INLINE WordVector advance_state(std::array<WordVector, 1>& set, ColumnView /*rows*/,
-                                             std::size_t /*row*/) {
-    return set[0] &= set[0] - broadcast_word(1);
+  static HWY_INLINE WordVector advance_state(std::array<WordVector, kWordCount>& set,
+                                             ColumnView /*rows*/, std::size_t /*row*/) {
+    remove_lowest_bit(set);
+    return merge_words(set);
   }
 };
 

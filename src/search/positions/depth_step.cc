@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <iterator>
+#include <numeric>
 #include <utility>
 
 #include <fmt/core.h>
@@ -23,7 +25,8 @@ namespace {
 
 // Input keys of a block. journal/block-filter.md has the measurements of these sizes.
 constexpr std::size_t kBlockWordCount = 48 << 10;
-constexpr std::size_t kMaxFilterWordCount = 32 << 10;  // Of both filters together.
+constexpr std::size_t kMaxFilterWordCount = 32
+                                            << 10;  // Of both filters together, for two-word keys.
 // A small task clears only a small filter.
 constexpr std::size_t kSlotsPerKey = 8;
 // The filter receives the known positions this far ahead of the expansion.
@@ -40,9 +43,17 @@ constexpr std::size_t kScratchBytesPerSuccessorWord = 64;
 // Above this many successors per position, a step writes many candidate runs that overlap.
 constexpr std::uint64_t kMaxUnmergedSuccessorCount = 64;
 
+// A successor that passes the filter costs more the wider it is.
+std::size_t choose_filter_word_count(std::size_t key_word_count) {
+  return key_word_count <= 2 ? kMaxFilterWordCount
+                             : kMaxFilterWordCount / 2 * std::min<std::size_t>(key_word_count, 10);
+}
+
 std::size_t choose_batch_key_count(const PositionSpace& space, const MoveGenerator& generator,
                                    std::size_t successor_word_limit) {
-  const std::size_t word_count = (space.get_max_move_count() + 1) * space.get_key_word_count();
+  const std::size_t move_count =
+      std::min(space.get_max_move_count(), generator.get_max_pass_move_count());
+  const std::size_t word_count = (move_count + 1) * space.get_key_word_count();
   return std::clamp<std::size_t>(successor_word_limit / word_count, 1,
                                  generator.get_max_batch_size());
 }
@@ -63,7 +74,8 @@ class BlockStepper final : public DepthStepper {
                     key_word_count_),
         block_key_count_(std::min(kBlockWordCount, scratch_byte_limit / kScratchBytesPerWord) /
                          key_word_count_),
-        max_slot_count_(std::min(kMaxFilterWordCount, scratch_byte_limit / kScratchBytesPerWord) /
+        max_slot_count_(std::min(choose_filter_word_count(key_word_count_),
+                                 scratch_byte_limit / kScratchBytesPerWord) /
                         key_word_count_ / (generator_->can_omit_successors() ? 2 : 1)),
         remote_word_limit_(std::min(kRemoteWordLimit, scratch_byte_limit / kScratchBytesPerWord)) {}
 
@@ -221,11 +233,24 @@ class BlockStepper final : public DepthStepper {
   }
 
   void expand_batch(Task& task) {
-    const auto [successors, goal_keys] = generator_->expand_keys(batch_keys_.get_words());
+    const auto [successors, goal_keys, implicit_counts] =
+        generator_->expand_keys(batch_keys_.get_words());
     const std::size_t parent_count = batch_keys_.get_size() / key_word_count_;
     batch_keys_.clear();
     goal_keys_.append_words(goal_keys);
+    add_implicit_positions(implicit_counts, task);
     add_successors(parent_count, successors, task);
+    // A key can stand for hundreds of goals.
+    if (!implicit_counts.empty() && goal_keys_.get_size() > block_key_count_ * key_word_count_)
+      record_goals(task);
+  }
+
+  static void add_implicit_positions(std::span<const std::uint64_t> counts, Task& task) {
+    if (counts.empty()) return;
+    std::vector<std::uint64_t>& totals = task.output.position_counts;
+    totals.resize(std::max(totals.size(), counts.size()));
+    std::ranges::transform(counts, totals, totals.begin(), std::plus());
+    task.input.report_progress(std::reduce(counts.begin(), counts.end()), {});
   }
 
   // `parent_count` positions have no further successors after these.
@@ -286,7 +311,8 @@ class BlockStepper final : public DepthStepper {
                                          output.expanded_record_count, position_count));
     }
     output.first_counted_depth = task.input.depth;
-    output.position_counts = {position_count};
+    if (output.position_counts.empty()) output.position_counts.push_back(0);
+    output.position_counts.front() += position_count;
   }
 
   void sample_successors(StepOutput& output) const {
@@ -326,11 +352,27 @@ class BlockStepper final : public DepthStepper {
     task.output.goal_count += goal_keys_.get_size() / key_word_count_;
     if (task.input.collect_goals) {
       task.goal_writer.append_keys(sorter_.sort_unique_keys(goal_keys_.get_words()));
+      // Implicit goals lie outside the block, so later ones can precede them.
+      if (space_->get_reduction() != nullptr) task.goal_writer.finish_runs();
     }
-    if (task.input.find_smallest_goal) {
-      if (task.output.smallest_goal) goal_keys_.append_words(*task.output.smallest_goal);
-      task.output.smallest_goal = space_->find_smallest_position(goal_keys_.get_words());
+    if (task.input.find_smallest_goal) select_smallest_goal(task.output);
+    goal_keys_.clear();
+  }
+
+  void select_smallest_goal(StepOutput& output) {
+    if (output.smallest_goal) goal_keys_.append_words(*output.smallest_goal);
+    const Reduction* reduction = space_->get_reduction();
+    if (reduction == nullptr) {
+      output.smallest_goal = space_->find_smallest_position(goal_keys_.get_words());
+      return;
     }
+    std::pair<std::uint32_t, Position> smallest{UINT32_MAX, {}};
+    for (auto keys = goal_keys_.get_words(); !keys.empty(); keys = keys.subspan(key_word_count_)) {
+      const Position position = space_->decode_key(keys.first(key_word_count_));
+      smallest = std::min(smallest, {reduction->get_delay(position), position});
+    }
+    output.goal_delay = smallest.first;
+    output.smallest_goal = space_->encode_position(smallest.second);
   }
 
   std::shared_ptr<const PositionSpace> space_;

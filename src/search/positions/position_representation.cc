@@ -12,7 +12,7 @@ namespace neroli {
 
 namespace {
 
-class PositionRepresentation final : public Representation {
+class PositionRepresentation : public Representation {
  public:
   explicit PositionRepresentation(std::shared_ptr<const PositionSpace> space)
       : space_(std::move(space)), key_word_count_(space_->get_key_word_count()) {}
@@ -87,6 +87,9 @@ class PositionRepresentation final : public Representation {
     return runs;
   }
 
+ protected:
+  [[nodiscard]] const PositionSpace& get_space() const { return *space_; }
+
  private:
   // Returns those of the ascending `keys` whose prefix is inside `bounds`.
   [[nodiscard]] std::span<const KeyWord> select_keys(std::span<const KeyWord> keys,
@@ -100,10 +103,38 @@ class PositionRepresentation final : public Representation {
   std::size_t key_word_count_;
 };
 
+// Stores no implicit position. One without a delay has the depth of the position on its entrance.
+class WeightedRepresentation final : public PositionRepresentation {
+ public:
+  using PositionRepresentation::PositionRepresentation;
+
+  [[nodiscard]] std::vector<KeyWord> find_keys(std::span<const KeyWord> keys, std::uint64_t depth,
+                                               const RunSource& source) const override {
+    const PositionSpace& space = get_space();
+    const std::size_t word_count = space.get_key_word_count();
+    std::vector<KeyWord> stored_keys(keys.begin(), keys.end());
+    space.replace_implicit_keys(stored_keys);
+    std::vector<KeyWord> found_keys = stored_keys;
+    found_keys =
+        PositionRepresentation::find_keys(sort_unique_keys(found_keys, word_count), depth, source);
+    const std::span<const KeyWord> found = sort_unique_keys(found_keys, word_count);
+    std::vector<KeyWord> result;
+    for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
+      const std::size_t match = count_words_below(found, word_count, &stored_keys[offset]);
+      if (match < found.size() && are_keys_equal(&found[match], &stored_keys[offset], word_count)) {
+        std::ranges::copy(keys.subspan(offset, word_count), std::back_inserter(result));
+      }
+    }
+    return result;
+  }
+};
+
 }  // namespace
 
 std::shared_ptr<const Representation> create_position_representation(
     std::shared_ptr<const PositionSpace> space) {
+  if (space->get_reduction() != nullptr)
+    return std::make_shared<WeightedRepresentation>(std::move(space));
   return std::make_shared<PositionRepresentation>(std::move(space));
 }
 

@@ -63,8 +63,9 @@ struct StepOutput {
   std::uint64_t pending_record_count = 0;
   std::uint64_t successor_count = 0;
 
-  // Keys of the PositionSpace: the smallest goal position of exactly the step's depth, and a few
-  // positions near that depth.
+  // Keys of the PositionSpace: the smallest goal position of the step's depth plus `goal_delay`,
+  // which is the least that it has counted, and a few positions near its depth.
+  std::uint32_t goal_delay = 0;
   std::optional<Key> smallest_goal;
   std::vector<KeyWord> sample_keys;
 };

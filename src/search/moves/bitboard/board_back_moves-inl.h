@@ -19,9 +19,11 @@ namespace neroli::HWY_NAMESPACE {
 
 // Records, for each position of a batch, the first known step back to the previous depth. A step of
 // an earlier class that enters none of the cells which that step changes is omitted (docs/keys.md).
+template <typename Board>
 class BackMoves {
  public:
-  explicit BackMoves(std::size_t max_key_count) : unchanged_cells_(1, max_key_count) {}
+  explicit BackMoves(std::size_t max_key_count)
+      : unchanged_cells_(Board::kWordCount, max_key_count) {}
 
   void clear_moves() { has_moves_ = false; }
   [[nodiscard]] bool has_moves() const { return has_moves_; }
@@ -45,18 +47,25 @@ class BackMoves {
     if (!has_moves_) {
       has_moves_ = true;
       visit_vectors<4>(key_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        BoardVector::create_empty().store_rows(output, row);
+        Board::create_empty().store_rows(output, row);
       });
       HWY_UNROLL(4)
-      for (const std::size_t row : back_rows)
-        output.words[position_indices[row]] = ~rows.words[row];
+      for (const std::size_t row : back_rows) {
+        for (std::size_t word = 0, index = position_indices[row]; word < Board::kWordCount;
+             ++word) {
+          output.get_column(word)[index] = ~rows.get_column(word)[row];
+        }
+      }
       return;
     }
     HWY_UNROLL(2)
     for (const std::size_t row : back_rows) {
-      KeyWord& cells = output.words[position_indices[row]];
+      const std::size_t index = position_indices[row];
+      const KeyWord cells = output.words[index] | output.get_column(Board::kWordCount - 1)[index];
       const KeyWord is_first = KeyWord{0} - static_cast<KeyWord>(cells == 0);
-      cells |= ~rows.words[row] & is_first;
+      for (std::size_t word = 0; word < Board::kWordCount; ++word) {
+        output.get_column(word)[index] |= ~rows.get_column(word)[row] & is_first;
+      }
     }
   }
 
@@ -75,15 +84,15 @@ class BackMoves {
   HWY_NOINLINE void remove_unchanged_edges(const Shape shape, int vertical_distance,
                                            const ColumnView horizontal,
                                            std::size_t key_count) const {
-    const ColumnView vertical = horizontal.skip_columns(1);
+    const ColumnView vertical = Board::skip_boards(horizontal, 1);
     const ColumnView unchanged_cells = get_unchanged_cells();
     visit_vectors(key_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const BoardVector cells = BoardVector::load_rows(unchanged_cells, row);
-      const BoardVector anchors = shape.fit_anchors(cells, cells);
-      BoardVector::load_rows(horizontal, row)
+      const Board cells = Board::load_rows(unchanged_cells, row);
+      const Board anchors = shape.fit_anchors(cells, cells);
+      Board::load_rows(horizontal, row)
           .remove_cells(anchors & (anchors >> 1))
           .store_rows(horizontal, row);
-      BoardVector::load_rows(vertical, row)
+      Board::load_rows(vertical, row)
           .remove_cells(anchors & (anchors >> vertical_distance))
           .store_rows(vertical, row);
     });
@@ -93,7 +102,7 @@ class BackMoves {
   HWY_NOINLINE static void find_changed_cells(const Shape shape, const ColumnView rows,
                                               std::size_t row_count) {
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      shape.find_changed_cells(BoardVector::load_rows(rows, row)).store_rows(rows, row);
+      shape.find_changed_cells(Board::load_rows(rows, row)).store_rows(rows, row);
     });
   }
 

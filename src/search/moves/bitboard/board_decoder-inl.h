@@ -25,12 +25,13 @@ namespace neroli::HWY_NAMESPACE {
 //
 // The keys of a batch are neighbors in key order, so its first classes are usually constant: their
 // pieces have the same anchors in every key. Those are decoded once.
+template <typename Board>
 class BoardDecoder {
  public:
   BoardDecoder(const BoardLayout& layout, std::size_t max_key_count)
       : layout_(layout),
-        first_mask_columns_(assign_mask_columns(layout)),
-        boards_(first_mask_columns_.back() + 1, max_key_count) {}
+        first_mask_boards_(assign_mask_boards(layout)),
+        boards_((first_mask_boards_.back() * Board::kWordCount) + 1, max_key_count) {}
 
   // Afterwards, the padding rows have no empty cells, and so no moves.
   void decode_keys(const KeyBatch& batch) {
@@ -60,7 +61,9 @@ class BoardDecoder {
         remove_covered_cells(shape, get_anchors(index), free_cells, row_count);
       });
     }
-    std::fill(free_cells.words + key_count, free_cells.words + row_count, 0);
+    for (std::size_t word = 0; word < Board::kWordCount; ++word) {
+      std::fill_n(free_cells.get_column(word) + key_count, row_count - key_count, 0);
+    }
   }
 
   // The boards have a multiple of this many rows.
@@ -72,29 +75,29 @@ class BoardDecoder {
 
   // Precondition: the class is not constant, or is not one piece that is identical to no other.
   [[nodiscard]] ColumnView get_anchors(std::size_t class_index) const {
-    return boards_.get_view().skip_columns(class_index);
+    return Board::skip_boards(boards_.get_view(), class_index);
   }
   [[nodiscard]] ColumnView get_empty_cells() const { return get_anchors(layout_.classes.size()); }
 
-  // For a bitmap class: one column per field, with the cells that have a bit.
+  // For a bitmap class: one board per field, with the cells that have a bit.
   [[nodiscard]] ColumnView get_bitmap_masks(std::size_t class_index) const {
-    return boards_.get_view().skip_columns(first_mask_columns_[class_index]);
+    return Board::skip_boards(boards_.get_view(), first_mask_boards_[class_index]);
   }
 
  private:
   // With more pieces, testing each step by itself is slower than testing all with shifts.
   static constexpr std::size_t kMaxConstantPieceCount = 3;
 
-  static std::vector<std::size_t> assign_mask_columns(const BoardLayout& layout) {
-    std::vector<std::size_t> columns{layout.classes.size() + 1};
+  static std::vector<std::size_t> assign_mask_boards(const BoardLayout& layout) {
+    std::vector<std::size_t> indices{layout.classes.size() + 1};
     for (const BoardClass& board_class : layout.classes) {
-      columns.push_back(columns.back() + board_class.bitmap_fields.size());
+      indices.push_back(indices.back() + board_class.bitmap_fields.size());
     }
-    return columns;
+    return indices;
   }
 
   static void fill_rows(const ColumnView columns, const Bitboard& cells, std::size_t row_count) {
-    const BoardVector board = BoardVector::broadcast_board(cells);
+    const Board board = Board::broadcast_board(cells);
     visit_vectors<4>(row_count,
                      [&](std::size_t row) NEROLI_INLINE_LAMBDA { board.store_rows(columns, row); });
   }
@@ -120,38 +123,44 @@ class BoardDecoder {
     return true;
   }
 
-  // Sets bit (rank + bias) for each field.
+  // Sets bit (rank + bias) for each field, if the word has that bit.
   template <typename Count>
   HWY_NOINLINE static void set_rank_bits(const KeyField* rank_fields, Count field_count, int bias,
-                                         const ColumnView keys, const ColumnView anchors,
+                                         const ColumnView keys, KeyWord* anchors,
                                          std::size_t row_count) {
     const auto fields = copy_if_constant(rank_fields, field_count);
-    const BoardVector first_anchor{broadcast_word(KeyWord{1} << bias)};
+    const WordVector biases = broadcast_word(static_cast<KeyWord>(bias));
+    const WordVector first_anchor = create_bit(biases);
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      BoardVector board = BoardVector::create_empty();
+      WordVector bits = hn::Zero(kWordTag);
       for (const KeyField& field : fields) {
-        board = board | (first_anchor
-                         << read_field(load_words(keys.get_column(field.word_index) + row), field));
+        const WordVector rank =
+            read_field(load_words(keys.get_column(field.word_index) + row), field);
+        bits |= Board::kWordCount == 1 ? hn::Shl(first_anchor, rank) : create_bit(rank + biases);
       }
-      board.store_rows(anchors, row);
+      store_words(bits, anchors + row);
     });
   }
 
   void decode_rank_fields(const KeyBatch& batch, std::size_t class_index,
                           std::span<const KeyField> fields, std::size_t row_count) {
     const BoardClass& board_class = layout_.classes[class_index];
-    const ColumnView anchors = get_anchors(class_index);
     // With consecutive anchors, a rank plus the bias is the anchor's bit. Otherwise deposit_bits
     // converts it.
     const bool is_consecutive = board_class.has_consecutive_anchors();
-    const int bias = is_consecutive ? board_class.anchor_bits.front() : 0;
-    dispatch_count<1, 4>(fields.size(), [&](auto count) NEROLI_INLINE_LAMBDA {
-      set_rank_bits(fields.data(), count, bias, batch.get_key_columns(), anchors, row_count);
-    });
-    if (is_consecutive) return;
-    combine_columns(anchors.words, anchors.words, anchors.words, row_count,
-                    [mask = board_class.anchors.words[0]](KeyWord bits, KeyWord)
-                        NEROLI_INLINE_LAMBDA { return deposit_bits(bits, mask); });
+    int bias = is_consecutive ? board_class.anchor_bits.front() : 0;
+    for (std::size_t word = 0; word < Board::kWordCount; ++word) {
+      KeyWord* anchors = get_anchors(class_index).get_column(word);
+      dispatch_count<1, 4>(fields.size(), [&](auto count) NEROLI_INLINE_LAMBDA {
+        set_rank_bits(fields.data(), count, bias, batch.get_key_columns(), anchors, row_count);
+      });
+      const KeyWord mask = board_class.anchors.words[word];
+      bias -= is_consecutive ? 64 : std::popcount(mask);
+      if (is_consecutive) continue;
+      visit_scalar_rows(row_count, [=](std::size_t row) NEROLI_INLINE_LAMBDA {
+        anchors[row] = deposit_bits(anchors[row], mask);
+      });
+    }
   }
 
   // The class covers each cell that is still empty and is not in the list.
@@ -162,34 +171,46 @@ class BoardDecoder {
     const ColumnView anchors = get_anchors(class_index);
     const ColumnView free_cells = get_empty_cells();
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      (BoardVector::load_rows(free_cells, row) ^ BoardVector::load_rows(anchors, row))
-          .store_rows(anchors, row);
+      (Board::load_rows(free_cells, row) ^ Board::load_rows(anchors, row)).store_rows(anchors, row);
     });
   }
 
   HWY_NOINLINE void decode_bitmap_fields(const KeyBatch& batch, std::size_t class_index,
                                          std::size_t row_count) {
     KeyWord* values = get_bitmap_masks(layout_.classes.size()).words;
-    KeyWord* anchors = get_anchors(class_index).words;
-    const KeyWord* free_cells = get_empty_cells().words;
+    const ColumnView anchors = get_anchors(class_index);
+    const ColumnView free_cells = get_empty_cells();
     const std::span<const BitmapField> bitmaps = layout_.classes[class_index].bitmap_fields;
     for (std::size_t index = 0; index < bitmaps.size(); ++index) {
       const KeyField field = bitmaps[index].field;
       const KeyWord* keys = batch.get_key_column(field.word_index);
-      const WordVector cells = broadcast_word(bitmaps[index].cells.words[0]);
-      KeyWord* masks = get_bitmap_masks(class_index).get_column(index);
+      const Board cells = Board::broadcast_board(bitmaps[index].cells);
+      const ColumnView masks = Board::skip_boards(get_bitmap_masks(class_index), index);
       visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
         store_words(read_field(load_words(keys + row), field), values + row);
-        store_words(load_words(free_cells + row) & cells, masks + row);
+        (Board::load_rows(free_cells, row) & cells).store_rows(masks, row);
       });
-      combine_columns(values, masks, index == 0 ? anchors : values, row_count,
-                      [](KeyWord value, KeyWord mask)
-                          NEROLI_INLINE_LAMBDA { return deposit_bits(value, mask); });
-      if (index == 0) continue;
-      visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        store_words(load_words(anchors + row) | load_words(values + row), anchors + row);
-      });
+      if (index == 0) {
+        deposit_values<false>(values, masks, anchors, row_count);
+      } else {
+        deposit_values<true>(values, masks, anchors, row_count);
+      }
     }
+  }
+
+  // Spreads the bits of each value over the cells of its mask.
+  template <bool kKeepsAnchors>
+  HWY_NOINLINE static void deposit_values(const KeyWord* values, const ColumnView masks,
+                                          const ColumnView anchors, std::size_t row_count) {
+    visit_scalar_rows(row_count, [=](std::size_t row) NEROLI_INLINE_LAMBDA {
+      KeyWord value = values[row];
+      for (std::size_t word = 0; word < Board::kWordCount; ++word) {
+        const KeyWord mask = masks.get_column(word)[row];
+        KeyWord& bits = anchors.get_column(word)[row];
+        bits = deposit_bits(value, mask) | (kKeepsAnchors ? bits : 0);
+        value >>= hwy::PopCount(mask) % 64;
+      }
+    });
   }
 
   template <typename Shape>
@@ -197,14 +218,13 @@ class BoardDecoder {
                                                 const ColumnView free_cells,
                                                 std::size_t row_count) {
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      (BoardVector::load_rows(free_cells, row) ^
-       shape.cover_cells(BoardVector::load_rows(anchors, row)))
+      (Board::load_rows(free_cells, row) ^ shape.cover_cells(Board::load_rows(anchors, row)))
           .store_rows(free_cells, row);
     });
   }
 
   const BoardLayout& layout_;
-  std::vector<std::size_t> first_mask_columns_;  // By class, then the scratch column.
+  std::vector<std::size_t> first_mask_boards_;  // By class, then the scratch column.
   ColumnArray boards_;  // The anchors of each class, the empty cells, the masks, a scratch column.
   std::size_t constant_class_count_ = 0;
   Bitboard variable_cells_;

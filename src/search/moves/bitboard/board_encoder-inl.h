@@ -28,14 +28,16 @@ namespace neroli::HWY_NAMESPACE {
 //
 // It works on rows with the two boards of board_moves-inl.h, followed by copies of
 // get_carried_columns().
+template <typename Board>
 class MoveEncoder {
  public:
   // If `is_for_steps`, the rows come from a StepIterator, and otherwise from a FloodIterator.
   MoveEncoder(const BoardLayout& layout, std::size_t class_index, bool is_for_steps,
-              const KeyBatch& batch, const BoardDecoder& decoder)
+              const KeyBatch& batch, const BoardDecoder<Board>& decoder)
       : board_class_(layout.classes[class_index]), key_word_count_(layout.key_word_count) {
-    if (key_word_count_ == 2) {
-      for (const std::size_t word : {0, 1}) add_key_column({.word_index = word}, batch);
+    if (key_word_count_ <= KeyBatch::kMaxJoinedWordCount) {
+      for (std::size_t word = 0; word < key_word_count_; ++word)
+        add_key_column({.word_index = word}, batch);
     }
     for (const KeyField& field : board_class_.rank_fields) {
       rank_fields_.push_back(add_key_column(field, batch));
@@ -48,25 +50,26 @@ class MoveEncoder {
     for (const KeyField& field : layout.get_empty_cell_fields()) {
       empty_cell_fields_.push_back(add_key_column(field, batch));
     }
-    if (key_word_count_ > 2 || (is_for_steps && layout.can_omit_successors() && class_index > 0)) {
+    if (key_word_count_ > KeyBatch::kMaxJoinedWordCount ||
+        (is_for_steps && layout.can_omit_successors() && class_index > 0)) {
       carried_columns_.push_back(batch.get_index_column());
     }
     if (is_for_steps && rank_fields_.size() > 1) {
-      source_column_ = add_column(decoder.get_anchors(class_index));
+      source_column_ = add_board(decoder.get_anchors(class_index));
     }
     if (!empty_cell_fields_.empty()) {
       ranked_cells_ = &layout.classes.back().anchors;
-      empty_column_ = add_column(decoder.get_empty_cells());
+      empty_column_ = add_board(decoder.get_empty_cells());
     }
     for (std::size_t index = class_index; index < layout.classes.size(); ++index) {
       if (layout.classes[index].bitmap_fields.empty()) continue;
       const bool is_own = index == class_index;
-      const std::size_t bit_column = is_own ? kMoveColumn : add_column(decoder.get_anchors(index));
+      const std::size_t bit_column = is_own ? kMoveColumn : add_board(decoder.get_anchors(index));
       ColumnView masks = decoder.get_bitmap_masks(index);
       for (BitmapField bitmap : layout.classes[index].bitmap_fields) {
         bitmap.field = add_key_column(bitmap.field, batch);
-        (is_own ? own_bitmaps_ : later_bitmaps_).push_back({bitmap, bit_column, add_column(masks)});
-        masks = masks.skip_columns(1);
+        (is_own ? own_bitmaps_ : later_bitmaps_).push_back({bitmap, bit_column, add_board(masks)});
+        masks = Board::skip_boards(masks, 1);
       }
     }
   }
@@ -78,7 +81,8 @@ class MoveEncoder {
     return kKeyColumn + carried_columns_.size();
   }
 
-  // Returns the index of each row's position. Precondition: the key has over two words, or the
+  // Returns the index of each row's position. Precondition: the key has over
+  // KeyBatch::kMaxJoinedWordCount words, or the
   // rows are steps, the layout can omit successors and the class is not the first.
   [[nodiscard]] const KeyWord* get_position_indices(ColumnView rows) const {
     return rows.get_column(kKeyColumn + changed_word_indices_.size());
@@ -110,9 +114,10 @@ class MoveEncoder {
       update_own_bitmaps(rows, row_count, get_output(own_bitmaps_.back().bitmap.field));
     }
     if (!empty_cell_fields_.empty()) update_empty_cells(rows, row_count, output);
-    if (key_word_count_ == 2) {
-      batch.append_word_pairs(rows.skip_columns(kKeyColumn), row_count);
-    } else if (key_word_count_ > 2) {
+    if (key_word_count_ == 1) return;
+    if (key_word_count_ <= KeyBatch::kMaxJoinedWordCount) {
+      batch.append_joined_successors(rows.skip_columns(kKeyColumn), row_count);
+    } else {
       batch.append_wide_successors({get_position_indices(rows), row_count}, changed_word_indices_,
                                    rows.skip_columns(kKeyColumn));
     }
@@ -120,7 +125,7 @@ class MoveEncoder {
 
  private:
   static constexpr std::size_t kMoveColumn = 0;
-  static constexpr std::size_t kKeyColumn = 2;
+  static constexpr std::size_t kKeyColumn = 2 * Board::kWordCount;
 
   // In the fields of this class, word_index is the index of a column of the rows.
   struct CarriedBitmap {
@@ -138,23 +143,24 @@ class MoveEncoder {
     return column_field;
   }
 
-  // Carries the first of `columns` in the rows, and returns its index there.
-  std::size_t add_column(ColumnView columns) {
-    carried_columns_.push_back(columns.words);
-    return get_column_count() - 1;
+  // Carries the first board of `columns` in the rows, and returns its first column there.
+  std::size_t add_board(ColumnView columns) {
+    for (std::size_t word = 0; word < Board::kWordCount; ++word) {
+      carried_columns_.push_back(columns.get_column(word));
+    }
+    return get_column_count() - Board::kWordCount;
   }
 
   template <typename Shape>
   HWY_NOINLINE static void update_masks(const Shape shape, const BitmapField& bitmap,
                                         const ColumnView rows, std::size_t mask_column,
                                         std::size_t row_count) {
-    const BoardVector cells = BoardVector::broadcast_board(bitmap.cells);
+    const Board cells = Board::broadcast_board(bitmap.cells);
     const ColumnView moves = rows.skip_columns(kMoveColumn);
     const ColumnView masks = rows.skip_columns(mask_column);
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const BoardVector changed =
-          shape.find_changed_cells(BoardVector::load_rows(moves, row)) & cells;
-      (BoardVector::load_rows(masks, row) ^ changed).store_rows(masks, row);
+      const Board changed = shape.find_changed_cells(Board::load_rows(moves, row)) & cells;
+      (Board::load_rows(masks, row) ^ changed).store_rows(masks, row);
     });
   }
 
@@ -162,11 +168,18 @@ class MoveEncoder {
   // results, which replace the masks.
   HWY_NOINLINE static const KeyWord* extract_values(const CarriedBitmap& carried, ColumnView rows,
                                                     std::size_t row_count) {
-    KeyWord* values = rows.get_column(carried.mask_column);
-    combine_columns(rows.get_column(carried.bit_column), values, values, row_count,
-                    [](KeyWord word, KeyWord mask)
-                        NEROLI_INLINE_LAMBDA { return extract_bits(word, mask); });
-    return values;
+    const ColumnView bits = rows.skip_columns(carried.bit_column);
+    const ColumnView masks = rows.skip_columns(carried.mask_column);
+    visit_scalar_rows(row_count, [=](std::size_t row) NEROLI_INLINE_LAMBDA {
+      KeyWord value = 0;
+      for (std::size_t word = Board::kWordCount; word-- > 0;) {
+        const KeyWord mask = masks.get_column(word)[row];
+        value =
+            (value << (hwy::PopCount(mask) % 64)) | extract_bits(bits.get_column(word)[row], mask);
+      }
+      masks.words[row] = value;
+    });
+    return masks.words;
   }
 
   // Clears `cleared_bits` in each key, and toggles the bits of its shifted value.
@@ -200,9 +213,9 @@ class MoveEncoder {
     const WordVector first_bit = broadcast_word(KeyWord{1} << carried.bitmap.field.shift);
     const ColumnView mask_columns = rows.skip_columns(carried.mask_column);
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const BoardVector masks = BoardVector::load_rows(mask_columns, row);
-      BoardVector higher = BoardVector::load_rows(rows.skip_columns(kMoveColumn), row);
-      const BoardVector lower = higher.remove_lowest_cell();
+      const Board masks = Board::load_rows(mask_columns, row);
+      Board higher = Board::load_rows(rows.skip_columns(kMoveColumn), row);
+      const Board lower = higher.remove_lowest_cell();
       store_words(load_words(keys + row) ^ hn::Shl(first_bit, lower.count_lower_cells(masks)) ^
                       hn::Shl(first_bit, higher.count_lower_cells(masks)),
                   output + row);
@@ -215,13 +228,13 @@ class MoveEncoder {
     dispatch_offsets<kMaxFixedShapeSize>(board_class_.shape, [&](auto shape) NEROLI_INLINE_LAMBDA {
       toggle_changed_cells(shape, rows.skip_columns(kMoveColumn), empty_columns, row_count);
     });
-    const BoardVector anchors = BoardVector::broadcast_board(*ranked_cells_);
+    const Board anchors = Board::broadcast_board(*ranked_cells_);
     for (std::size_t index = 0; index < empty_cell_fields_.size(); ++index) {
       const KeyField field = empty_cell_fields_[index];
       KeyWord* keys = rows.get_column(field.word_index);
       KeyWord* new_keys = index + 1 == empty_cell_fields_.size() ? output : keys;
       visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        BoardVector empty_cells = BoardVector::load_rows(empty_columns, row);
+        Board empty_cells = Board::load_rows(empty_columns, row);
         const WordVector rank = empty_cells.remove_lowest_cell().count_lower_cells(anchors);
         empty_cells.store_rows(empty_columns, row);
         store_words(hn::AndNot(broadcast_word(field.get_word_mask()), load_words(keys + row)) |
@@ -235,8 +248,7 @@ class MoveEncoder {
   HWY_NOINLINE static void toggle_changed_cells(const Shape shape, const ColumnView moves,
                                                 const ColumnView cells, std::size_t row_count) {
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      (BoardVector::load_rows(cells, row) ^
-       shape.find_changed_cells(BoardVector::load_rows(moves, row)))
+      (Board::load_rows(cells, row) ^ shape.find_changed_cells(Board::load_rows(moves, row)))
           .store_rows(cells, row);
     });
   }
@@ -263,12 +275,12 @@ class MoveEncoder {
   template <typename Visitor>
   HWY_INLINE void visit_move_ranks(const ColumnView rows, std::size_t row_count,
                                    Visitor visit_ranks) const {
-    const BoardVector anchors = BoardVector::broadcast_board(board_class_.anchors);
+    const Board anchors = Board::broadcast_board(board_class_.anchors);
     const ColumnView moves = rows.skip_columns(kMoveColumn);
     const ColumnView sources = rows.skip_columns(source_column_);
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      const BoardVector move = BoardVector::load_rows(moves, row);
-      const BoardVector source = move & BoardVector::load_rows(sources, row);
+      const Board move = Board::load_rows(moves, row);
+      const Board source = move & Board::load_rows(sources, row);
       visit_ranks(row, source.count_lower_cells(anchors),
                   (move ^ source).count_lower_cells(anchors));
     });
@@ -277,12 +289,12 @@ class MoveEncoder {
   // For a single piece, it does not matter which anchor is the source.
   HWY_NOINLINE void replace_rank(const ColumnView rows, std::size_t row_count,
                                  KeyWord* output) const {
-    const BoardVector anchors = BoardVector::broadcast_board(board_class_.anchors);
+    const Board anchors = Board::broadcast_board(board_class_.anchors);
     const int shift = rank_fields_.front().shift;
     const KeyWord* keys = rows.get_column(rank_fields_.front().word_index);
     visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-      BoardVector higher = BoardVector::load_rows(rows.skip_columns(kMoveColumn), row);
-      const BoardVector lower = higher.remove_lowest_cell();
+      Board higher = Board::load_rows(rows.skip_columns(kMoveColumn), row);
+      const Board lower = higher.remove_lowest_cell();
       const WordVector change =
           lower.count_lower_cells(anchors) ^ higher.count_lower_cells(anchors);
       store_words(load_words(keys + row) ^ shift_left(change, shift), output + row);
@@ -351,7 +363,7 @@ class MoveEncoder {
   std::vector<std::size_t> changed_word_indices_;  // The key words in the first carried columns.
   std::vector<const KeyWord*> carried_columns_;
   // A board that contains the source of each move, but not its destination.
-  std::size_t source_column_ = 1;
+  std::size_t source_column_ = Board::kWordCount;
   std::vector<KeyField> rank_fields_;
   std::vector<KeyField> empty_cell_fields_;
   const Bitboard* ranked_cells_ = nullptr;  // The cells that have a rank in empty_cell_fields_.

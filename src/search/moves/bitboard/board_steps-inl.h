@@ -30,14 +30,18 @@ struct FoundMoves {
 // Finds the legal moves of one class in each position of a decoded batch, in two forms. The edges
 // are two boards: the horizontal and the vertical edges along which a piece can step. The sources
 // are one: the anchors of the pieces whose moves need a flood fill.
+template <typename Board>
 class StepFinder {
  public:
-  StepFinder(const BoardLayout& layout, const BoardDecoder& decoder, const BackMoves& back_moves,
-             std::size_t max_key_count)
-      : layout_(layout), decoder_(decoder), back_moves_(back_moves), boards_(3, max_key_count) {}
+  StepFinder(const BoardLayout& layout, const BoardDecoder<Board>& decoder,
+             const BackMoves<Board>& back_moves, std::size_t max_key_count)
+      : layout_(layout),
+        decoder_(decoder),
+        back_moves_(back_moves),
+        boards_(3 * Board::kWordCount, max_key_count) {}
 
   [[nodiscard]] ColumnView get_edges() const { return boards_.get_view(); }
-  [[nodiscard]] ColumnView get_sources() const { return get_edges().skip_columns(2); }
+  [[nodiscard]] ColumnView get_sources() const { return Board::skip_boards(get_edges(), 2); }
 
   // Has neither result if it is certain that no piece of the class can move.
   FoundMoves find_steps(const KeyBatch& batch, std::size_t class_index) {
@@ -65,50 +69,50 @@ class StepFinder {
   // The edges of one axis whose step, to the higher or to the lower anchor, enters only empty
   // cells.
   struct OpenEdges {
-    BoardVector forward;
-    BoardVector backward;
+    Board forward;
+    Board backward;
     int distance;
 
     // Returns the edges along which a piece at one of `anchors` can step.
-    [[nodiscard]] HWY_INLINE BoardVector find_edges(const BoardVector& anchors) const {
+    [[nodiscard]] HWY_INLINE Board find_edges(const Board& anchors) const {
       return (forward & anchors) | (backward & (anchors >> distance));
     }
     // Returns a set that contains a piece's anchor if and only if that piece can step.
-    [[nodiscard]] HWY_INLINE BoardVector find_sources() const {
-      return forward | (backward << distance);
-    }
+    [[nodiscard]] HWY_INLINE Board find_sources() const { return forward | (backward << distance); }
     // The same for two steps in one direction. Precondition: the shape has no gaps.
-    [[nodiscard]] HWY_INLINE BoardVector find_slide_sources() const {
+    [[nodiscard]] HWY_INLINE Board find_slide_sources() const {
       return (forward & (forward >> distance)) | ((backward & (backward << distance)) << distance);
     }
   };
 
   template <typename Offsets>
   struct AxisShifts {
-    BoardVector edges;
+    Board edges;
     int distance;
     Offsets forward_cells;
     Offsets backward_cells;
 
-    [[nodiscard]] HWY_INLINE OpenEdges find_open_edges(const BoardVector& empty_cells) const {
+    [[nodiscard]] HWY_INLINE OpenEdges find_open_edges(const Board& empty_cells) const {
       return {forward_cells.fit_anchors(edges, empty_cells),
               backward_cells.fit_anchors(edges, empty_cells), distance};
     }
   };
 
+  using Cells = BasicBitboard<Board::kWordCount>;
+
   // A straight move of a constant piece. It is legal if all of `entered_cells` are empty.
   struct ConstantStep {
-    KeyWord entered_cells = 0;
+    Cells entered_cells;
     // The move is omitted if there is a back move that changes none of these.
-    KeyWord conflict_cells = 0;
-    KeyWord result_bit = 0;
+    Cells conflict_cells;
+    Cells result_bit;
   };
 
   template <typename Function>
   static HWY_INLINE void dispatch_axis(const StepAxis& axis, const Function& function) {
     dispatch_offsets<kMaxFixedEnteredCount>(
         axis.forward_cells, [&]<typename Offsets>(Offsets forward_cells) NEROLI_INLINE_LAMBDA {
-          function(AxisShifts<Offsets>{BoardVector::broadcast_board(axis.edges), axis.distance,
+          function(AxisShifts<Offsets>{Board::broadcast_board(axis.edges), axis.distance,
                                        forward_cells, Offsets(axis.backward_cells)});
         });
   }
@@ -123,18 +127,18 @@ class StepFinder {
     const ColumnView sources = get_sources();
     const auto visit_rows = [&](auto has_edges, auto has_sources) NEROLI_INLINE_LAMBDA {
       visit_vectors(row_count, [&](std::size_t row) NEROLI_INLINE_LAMBDA {
-        const BoardVector anchors = BoardVector::load_rows(anchor_columns, row);
-        const BoardVector empty_cells = BoardVector::load_rows(empty_columns, row);
+        const Board anchors = Board::load_rows(anchor_columns, row);
+        const Board empty_cells = Board::load_rows(empty_columns, row);
         const OpenEdges in_rows = horizontal.find_open_edges(empty_cells);
         const OpenEdges in_columns = vertical.find_open_edges(empty_cells);
         if constexpr (has_edges) {
           in_rows.find_edges(anchors).store_rows(edges, row);
-          in_columns.find_edges(anchors).store_rows(edges.skip_columns(1), row);
+          in_columns.find_edges(anchors).store_rows(Board::skip_boards(edges, 1), row);
         }
         if constexpr (has_sources) {
-          const BoardVector movable =
-              has_edges ? in_rows.find_slide_sources() | in_columns.find_slide_sources()
-                        : in_rows.find_sources() | in_columns.find_sources();
+          const Board movable = has_edges
+                                    ? in_rows.find_slide_sources() | in_columns.find_slide_sources()
+                                    : in_rows.find_sources() | in_columns.find_sources();
           (anchors & movable).store_rows(sources, row);
         }
       });
@@ -157,13 +161,13 @@ class StepFinder {
       if (edge < 0) continue;
       ConstantStep step;
       const std::size_t bit = layout_.metric == Metric::kStep ? edge : anchor;
-      step.result_bit = KeyWord{1} << bit;
+      step.result_bit.set_bit(bit);
       const auto extend_step = [&] {
         if (edge < 0 || !axis.edges.has_bit(edge)) return false;
         for (const int offset : (is_forward ? axis.forward_cells : axis.backward_cells).offsets) {
           const std::size_t cell = edge + offset;
           if (!decoder_.get_variable_cells().has_bit(cell)) return false;
-          step.entered_cells |= KeyWord{1} << cell;
+          step.entered_cells.set_bit(cell);
         }
         edge += is_forward ? axis.distance : -axis.distance;
         return true;
@@ -171,7 +175,7 @@ class StepFinder {
       if (!extend_step()) continue;
       step.conflict_cells = step.entered_cells;
       steps.push_back(step);
-      step.conflict_cells = ~KeyWord{0};
+      step.conflict_cells.words.fill(~KeyWord{0});
       if (lists_slides && extend_step()) steps.push_back(step);
     }
   }
@@ -192,7 +196,7 @@ class StepFinder {
     }
     if (constant_steps_[0].empty() && constant_steps_[1].empty()) return {};
     for (std::size_t index = 0; index < (is_step ? 2 : 1); ++index) {
-      const ColumnView result = is_step ? get_edges().skip_columns(index) : get_sources();
+      const ColumnView result = is_step ? Board::skip_boards(get_edges(), index) : get_sources();
       if (can_omit) {
         test_constant_steps<true>(constant_steps_[index], result, batch.get_key_count());
       } else {
@@ -209,29 +213,30 @@ class StepFinder {
     const ColumnView empty_columns = decoder_.get_empty_cells();
     const ColumnView unchanged_columns = back_moves_.get_unchanged_cells();
     for (std::size_t row = 0; row < row_count; row += kVectorCount * kWordLaneCount) {
-      std::array<BoardVector, kVectorCount> empty_cells;
-      std::array<BoardVector, kVectorCount> found;
+      std::array<Board, kVectorCount> empty_cells;
+      std::array<Board, kVectorCount> found;
       HWY_UNROLL(4)
       for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
-        empty_cells[vector] =
-            BoardVector::load_rows(empty_columns, row + (vector * kWordLaneCount));
-        found[vector] = BoardVector::create_empty();
+        empty_cells[vector] = Board::load_rows(empty_columns, row + (vector * kWordLaneCount));
+        found[vector] = Board::create_empty();
       }
       for (const ConstantStep& step : steps) {
-        const BoardVector entered_cells{broadcast_word(step.entered_cells)};
-        const BoardVector conflict_cells{broadcast_word(step.conflict_cells)};
-        const BoardVector result_bit{broadcast_word(step.result_bit)};
+        const Board entered_cells = Board::broadcast_board(step.entered_cells);
+        const Board conflict_cells = Board::broadcast_board(step.conflict_cells);
+        const Board result_bit = Board::broadcast_board(step.result_bit);
         HWY_UNROLL(4)
         for (std::size_t vector = 0; vector < kVectorCount; ++vector) {
-          RowMask is_legal =
-              hn::Eq(entered_cells.remove_cells(empty_cells[vector]).bits, hn::Zero(kWordTag));
+          RowMask is_legal = entered_cells.remove_cells(empty_cells[vector]).is_empty();
           if constexpr (kHasBackMoves) {
-            const BoardVector unchanged_cells =
-                BoardVector::load_rows(unchanged_columns, row + (vector * kWordLaneCount));
+            const Board unchanged_cells =
+                Board::load_rows(unchanged_columns, row + (vector * kWordLaneCount));
             is_legal =
-                hn::And(is_legal, is_nonzero(conflict_cells.remove_cells(unchanged_cells).bits));
+                hn::AndNot(conflict_cells.remove_cells(unchanged_cells).is_empty(), is_legal);
           }
-          found[vector].bits |= hn::IfThenElseZero(is_legal, result_bit.bits);
+          HWY_UNROLL(2)
+          for (std::size_t word = 0; word < Board::kWordCount; ++word) {
+            found[vector].words[word] |= hn::IfThenElseZero(is_legal, result_bit.words[word]);
+          }
         }
       }
       HWY_UNROLL(4)
@@ -242,8 +247,8 @@ class StepFinder {
   }
 
   const BoardLayout& layout_;
-  const BoardDecoder& decoder_;
-  const BackMoves& back_moves_;
+  const BoardDecoder<Board>& decoder_;
+  const BackMoves<Board>& back_moves_;
   ColumnArray boards_;
   std::array<std::vector<ConstantStep>, 2> constant_steps_;  // By board of the result.
 };

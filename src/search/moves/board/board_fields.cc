@@ -48,14 +48,33 @@ std::vector<int> plan_rank_list(const BoardClass& board_class) {
   return widths;
 }
 
+// Returns the width of as many last classes as have at most 2^kMinUnhashedBitCount arrangements
+// while the others stay. The order of the pieces and the empty cells determines an arrangement.
+int count_unhashed_bits(const BoardLayout& layout,
+                        const std::vector<std::vector<int>>& class_widths) {
+  std::uint64_t symbol_count = layout.count_empty_cells();
+  std::uint64_t order_count = 1;
+  int bit_count = 0;
+  for (std::size_t index = class_widths.size(); index-- > 0;) {
+    for (std::size_t count = 1; count <= layout.classes[index].piece_indices.size(); ++count) {
+      order_count = order_count * ++symbol_count / count;
+      if (order_count >> kMinUnhashedBitCount != 0)
+        return std::max(bit_count, kMinUnhashedBitCount);
+    }
+    bit_count += std::reduce(class_widths[index].begin(), class_widths[index].end());
+  }
+  return bit_count;
+}
+
 KeyPacking pack_classes(const BoardLayout& layout,
                         const std::vector<std::vector<int>>& class_widths, int word_bit_limit) {
   std::vector<int> widths;
   for (const std::vector<int>& field_widths : class_widths) {
     widths.insert(widths.end(), field_widths.begin(), field_widths.end());
   }
-  return layout.is_bit_sliced ? pack_rotated_fields(widths, word_bit_limit)
-                              : pack_fields(widths, word_bit_limit);
+  return layout.is_bit_sliced
+             ? pack_rotated_fields(widths, word_bit_limit)
+             : pack_fields(widths, word_bit_limit, count_unhashed_bits(layout, class_widths));
 }
 
 // Chooses the shorter of a rank list and a bitmap for each class, and returns its field widths.
@@ -136,6 +155,7 @@ void assign_key_fields(BoardLayout& layout, int word_bit_limit) {
   if (!layout.is_bit_sliced) prefer_rank_lists(layout, widths, word_bit_limit);
   const KeyPacking packing = pack_classes(layout, widths, word_bit_limit);
   layout.key_word_count = packing.word_count;
+  layout.prefix_hash = packing.prefix_hash;
   auto field = packing.fields.begin();
   for (BoardClass& board_class : layout.classes) {
     for (BitmapField& bitmap : board_class.bitmap_fields) bitmap.field = *field++;

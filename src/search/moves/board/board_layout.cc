@@ -8,10 +8,15 @@
 #include <tuple>
 #include <utility>
 
+#include "search/moves/pair_reachability.h"
+
 namespace neroli {
 namespace {
 
-constexpr std::size_t kMaxBitboardCellCount = 64;
+constexpr std::size_t kMaxOneWordCellCount = 64;
+constexpr std::size_t kMaxBitboardCellCount = 128;
+
+enum class LayoutVariant : std::uint8_t { kBitboard, kBitboardWithClassPerRegion, kBitSliced };
 
 constexpr std::array<CellOffset, 4> kSteps{{{0, 1}, {0, -1}, {1, 0}, {-1, 0}}};
 
@@ -77,12 +82,39 @@ OffsetSet factor_offsets(const std::vector<int>& offsets) {
   return set;
 }
 
-// Anchors that are connected by steps on a board without other pieces, and the number of identical
-// pieces that start on them.
+// Identical pieces that share anchors with each other but with no further one, and those anchors.
 struct Region {
   std::vector<CellOffset> anchors;  // Ascending.
   std::size_t piece_count = 0;
 };
+
+// Returns the regions of each class.
+std::vector<std::vector<Region>> find_regions(const Puzzle& puzzle,
+                                              const std::vector<BoardMask>& anchors) {
+  auto piece_anchors = anchors.begin();
+  std::vector<std::vector<Region>> regions;
+  for (const PieceClass& piece_class : puzzle.classes) {
+    std::vector<std::pair<BoardMask, std::size_t>> groups;
+    for (std::size_t index = 0; index < piece_class.pieces.size(); ++index) {
+      std::pair<BoardMask, std::size_t> merged{*piece_anchors++, 1};
+      std::erase_if(groups, [&](const auto& group) {
+        if ((group.first & merged.first).none()) return false;
+        merged = {merged.first | group.first, merged.second + group.second};
+        return true;
+      });
+      groups.push_back(merged);
+    }
+    regions.emplace_back();
+    for (const auto& [mask, piece_count] : groups) {
+      Region& region = regions.back().emplace_back(Region{{}, piece_count});
+      for (int cell = 0; cell < std::ssize(puzzle.terrain); ++cell) {
+        if (mask[cell])
+          region.anchors.push_back({cell / puzzle.column_count, cell % puzzle.column_count});
+      }
+    }
+  }
+  return regions;
+}
 
 Region join_regions(const std::vector<Region>& regions) {
   Region joined;
@@ -96,23 +128,31 @@ Region join_regions(const std::vector<Region>& regions) {
 
 class BoardPlanner {
  public:
-  BoardPlanner(const Puzzle& puzzle, int word_bit_limit)
-      : puzzle_(puzzle), word_bit_limit_(word_bit_limit) {}
+  BoardPlanner(const Puzzle& puzzle, const std::vector<BoardMask>& anchors, int word_bit_limit)
+      : puzzle_(puzzle), word_bit_limit_(word_bit_limit), regions_(find_regions(puzzle, anchors)) {
+    layout_.piece_anchors = anchors;
+    layout_.metric = puzzle.metric;
+    layout_.goal_tree = create_goal_tree(puzzle.goals);
+    crop_board();
+  }
 
-  // A bit-sliced layout has one class per region in any case, because classes cost it no time.
-  BoardLayout plan_layout(bool has_class_per_region) {
-    layout_.metric = puzzle_.metric;
-    std::vector<std::vector<Region>> regions;
-    for (const PieceClass& piece_class : puzzle_.classes)
-      regions.push_back(find_regions(piece_class));
-    crop_board(regions);
-    layout_.is_bit_sliced = layout_.cell_by_bit.size() > kMaxBitboardCellCount;
-    for (std::size_t index = 0; index < regions.size(); ++index) {
+  [[nodiscard]] std::size_t get_cell_count() const { return layout_.cell_by_bit.size(); }
+
+  // The bitboard generator shifts by fewer than 64 cells.
+  [[nodiscard]] bool fits_two_word_boards() const {
+    return get_cell_count() <= kMaxBitboardCellCount &&
+           std::ranges::all_of(puzzle_.classes, [&](const PieceClass& piece_class) {
+             return get_bit_distance(piece_class.shape.back()) + layout_.row_stride < 64;
+           });
+  }
+
+  BoardLayout plan_layout(LayoutVariant variant) && {
+    layout_.is_bit_sliced = variant == LayoutVariant::kBitSliced;
+    for (std::size_t index = 0; index < regions_.size(); ++index) {
       const PieceClass& piece_class = puzzle_.classes[index];
       identical_pieces_.push_back({layout_.piece_count, piece_class.pieces.size()});
-      if (!layout_.is_bit_sliced && !has_class_per_region)
-        regions[index] = {join_regions(regions[index])};
-      for (const Region& region : regions[index]) add_class(piece_class, region);
+      if (variant == LayoutVariant::kBitboard) regions_[index] = {join_regions(regions_[index])};
+      for (const Region& region : regions_[index]) add_class(piece_class, region);
     }
     // With one empty cell, the only step that can follow a step of the same piece is its reverse.
     if (layout_.count_empty_cells() == 1) layout_.metric = Metric::kStep;
@@ -121,10 +161,11 @@ class BoardPlanner {
     if (!layout_.is_bit_sliced) {
       merge_distinct_pieces();
       for (BoardClass& board_class : layout_.classes) {
-        plan_bit_planes(board_class, layout_.row_stride);
+        if (get_cell_count() <= kMaxOneWordCellCount)
+          plan_bit_planes(board_class, layout_.row_stride);
       }
     }
-    for (const Goal& goal : puzzle_.goals) add_goal(goal);
+    for (const Goal& goal : layout_.goal_tree.conditions) add_goal(goal);
     return std::move(layout_);
   }
 
@@ -143,52 +184,12 @@ class BoardPlanner {
     return is_on_board(cell) ? layout_.bit_by_cell[get_cell_index(cell)] : -1;
   }
 
-  [[nodiscard]] std::vector<Region> find_regions(const PieceClass& piece_class) const {
-    std::vector<Region> regions;
-    for (const Piece& piece : piece_class.pieces) {
-      const CellOffset anchor{piece.start_anchor / puzzle_.column_count,
-                              piece.start_anchor % puzzle_.column_count};
-      auto region = std::ranges::find_if(regions, [&](const Region& known) {
-        return std::ranges::binary_search(known.anchors, anchor);
-      });
-      if (region == regions.end())
-        region = regions.insert(region, {find_anchors(piece_class, anchor), 0});
-      ++region->piece_count;
-    }
-    return regions;
-  }
-
-  // Returns the anchors that a piece reaches on a board without other pieces, ascending.
-  [[nodiscard]] std::vector<CellOffset> find_anchors(const PieceClass& piece_class,
-                                                     CellOffset start_anchor) const {
-    std::vector<CellOffset> anchors;
-    Bitboard visited;
-    const auto visit_anchor = [&](CellOffset anchor) {
-      if (!is_on_board(anchor) || visited.has_bit(get_cell_index(anchor))) return;
-      visited.set_bit(get_cell_index(anchor));
-      const bool fits = std::ranges::all_of(piece_class.shape, [&](CellOffset offset) {
-        const CellOffset cell = add_offsets(anchor, offset);
-        return is_on_board(cell) && piece_class.is_cell_allowed[get_cell_index(cell)];
-      });
-      if (fits) anchors.push_back(anchor);
-    };
-    visit_anchor(start_anchor);
-    for (std::size_t expanded_count = 0; expanded_count < anchors.size();) {
-      const CellOffset anchor = anchors[expanded_count++];
-      for (const CellOffset step : kSteps) {
-        if (can_move(piece_class, step)) visit_anchor(add_offsets(anchor, step));
-      }
-    }
-    std::ranges::sort(anchors);
-    return anchors;
-  }
-
   // Numbers the cells of the smallest rectangle that contains every cell that a piece can cover.
-  void crop_board(const std::vector<std::vector<Region>>& regions) {
+  void crop_board() {
     CellOffset first{puzzle_.row_count, puzzle_.column_count};
     CellOffset last{-1, -1};
-    for (std::size_t index = 0; index < regions.size(); ++index) {
-      for (const CellOffset anchor : join_regions(regions[index]).anchors) {
+    for (std::size_t index = 0; index < regions_.size(); ++index) {
+      for (const CellOffset anchor : join_regions(regions_[index]).anchors) {
         for (const CellOffset offset : puzzle_.classes[index].shape) {
           const CellOffset cell = add_offsets(anchor, offset);
           first = {std::min(first.row, cell.row), std::min(first.column, cell.column)};
@@ -312,7 +313,7 @@ class BoardPlanner {
   }
 
   void add_goal(const Goal& goal) {
-    BoardGoal& board_goal = layout_.goals.emplace_back();
+    BoardGoal& board_goal = layout_.goal_conditions.emplace_back();
     board_goal.empty_cells = convert_cells(goal.empty_cells);
     for (const GoalPlacement& placement : goal.placements) {
       const PieceRange pieces = identical_pieces_[placement.class_index];
@@ -321,7 +322,7 @@ class BoardPlanner {
         board_goal.placements.push_back({find_classes(pieces), anchors});
         continue;
       }
-      const auto [class_index, index] = find_piece(pieces.first_index);
+      const auto [class_index, index] = layout_.find_piece(pieces.first_index);
       const BoardClass& board_class = layout_.classes[class_index];
       std::vector<KeyWord> ranks;
       for (const int bit : board_class.anchor_bits) {
@@ -343,22 +344,44 @@ class BoardPlanner {
     return class_indices;
   }
 
-  // Returns the piece's class in the layout, and its index in that class.
-  [[nodiscard]] std::pair<std::size_t, std::size_t> find_piece(std::size_t piece_index) const {
-    for (std::size_t class_index = 0;; ++class_index) {
-      const std::vector<std::size_t>& indices = layout_.classes[class_index].piece_indices;
-      const auto element = std::ranges::find(indices, piece_index);
-      if (element != indices.end()) return {class_index, element - indices.begin()};
-    }
-  }
-
   const Puzzle& puzzle_;
   int word_bit_limit_;
+  std::vector<std::vector<Region>> regions_;  // By class of the puzzle.
   BoardLayout layout_;
   std::vector<PieceRange> identical_pieces_;  // By class of the puzzle.
 };
 
+BoardLayout choose_layout(const Puzzle& puzzle, const std::vector<BoardMask>& anchors,
+                          int word_bit_limit) {
+  const BoardPlanner planner(puzzle, anchors, word_bit_limit);
+  const auto plan_variant = [&](LayoutVariant variant) {
+    return BoardPlanner(planner).plan_layout(variant);
+  };
+  const bool is_large = planner.get_cell_count() > kMaxOneWordCellCount;
+  if (is_large && !planner.fits_two_word_boards()) return plan_variant(LayoutVariant::kBitSliced);
+  BoardLayout layout = plan_variant(LayoutVariant::kBitboard);
+  if (layout.key_word_count > 1) {
+    BoardLayout split = plan_variant(LayoutVariant::kBitboardWithClassPerRegion);
+    if (split.key_word_count < layout.key_word_count) layout = std::move(split);
+  }
+  if (!is_large) return layout;
+  // journal/wide-keys.md compares the two generators at equal key widths.
+  BoardLayout sliced = plan_variant(LayoutVariant::kBitSliced);
+  const bool is_sliced_faster = sliced.key_word_count == layout.key_word_count
+                                    ? layout.metric != Metric::kPiece && layout.key_word_count <= 2
+                                    : sliced.key_word_count < layout.key_word_count;
+  return is_sliced_faster ? std::move(sliced) : std::move(layout);
+}
+
 }  // namespace
+
+std::pair<std::size_t, std::size_t> BoardLayout::find_piece(std::size_t piece_index) const {
+  for (std::size_t class_index = 0;; ++class_index) {
+    const std::vector<std::size_t>& indices = classes[class_index].piece_indices;
+    const auto element = std::ranges::find(indices, piece_index);
+    if (element != indices.end()) return {class_index, element - indices.begin()};
+  }
+}
 
 std::size_t BoardLayout::count_empty_cells() const {
   std::size_t count = floor.count_bits();
@@ -369,12 +392,12 @@ std::size_t BoardLayout::count_empty_cells() const {
 }
 
 BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit) {
-  BoardLayout layout =
-      BoardPlanner(puzzle, word_bit_limit).plan_layout(/*has_class_per_region=*/false);
-  if (layout.is_bit_sliced || layout.key_word_count == 1) return layout;
-  BoardLayout split =
-      BoardPlanner(puzzle, word_bit_limit).plan_layout(/*has_class_per_region=*/true);
-  return split.key_word_count < layout.key_word_count ? split : layout;
+  BoardLayout layout = choose_layout(puzzle, find_reachable_anchors(puzzle), word_bit_limit);
+  if (layout.key_word_count == 1) return layout;
+  const std::optional<std::vector<BoardMask>> anchors = find_anchors_by_fact_pairs(puzzle);
+  if (!anchors) return layout;
+  BoardLayout tight = choose_layout(puzzle, *anchors, word_bit_limit);
+  return tight.key_word_count < layout.key_word_count ? std::move(tight) : std::move(layout);
 }
 
 }  // namespace neroli

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -10,29 +8,16 @@
 #include <vector>
 
 #include "puzzle/puzzle.h"
+#include "search/moves/bitboard.h"
 #include "search/moves/board/bit_planes.h"
+#include "search/moves/goal_tree.h"
 #include "search/moves/key_packing.h"
+#include "search/moves/reachable_anchors.h"
 
 namespace neroli {
 
-// A set of cells, least significant word first: bit row * row_stride + column of the board,
-// cropped to the cells that a piece can cover.
-struct Bitboard {
-  static constexpr std::size_t kMaxWordCount = 16;
-  std::array<std::uint64_t, kMaxWordCount> words{};
-
-  [[nodiscard]] bool has_bit(std::size_t bit) const {
-    return ((words[bit / 64] >> (bit % 64)) & 1) != 0;
-  }
-  void set_bit(std::size_t bit) { words[bit / 64] |= std::uint64_t{1} << (bit % 64); }
-  void clear_bit(std::size_t bit) { words[bit / 64] &= ~(std::uint64_t{1} << (bit % 64)); }
-  [[nodiscard]] std::size_t count_bits() const {
-    std::size_t count = 0;
-    for (const std::uint64_t word : words) count += std::popcount(word);
-    return count;
-  }
-  bool operator==(const Bitboard&) const = default;
-};
+// In a Bitboard of this file, a cell is bit row * row_stride + column of the board, cropped to the
+// cells that a piece can cover.
 
 // A set of bit offsets, factored so that few shifts apply it: each element is a base plus any
 // subset of `doublings`. A 4x4 square has one base and four doublings. Every distance is under 64,
@@ -82,7 +67,7 @@ struct BoardClass {
   StepAxis vertical;
   std::uint32_t mobility = 0;  // Proportional to the probability that a piece can move.
 
-  Bitboard reachable_anchors;  // On a board without other pieces.
+  Bitboard reachable_anchors;  // The union of its piece_anchors.
   // A superset of those. The rank of an anchor is its index in `anchor_bits`.
   Bitboard anchors;
   std::vector<int> anchor_bits;
@@ -128,13 +113,16 @@ struct BoardLayout {
   // Selects sliced_generator.cc, whose bitmaps have a bit for covered cells too.
   bool is_bit_sliced = false;
   std::size_t key_word_count = 1;
+  PrefixHash prefix_hash;
   std::size_t piece_count = 0;
-  std::vector<int> bit_by_cell;  // -1 outside the cropped board.
+  std::vector<BoardMask> piece_anchors;  // Keys exist only for these, in the order of list_pieces.
+  std::vector<int> bit_by_cell;          // -1 outside the cropped board.
   std::vector<CellIndex> cell_by_bit;
   Bitboard floor;  // The cells that some piece can cover.
   Bitboard last_column;
   std::vector<BoardClass> classes;  // In key order: the most significant first.
-  std::vector<BoardGoal> goals;
+  GoalTree goal_tree;
+  std::vector<BoardGoal> goal_conditions;  // Those of goal_tree.
 
   [[nodiscard]] bool can_omit_successors() const {
     return metric != Metric::kPiece && classes.size() > 1;
@@ -151,6 +139,9 @@ struct BoardLayout {
   }
   [[nodiscard]] std::size_t count_empty_cells() const;
 
+  // Returns the piece's class, and its index in that class.
+  [[nodiscard]] std::pair<std::size_t, std::size_t> find_piece(std::size_t piece_index) const;
+
   // Returns the anchors of the class's pieces in `position`.
   [[nodiscard]] std::vector<int> list_anchor_bits(const BoardClass& board_class,
                                                   const Position& position) const;
@@ -165,8 +156,10 @@ BoardLayout plan_board_layout(const Puzzle& puzzle, int word_bit_limit);
 // A step of plan_board_layout: sets key_word_count, and the fields of the classes in their order.
 void assign_key_fields(BoardLayout& layout, int word_bit_limit);
 
-// The generator must not outlive `layout`. The first function calls the second if it is bit-sliced.
+// The generator must not outlive `layout`. The first function calls the second if the layout is
+// bit-sliced, and otherwise the third if it has over 64 cells.
 std::unique_ptr<MoveGenerator> create_generator(const BoardLayout& layout);
 std::unique_ptr<MoveGenerator> create_sliced_generator(const BoardLayout& layout);
+std::unique_ptr<MoveGenerator> create_two_word_generator(const BoardLayout& layout);
 
 }  // namespace neroli

@@ -72,28 +72,7 @@ HWY_INLINE WordVector broadcast_byte(KeyWord byte) {
 
 // Writes byte b of one block of `words` as a byte vector to column b of `byte_columns`.
 HWY_INLINE void split_bytes(const KeyWord* words, KeyWord* byte_columns) {
-  std::array<WordVector, 8> vectors;
-  HWY_UNROLL(8)
-  for (std::size_t index = 0; index < 8; ++index) {
-    vectors[index] = load_words(words + (index * kWordLaneCount));
-  }
-  HWY_UNROLL(3)
-  for (const int distance : {4, 2, 1}) {
-    const WordVector low_bytes = broadcast_word(~KeyWord{0} / ((KeyWord{1} << (8 * distance)) + 1));
-    HWY_UNROLL(8)
-    for (int index = 0; index < 8; ++index) {
-      if ((index & distance) != 0) continue;
-      WordVector& low = vectors[index];
-      WordVector& high = vectors[index + distance];
-      const WordVector swapped = (hn::ShiftRightSame(low, 8 * distance) ^ high) & low_bytes;
-      high ^= swapped;
-      low ^= hn::ShiftLeftSame(swapped, 8 * distance);
-    }
-  }
-  HWY_UNROLL(8)
-  for (std::size_t index = 0; index < 8; ++index) {
-    store_words(vectors[index], byte_columns + (index * kColumnWordCount));
-  }
+  transpose_elements<8>(words, kWordLaneCount, byte_columns, kColumnWordCount);
 }
 
 // Returns 0xFF for the first `key_count` keys of a block. Precondition: it has more keys.

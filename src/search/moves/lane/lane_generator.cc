@@ -19,6 +19,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/moves/goal_search-inl.h"
 #include "search/moves/lane/lane_bytes-inl.h"
 #include "search/moves/simd_rows-inl.h"
 
@@ -48,7 +49,8 @@ class LaneGenerator final : public MoveGenerator {
         max_batch_size_(choose_batch_size(layout)),
         // A cache line staggers the cells' cache sets.
         cell_word_count_((2 * max_batch_size_ / 8) + 8),
-        batch_(layout.key_word_count, max_batch_size_),
+        batch_(layout.key_word_count, layout.prefix_hash, max_batch_size_),
+        goal_search_(layout.goal_tree),
         rows_(kRowColumnCount, 4 * max_batch_size_),
         key_bytes_(key_byte_storage_.reserve_words(layout.key_word_count * 8 * kColumnWordCount)),
         is_always_covered_(layout.shared_cell_count),
@@ -70,12 +72,12 @@ class LaneGenerator final : public MoveGenerator {
             [&](const LaneGroup& group) { return batch_.is_constant(group.field); }) -
         layout_.groups.begin();
     decode_keys();
-    for (std::size_t row = 0; row < batch_.get_key_count(); row += kBlockKeyCount) find_goals(row);
+    find_goals();
     for (std::size_t index = layout_.groups.size(); index-- > 0;) {
       const KeyField field = layout_.groups[index].field;
       if (!find_moves(index)) continue;
       const std::size_t row_count =
-          expand_rows(BitIterator{}, rows_, Constant<kRowColumnCount>{}, collect_moves(field));
+          expand_rows(BitIterator<1>{}, rows_, Constant<kRowColumnCount>{}, collect_moves(field));
       if (row_count == 0) continue;
       append_successors(field, row_count);
       // The moves of the leading constant groups end far from the batch and the filter's keys.
@@ -280,28 +282,33 @@ class LaneGenerator final : public MoveGenerator {
     }
   }
 
-  void find_goals(std::size_t row) {
-    WordVector is_goal = hn::Zero(kWordTag);
-    for (const LaneGoal& goal : layout_.goals) {
-      WordVector all_hold = broadcast_word(~KeyWord{0});
+  // One vector of `keys` has eight blocks: bit b of each byte belongs to block b.
+  void test_condition(const LaneGoal& goal, StoredMask& keys) {
+    for (std::size_t block = 0; block * kBlockKeyCount < batch_.get_key_count(); ++block) {
+      WordVector all_hold = broadcast_byte(KeyWord{1} << (block % 8));
       for (const std::vector<StateCondition>& clause : goal) {
         WordVector any_holds = hn::Zero(kWordTag);
         for (const StateCondition& condition : clause) {
-          any_holds |= look_up_states(condition.table,
-                                      load_words(get_states(condition.group_index) + (row / 8)));
+          any_holds |= look_up_states(
+              condition.table,
+              load_words(get_states(condition.group_index) + (block * kWordLaneCount)));
         }
         all_hold &= any_holds;
       }
-      is_goal |= all_hold;
+      KeyWord* words = &keys.words[block / 8 * kWordLaneCount];
+      store_words(load_words(words) | all_hold, words);
     }
-    if (hn::AllFalse(kWordTag, is_nonzero(is_goal))) return;
-    std::array<KeyWord, kWordLaneCount> flags;
-    store_words(is_goal, flags.data());
-    for (std::size_t index = 0; index < kBlockKeyCount; ++index) {
-      if (((flags[index % kWordLaneCount] >> (index / kWordLaneCount * 8)) & 1) != 0) {
-        batch_.add_goal(row + index);
-      }
-    }
+  }
+
+  void find_goals() {
+    static_assert(kMaxColumnKeyCount <= kMaskKeyCount);
+    goal_search_.find_goals([&](std::size_t index, StoredMask& keys)
+                                HWY_ATTR { test_condition(layout_.goal_conditions[index], keys); },
+                            [&](std::size_t word, std::size_t bit) {
+                              const std::size_t block = (word / kWordLaneCount * 8) + (bit % 8);
+                              batch_.add_goal((block * kBlockKeyCount) +
+                                              (bit / 8 * kWordLaneCount) + (word % kWordLaneCount));
+                            });
   }
 
   // Writes one row per key for which moves_ is not empty. Returns the row count.
@@ -360,6 +367,7 @@ class LaneGenerator final : public MoveGenerator {
   std::size_t max_batch_size_;
   std::size_t cell_word_count_;
   KeyBatch batch_;
+  GoalSearch goal_search_;
   const DuplicateFilter* previous_depth_ = nullptr;
   ColumnArray rows_;
   KeyBuffer key_byte_storage_;

@@ -157,6 +157,7 @@ void assign_fields(LaneLayout& layout, int word_bit_limit) {
   }
   const KeyPacking packing = pack_fields(widths, word_bit_limit);
   layout.key_word_count = packing.word_count;
+  layout.prefix_hash = packing.prefix_hash;
   for (std::size_t index = 0; index < widths.size(); ++index) {
     layout.groups[index].field = packing.fields[index];
   }
@@ -177,7 +178,10 @@ std::optional<LaneLayout> plan_lane_layout(const Puzzle& puzzle, int word_bit_li
     if (group.pieces.empty()) return std::nullopt;
     build_tables(group, puzzle.metric);
   }
-  for (const Goal& goal : puzzle.goals) layout.goals.push_back(convert_goal(goal, layout.groups));
+  layout.goal_tree = create_goal_tree(puzzle.goals);
+  for (const Goal& goal : layout.goal_tree.conditions) {
+    layout.goal_conditions.push_back(convert_goal(goal, layout.groups));
+  }
   number_shared_cells(layout, puzzle.row_count * puzzle.column_count);
   index_pieces(layout);
   assign_fields(layout, word_bit_limit);

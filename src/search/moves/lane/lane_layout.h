@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "puzzle/puzzle.h"
+#include "search/moves/goal_tree.h"
 #include "search/moves/key_packing.h"
 
 namespace neroli {
@@ -66,9 +67,11 @@ using LaneGoal = std::vector<std::vector<StateCondition>>;
 // that they keep their lane and their order in it (docs/keys.md), and the tables of its generator.
 struct LaneLayout {
   std::size_t key_word_count = 1;
+  PrefixHash prefix_hash;
   std::size_t shared_cell_count = 0;
   std::vector<LaneGroup> groups;  // In key order: the most significant first.
-  std::vector<LaneGoal> goals;
+  GoalTree goal_tree;
+  std::vector<LaneGoal> goal_conditions;  // Those of goal_tree.
   // By index in a Position: the group and the piece, in the order of class, lane and lane offset.
   std::vector<std::pair<std::size_t, std::size_t>> pieces_by_lane;
   std::vector<std::size_t> class_piece_counts;

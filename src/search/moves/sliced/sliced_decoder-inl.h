@@ -16,7 +16,8 @@
 
 #include "search/moves/board/board_layout.h"
 #include "search/moves/key_batch.h"
-#include "search/moves/sliced/simd_key_mask-inl.h"
+#include "search/moves/simd_key_mask-inl.h"
+#include "search/moves/sliced/append_buffer.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::HWY_NAMESPACE {
@@ -89,16 +90,8 @@ class SlicedDecoder {
   }
 
  private:
-  struct ClassPlacements {
-    std::vector<Placement> storage;
-    std::size_t count = 0;
+  struct ClassPlacements : AppendBuffer<Placement> {
     std::vector<std::size_t> field_starts;  // By rank field, then `count`.
-
-    // Returns the end of the placements, with capacity for `added_count` more.
-    Placement* reserve_placements(std::size_t added_count) {
-      if (count + added_count > storage.size()) storage.resize(2 * (count + added_count));
-      return storage.data() + count;
-    }
   };
 
   // Writes a placement to `end`, and returns the new end unless `keys` is empty.
@@ -123,7 +116,7 @@ class SlicedDecoder {
   void decode_rank_field(const KeyBatch& batch, const BoardClass& board_class,
                          const KeyField& field, ClassPlacements& output) {
     const KeyWord varying_bits = batch.get_varying_bits(field);
-    Placement* const first = output.reserve_placements(
+    Placement* const first = output.reserve_elements(
         std::min(std::size_t{1} << std::popcount(varying_bits), batch.get_key_count()) + 1);
     // Until the last loop, an anchor is a rank.
     Placement* end =
@@ -160,7 +153,7 @@ class SlicedDecoder {
     const int* anchor = board_class.anchor_bits.data();
     for (const BitmapField& bitmap : board_class.bitmap_fields) {
       const int width = std::countr_one(bitmap.field.value_mask);
-      Placement* end = output.reserve_placements(width);
+      Placement* end = output.reserve_elements(width);
       for (int bit = 0; bit < width; ++bit) {
         end = append_placement(end, *anchor++,
                                find_keys_with_bit(batch, bitmap.field, bit) & all_keys);
@@ -183,7 +176,7 @@ class SlicedDecoder {
       }
     };
     toggle_listed_cells();
-    Placement* end = output.reserve_placements(board_class.anchor_bits.size());
+    Placement* end = output.reserve_elements(board_class.anchor_bits.size());
     for (const int anchor : board_class.anchor_bits) {
       end = append_placement(end, anchor, load_mask(empty_cells_[anchor]));
     }

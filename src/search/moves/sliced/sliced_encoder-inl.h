@@ -100,7 +100,10 @@ class SlicedEncoder {
     const auto add_column = [&](const KeyField& field) {
       return assign_column(field, kKeyColumn, tables.word_indices);
     };
-    if (layout_.key_word_count == 2) tables.word_indices = {0, 1};
+    if (layout_.key_word_count <= KeyBatch::kMaxJoinedWordCount) {
+      for (std::size_t word = 0; word < layout_.key_word_count; ++word)
+        add_column({.word_index = word});
+    }
     for (const KeyField& field : board_class.rank_fields)
       tables.rank_fields.push_back(add_column(field));
     for (const KeyField& field : layout_.get_empty_cell_fields())
@@ -136,7 +139,7 @@ class SlicedEncoder {
         tags += broadcast_word(kWordLaneCount);
       }
     }
-    row_count_ = expand_rows(BitIterator{}, rows_, Constant<2>{}, row_count);
+    row_count_ = expand_rows(BitIterator<1>{}, rows_, Constant<2>{}, row_count);
   }
 
   void copy_parents(const ClassTables& tables, const KeyBatch& batch) const {
@@ -165,8 +168,8 @@ class SlicedEncoder {
     const ColumnView keys = rows_.get_view().skip_columns(kKeyColumn);
     if (layout_.key_word_count == 1) {
       std::copy_n(keys.words, row_count_, batch.append_narrow_successors(row_count_));
-    } else if (layout_.key_word_count == 2) {
-      batch.append_word_pairs(keys, row_count_);
+    } else if (layout_.key_word_count <= KeyBatch::kMaxJoinedWordCount) {
+      batch.append_joined_successors(keys, row_count_);
     } else {
       batch.append_wide_successors({rows_.get_view().get_column(kIndexColumn), row_count_},
                                    tables.word_indices, keys);

@@ -15,6 +15,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/moves/goal_search-inl.h"
 #include "search/moves/sliced/sliced_decoder-inl.h"
 #include "search/moves/sliced/sliced_encoder-inl.h"
 #include "search/moves/sliced/sliced_moves-inl.h"
@@ -30,8 +31,9 @@ class SlicedGenerator final : public MoveGenerator {
         move_finder_(layout, decoder_),
         layout_(layout),
         has_one_empty_cell_(layout.count_empty_cells() == 1),
-        batch_(layout.key_word_count, kMaskKeyCount),
-        encoder_(layout) {}
+        batch_(layout.key_word_count, layout.prefix_hash, kMaskKeyCount),
+        encoder_(layout),
+        goal_search_(layout.goal_tree) {}
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return kMaskKeyCount; }
 
@@ -43,10 +45,21 @@ class SlicedGenerator final : public MoveGenerator {
     successor_sink_ = sink;
   }
 
-  Expansion expand_keys(std::span<const KeyWord> keys) override {
+  // A pass moves one piece, or makes the steps into the only empty cell.
+  [[nodiscard]] std::size_t get_max_pass_move_count() const override {
+    return std::max(kDirectionCount,
+                    layout_.metric == Metric::kStep ? 0 : layout_.count_empty_cells());
+  }
+
+  std::span<const KeyWord> find_goal_keys(std::span<const KeyWord> keys) override {
     batch_.load_keys(keys);
     decoder_.decode_keys(batch_);
     find_goals();
+    return batch_.get_expansion().goal_keys;
+  }
+
+  Expansion expand_keys(std::span<const KeyWord> keys) override {
+    find_goal_keys(keys);
     move_finder_.start_batch();
     for (std::size_t index = layout_.classes.size(); index-- > 0;) move_class(index);
     return batch_.get_expansion();
@@ -75,13 +88,10 @@ class SlicedGenerator final : public MoveGenerator {
   }
 
   void find_goals() {
-    StoredMask goal_keys{};
-    for (const BoardGoal& goal : layout_.goals) add_keys(test_goal(goal), goal_keys);
-    for (std::size_t word = 0; word < kMaskWordCount; ++word) {
-      for (KeyWord bits = goal_keys.words[word]; bits != 0; bits &= bits - 1) {
-        batch_.add_goal((std::countr_zero(bits) * kMaskWordCount) + word);
-      }
-    }
+    goal_search_.find_goals(
+        [&](std::size_t index, StoredMask& keys)
+            HWY_ATTR { store_mask(test_goal(layout_.goal_conditions[index]), keys); },
+        [&](std::size_t word, int bit) { batch_.add_goal((bit * kMaskWordCount) + word); });
   }
 
   void move_class(std::size_t class_index) {
@@ -134,6 +144,7 @@ class SlicedGenerator final : public MoveGenerator {
   bool has_one_empty_cell_;  // Then the metric is `step`, and no two moves commute.
   KeyBatch batch_;
   SlicedEncoder encoder_;
+  GoalSearch goal_search_;
   const DuplicateFilter* previous_depth_ = nullptr;
   std::size_t successor_word_limit_ = ~std::size_t{0};
   SuccessorSink successor_sink_;

@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "search/moves/board/board_layout.h"
-#include "search/moves/sliced/simd_key_mask-inl.h"
+#include "search/moves/simd_key_mask-inl.h"
 #include "search/moves/sliced/sliced_decoder-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -68,7 +68,7 @@ class SlicedMoveFinder {
   // Returns the moves of the piece that has the placements `sources`, valid until the next call.
   // Precondition: no key is in two of them, or the metric is `step` and no back move is recorded.
   std::span<SlicedMove> find_moves(std::span<const Placement> sources) {
-    move_count_ = 0;
+    moves_.count = 0;
     const KeyMask back_move_keys = load_mask(back_move_keys_);
     for (std::size_t direction = 0; direction < kDirectionCount; ++direction) {
       append_steps(sources.size(), direction, [&](std::size_t index) NEROLI_INLINE_LAMBDA {
@@ -77,7 +77,7 @@ class SlicedMoveFinder {
                     sources[index].anchor};
       });
     }
-    if (move_count_ > 0 && layout_.metric != Metric::kStep) {
+    if (moves_.count > 0 && layout_.metric != Metric::kStep) {
       KeyMask movable_keys = create_empty_mask();
       for (const SlicedMove& move : get_moves()) movable_keys = movable_keys | load_mask(move.keys);
       toggle_sources(sources, movable_keys);
@@ -153,18 +153,12 @@ class SlicedMoveFinder {
     StoredMask pending_keys;  // Reached, but not yet expanded.
   };
 
-  [[nodiscard]] std::span<SlicedMove> get_moves() { return std::span(moves_).first(move_count_); }
+  [[nodiscard]] std::span<SlicedMove> get_moves() {
+    return std::span(moves_.storage).first(moves_.count);
+  }
 
   [[nodiscard]] std::size_t get_row(unsigned anchor) const {
     return anchor / static_cast<unsigned>(layout_.row_stride);
-  }
-
-  // Returns the end of the moves, with capacity for `added_count` more.
-  SlicedMove* reserve_moves(std::size_t added_count) {
-    if (move_count_ + added_count > moves_.size()) [[unlikely]] {
-      moves_.resize(2 * (move_count_ + added_count));
-    }
-    return moves_.data() + move_count_;
   }
 
   [[nodiscard]] Direction create_direction(const StepAxis& axis, bool is_forward) const {
@@ -206,7 +200,7 @@ class SlicedMoveFinder {
     if (direction.distance == 0) return;
     const StoredMask* empty_cells = decoder_.get_empty_cells();
     const std::uint16_t* edges = direction.edges.data();
-    SlicedMove* const first = reserve_moves(path_count);
+    SlicedMove* const first = moves_.reserve_elements(path_count);
     dispatch_count<1, kMaxFixedEnteredCount>(
         direction.entered_offsets.size(), [&](auto count) NEROLI_INLINE_LAMBDA {
           const auto offsets = copy_if_constant(direction.entered_offsets.data(), count);
@@ -234,7 +228,7 @@ class SlicedMoveFinder {
             output->direction = direction_index;
             output += keys.is_empty() ? 0 : 1;
           }
-          move_count_ += output - first;
+          moves_.count += output - first;
         });
   }
 
@@ -248,11 +242,11 @@ class SlicedMoveFinder {
 
   // Extends each run of moves in one direction by a step, which appends another such run.
   void extend_slides() {
-    for (std::size_t first = 0, end = 0; first < move_count_; first = end) {
-      const std::size_t direction = moves_[first].direction;
-      while (end < move_count_ && moves_[end].direction == direction) ++end;
+    for (std::size_t first = 0, end = 0; first < moves_.count; first = end) {
+      const std::size_t direction = moves_.storage[first].direction;
+      while (end < moves_.count && moves_.storage[end].direction == direction) ++end;
       append_steps(end - first, direction, [&](std::size_t index) NEROLI_INLINE_LAMBDA {
-        const SlicedMove& move = moves_[first + index];
+        const SlicedMove& move = moves_.storage[first + index];
         return Path{load_mask(move.keys), load_mask(move.required_keys), move.source,
                     move.destination};
       });
@@ -299,17 +293,17 @@ class SlicedMoveFinder {
       StoredMask& keys = flood_anchors_[source.anchor].reached_keys;
       store_mask(load_mask(keys) ^ load_mask(source.keys), keys);
     }
-    move_count_ = 0;
+    moves_.count = 0;
     for (const int anchor : flood_queue_) {
       FloodAnchor& state = flood_anchors_[anchor];
       if (load_mask(state.reached_keys).is_empty()) continue;
-      SlicedMove& move = *reserve_moves(1);
+      SlicedMove& move = *moves_.reserve_elements(1);
       store_mask(load_mask(state.reached_keys), move.keys);
       store_mask(load_mask(state.required_keys), move.required_keys);
       move.source = sources.front().anchor;
       move.destination = anchor;
       move.direction = 0;
-      ++move_count_;
+      ++moves_.count;
       store_mask(create_empty_mask(), state.reached_keys);
       store_mask(create_empty_mask(), state.required_keys);
     }
@@ -321,8 +315,7 @@ class SlicedMoveFinder {
   const BoardClass* board_class_ = nullptr;
   std::vector<std::array<Direction, kDirectionCount>> class_directions_;
   const Direction* directions_ = nullptr;  // Of board_class_.
-  std::vector<SlicedMove> moves_;
-  std::size_t move_count_ = 0;
+  AppendBuffer<SlicedMove> moves_;
 
   // By cell: the keys whose back move may enter it. All empty unless has_back_moves_.
   std::vector<StoredMask> back_move_cells_;

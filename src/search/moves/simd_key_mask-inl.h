@@ -112,44 +112,18 @@ HWY_INLINE void fill_masks(std::span<StoredMask> masks, const KeyMask& value) {
   for (StoredMask& stored : masks) store_mask(value, stored);
 }
 
-// Three of the six rounds of a 64x64 bit matrix transposition, in each of kMaskWordCount
-// interleaved matrices: those that exchange rows kRowDistance, twice and four times as far apart.
-template <std::size_t kRowDistance>
-HWY_INLINE void exchange_bit_blocks(const KeyWord* input, KeyWord* output) {
-  constexpr std::size_t kStride = kRowDistance * kMaskWordCount;
-  for (std::size_t first = 0; first < kMaskKeyCount; first += 8 * kStride) {
-    for (std::size_t index = first; index < first + kStride; index += kWordLaneCount) {
-      std::array<WordVector, 8> rows;
-      HWY_UNROLL(8)
-      for (std::size_t row = 0; row < 8; ++row)
-        rows[row] = load_words(input + index + (row * kStride));
-      const auto exchange_rows = [&]<std::size_t kStep>(Constant<kStep>) NEROLI_INLINE_LAMBDA {
-        constexpr int kShift = kStep * kRowDistance;
-        const WordVector low_blocks = broadcast_word(~KeyWord{0} / ((KeyWord{1} << kShift) + 1));
-        HWY_UNROLL(8)
-        for (std::size_t row = 0; row < 8; ++row) {
-          if ((row & kStep) != 0) continue;
-          const WordVector change =
-              (hn::ShiftRight<kShift>(rows[row]) ^ rows[row | kStep]) & low_blocks;
-          rows[row] ^= hn::ShiftLeft<kShift>(change);
-          rows[row | kStep] ^= change;
-        }
-      };
-      exchange_rows(Constant<1>{});
-      exchange_rows(Constant<2>{});
-      exchange_rows(Constant<4>{});
-      HWY_UNROLL(8)
-      for (std::size_t row = 0; row < 8; ++row)
-        store_words(rows[row], output + index + (row * kStride));
-    }
-  }
-}
-
 // Writes 64 masks to `mask_words`: mask b has the keys whose element of `column` has bit b. Both
 // arrays have kMaskKeyCount words.
 HWY_INLINE void transpose_column(const KeyWord* column, KeyWord* mask_words) {
-  exchange_bit_blocks<1>(column, mask_words);
-  exchange_bit_blocks<8>(mask_words, mask_words);
+  constexpr std::size_t kGroupSize = 8 * kMaskWordCount;
+  for (std::size_t first = 0; first < kMaskKeyCount; first += kGroupSize) {
+    for (std::size_t index = first; index < first + kMaskWordCount; index += kWordLaneCount) {
+      transpose_elements<1>(column + index, kMaskWordCount, mask_words + index, kMaskWordCount);
+    }
+  }
+  for (std::size_t index = 0; index < kGroupSize; index += kWordLaneCount) {
+    transpose_elements<8>(mask_words + index, kGroupSize, mask_words + index, kGroupSize);
+  }
 }
 
 }  // namespace neroli::HWY_NAMESPACE

@@ -1,4 +1,4 @@
-#include "design/forecast/reachable_anchors.h"
+#include "search/moves/reachable_anchors.h"
 
 #include <utility>
 
