@@ -6,6 +6,8 @@ find_package(nlohmann_json REQUIRED)
 # Debian ships these two only as shared libraries.
 find_package(hwy REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+# The LGPL requires that a user can replace libcsv, so it is never linked statically.
+find_library(CSV_SHARED_LIBRARY libcsv.so REQUIRED)
 # Only `render --booklet` loads these two, at run time.
 find_library(HARU_LIBRARY hpdf REQUIRED)
 file(REAL_PATH ${HARU_LIBRARY} HARU_LIBRARY_PATH)
@@ -16,7 +18,6 @@ if(NEROLI_STATIC_LIBRARIES)
   set(OPENSSL_USE_STATIC_LIBS ON)
   set(Protobuf_USE_STATIC_LIBS ON)
   find_library(SQLite3_LIBRARY libsqlite3.a REQUIRED)
-  find_library(CSV_LIBRARY libcsv.a REQUIRED)
 
   # These have no archive either, but their headers hold the whole source. Compiling fmt and spdlog
   # once, instead of in every file, shortens the build by a third.
@@ -28,7 +29,6 @@ if(NEROLI_STATIC_LIBRARIES)
   add_library(spdlog::spdlog ALIAS static_spdlog)
   add_library(tomlplusplus::tomlplusplus INTERFACE IMPORTED)
 else()
-  find_library(CSV_LIBRARY csv REQUIRED)
   find_package(fmt REQUIRED)
   find_package(spdlog REQUIRED)
   find_package(tomlplusplus REQUIRED)

@@ -6,6 +6,15 @@ install(FILES packaging/neroli.rules.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/ne
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/neroli)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+# The notices that the linked libraries' licenses require (docs/third-party.md).
+foreach(package libcli11-dev libcsv-dev libfmt-dev libhwy-dev libisal-dev libjs-chart.js
+                libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
+                nlohmann-json3-dev)
+  install(FILES /usr/share/doc/${package}/copyright DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses
+          RENAME ${package})
+endforeach()
+install(FILES /usr/share/common-licenses/Apache-2.0 /usr/share/common-licenses/LGPL-2.1
+        DESTINATION ${CMAKE_INSTALL_DOCDIR}/licenses)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -29,6 +29,8 @@ class InstallTest(unittest.TestCase):
 
     def assert_installation_works(self):
         self.assertTrue((self.prefix / "lib/systemd/system/neroli@.service").is_file())
+        notice = self.prefix / "share/doc/neroli/licenses/libcsv-dev"
+        self.assertIn("Lesser General Public", notice.read_text())
         self.assert_solves_example(
             self.prefix / "bin/neroli", self.prefix / "share/neroli/examples/huarong-dao.toml"
         )
@@ -43,7 +45,7 @@ class InstallTest(unittest.TestCase):
         )
         [package] = self.directory.glob("neroli_*.deb")
         dependencies = self.run_command("dpkg-deb", "--field", package, "Depends")
-        for name in ("libhwy1", "libhpdf", "fonts-dejavu-core"):
+        for name in ("libcsv3", "libhwy1", "libhpdf", "fonts-dejavu-core"):
             self.assertIn(name, dependencies)
         self.run_command("dpkg-deb", "--extract", package, self.prefix.parent)
         self.assert_installation_works()

@@ -21,7 +21,8 @@ std::vector<std::filesystem::path> list_bundled_libraries() {
   dl_iterate_phdr(
       [](dl_phdr_info* object, std::size_t, void* output) {
         const std::string name = std::filesystem::path(object->dlpi_name).filename();
-        if (name.starts_with("libhwy") || name.starts_with("libisal")) {
+        if (name.starts_with("libcsv") || name.starts_with("libhwy") ||
+            name.starts_with("libisal")) {
           static_cast<decltype(libraries)*>(output)->emplace_back(object->dlpi_name);
         }
         return 0;
