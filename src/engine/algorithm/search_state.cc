@@ -203,6 +203,8 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
   earlier.set_action(span.action());
   earlier.set_representation_id(span.representation_id());
   earlier.set_is_measuring_distance(span.is_measuring_distance());
+  *earlier.mutable_goal_key() = state.goal_key();
+  earlier.set_goal_depth(state.goal_depth());
   earlier.set_search_id(state.search_id());
   earlier.set_epoch(state.epoch());
   earlier.set_representation_kind(state.representation_kind());

@@ -108,6 +108,8 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   // Several positions at depth 0 can differ in parity, even in a bipartite space.
   input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
   input->finds_smallest_goal = counts_goals && state_.goal_key().empty() && !state_.is_replay();
+  const bool is_past_goal = !state_.goal_key().empty() && state_.depth() > state_.goal_depth();
+  input->is_depth_queried = !counts_goals || (!context_->puzzle.goals.empty() && !is_past_goal);
   input->collects_goals = counts_goals && context_->invite.options().find_hardest_start();
   input->samples_neighbors =
       !context_->puzzle.goals.empty() && is_sampling_round(state_) && !state_.is_replay();

@@ -29,6 +29,7 @@ struct RoundInput {
   std::shared_ptr<const PartitionMap> output_map;
   bool has_parity = false;  // See StepInput.
   bool finds_smallest_goal = false;
+  bool is_depth_queried = true;
   bool collects_goals = false;
   bool samples_neighbors = false;
   bool is_lookahead = false;  // All output stays local, because its owners are not yet known.

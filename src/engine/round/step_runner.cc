@@ -130,6 +130,7 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.collect_sample = input.samples_neighbors;
   step.has_parity = input.has_parity;
   step.find_smallest_goal = input.finds_smallest_goal;
+  step.is_depth_queried = input.is_depth_queried;
   step.collect_goals = input.collects_goals;
   step.output_byte_limit = input.context->node.memory.task_buffer_bytes;
   step.drain_runs = drain_runs;

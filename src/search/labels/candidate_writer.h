@@ -25,7 +25,7 @@ class CandidateWriter {
     RecordWriter writer(partition_map, runs);
     for (std::size_t index = 0; const auto& [prefix, group] : prefixes_) {
       group_.clear();
-      encoder_.clear_states();
+      encoder_.reset_dictionary();
       for (; index < offsets_[group]; ++index) {
         encoder_.add_states(group_.emplace_back(labels[sorted_indices_[index]]).states);
       }

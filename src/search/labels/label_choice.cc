@@ -23,7 +23,7 @@ constexpr double kMinSmallLotRecordSize = 100;
 constexpr double kMinQuickRecordSize = 3;
 constexpr double kMinRecordSize = 16;
 
-constexpr int kPrefixPercent = 47;
+constexpr int kPrefixPercent = 43;
 
 // Returns an upper bound of the number of positions.
 double multiply_placement_counts(const Lot& lot) {

@@ -42,12 +42,13 @@ bool LabelDecoder::parse_dictionary(std::string_view& payload) {
   }
   if (max_state < automaton_.get_state_count()) {
     const std::string_view expected =
-        concatenate_definitions(automaton_, get_states(), definitions_);
+        concatenate_definitions(automaton_, get_span(states_), definitions_);
     if (payload.starts_with(expected)) {
-      payload.remove_prefix(expected.size());
+      last_definitions_ = take_bytes(payload, expected.size());
       return false;
     }
   }
+  last_definitions_ = payload;
   local_ids_.resize(kStateIdCount);
   for (StateId& state : states_) {
     // An earlier payload of the same writer has often defined the ID.
@@ -60,6 +61,7 @@ bool LabelDecoder::parse_dictionary(std::string_view& payload) {
     }
     state = local_id;
   }
+  last_definitions_.remove_suffix(payload.size());
   return true;
 }
 
@@ -69,10 +71,13 @@ LabelEncoder::LabelEncoder(const ColumnAutomaton& automaton)
   is_added_[0] = true;
 }
 
-void LabelEncoder::clear_states() {
+void LabelEncoder::reset_dictionary(StateDictionary dictionary) {
   for (const StateId state : std::span(states_.data(), std::exchange(state_count_, 0))) {
     is_added_[state] = false;
   }
+  add_states(dictionary.states);
+  initial_state_count_ = state_count_;
+  initial_definitions_ = dictionary.definitions;
 }
 
 std::string_view LabelEncoder::encode_dictionary() {
@@ -80,7 +85,9 @@ std::string_view LabelEncoder::encode_dictionary() {
   dictionary_.clear();
   append_value(dictionary_, static_cast<std::uint32_t>(states.size()));
   append_values(dictionary_, states);
-  dictionary_ += concatenate_definitions(automaton_, states, definitions_);
+  dictionary_ += initial_definitions_;
+  dictionary_ +=
+      concatenate_definitions(automaton_, states.subspan(initial_state_count_), definitions_);
   return dictionary_;
 }
 

@@ -19,6 +19,11 @@
 
 namespace neroli::labels {
 
+struct StateDictionary {
+  std::span<const StateId> states;
+  std::string_view definitions;
+};
+
 // Not thread-safe.
 class LabelDecoder {
  public:
@@ -41,8 +46,10 @@ class LabelDecoder {
     }
   }
 
-  // Returns the states that the last payload has defined.
-  [[nodiscard]] std::span<const StateId> get_states() const { return get_span(states_); }
+  // Returns the dictionary of the last payload, with the automaton's state IDs.
+  [[nodiscard]] StateDictionary get_dictionary() const {
+    return {get_span(states_), last_definitions_};
+  }
 
  private:
   // Returns true if some ID of the writer differs from the automaton's.
@@ -50,6 +57,7 @@ class LabelDecoder {
 
   ColumnAutomaton& automaton_;
   Buffer<StateId> states_;
+  std::string_view last_definitions_;
   std::vector<char> definitions_;
   std::vector<StateId> local_ids_;  // By the writer's ID.
 };
@@ -59,8 +67,8 @@ class LabelEncoder {
  public:
   explicit LabelEncoder(const ColumnAutomaton& automaton);
 
-  // Empties the dictionary.
-  void clear_states();
+  // Replaces the dictionary. Its definitions must stay valid until the next call.
+  void reset_dictionary(StateDictionary dictionary = {});
   // Includes `states` in the dictionary.
   void add_states(std::span<const StateId> states) {
     StateId* const added_states = states_.data();
@@ -88,6 +96,8 @@ class LabelEncoder {
   std::size_t state_count_ = 0;
   Buffer<bool> is_added_;  // By state. State 0 needs no definition.
   std::vector<char> definitions_;
+  std::size_t initial_state_count_ = 0;  // These two are from reset_dictionary.
+  std::string_view initial_definitions_;
   std::string dictionary_;
 };
 

@@ -20,6 +20,16 @@ std::span<const RecordView> take_bucket(std::span<const RecordView>& records, Ke
   return std::exchange(records, records.subspan(count)).first(count);
 }
 
+// The same, for a role in which a bucket has at most one record.
+std::string_view take_only_payload(std::span<const RecordView>& records, KeyWord prefix) {
+  const std::span<const RecordView> bucket = take_bucket(records, prefix);
+  if (bucket.size() > 1) {
+    throw CorruptDataError(
+        fmt::format("prefix={:x} has {} records, expected 1", prefix, bucket.size()));
+  }
+  return bucket.empty() ? std::string_view() : bucket.front().payload;
+}
+
 template <typename Label>
 class LabelStepper final : public DepthStepper {
  public:
@@ -90,30 +100,37 @@ class LabelStepper final : public DepthStepper {
   void load_bucket(Task& task, KeyWord prefix, RoleArray<std::span<const RecordView>>& records) {
     table_.labels.clear();
     table_.candidates.clear();
-    encoder_.clear_states();
-    for (const RecordView& record : take_bucket(records[kPreviousRole], prefix)) {
-      decoder_.decode_labels(record.payload, table_.labels);
-      encoder_.add_states(decoder_.get_states());
-    }
+    const std::string_view labels = take_only_payload(records[kPreviousRole], prefix);
+    if (!labels.empty()) decoder_.decode_labels(labels, table_.labels);
+    encoder_.reset_dictionary(labels.empty() ? StateDictionary() : decoder_.get_dictionary());
     for (const RecordView& record : take_bucket(records[kCandidateRole], prefix)) {
       decoder_.decode_labels(record.payload, table_.candidates);
     }
-    const std::span<const RecordView> tombstones = take_bucket(records[kPrivateRole], prefix);
-    tombstones_.load_keys(tombstones.empty() ? std::string_view() : tombstones.front().payload);
-    for (const RecordView& record : tombstones) task.undrained_bytes += record.payload.size();
+    const std::string_view tombstones = take_only_payload(records[kPrivateRole], prefix);
+    tombstones_.load_keys(tombstones);
+    task.undrained_bytes += tombstones.size();
     loaded_label_count_ = table_.labels.size();
     table_.index_labels();
     joiner_.join_candidates(&table_);
   }
 
   void finish_bucket(Task& task, KeyWord prefix) {
-    table_.classify_labels(task.input.depth);
+    // A query needs every record that has a position of the step's depth. Otherwise a record can
+    // retire as soon as one label dominates all candidates of the next step.
+    const int max_final_depth = task.input.is_depth_queried ? -1 : 1;
+    table_.classify_labels(task.input.depth, max_final_depth);
     // Earlier steps have compared the other labels with the tombstones.
     tombstones_.remove_labels(table_, get_span(table_.unexpanded_indices));
-    retirer_.retire_final_records();
+    if (task.input.is_depth_queried) {
+      retirer_.retire_final_records(max_final_depth);
+      retirer_.retire_exhausted_bucket();
+      if (task.input.find_smallest_goal) find_smallest_goal(task);
+      expand_labels(task);
+    } else {
+      expand_labels(task);
+      retirer_.retire_final_records(max_final_depth);
+    }
     if (task.input.has_position_limit) bound_uncounted_positions(task);
-    if (task.input.find_smallest_goal) find_smallest_goal(task);
-    expand_labels(task);
     const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
     if (scratch_bytes > (scratch_byte_limit_ / 2) + excess_memory_.get_byte_count()) {
       excess_memory_.set_byte_count(scratch_bytes);
@@ -238,7 +255,7 @@ class LabelStepper final : public DepthStepper {
     report_progress(task);
     StepOutput& output = task.output;
     output.position_counts = retirer_.get_histogram();
-    output.first_counted_depth = task.input.depth - output.position_counts.size();
+    output.first_counted_depth = retirer_.get_first_counted_depth();
     output.goal_count = retirer_.get_goal_count();
     if (task.smallest_goal) output.smallest_goal = space_.encode_position(*task.smallest_goal);
   }

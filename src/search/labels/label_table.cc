@@ -30,7 +30,7 @@ class ExcessCache {
 
   // `states` has the label's state in its low half, and the candidate's different one above.
   HWY_INLINE ExcessPair get_excesses(std::uint32_t states) {
-    const std::uint32_t hash = states * 0x9E3779B1;
+    const std::uint32_t hash = hash_states(states);
     std::uint32_t excesses = entries_[hash >> 16] ^ (hash << 16);
     if (excesses - 1 >= 0xFFFF) [[unlikely]] {
       const ColumnState& label = automaton_.get_state(states & 0xFFFF);
@@ -41,7 +41,13 @@ class ExcessCache {
     return (excesses | (excesses << 8)) & 0x00FF00FF;
   }
 
+  HWY_INLINE void prefetch_entry(std::uint32_t states) const {
+    __builtin_prefetch(&entries_[hash_states(states) >> 16]);
+  }
+
  private:
+  static std::uint32_t hash_states(std::uint32_t states) { return states * 0x9E3779B1; }
+
   const ColumnAutomaton& automaton_;
   std::uint32_t* entries_;
 };
@@ -64,6 +70,11 @@ class BatchJoiner {
   struct Cursor {
     std::uint32_t candidate;
     LabelIndex label;
+  };
+
+  struct Lookup {
+    std::uint32_t cursor;
+    std::uint32_t states;
   };
 
   static constexpr std::size_t kColumnCount =
@@ -95,9 +106,15 @@ class BatchJoiner {
                                hn::FirstN(tag, kColumnCount - column)));
       }
     }
+    std::size_t lookup_count = 0;
     visit_bitmap(bitmap, [&](std::size_t group, std::size_t column) HWY_ATTR {
-      excesses_[group / kGroupsPerLabel] += cache_.get_excesses(state_pairs_[group][column]);
+      cache_.prefetch_entry(state_pairs_[group][column]);
+      lookups_[lookup_count++] = {static_cast<std::uint32_t>(group / kGroupsPerLabel),
+                                  state_pairs_[group][column]};
     });
+    for (const auto [cursor, states] : std::span(lookups_.data(), lookup_count)) {
+      excesses_[cursor] += cache_.get_excesses(states);
+    }
   }
 
   // Returns false if the label dominates the candidate.
@@ -187,6 +204,7 @@ class BatchJoiner {
   Label unused_label_;  // Receives the updates that are not needed.
   std::array<Cursor, kMaxBatchSize> cursors_;
   std::array<ExcessPair, kMaxBatchSize> excesses_;
+  std::array<Lookup, kMaxBatchSize * kColumnCount> lookups_;
   alignas(64) std::array<std::array<std::uint32_t, kGroupSize>,
                          kMaxBatchSize * kGroupsPerLabel> state_pairs_;
   std::array<std::uint64_t, kMaxBatchSize * kGroupsPerLabel / kGroupsPerWord> differences_;

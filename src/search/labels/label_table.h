@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <span>
@@ -26,7 +27,7 @@ struct LabelTable {
 
   // Both lists can include removed labels.
   Buffer<LabelIndex> unexpanded_indices;  // The labels of the step's depth or more.
-  Buffer<LabelIndex> final_indices;  // Those that give every position less than the step's depth.
+  Buffer<LabelIndex> final_indices;       // Those that give no position more than max_final_depth.
 
   [[nodiscard]] std::size_t get_slot(typename Label::Key key) const {
     return hash_key(key) >> hash_shift;
@@ -72,16 +73,18 @@ struct LabelTable {
   }
 
   // Sets unexpanded_indices and final_indices.
-  void classify_labels(std::uint64_t step_depth) {
+  void classify_labels(std::uint64_t step_depth, int max_final_depth) {
     resize_buffer(unexpanded_indices, labels.size());
     resize_buffer(final_indices, labels.size());
     LabelIndex* next_unexpanded = unexpanded_indices.data();
     LabelIndex* next_final = final_indices.data();
+    // A label that a later step expands is not final.
+    const int min_cost = max_final_depth > 0 ? 1 : 0;
     for (LabelIndex index = 0; const Label& label : get_span(labels)) {
       const int depth = label.get_relative_depth(step_depth);
       *next_unexpanded = *next_final = index++;
       next_unexpanded += depth >= 0;
-      next_final += depth + label.max_cost < 0;
+      next_final += depth + std::max<int>(label.max_cost, min_cost) <= max_final_depth;
     }
     resize_buffer(unexpanded_indices, next_unexpanded - unexpanded_indices.data());
     resize_buffer(final_indices, next_final - final_indices.data());

@@ -30,30 +30,32 @@ class RecordRetirer {
     depth_ = depth;
     collects_goals_ = collects_goals;
     const auto max_age = static_cast<std::uint64_t>(automaton_.get_layout().diameter) + 1;
-    histogram_.assign(std::min(depth, max_age), 0);
+    first_depth_ = -static_cast<int>(std::min(depth, max_age));
+    histogram_.assign(2 - first_depth_, 0);
     goal_count_ = 0;
     goal_labels_.clear();
   }
 
-  // Retires each record in which one label gives every position less than the step's depth. If the
-  // bucket has no position of that depth or more, it retires all records, so that the search ends
-  // with its last depth. Precondition: the table's labels are classified.
-  void retire_final_records() {
-    retire_records(get_span(table_.final_indices), -1);
+  // Retires the records of table.final_indices, which were classified with `max_depth`.
+  void retire_final_records(int max_depth) {
+    retire_records(get_span(table_.final_indices), max_depth);
+  }
+
+  // Retires all records if none has a position of the step's depth or more, so that a search ends
+  // with its last depth. Precondition: no label gives all its positions less than the step's depth.
+  void retire_exhausted_bucket() {
     if (has_unfinished_record()) return;
     retire_records(std::views::iota(std::size_t{0}, table_.labels.size()),
                    automaton_.get_layout().diameter);
   }
 
-  // The last element counts the depth before the step's.
+  [[nodiscard]] std::uint64_t get_first_counted_depth() const { return depth_ + first_depth_; }
   [[nodiscard]] const std::vector<std::uint64_t>& get_histogram() const { return histogram_; }
   [[nodiscard]] std::uint64_t get_goal_count() const { return goal_count_; }
   // One label of depth 0 per record and goal term, whose costs are distances from the goal.
   [[nodiscard]] Buffer<Label>& get_goal_labels() { return goal_labels_; }
 
  private:
-  [[nodiscard]] int get_first_depth() const { return -static_cast<int>(histogram_.size()); }
-
   void retire_records(const auto& label_indices, int max_depth) {
     if (label_indices.empty()) return;
     resize_buffer(views_, table_.labels.size());
@@ -66,7 +68,7 @@ class RecordRetirer {
       tombstones_.add_key(label.key, max_depth);
       if (const GoalMask goals = match_goals(automaton_, label)) record_goals(label, goals);
     }
-    counter_->count_records(records_, get_first_depth(), histogram_);
+    counter_->count_records(records_, first_depth_, histogram_);
   }
 
   void record_goals(const Label& label, GoalMask goals) {
@@ -97,8 +99,8 @@ class RecordRetirer {
     if (labels.size() == 1 || std::ranges::min(labels, {}, &LabelView::depth).depth >= 0)
       return true;
     trial_histogram_.assign(histogram_.size() + automaton_.get_layout().diameter, 0);
-    counter_->count_records({&labels, 1}, get_first_depth(), trial_histogram_);
-    return std::ranges::any_of(std::span(trial_histogram_).subspan(histogram_.size()),
+    counter_->count_records({&labels, 1}, first_depth_, trial_histogram_);
+    return std::ranges::any_of(std::span(trial_histogram_).subspan(-first_depth_),
                                [](std::uint64_t count) { return count > 0; });
   }
 
@@ -108,6 +110,7 @@ class RecordRetirer {
   std::unique_ptr<DepthCounter> counter_;
   std::uint64_t depth_ = 0;
   bool collects_goals_ = false;
+  int first_depth_ = 0;  // Of histogram_, relative to depth_.
   std::vector<std::uint64_t> histogram_;
   std::uint64_t goal_count_ = 0;
   Buffer<Label> goal_labels_;

@@ -24,6 +24,8 @@ struct StepInput {
   const PartitionMap* partition_map = nullptr;  // The owners of the output.
   bool has_parity = false;  // True only if no move connects two positions of one depth.
   bool find_smallest_goal = false;
+  // False if neither find_keys nor find_smallest_key will read this depth. Equal in a replay.
+  bool is_depth_queried = true;
   bool collect_goals = false;   // Write the goal positions in kGoalRole.
   bool collect_sample = false;  // Fill StepOutput::sample_keys.
   // A step whose output exceeds the limit passes lists of it to the function, which empties them.
