@@ -60,6 +60,28 @@ TEST(PositionSpaceTest, RanksAxisLockedPiecesWithinTheirOwnLanes) {
             1);
 }
 
+TEST(PositionSpaceTest, SpendsNoBitsOnAnchorsThatACrowdedBoardBlocks) {
+  EXPECT_EQ(create_position_space(read_workload("untuned-sliding-20x20"))->get_key_word_count(), 1);
+}
+
+TEST(PositionSpaceTest, DelaysTheAnchorsOfAYardByTheirMovesFromTheGate) {
+  Puzzle puzzle = read_workload("sliding-gate-step");
+  const std::map<Metric, std::vector<std::uint32_t>> expected_delays{
+      {Metric::kStep, {3, 2, 1, 2, 3}},
+      {Metric::kSlide, {1, 1, 0, 1, 1}},
+      {Metric::kPiece, {0, 0, 0, 0, 0}}};
+  for (const auto& [metric, expected] : expected_delays) {
+    puzzle.metric = metric;
+    const auto space = create_weighted_space(puzzle);
+    ASSERT_NE(space, nullptr);
+    std::vector<std::uint32_t> delays;
+    for (const ImplicitAnchor& anchor : space->get_reduction()->anchors)
+      delays.push_back(anchor.delay);
+    EXPECT_EQ(delays, expected);
+  }
+  EXPECT_EQ(create_weighted_space(read_workload("small-huarong-dao-step")), nullptr);
+}
+
 TEST(PositionSpaceTest, GivesWideKeysDistinctPrefixesWhileTheTopPieceStays) {
   const Puzzle puzzle = parse_toml_puzzle("start = '''\nAA...\nAABB.\n.....\n....C'''").puzzle;
   const auto space = create_position_space(puzzle, /*word_bit_limit=*/1);

@@ -35,6 +35,11 @@ class UnboundedGenerator {
       return piece_class.pieces.front().start_anchor;
     });
     for (int count = draw_integer(0, 3); count > 0; --count) add_goal();
+    for (int count = draw_chance(20) ? draw_integer(5, 40) : 0; count > 0; --count) {
+      add_goal();
+      // A goal without a placement would hold in most positions.
+      if (puzzle_.goals.back().placements.empty()) puzzle_.goals.pop_back();
+    }
     return std::move(puzzle_);
   }
 

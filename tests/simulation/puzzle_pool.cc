@@ -20,6 +20,7 @@ namespace {
 // Solving a puzzle costs more than simulating its search, so seeds share a pool.
 constexpr std::uint64_t kRandomPuzzleCount = 300;
 constexpr std::uint64_t kWeightedPuzzleCount = 40;
+constexpr std::uint64_t kWidePuzzleCount = 10;
 constexpr std::array kWorkloadNames = {
     "small-huarong-dao-step",   "small-huarong-dao-piece", "small-parking",
     "small-disconnected-piece", "small-interchangeable",   "small-distinct",
@@ -54,10 +55,12 @@ const SolvedPuzzle& get_workload(const std::string& name) {
 
 const SolvedPuzzle& draw_puzzle(Random& random) {
   if (random.draw_boolean(0.02)) return get_workload(random.draw_element(kWorkloadNames));
-  const std::uint64_t seed = random.draw_integer(1, kRandomPuzzleCount + kWeightedPuzzleCount);
+  const std::uint64_t seed =
+      random.draw_integer(1, kRandomPuzzleCount + kWeightedPuzzleCount + kWidePuzzleCount);
   return get_solved_puzzle(fmt::format("random-{}", seed), [seed] {
-    return seed <= kRandomPuzzleCount ? generate_random_puzzle(seed)
-                                      : generate_weighted_puzzle(seed);
+    if (seed <= kRandomPuzzleCount) return generate_random_puzzle(seed);
+    return seed <= kRandomPuzzleCount + kWeightedPuzzleCount ? generate_weighted_puzzle(seed)
+                                                             : generate_wide_puzzle(seed);
   });
 }
 

@@ -120,8 +120,12 @@ void schedule_trace_layer(wire::SearchState& state, const wire::RoundSummary& su
   const auto& layers = state.trace_layers();
   const std::uint64_t retained_depth = layers.empty() ? 0 : layers.rbegin()->depth();
   update_neighbor_count(state, summary);
-  const std::uint64_t interval =
+  std::uint64_t interval =
       choose_trace_interval(state.neighbor_count(), get_frontier_size(state), context.node.tuning);
+  // A goal behind a gate has several times as many neighbors as the sampled positions.
+  constexpr std::uint64_t kMaxWeightedInterval = 2;
+  if (state.representation_id() == kWeightedPositions.encode_id())
+    interval = std::min(interval, kMaxWeightedInterval);
   if (state.depth() <= retained_depth + interval) return;
   wire::TraceLayer& layer = *state.add_trace_layers();
   layer.set_step(state.step());

@@ -15,6 +15,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/keys/simd_bits-inl.h"
 #include "search/keys/simd_compress-inl.h"
 #include "search/keys/simd_keys-inl.h"
 
@@ -23,6 +24,11 @@ namespace neroli::HWY_NAMESPACE {
 
 constexpr std::size_t kBatchKeyCount = 256;
 using OffsetArray = std::array<std::uint32_t, kBatchKeyCount>;
+
+// A three-word key is padded, so that it lies in one cache line.
+constexpr std::size_t get_slot_word_count(std::size_t key_word_count) {
+  return key_word_count == 3 ? 4 : key_word_count;
+}
 
 struct Slots {
   KeyWord* words;
@@ -69,17 +75,6 @@ template <typename WordCount>
 HWY_INLINE void compute_slot_offsets(const KeyWord* keys, std::size_t key_count,
                                      WordCount word_count, Slots slots, OffsetArray& slot_offsets) {
   const int shift = 32 - slots.index_bit_count;
-  if (word_count > 2) {
-#pragma GCC unroll 4
-    for (std::size_t index = 0; index < key_count; ++index) {
-      const KeyWord* key = keys + (index * word_count);
-      const KeyWord hash =
-          (std::rotl(key[0] * kHashMultiplier, 32) + key[word_count - 1]) * kHashMultiplier;
-      slot_offsets[index] = (hash >> (32 + shift)) * word_count;
-      __builtin_prefetch(slots.words + slot_offsets[index]);
-    }
-    return;
-  }
   if constexpr (kIsCountAtMost<WordCount, 2>) {
     const HashTag tag;
     const auto shifts = hn::Set(tag, shift);
@@ -97,14 +92,35 @@ HWY_INLINE void compute_slot_offsets(const KeyWord* keys, std::size_t key_count,
       return;
     }
   }
-  for (std::size_t index = 0; index < key_count; ++index) {
+  std::size_t index = 0;
+#if HWY_TARGET != HWY_SCALAR
+  if constexpr (kIsCountAtMost<WordCount, 4> && !kIsCountAtMost<WordCount, 2>) {
+    const WordTag tag;
+    const hn::Rebind<std::uint32_t, WordTag> offset_tag;
+    const auto multiply_halves = [&](hn::Vec<WordTag> words, std::size_t half_index) HWY_ATTR {
+      const auto multipliers = hn::Set(
+          tag, get_multiplier(half_index) | (KeyWord{get_multiplier(half_index + 1)} << 32));
+      return hn::Mul(hn::BitCast(HashTag(), words), hn::BitCast(HashTag(), multipliers));
+    };
+    for (; index + kWordLaneCount <= key_count; index += kWordLaneCount) {
+      const auto words = load_key_words<WordCount::value>(keys + (index * word_count));
+      const auto sums = hn::BitCast(
+          tag, hn::Add(multiply_halves(words.front(), 0), multiply_halves(words.back(), 2)));
+      const auto hashes = hn::TruncateTo(offset_tag, hn::Add(sums, hn::ShiftRight<32>(sums)));
+      hn::StoreU(hn::ShiftLeft<2>(hn::ShiftRightSame(hashes, shift)), offset_tag,
+                 &slot_offsets[index]);
+    }
+  }
+#endif
+  for (; index < key_count; ++index) {
     std::uint32_t hash = 0;
-    for (std::size_t word = 0; word < word_count; ++word) {
-      const KeyWord value = keys[(index * word_count) + word];
+    for (std::size_t word = 0; word < std::min<std::size_t>(word_count, 2); ++word) {
+      const KeyWord value = keys[(index * word_count) + (word * (word_count - 1))];
       hash += static_cast<std::uint32_t>(value) * get_multiplier(2 * word);
       hash += static_cast<std::uint32_t>(value >> 32) * get_multiplier((2 * word) + 1);
     }
-    slot_offsets[index] = (hash >> shift) * static_cast<std::uint32_t>(word_count);
+    slot_offsets[index] = (hash >> shift) * get_slot_word_count(word_count);
+    if (word_count > 4) __builtin_prefetch(slots.words + slot_offsets[index]);
   }
 }
 
@@ -138,6 +154,21 @@ HWY_INLINE auto load_slots(const KeyWord* slot_words, const std::uint32_t* offse
         load_slots<kWordCount, kLaneCount / 2>(slot_words, offsets));
 #endif
   }
+}
+
+// Compares kWordLaneCount pairs of keys, and returns a subset of kFirstWordBits.
+template <std::size_t kWordCount>
+HWY_INLINE KeyWord find_equal_keys(const KeyWord* left, const KeyWord* right) {
+  const WordTag tag;
+  KeyWord equal_words = 0;
+#pragma GCC unroll 4
+  for (std::size_t lane = 0; lane < kWordCount * kWordLaneCount; lane += kWordLaneCount) {
+    equal_words |=
+        KeyWord{get_mask_bits(hn::Eq(hn::LoadU(tag, left + lane), hn::LoadU(tag, right + lane)))}
+        << lane;
+  }
+  equal_words &= equal_words >> 1;
+  return equal_words & (equal_words >> (kWordCount - 2)) & kFirstWordBits<kWordCount>;
 }
 
 template <typename WordCount>
@@ -188,6 +219,26 @@ HWY_INLINE std::size_t find_misses(const KeyWord* keys, std::size_t key_count, W
           hit_indexes += store_selected(indexes, bits, hit_indexes);
           indexes = hn::Add(indexes, hn::Set(tag, kVectorKeyCount));
         }
+      }
+    }
+  } else if constexpr (kWordLaneCount >= 4 && kIsCountAtMost<WordCount, 4>) {
+    constexpr std::size_t kWordCount = WordCount::value;
+    const WordTag tag;
+    HWY_ALIGN std::array<KeyWord, 4 * kBatchKeyCount> slot_keys;
+#pragma GCC unroll 8
+    for (std::size_t row = 0; row < key_count; ++row) {
+      copy_key(slots.words + slot_offsets[row], 4, &slot_keys[row * kWordCount]);
+    }
+    auto indexes = hn::Iota(tag, first_index);
+    for (; index + kWordLaneCount <= key_count; index += kWordLaneCount) {
+      const std::size_t offset = index * kWordCount;
+      const KeyWord hits = find_equal_keys<kWordCount>(keys + offset, &slot_keys[offset]);
+      output_end += store_selected_keys<kWordCount>(keys + offset,
+                                                    hits ^ kFirstWordBits<kWordCount>, output_end);
+      if constexpr (kListsHits) {
+        hit_indexes +=
+            store_selected(indexes, extract_bits(hits, kFirstWordBits<kWordCount>), hit_indexes);
+        indexes = hn::Add(indexes, hn::Set(tag, kWordLaneCount));
       }
     }
   }
@@ -254,9 +305,11 @@ HWY_EXPORT(remove_hits);
 void DuplicateFilter::reset_keys(std::span<const KeyWord> key, std::size_t slot_count) {
   slot_bit_count_ = std::countr_zero(slot_count);
   // Every value is a possible key, so there is no marker for an empty slot.
-  KeyWord* slots = slots_.reserve_words(slot_count * key_word_count_);
+  const std::size_t slot_size = HWY_NAMESPACE::get_slot_word_count(key_word_count_);
+  KeyWord* slots = slots_.reserve_words(slot_count * slot_size);
+  slots[slot_size - 1] = 0;
   std::ranges::copy(key, slots);
-  for (std::size_t size = key_word_count_; size < slot_count * key_word_count_; size *= 2) {
+  for (std::size_t size = slot_size; size < slot_count * slot_size; size *= 2) {
     std::copy_n(slots, size, slots + size);
   }
 }

@@ -7,6 +7,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/keys/simd_bits-inl.h"
 #include "search/keys/simd_compress-inl.h"
 #include "search/keys/simd_keys-inl.h"
 
@@ -66,8 +67,21 @@ std::size_t partition_words(std::span<KeyWord> keys, std::size_t key_word_count,
   return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
     KeyWord* inside_end = keys.data() + inside_count;
     KeyWord* outside_end = outside_words + offset - inside_count;
-    for (const KeyWord *key = keys.data() + offset, *end = keys.data() + keys.size(); key < end;
-         key += word_count) {
+    const KeyWord* key = keys.data() + offset;
+    const KeyWord* end = keys.data() + keys.size();
+    if constexpr (kIsCountAtMost<decltype(word_count), 4>) {
+      constexpr std::ptrdiff_t kStride = word_count * kWordLaneCount;
+      constexpr KeyWord kAllKeys = kFirstWordBits<word_count>;
+      for (; end - key >= kStride; key += kStride) {
+        const auto offsets =
+            hn::Sub(load_key_words<word_count>(key).back(), hn::Set(tag, interval.first));
+        const KeyWord bits =
+            deposit_bits(get_mask_bits(hn::Gt(offsets, hn::Set(tag, span))), kAllKeys);
+        outside_end += store_selected_keys<word_count>(key, bits, outside_end);
+        inside_end += store_selected_keys<word_count>(key, bits ^ kAllKeys, inside_end);
+      }
+    }
+    for (; key < end; key += word_count) {
       const bool is_inside = key[word_count - 1] - interval.first <= span;
       copy_key(key, word_count, is_inside ? inside_end : outside_end);
       inside_end += static_cast<std::size_t>(is_inside) * word_count;

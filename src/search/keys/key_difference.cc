@@ -252,13 +252,15 @@ std::size_t compact_keys(std::span<KeyWord> keys, std::size_t key_word_count,
   return specialize_word_count(key_word_count, [=](auto word_count) HWY_ATTR {
     std::size_t size = 0;
     std::size_t index = 0;
-    for (; word_count <= 2 && (index + kGroupSize) * word_count <= keys.size();
-         index += kGroupSize) {
-      unsigned bits = bitmap[index / kGroupSize];
-      if (word_count == 2) bits = 3 * deposit_bits(bits, 0x5555);
-      for (std::size_t lane = 0; lane < kGroupSize * word_count; lane += kWordLaneCount) {
-        size += store_selected(hn::LoadU(WordTag(), &keys[(index * word_count) + lane]),
-                               (bits >> lane) & kAllLaneBits, &keys[size]);
+    if constexpr (kIsCountAtMost<decltype(word_count), 4>) {
+      for (; (index + kGroupSize) * word_count <= keys.size(); index += kGroupSize) {
+        const unsigned group_bits = bitmap[index / kGroupSize];
+        for (std::size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
+          KeyWord bits = (group_bits >> lane) & kAllLaneBits;
+          if (word_count > 1) bits = deposit_bits(bits, kFirstWordBits<word_count>);
+          size += store_selected_keys<word_count>(&keys[(index + lane) * word_count], bits,
+                                                  &keys[size]);
+        }
       }
     }
     for (; index * word_count < keys.size(); ++index) {

@@ -75,10 +75,26 @@ HWY_INLINE void keep_top_bits(auto& masks, int bit_count) {
 // Returns, by word, the bits that are not equal in all `keys`.
 HWY_INLINE auto find_varying_key_bits(std::span<const KeyWord> keys, auto word_count) {
   auto masks = create_zero_key(word_count);
-  KeyWord* HWY_RESTRICT bits = masks.data();
-  for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
+  // kWordLaneCount keys are word_count vectors. A lane of the i-th always has the same key word.
+  const WordTag tag;
+  const std::size_t stride = word_count * kWordLaneCount;
+  const std::size_t size = keys.size() / stride * stride;
+  for (std::size_t first = 0; first < std::min(stride, size); first += kWordLaneCount) {
+    std::array<KeyWord, kWordLaneCount> lanes;
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane)
+      lanes[lane] = keys[(first + lane) % word_count];
+    const auto first_words = hn::LoadU(tag, lanes.data());
+    auto bits = hn::Zero(tag);
+    for (std::size_t offset = first; offset < size; offset += stride) {
+      bits = hn::Or(bits, hn::Xor(first_words, hn::LoadU(tag, &keys[offset])));
+    }
+    hn::StoreU(bits, tag, lanes.data());
+    for (std::size_t lane = 0; lane < lanes.size(); ++lane)
+      masks[(first + lane) % word_count] |= lanes[lane];
+  }
+  for (std::size_t offset = size; offset < keys.size(); offset += word_count) {
     for (std::size_t word = 0; word < word_count; ++word)
-      bits[word] |= keys[offset + word] ^ keys[word];
+      masks[word] |= keys[offset + word] ^ keys[word];
   }
   return masks;
 }
@@ -232,13 +248,18 @@ KeyWord* sort_key_groups(std::span<KeyWord> keys, WordCount word_count, KeyWord*
 
 std::size_t sort_and_count_keys(std::span<KeyWord> keys, std::size_t key_word_count, KeyWord* spare,
                                 KeyWord* entries, SortScratch& scratch,
-                                std::vector<std::uint32_t>& group_slots) {
+                                KeySorter::GroupState& groups) {
   return specialize_word_count<2>(key_word_count, [&](auto word_count) HWY_ATTR {
     KeyWord* end = nullptr;
-    if (keys.size() >= kMinGroupedSize * word_count &&
-        (word_count > 2 ||
-         count_mask_bits(find_varying_key_bits(keys, word_count)) > kPackedBitCount)) {
-      end = sort_key_groups(keys, word_count, spare, entries, scratch, group_slots);
+    if (groups.skip_count > 0) {
+      --groups.skip_count;
+    } else if (keys.size() >= kMinGroupedSize * word_count &&
+               (word_count > 2 ||
+                count_mask_bits(find_varying_key_bits(keys, word_count)) > kPackedBitCount)) {
+      end = sort_key_groups(keys, word_count, spare, entries, scratch, groups.slots);
+      // Sparse candidates fail between dense successors, so the first failures skip nothing.
+      groups.failure_count = end == nullptr ? std::min(groups.failure_count + 1, 8) : 0;
+      groups.skip_count = (1 << groups.failure_count) / 8;
     }
     if (end == nullptr)
       end = sort_wide_keys(keys, word_count, spare, entries, scratch, keys.data());
@@ -259,7 +280,7 @@ std::span<KeyWord> KeySorter::sort_unique_keys(std::span<KeyWord> keys) {
   if (key_word_count_ == 1) return sort_unique_words(keys, scratch_);
   return keys.first(HWY_DYNAMIC_DISPATCH(sort_and_count_keys)(
       keys, key_word_count_, spare_keys_.reserve_words(keys.size()),
-      entries_.reserve_words(keys.size() / key_word_count_), scratch_, group_slots_));
+      entries_.reserve_words(keys.size() / key_word_count_), scratch_, groups_));
 }
 
 std::span<KeyWord> sort_unique_keys(std::span<KeyWord> keys, std::size_t key_word_count) {

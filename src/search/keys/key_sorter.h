@@ -13,6 +13,13 @@ namespace neroli {
 // Sorts arrays of keys, with scratch memory that is reused between calls.
 class KeySorter {
  public:
+  // For sorting by groups of similar keys, with an exponential backoff while those are too small.
+  struct GroupState {
+    std::vector<std::uint32_t> slots;
+    int failure_count = 0;  // Consecutive.
+    int skip_count = 0;
+  };
+
   explicit KeySorter(std::size_t key_word_count) : key_word_count_(key_word_count) {}
 
   // Sorts `keys` in place and removes duplicates. Returns the shortened array.
@@ -22,7 +29,7 @@ class KeySorter {
   std::size_t key_word_count_;
   SortScratch scratch_;
   KeyBuffer entries_;
-  std::vector<std::uint32_t> group_slots_;
+  GroupState groups_;
   KeyBuffer spare_keys_;
 };
 

@@ -32,6 +32,31 @@ HWY_INLINE std::array<hn::Vec<WordTag>, kWordCount> load_key_words(const KeyWord
   return words;
 }
 
+// Of the bits for the words of kWordLaneCount consecutive keys, those for each key's word 0.
+template <std::size_t kWordCount>
+constexpr KeyWord kFirstWordBits =
+    ((KeyWord{1} << (kWordCount * kWordLaneCount)) - 1) / ((1 << kWordCount) - 1);
+
+// Copies those of kWordLaneCount consecutive `keys` whose word 0 is in `word_bits` to `output`, and
+// returns their word count. Overwrites as many words as it reads. `output` may precede `keys`.
+template <std::size_t kWordCount>
+HWY_INLINE std::size_t store_selected_keys(const KeyWord* keys, KeyWord word_bits,
+                                           KeyWord* output) {
+  word_bits *= (1 << kWordCount) - 1;
+  std::array<hn::Vec<WordTag>, kWordCount> vectors;
+  HWY_UNROLL(4)
+  for (std::size_t index = 0; index < kWordCount; ++index) {
+    vectors[index] = hn::LoadU(WordTag(), keys + (index * kWordLaneCount));
+  }
+  std::size_t size = 0;
+  HWY_UNROLL(4)
+  for (std::size_t index = 0; index < kWordCount; ++index) {
+    size += store_selected(vectors[index], (word_bits >> (index * kWordLaneCount)) & kAllLaneBits,
+                           output + size);
+  }
+  return size;
+}
+
 // Whether `WordCount`, from specialize_word_count, is a constant of at most kLimit.
 template <typename WordCount, std::size_t kLimit>
 constexpr bool kIsCountAtMost = requires { requires WordCount::value <= kLimit; };

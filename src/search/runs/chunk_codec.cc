@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <functional>
 
 #include "base/errors.h"
 #include "search/keys/key_array.h"
@@ -205,12 +206,18 @@ bool decode_payload(std::span<const std::uint8_t> payload, KeyWord first_prefix,
     });
     keys[key_word_count - 1] += first_prefix;
     specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
-      for (std::size_t offset = word_count; offset < keys.size(); offset += word_count) {
-        KeyWord* key = &keys[offset];
-        const KeyWord* previous_key = key - word_count;
-        for (std::size_t word = 0; word + 1 < word_count; ++word) key[word] ^= previous_key[word];
-        key[word_count - 1] += previous_key[word_count - 1];
-      }
+      // One word at a time, so that the previous value stays in a register.
+      const auto accumulate_word = [keys, word_count](std::size_t word, auto combine) {
+        KeyWord value = keys[word];
+        const std::size_t end = keys.size();
+#pragma GCC unroll 8
+        for (std::size_t offset = word + word_count; offset < end; offset += word_count) {
+          keys[offset] = value = combine(value, keys[offset]);
+        }
+      };
+      for (std::size_t word = 0; word + 1 < word_count; ++word)
+        accumulate_word(word, std::bit_xor());
+      accumulate_word(word_count - 1, std::plus());
     });
     return true;
   }
