@@ -48,8 +48,9 @@ LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle)
                                                               : spdlog::level::off);
   cluster.simulator.run_for(5s);
   for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
-    if (!cluster.get_service(node_id).is_healthy()) {
-      throw std::runtime_error(fmt::format("node {} is not healthy after 5 s", node_id));
+    const auto is_healthy = [&] { return cluster.get_service(node_id).is_healthy(); };
+    if (!cluster.simulator.run_until(is_healthy, 60s)) {
+      throw std::runtime_error(fmt::format("node {} does not become healthy", node_id));
     }
   }
 }

@@ -83,6 +83,19 @@ TEST(ReplayTest, DisksThatAreWipedInTurnDoNotRestartTheSearch) {
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
+TEST(ReplayTest, WipesThatInterruptEveryReplayDoNotRestartTheSearch) {
+  RunningJob job(create_long_job_scenario(9, 1), 60);
+  for (NodeId node_id = 1; node_id < 9; ++node_id) {
+    job.simulator.crash_node(node_id);
+    job.simulator.get_disk(node_id).restore_snapshot({});
+    job.simulator.run_for(100ms);
+    job.simulator.start_node(node_id);
+    job.simulator.run_for(4s);
+  }
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.4);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
 TEST(ReplayTest, TotalPowerLossRepeatsAndCountsOnlyTheLastSeconds) {
   RunningJob job(create_long_job_scenario(9, 1), 60);
   job.simulator.run_for(15s);

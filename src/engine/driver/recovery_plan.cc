@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/balance/round_width.h"
 #include "engine/replay/replay_plan.h"
@@ -44,7 +45,17 @@ void choose_widths(const wire::SearchState& state, const RecoveryInput& input,
                    const NodeResources& node, PlannedReplay& replay) {
   wire::ReplayPlan& plan = replay.plan;
   plan.set_member_count(input.members.size() - input.leaver_count);
-  plan.set_resume_width(std::clamp(state.width(), 1U, plan.member_count()));
+  // Widening by the ordinary rounds takes three of them, which repeated failures may not leave.
+  const std::uint64_t useful_width =
+      find_fastest_width({.frontier_size = get_frontier_size(state),
+                          .member_count = plan.member_count(),
+                          .thread_count = static_cast<std::uint32_t>(node.memory.worker_count)},
+                         node.tuning);
+  const bool uses_all =
+      useful_width == plan.member_count() && plan.member_count() <= 2 * state.width();
+  plan.set_resume_width(uses_all ? plan.member_count()
+                                 : std::clamp(state.width(), 1U, plan.member_count()));
+  plan.set_previous_width(state.width());
   const bool moves_snapshots =
       std::ranges::any_of(plan.steps(0).snapshots(), [&](const wire::SnapshotSource& source) {
         return source.is_copy() || source.holder() >= plan.resume_width();
@@ -77,13 +88,18 @@ void count_recovery(SumList& counters, std::uint32_t earlier_driver_count) {
 
 // No node can join during a replay. After a power loss, the others return soon, with their logs.
 // Otherwise they may never return.
-Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input, double replayed_share) {
-const std::chrono::microseconds search_time(get_sum(state.counters(), kElapsedMicrosecondCounter));
-const auto replay_time = std::chrono::round<Duration>(search_time * replayed_share);
-const bool have_all_restarted = std::ranges::all_of(input.replies, [](const auto& entry) { return entry.second.counters().empty(); });
-const std::size_t width = state.width();
-if (have_all_restarted && input.members.size() < width) return std::min(replay_time, kMaxPowerLossDelay);
-return 3 * input.members.size() < 2 * width ? std::min(replay_time / 4, kMaxMassLossDelay) : Duration();
+Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input,
+                          double replayed_share) {
+  const std::chrono::microseconds search_time(
+      get_sum(state.counters(), kElapsedMicrosecondCounter));
+  const auto replay_time = std::chrono::round<Duration>(search_time * replayed_share);
+  const bool have_all_restarted = std::ranges::all_of(
+      input.replies, [](const auto& entry) { return entry.second.counters().empty(); });
+  const std::size_t width = state.width();
+  if (have_all_restarted && input.members.size() < width)
+    return std::min(replay_time, kMaxPowerLossDelay);
+  return 3 * input.members.size() < 2 * width ? std::min(replay_time / 4, kMaxMassLossDelay)
+                                              : Duration();
 }
 
 void complete_plan(const wire::SearchState& state, const RecoveryInput& input, PlannedReplay replay,
@@ -107,8 +123,8 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   resumed.set_round(0);
   resumed.set_epoch(plan.epoch);
   resumed.clear_suspension();
-  resumed.set_saves_snapshot(is_checkpoint_due(resumed, replay));
-  resumed.set_pending_checkpoint_step(resumed.saves_snapshot() ? state.step() : 0);
+  resumed.clear_saves_snapshot();
+  resumed.set_pending_checkpoint_step(is_checkpoint_due(resumed, replay) ? state.step() : 0);
   resumed.set_width(replay.plan.resume_width());
   *join.mutable_replay() = std::move(replay.plan);
 }

@@ -4,6 +4,25 @@
 
 namespace neroli {
 
+wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchState& state,
+                                      std::uint64_t attempt_id, std::uint32_t slot,
+                                      const IntervalSet& covered) {
+  wire::EntryHeader header;
+  header.set_kind(kind);
+  header.set_search_id(state.search_id());
+  header.set_attempt_id(attempt_id);
+  header.set_epoch(state.epoch());
+  header.set_step(state.step());
+  header.set_slot(slot);
+  header.set_expanded_count(get_sum(state.counters(), kExpandedCounter));
+  *header.mutable_covered() = encode_intervals(covered);
+  if (kind == wire::ENTRY_KIND_SNAPSHOT && !state.is_replay()) {
+    *header.mutable_state() = state;
+    header.mutable_state()->clear_members();
+  }
+  return header;
+}
+
 void visit_content(const EntryContent& content, const RunFilter& filter,
                    const std::function<void(RunRole, const Run&)>& visitor) {
   const auto is_selected = [&](const PrefixInterval& bounds) { return !filter || filter(bounds); };

@@ -28,6 +28,11 @@ struct LogEntry {
 using EntryPointer = std::shared_ptr<const LogEntry>;
 using EntryList = std::vector<EntryPointer>;
 
+// A snapshot outside a replayed step gets a copy of `state`.
+wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchState& state,
+                                      std::uint64_t attempt_id, std::uint32_t slot,
+                                      const IntervalSet& covered);
+
 // Visits each run whose bounds satisfy `filter`, which can be null. Blocks, and throws
 // CorruptDataError or StorageError.
 void visit_content(const EntryContent& content, const RunFilter& filter,

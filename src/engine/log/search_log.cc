@@ -91,6 +91,7 @@ void SearchLog::release_entries(EntryList entries) {
 }
 
 void SearchLog::save_entry(LogEntry entry, bool may_defer) {
+  if (entries_.contains(get_key(entry.header))) return;
   // A disk that is slower than the snapshots would otherwise keep ever more of them in memory.
   if (is_snapshot(entry) && !entry.header.is_copy() && std::exchange(is_saving_snapshot_, true)) {
     ++failed_save_count_;
@@ -220,7 +221,8 @@ void SearchLog::remove_obsolete_entries(const wire::SearchState& state) {
   remove_entries([&](const LogEntry& entry) {
     const std::uint64_t step = entry.header.step();
     if (is_output(entry)) return is_full_ && step < checkpoint_step_;
-    return is_snapshot(entry) && get_age(entry) < newest_ages[entry.header.is_copy()] &&
+    const Age newest_age = newest_ages[entry.header.is_copy()];
+    return is_snapshot(entry) && get_age(entry) < newest_age && step != newest_age.second &&
            step != checkpoint_step_ && step != state.pending_checkpoint_step();
   });
 }

@@ -20,18 +20,28 @@ void AttemptMember::start_exchange(RoundPlan plan) {
   replay_ ? restore_copies() : save_snapshot();
 }
 
-// A lost node has taken one copy of some checkpoint entries with it, and the next failure can come
-// before the replay ends. A leaving node is about to take the only copy of its trace entries.
+// The next failure can come before the replay ends, so its first round copies all that exists by
+// then. A leaving node would otherwise take the only copy of its trace entries with it.
 void AttemptMember::restore_copies() {
   const Slot slot = replay_->get_slot();
   const int member_count = replay_->get_member_count();
   const bool stays = std::cmp_less(slot, member_count);
-  if (replay_->get_phase() != ReplayTable::Phase::kLoad || (stays && member_count == 1)) return;
   const wire::SearchState& state = replay_->get_state();
+  const bool saves_checkpoint = stays && state.pending_checkpoint_step() != 0;
+  const ReplayTable::Phase phase = replay_->get_phase();
+  const bool copies = phase == ReplayTable::Phase::kLoad ||
+                      (phase == ReplayTable::Phase::kResume && saves_checkpoint);
+  if (!copies || (stays && member_count == 1)) return;
   const Slot holder =
       stays ? choose_replica_slot(state, slot, member_count, environment_) : slot % member_count;
-  round_->exchange->send_parcels(holder, round_->log->copy_unreplicated_entries(
-                                             state, member_count, holder, /*only_repairs=*/stays));
+  round_->exchange->send_parcels(
+      holder, round_->log->copy_unreplicated_entries(state, member_count, holder,
+                                                     /*only_repairs=*/stays && !saves_checkpoint));
+  for (const EntryPointer& part :
+       saves_checkpoint ? replay_->list_checkpoint_parts() : EntryList()) {
+    if (!part->content.file) log_.save_entry(*part);
+    round_->exchange->send_parcels(holder, round_->log->copy_entry(part, holder));
+  }
 }
 
 void AttemptMember::save_snapshot() {

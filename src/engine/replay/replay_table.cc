@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -67,7 +68,7 @@ std::shared_ptr<const PartitionMap> ReplayTable::build_map(std::size_t index,
     }
     intervals = subtract_intervals(intervals, merge_intervals(std::move(held)));
   }
-  assign_intervals(intervals, pieces_, assignments);
+  assign_intervals(intervals, index == get_open_index() ? open_pieces_ : pieces_, assignments);
   return build_partition_map(std::move(assignments));
 }
 
@@ -91,6 +92,22 @@ wire::RoundSummary& ReplayTable::get_report() {
 
 std::optional<LogEntry> ReplayTable::create_snapshot() const {
   return phase_ == Phase::kReplay ? step_table_->create_snapshot() : std::nullopt;
+}
+
+EntryList ReplayTable::list_checkpoint_parts() const {
+  if (phase_ == Phase::kLoad) return held_snapshots_;
+  const IntervalSet intervals = subtract_intervals(
+      list_owned_intervals(*build_map(get_open_index(), intervals_.back()), slot_),
+      merge_intervals(held_intervals_));
+  if (intervals.empty()) return {};
+  auto part = std::make_shared<LogEntry>(
+      LogEntry{create_entry_header(wire::ENTRY_KIND_SNAPSHOT, state_, context_->invite.attempt_id(),
+                                   slot_, intervals),
+               {input_runs_.back()}});
+  // The member's whole snapshot of the same step has the attempt's own ID, and precedence.
+  part->header.set_attempt_id(part->header.attempt_id() - 1);
+  part->header.set_is_copy(true);
+  return {part};
 }
 
 RoundPlan ReplayTable::plan_round() {
@@ -151,6 +168,9 @@ void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
                                 const wire::SnapshotSource& source, const EntryPointer& entry) {
   const IntervalSet intervals = list_source_intervals(source);
   const bool stays = stays_with_holder(index, source);
+  if (stays) held_snapshots_.push_back(entry);
+  if (stays && index == get_open_index())
+    std::ranges::copy(intervals, std::back_inserter(held_intervals_));
   if (!entry->content.file && intervals == decode_intervals(entry->header.covered())) {
     move_runs(entry->content.runs, (stays ? input_runs_ : loaded_runs_)[index]);
     return;
@@ -206,6 +226,7 @@ void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_t
                                   SpeedEstimate& /*speed*/) {
   if (phase_ == Phase::kLoad) sample_load(loaded_runs_, report_);
   if (phase_ != Phase::kResume) return;
+  move_runs(std::exchange(held_runs_, {}), input_runs_.back());
   for (const RunRole role : kRunRoles) {
     for (const auto& run : input_runs_.back()[role])
       add_digest(*report_.mutable_written_digests(), role, run->get_digest());
@@ -227,6 +248,9 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   if (phase_ == Phase::kLoad) {
     if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
     pieces_ = deal_pieces(summary, plan_.replay_width(), context_->node.tuning);
+    open_pieces_ = choose_open_pieces();
+    held_runs_ = std::exchange(input_runs_.back(), {});
+    held_snapshots_.clear();
     phase_ = Phase::kCollect;
   } else if (phase_ == Phase::kResume) {
     verify_restored_input(summary);
@@ -237,12 +261,32 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   }
 }
 
+// Members without ranges replace the lost ones, if there are enough of them.
+PartitionMap ReplayTable::choose_open_pieces() const {
+  std::vector<Slot> empty_slots(plan_.resume_width());
+  std::iota(empty_slots.begin(), empty_slots.end(), 0);
+  for (std::size_t index = std::max<std::size_t>(get_open_index(), 1) - 1;
+       index <= get_open_index(); ++index) {
+    for (const wire::SnapshotSource& source : get_step(index).snapshots()) {
+      if (stays_with_holder(index, source)) std::erase(empty_slots, source.holder());
+    }
+  }
+  PartitionMap pieces = pieces_;
+  if (empty_slots.empty() || plan_.resume_width() < plan_.previous_width()) return pieces;
+  record_probe("engine.replace_lost_members");
+  for (std::size_t index = 0; index < pieces.owners.size(); ++index) {
+    pieces.owners[index] = empty_slots[index % empty_slots.size()];
+  }
+  return pieces;
+}
+
 void ReplayTable::begin_next_step() {
   const NodeResources& node = context_->node;
   for (; step_index_ < get_open_index(); ++step_index_) {
     const std::uint64_t step = get_step(step_index_).step();
     const bool has_holders =
-        step + 1 == state_.step() && !get_step(step_index_).snapshots().empty();
+        step + 1 == state_.step() &&
+        (!get_step(step_index_).snapshots().empty() || open_pieces_ != pieces_);
     const std::uint32_t width = has_holders ? plan_.resume_width() : plan_.replay_width();
     if (intervals_[step_index_].empty() || slot_ >= width) continue;
 

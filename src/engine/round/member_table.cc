@@ -259,27 +259,14 @@ void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole n
 }
 
 wire::EntryHeader MemberTable::create_entry_header(wire::EntryKind kind) const {
-  wire::EntryHeader header;
-  header.set_kind(kind);
-  header.set_search_id(state_.search_id());
-  header.set_attempt_id(context_->invite.attempt_id());
-  header.set_epoch(state_.epoch());
-  header.set_step(state_.step());
-  header.set_slot(slot_);
-  header.set_expanded_count(get_sum(state_.counters(), kExpandedCounter));
-  *header.mutable_covered() =
-      encode_intervals(list_owned_intervals(*partition_plan_.input_map, slot_));
-  return header;
+  return neroli::create_entry_header(kind, state_, context_->invite.attempt_id(), slot_,
+                                     list_owned_intervals(*partition_plan_.input_map, slot_));
 }
 
 std::optional<LogEntry> MemberTable::create_snapshot() const {
   if (has_search_failed(state_)) return std::nullopt;
   LogEntry snapshot{create_entry_header(wire::ENTRY_KIND_SNAPSHOT)};
   if (!is_search_ended(state_)) snapshot.content.runs = runs_;
-  if (!state_.is_replay()) {
-    *snapshot.header.mutable_state() = state_;
-    snapshot.header.mutable_state()->clear_members();
-  }
   return snapshot;
 }
 
