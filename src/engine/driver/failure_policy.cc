@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -39,7 +40,9 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
     response.resigns = std::exchange(has_read_corrupt_data_, true);
   }
   std::set<NodeId> link_ends{failure.reporter_id(), failure.suspect_id()};
-  if (failure.cause() == wire::FAILURE_CAUSE_LINK && link_ends.erase(node_.node_id) > 0) {
+  // A refusal mostly shows a crash. Otherwise, the link check finds the driver cut off.
+  if (failure.cause() == wire::FAILURE_CAUSE_LINK && failure.detail() != kRefusalReason &&
+      link_ends.erase(node_.node_id) > 0) {
     recent_.lost_peer_ids.merge(link_ends);
     response.resigns = recent_.lost_peer_ids.size() >= kLostPeerCountToResign;
   }
