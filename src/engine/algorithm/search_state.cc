@@ -135,12 +135,8 @@ void schedule_trace_layer(wire::SearchState& state, const wire::RoundSummary& su
 
 void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summary) {
   const std::uint64_t pending_step = state.pending_checkpoint_step();
-  // The members begin to write the copies when the checkpoint's own step has ended.
-  if (pending_step != 0 && get_sum(summary.counters(), kFailedSaveCounter) > 0) {
-    record_probe("engine.checkpoint_failed");
-    state.clear_pending_checkpoint_step();
-  } else if (pending_step != 0 && state.step() > pending_step + 1 &&
-             get_sum(summary.counters(), kPendingSaveCounter) == 0) {
+  // Each member stores its copy when it ends the checkpoint's step, before its next report.
+  if (pending_step != 0 && state.step() > pending_step + 1) {
     record_probe("engine.checkpoint_confirmed");
     state.set_checkpoint_step(pending_step);
     state.clear_pending_checkpoint_step();

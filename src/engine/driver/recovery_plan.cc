@@ -68,15 +68,23 @@ void choose_widths(const wire::SearchState& state, const RecoveryInput& input,
                                         : find_fastest_width(lost, node.tuning));
 }
 
-// A checkpoint costs about as much as a step. It is worth that if failures recur and the next would
-// replay more, or if the leaving members take the logs of many steps with them.
+// A checkpoint costs about as much as a step. It is worth that if failures recur, or if the leaving
+// members take the logs of many steps with them.
 bool is_checkpoint_due(const wire::SearchState& state, const PlannedReplay& replay) {
   constexpr std::uint64_t kMaxUnloggedStepCount = 16;
   const std::uint64_t step_load = compute_total_load(state.expected_digests());
   const std::uint64_t member_load = replay.unprotected_load / state.members_size();
   const std::uint64_t leaver_count = state.members_size() - replay.plan.member_count();
-  return (get_sum(state.counters(), kRecoveryCounter) > 1 && member_load > step_load) ||
+  return (get_sum(state.counters(), kRecoveryCounter) > 1 &&
+          state.step() > state.checkpoint_step() + 2) ||
          member_load * leaver_count > kMaxUnloggedStepCount * step_load;
+}
+
+// Each failure during a replay loses another log, and so adds to that replay. A search that starts
+// again saves checkpoints as it goes, and ends however long the failures continue.
+bool is_replay_diverging(const PlannedReplay& replay, std::uint64_t attempt_count) {
+  constexpr std::uint64_t kMaxAttemptCount = 6;
+  return attempt_count >= kMaxAttemptCount && 3 * replay.replayed_load > 2 * replay.total_load;
 }
 
 void count_recovery(SumList& counters, std::uint32_t earlier_driver_count) {
@@ -139,17 +147,19 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
     for (const wire::EntryHeader& entry : listings.back()->entries())
       plan.epoch = std::max(plan.epoch, entry.epoch() + 1);
   }
+  plan.counters = recover_counters(input.replies, input.known_counters, 0);
   for (const wire::SearchState* state : list_states(input)) {
     std::optional<PlannedReplay> replay =
         plan_replay(*state, listings, !input.is_solution_known && state->solution_keys().empty());
-    if (replay) {
+    const std::uint64_t attempt_count =
+        get_sum(plan.counters, kRecoveryCounter) - get_sum(state->counters(), kRecoveryCounter);
+    if (replay && !is_replay_diverging(*replay, attempt_count)) {
       choose_widths(*state, input, node, *replay);
       complete_plan(*state, input, std::move(*replay), plan);
       return plan;
     }
     record_probe("engine.skip_unrecoverable_state");
   }
-  plan.counters = recover_counters(input.replies, input.known_counters, 0);
   count_recovery(plan.counters, input.earlier_driver_count);
   return plan;
 }

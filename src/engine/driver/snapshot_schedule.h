@@ -6,7 +6,7 @@
 namespace neroli {
 
 // Decides when the members of one attempt write snapshots, which bound the work that a power loss
-// of all nodes repeats, and when a full log makes one of them a checkpoint.
+// of all nodes repeats, and when repeated failures or a full log make one of them a checkpoint.
 class SnapshotSchedule {
  public:
   SnapshotSchedule(const SearchTuning& tuning, TimePoint start_time)
@@ -21,6 +21,8 @@ class SnapshotSchedule {
 
  private:
   const SearchTuning& tuning_;
+  std::uint64_t step_count_ = 0;             // Of this attempt, on several members.
+  std::uint64_t checkpoint_step_count_ = 0;  // step_count_ at its last checkpoint.
   TimePoint snapshot_time_;
   // Since that time.
   Duration write_time_{};  // The mean over the members.

@@ -31,15 +31,16 @@ void EntryWriter::add_parcels(Slot destination, std::string parcels) {
   if (std::cmp_greater_equal(batch_bytes_, batch_size_)) submit_batch([] {}, [] {});
 }
 
-void EntryWriter::finish_entry(const LogEntry& entry, Completion completion) {
+void EntryWriter::finish_entry(const EntryPointer& entry, Completion completion) {
   if (has_overflowed_) {
     record_probe("engine.log_overflow");
     completion(std::nullopt);
     return;
   }
-  entry_.header = entry.header;
+  source_ = entry;
+  entry_.header = entry->header;
   completion_ = std::move(completion);
-  unwritten_parts_ = divide_content(entry.content, batch_size_);
+  unwritten_parts_ = divide_content(entry->content, batch_size_);
   write_next_part();
 }
 
@@ -56,7 +57,8 @@ void EntryWriter::write_next_part() {
         if (is_last) entry_.content.file->append_footer(entry_.header, entry_.content.blocks);
       },
       [this, is_last] {
-        if (!is_last) return write_next_part();
+        has_failed_ |= !is_last && source_.expired();
+        if (!is_last && !has_failed_) return write_next_part();
         std::exchange(completion_,
                       nullptr)(has_failed_ ? std::nullopt : std::optional(std::move(entry_)));
       });

@@ -29,8 +29,9 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   // Collects the parcels of one destination in few blocks, which a replay can read alone.
   void add_parcels(Slot destination, std::string parcels);
 
-  // Writes the added parcels, the runs of `entry` and its header. Call it at most once.
-  void finish_entry(const LogEntry& entry, Completion completion);
+  // Writes the added parcels, the runs of `entry` and its header. Gives up if `entry` is destroyed
+  // before its runs are written. Call it at most once.
+  void finish_entry(const EntryPointer& entry, Completion completion);
 
  private:
   using ParcelBatch = std::multimap<Slot, std::string>;
@@ -48,6 +49,7 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   ParcelBatch batch_;
   std::int64_t batch_bytes_ = 0;
   bool has_overflowed_ = false;
+  std::weak_ptr<const LogEntry> source_;
   std::vector<EntryContent> unwritten_parts_;
   Completion completion_;
 

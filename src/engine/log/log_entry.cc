@@ -43,6 +43,15 @@ void visit_content(const EntryContent& content, const RunFilter& filter,
   }
 }
 
+std::uint64_t count_content_bytes(const EntryContent& content) {
+  std::uint64_t byte_count = 0;
+  for (const RunList& runs : content.runs) {
+    for (const auto& run : runs) byte_count += run->get_byte_count();
+  }
+  for (const LogBlock& block : content.blocks) byte_count += block.size;
+  return byte_count;
+}
+
 std::vector<EntryContent> divide_content(const EntryContent& content, std::uint64_t byte_count) {
   std::vector<EntryContent> parts;
   std::uint64_t part_size = byte_count;

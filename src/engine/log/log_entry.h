@@ -38,6 +38,8 @@ wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchSt
 void visit_content(const EntryContent& content, const RunFilter& filter,
                    const std::function<void(RunRole, const Run&)>& visitor);
 
+std::uint64_t count_content_bytes(const EntryContent& content);
+
 // Divides `content` into nonempty parts of about `byte_count` bytes.
 std::vector<EntryContent> divide_content(const EntryContent& content, std::uint64_t byte_count);
 

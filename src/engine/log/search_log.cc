@@ -16,21 +16,15 @@ constexpr std::size_t kMaxWriteBatchSize = std::size_t{1} << 20;
 constexpr std::uint64_t kLargeEntryBytes = std::uint64_t{4} << 20;
 constexpr int kSyncsPerSnapshotInterval = 4;
 
-std::uint64_t count_content_bytes(const EntryContent& content) {
-  std::uint64_t byte_count = 0;
-  for (const RunList& runs : content.runs) {
-    for (const auto& run : runs) byte_count += run->get_byte_count();
-  }
-  for (const LogBlock& block : content.blocks) byte_count += block.size;
-  return byte_count;
-}
-
 std::uint64_t estimate_index_bytes(const LogEntry& entry) {
   return 2 * sizeof(LogEntry) + entry.content.blocks.size() * sizeof(LogBlock) +
          (entry.header.covered_size() + entry.header.kept_size()) * sizeof(KeyWord);
 }
 
 bool is_output(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_OUTPUT; }
+bool is_checkpoint(const LogEntry& entry) {
+  return entry.header.state().pending_checkpoint_step() == entry.header.step();
+}
 bool is_snapshot(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_SNAPSHOT; }
 
 }  // namespace
@@ -93,10 +87,8 @@ void SearchLog::release_entries(EntryList entries) {
 void SearchLog::save_entry(LogEntry entry, bool may_defer) {
   if (entries_.contains(get_key(entry.header))) return;
   // A disk that is slower than the snapshots would otherwise keep ever more of them in memory.
-  if (is_snapshot(entry) && !entry.header.is_copy() && std::exchange(is_saving_snapshot_, true)) {
-    ++failed_save_count_;
+  if (is_snapshot(entry) && !is_checkpoint(entry) && std::exchange(is_saving_snapshot_, true))
     return;
-  }
   may_defer &=
       !node_.run_store->is_over_limit() && count_content_bytes(entry.content) < kLargeEntryBytes;
   const EntryKey key = get_key(entry.header);
@@ -107,18 +99,17 @@ void SearchLog::save_entry(LogEntry entry, bool may_defer) {
 }
 
 void SearchLog::write_entry(const EntryPointer& entry) {
-  ++pending_save_count_;
   const EntryKey key = get_key(entry->header);
   if (!is_snapshot(*entry)) {
     if (!trace_file_) trace_file_ = create_file();
     create_writer(trace_file_)
-        ->finish_entry(*entry, std::bind_front(&SearchLog::finish_save, shared_from_this(), key));
+        ->finish_entry(entry, std::bind_front(&SearchLog::finish_save, shared_from_this(), key));
     return;
   }
   const auto finish_snapshot =
-      [this, self = shared_from_this(), key, is_copy = entry->header.is_copy(),
+      [this, self = shared_from_this(), key, is_routine = !is_checkpoint(*entry),
        start_time = environment_.clock->get_time()](const std::optional<LogEntry>& written) {
-        if (!is_copy) is_saving_snapshot_ = false;
+        if (is_routine) is_saving_snapshot_ = false;
         has_new_snapshot_ = true;
         add_sum(counters_->pending, kSaveMicrosecondCounter,
                 (environment_.clock->get_time() - start_time) / std::chrono::microseconds(1));
@@ -126,19 +117,18 @@ void SearchLog::write_entry(const EntryPointer& entry) {
       };
   // A snapshot replaces its predecessor only once it and all earlier entries are durable.
   create_writer(create_file())
-      ->finish_entry(*entry, [this, finish_snapshot](const std::optional<LogEntry>& written) {
+      ->finish_entry(entry, [this, finish_snapshot](const std::optional<LogEntry>& written) {
         sync_files(std::bind_front(finish_snapshot, written));
       });
 }
 
 void SearchLog::finish_save(const EntryKey& key, std::optional<LogEntry> written) {
-  --pending_save_count_;
   if (!written) {
-    // A trace entry stays in memory instead.
-    ++failed_save_count_;
+    // Trace entries and checkpoints stay in memory instead.
     trace_file_ = nullptr;
-    remove_entries(
-        [&](const LogEntry& entry) { return is_snapshot(entry) && get_key(entry.header) == key; });
+    remove_entries([&](const LogEntry& entry) {
+      return is_snapshot(entry) && !is_checkpoint(entry) && get_key(entry.header) == key;
+    });
   } else if (const auto unwritten = entries_.find(key); unwritten != entries_.end()) {
     EntryList replaced{unwritten->second};
     add_entry(std::move(*written));
@@ -152,11 +142,12 @@ std::shared_ptr<EntryWriter> SearchLog::begin_output() {
 }
 
 void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& header) {
-  writer.finish_entry({header}, [this, self = shared_from_this()](std::optional<LogEntry> written) {
-    if (written && !is_closed_) return add_entry(std::move(*written));
-    output_file_ = nullptr;
-    remove_unused_files();
-  });
+  writer.finish_entry(std::make_shared<LogEntry>(LogEntry{header}),
+                      [this, self = shared_from_this()](std::optional<LogEntry> written) {
+                        if (written && !is_closed_) return add_entry(std::move(*written));
+                        output_file_ = nullptr;
+                        remove_unused_files();
+                      });
   if (environment_.clock->get_time() >= maintenance_time_) maintain_files();
 }
 
@@ -213,17 +204,18 @@ void SearchLog::remove_obsolete_entries(const wire::SearchState& state) {
   const auto get_age = [](const LogEntry& entry) {
     return Age(entry.header.epoch(), entry.header.step());
   };
-  std::map<bool, Age> newest_ages;  // Of the written snapshots, by is_copy.
+  Age durable_age;  // Of this node's newest own snapshot on the disk.
   for (const auto& [key, entry] : entries_) {
-    Age& age = newest_ages[entry->header.is_copy()];
-    if (is_snapshot(*entry) && entry->content.file) age = std::max(age, get_age(*entry));
+    if (is_snapshot(*entry) && entry->content.file && !entry->header.is_copy()) {
+      durable_age = std::max(durable_age, get_age(*entry));
+    }
   }
   remove_entries([&](const LogEntry& entry) {
     const std::uint64_t step = entry.header.step();
-    if (is_output(entry)) return is_full_ && step < checkpoint_step_;
-    const Age newest_age = newest_ages[entry.header.is_copy()];
-    return is_snapshot(entry) && get_age(entry) < newest_age && step != newest_age.second &&
-           step != checkpoint_step_ && step != state.pending_checkpoint_step();
+    if (is_output(entry)) return is_full_ && step < std::min(checkpoint_step_, durable_age.second);
+    if (!is_snapshot(entry)) return false;
+    if (!is_checkpoint(entry)) return get_age(entry) < durable_age;
+    return step < checkpoint_step_ && get_age(entry) != durable_age;
   });
 }
 
@@ -301,12 +293,6 @@ EntryList SearchLog::list_trace_entries(std::uint64_t search_id, std::uint64_t s
     if (entry->second->header.search_id() == search_id) entries.push_back(entry->second);
   }
   return entries;
-}
-
-void SearchLog::report_status(SumList& counters) {
-  add_sum(counters, kPendingSaveCounter, pending_save_count_);
-  add_sum(counters, kFailedSaveCounter, std::exchange(failed_save_count_, 0));
-  add_sum(counters, kFullLogCounter, is_full_ ? 1 : 0);
 }
 
 std::string get_file_job_id(const std::string& file_name) {

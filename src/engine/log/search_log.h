@@ -52,8 +52,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   [[nodiscard]] EntryList list_saved_entries() const;
   [[nodiscard]] EntryList list_trace_entries(std::uint64_t search_id, std::uint64_t step) const;
 
-  // Adds the unfinished and the failed saves, and whether the log is full.
-  void report_status(SumList& counters);
+  // Returns true if a checkpoint should replace the output entries.
+  [[nodiscard]] bool is_full() const { return is_full_; }
 
   // The process that holds the other copy of a trace entry, or 0.
   BootId& get_copy_holder(const wire::EntryHeader& header) {
@@ -91,8 +91,6 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::shared_ptr<SegmentFile> trace_file_;
 
   std::uint64_t output_bytes_ = 0;
-  std::uint64_t pending_save_count_ = 0;
-  std::uint64_t failed_save_count_ = 0;  // Since the last report.
   std::uint64_t checkpoint_step_ = 0;
   TimePoint maintenance_time_;  // When it is next due.
   bool is_saving_snapshot_ = false;

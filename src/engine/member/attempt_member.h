@@ -125,7 +125,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
 
   void start_exchange(RoundPlan plan);
   void restore_copies();
-  void save_snapshot();
+  // A checkpoint is copied to a slot below `width`.
+  void save_snapshot(std::uint32_t width);
   void advance_round();
   void read_frames();
   void start_tasks();

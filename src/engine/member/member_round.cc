@@ -17,41 +17,34 @@ void AttemptMember::start_exchange(RoundPlan plan) {
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot(),
                                       std::bind_front(&AttemptMember::receive_parcel, this));
 
-  replay_ ? restore_copies() : save_snapshot();
+  if (!replay_) return save_snapshot(table.get_grid().get_width());
+  if (replay_->get_phase() == ReplayTable::Phase::kLoad) restore_copies();
+  if (replay_->get_phase() == ReplayTable::Phase::kResume)
+    save_snapshot(replay_->get_member_count());
 }
 
-// The next failure can come before the replay ends, so its first round copies all that exists by
-// then. A leaving node would otherwise take the only copy of its trace entries with it.
+// A lost node has taken one copy of some checkpoint entries with it, and the next failure can come
+// before the replay ends. A leaving node is about to take the only copy of its trace entries.
 void AttemptMember::restore_copies() {
   const Slot slot = replay_->get_slot();
   const int member_count = replay_->get_member_count();
   const bool stays = std::cmp_less(slot, member_count);
   const wire::SearchState& state = replay_->get_state();
-  const bool saves_checkpoint = stays && state.pending_checkpoint_step() != 0;
-  const ReplayTable::Phase phase = replay_->get_phase();
-  const bool copies = phase == ReplayTable::Phase::kLoad ||
-                      (phase == ReplayTable::Phase::kResume && saves_checkpoint);
-  if (!copies || (stays && member_count == 1)) return;
+  if (stays && member_count == 1) return;
   const Slot holder =
       stays ? choose_replica_slot(state, slot, member_count, environment_) : slot % member_count;
-  round_->exchange->send_parcels(
-      holder, round_->log->copy_unreplicated_entries(state, member_count, holder,
-                                                     /*only_repairs=*/stays && !saves_checkpoint));
-  for (const EntryPointer& part :
-       saves_checkpoint ? replay_->list_checkpoint_parts() : EntryList()) {
-    if (!part->content.file) log_.save_entry(*part);
-    round_->exchange->send_parcels(holder, round_->log->copy_entry(part, holder));
-  }
+  round_->exchange->send_parcels(holder,
+                                 round_->log->copy_unreplicated_entries(state, member_count, holder,
+                                                                        /*only_repairs=*/stays));
 }
 
-void AttemptMember::save_snapshot() {
+void AttemptMember::save_snapshot(std::uint32_t width) {
   const EntryPointer snapshot = std::move(round_->snapshot);
   if (!snapshot) return;
   log_.save_entry(*snapshot);
-  const wire::SearchState& state = table_->get_state();
-  const std::uint32_t width = table_->get_grid().get_width();
+  const wire::SearchState& state = get_table()->get_state();
   if (state.pending_checkpoint_step() != state.step() || width == 1) return;
-  const Slot holder = choose_replica_slot(state, table_->get_slot(), width, environment_);
+  const Slot holder = choose_replica_slot(state, get_table()->get_slot(), width, environment_);
   round_->exchange->send_parcels(holder, round_->log->copy_entry(snapshot, holder));
   round_->exchange->send_parcels(
       holder, round_->log->copy_unreplicated_entries(state, state.members_size(), holder,
@@ -167,7 +160,7 @@ void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failu
   const auto* transfer = std::get_if<TransferTask>(&task);
   if (failure.cause() == wire::FAILURE_CAUSE_DISK && transfer != nullptr) log_.remove_all_entries();
   if (failure.cause() != wire::FAILURE_CAUSE_CORRUPT) return;
-  const EntryPointer entry = transfer != nullptr ? transfer->entry : nullptr;
+  const EntryPointer entry = transfer != nullptr ? transfer->transfers.back().entry : nullptr;
   if (entry) log_.remove_damaged_entries(*entry);
   if (!entry || !entry->content.file) log_.remove_kept_snapshots();
 }
@@ -249,7 +242,7 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   counters.Swap(&counters_.pending);
   add_sum(counters, kLateExpansionCounter,
           std::exchange(counters_.late_expansion_counts[driver_id_], 0));
-  log_.report_status(counters);
+  add_sum(counters, kFullLogCounter, log_.is_full() ? 1 : 0);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
   return report;
 }

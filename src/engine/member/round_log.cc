@@ -58,11 +58,9 @@ std::string RoundLog::copy_unreplicated_entries(const wire::SearchState& state, 
     if (header.kind() == wire::ENTRY_KIND_OUTPUT || header.search_id() != state.search_id())
       continue;
     const BootId holder_id = log_.get_copy_holder(header);
-    const bool is_superseded = header.step() < state.checkpoint_step() ||
-                               (!header.is_copy() && state.pending_checkpoint_step() != 0);
     const bool needs_copy = header.kind() == wire::ENTRY_KIND_TRACE
                                 ? state.solution_keys().empty() && (holder_id != 0 || !only_repairs)
-                                : holder_id != 0 && !is_superseded;
+                                : holder_id != 0 && header.step() >= state.checkpoint_step();
     if (!needs_copy || boot_ids.contains(holder_id)) continue;
     record_probe(holder_id == 0 ? "engine.copy_trace_entry" : "engine.repair_checkpoint");
     parcels += copy_entry(entry, destination);

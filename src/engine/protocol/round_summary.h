@@ -22,8 +22,6 @@ enum Counter : std::uint8_t {
   kCopiedByteCounter,  // Log entries that were sent for checkpoints, replays and handovers.
   kSpilledByteCounter,
   kGoalCounter,
-  kPendingSaveCounter,
-  kFailedSaveCounter,
   kFullLogCounter,
   kSaveMicrosecondCounter,
   kSharedExpansionCounter,  // In rounds of several members.

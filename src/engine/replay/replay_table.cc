@@ -91,23 +91,15 @@ wire::RoundSummary& ReplayTable::get_report() {
 }
 
 std::optional<LogEntry> ReplayTable::create_snapshot() const {
-  return phase_ == Phase::kReplay ? step_table_->create_snapshot() : std::nullopt;
-}
-
-EntryList ReplayTable::list_checkpoint_parts() const {
-  if (phase_ == Phase::kLoad) return held_snapshots_;
-  const IntervalSet intervals = subtract_intervals(
-      list_owned_intervals(*build_map(get_open_index(), intervals_.back()), slot_),
-      merge_intervals(held_intervals_));
-  if (intervals.empty()) return {};
-  auto part = std::make_shared<LogEntry>(
-      LogEntry{create_entry_header(wire::ENTRY_KIND_SNAPSHOT, state_, context_->invite.attempt_id(),
-                                   slot_, intervals),
-               {input_runs_.back()}});
-  // The member's whole snapshot of the same step has the attempt's own ID, and precedence.
-  part->header.set_attempt_id(part->header.attempt_id() - 1);
-  part->header.set_is_copy(true);
-  return {part};
+  if (phase_ == Phase::kReplay) return step_table_->create_snapshot();
+  if (phase_ != Phase::kResume || state_.pending_checkpoint_step() == 0 ||
+      slot_ >= plan_.resume_width())
+    return std::nullopt;
+  const IntervalSet intervals =
+      list_owned_intervals(*build_map(get_open_index(), intervals_.back()), slot_);
+  return LogEntry{create_entry_header(wire::ENTRY_KIND_SNAPSHOT, state_,
+                                      context_->invite.attempt_id(), slot_, intervals),
+                  {input_runs_.back()}};
 }
 
 RoundPlan ReplayTable::plan_round() {
@@ -168,9 +160,6 @@ void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
                                 const wire::SnapshotSource& source, const EntryPointer& entry) {
   const IntervalSet intervals = list_source_intervals(source);
   const bool stays = stays_with_holder(index, source);
-  if (stays) held_snapshots_.push_back(entry);
-  if (stays && index == get_open_index())
-    std::ranges::copy(intervals, std::back_inserter(held_intervals_));
   if (!entry->content.file && intervals == decode_intervals(entry->header.covered())) {
     move_runs(entry->content.runs, (stays ? input_runs_ : loaded_runs_)[index]);
     return;
@@ -196,11 +185,11 @@ void ReplayTable::load_output(RoundPlan& plan, std::size_t index,
 }
 
 // The tags number the elements of input_runs_, and then those of loaded_runs_.
-void ReplayTable::add_transfers(RoundPlan& plan, std::size_t index, TransferTask task,
+void ReplayTable::add_transfers(RoundPlan& plan, std::size_t index, Transfer transfer,
                                 bool is_routed_later) const {
-  task.tag = 1 + index + (is_routed_later ? input_runs_.size() : 0);
-  task.representation_id = get_input_representation_id(state_, get_step(index).step());
-  add_transfer_tasks(task, context_->node.memory, plan.tasks);
+  transfer.tag = 1 + index + (is_routed_later ? input_runs_.size() : 0);
+  transfer.representation_id = get_input_representation_id(state_, get_step(index).step());
+  add_transfer_tasks(std::move(transfer), context_->node.memory, plan.tasks);
 }
 
 void ReplayTable::add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) {
@@ -216,8 +205,10 @@ void ReplayTable::add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun
 
 void ReplayTable::add_result(TaskResult& result) {
   if (phase_ == Phase::kReplay) return step_table_->add_result(result);
-  for (const RunRole role : kRunRoles) {
-    for (auto& run : result.local_runs[role]) add_run(result.tag, role, std::move(run));
+  for (auto& [tag, runs] : result.transferred_runs) {
+    for (const RunRole role : kRunRoles) {
+      for (auto& run : runs[role]) add_run(tag, role, std::move(run));
+    }
   }
   merge_summary(report_, result.summary);
 }
@@ -226,7 +217,6 @@ void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_t
                                   SpeedEstimate& /*speed*/) {
   if (phase_ == Phase::kLoad) sample_load(loaded_runs_, report_);
   if (phase_ != Phase::kResume) return;
-  move_runs(std::exchange(held_runs_, {}), input_runs_.back());
   for (const RunRole role : kRunRoles) {
     for (const auto& run : input_runs_.back()[role])
       add_digest(*report_.mutable_written_digests(), role, run->get_digest());
@@ -249,8 +239,6 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
     if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
     pieces_ = deal_pieces(summary, plan_.replay_width(), context_->node.tuning);
     open_pieces_ = choose_open_pieces();
-    held_runs_ = std::exchange(input_runs_.back(), {});
-    held_snapshots_.clear();
     phase_ = Phase::kCollect;
   } else if (phase_ == Phase::kResume) {
     verify_restored_input(summary);
@@ -311,12 +299,8 @@ void ReplayTable::begin_next_step() {
 void ReplayTable::verify_restored_input(const wire::RoundSummary& summary) {
   if (is_search_ended(state_)) return;
   // Only a completed depth is the same in every execution.
-  const bool is_recomputed = !list_missing_input(get_open_index()).empty();
-  for (const RunRole role : kRunRoles) {
-    if (!is_recomputed || (role == kPreviousRole && follows_completed_depth(state_))) {
-      verify_digest(state_, summary.written_digests(), role);
-    }
-  }
+  if (follows_completed_depth(state_))
+    verify_digest(state_, summary.written_digests(), kPreviousRole);
   *state_.mutable_expected_digests() = summary.written_digests();
 }
 

@@ -28,11 +28,6 @@ class ReplayTable final : public RoundTable {
   [[nodiscard]] Phase get_phase() const { return phase_; }
   // Returns the number of members that stay.
   [[nodiscard]] int get_member_count() const { return static_cast<int>(plan_.member_count()); }
-  // Returns the snapshots that this member keeps from earlier attempts, in kLoad, or one of the
-  // ranges
-  // that it has gained, in kResume. Precondition: plan_round has been called in one of these
-  // phases.
-  [[nodiscard]] EntryList list_checkpoint_parts() const;
   // Returns the table of the open step. Precondition: the phase is kFinished.
   [[nodiscard]] std::shared_ptr<MemberTable> take_resumed_table();
 
@@ -65,7 +60,7 @@ class ReplayTable final : public RoundTable {
                      const EntryPointer& entry);
   void load_output(RoundPlan& plan, std::size_t index, const wire::OutputSources& sources,
                    const EntryPointer& entry);
-  void add_transfers(RoundPlan& plan, std::size_t index, TransferTask task,
+  void add_transfers(RoundPlan& plan, std::size_t index, Transfer transfer,
                      bool is_routed_later = false) const;
   [[nodiscard]] std::shared_ptr<const PartitionMap> build_own_map(
       const IntervalSet& intervals) const;
@@ -88,10 +83,6 @@ class ReplayTable final : public RoundTable {
   PartitionMap open_pieces_;           // Their owners from the open step on.
   std::vector<RunTable> loaded_runs_;  // By step: from this node's sources.
   std::vector<RunTable> input_runs_;   // By step: for this member's intervals.
-  // The part of the open step's input that this member had already.
-  EntryList held_snapshots_;
-  std::vector<PrefixInterval> held_intervals_;
-  RunTable held_runs_;
   std::size_t step_index_ = 0;
   std::shared_ptr<MemberTable> step_table_;
 };

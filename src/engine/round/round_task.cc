@@ -197,18 +197,26 @@ void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) 
              result);
 }
 
-void execute(const RoundInput& input, TransferTask& task, TaskResult& result) {
-  result.tag = task.tag;
-  const PartitionMap& map = *task.owners;
-  visit_content(std::exchange(task.content, {}), nullptr, [&](RunRole role, const Run& run) {
+void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskResult& result) {
+  result.tag = transfer.tag;
+  const PartitionMap& map = *transfer.owners;
+  visit_content(transfer.content, nullptr, [&](RunRole role, const Run& run) {
     std::vector<OwnedRun> parts =
-        map.owners.size() == 1 ? std::vector<OwnedRun>(1, {map.owners.front(), run})
-                               : input.context->prepared->get_representation(task.representation_id)
-                                     .split_run(run, map);
+        map.owners.size() == 1
+            ? std::vector<OwnedRun>(1, {map.owners.front(), run})
+            : input.context->prepared->get_representation(transfer.representation_id)
+                  .split_run(run, map);
     for (OwnedRun& part : parts) {
       if (part.owner != kNoOwner) route_run(std::move(part), role, input, result);
     }
   });
+  result.transferred_runs.emplace_back(transfer.tag, std::exchange(result.local_runs, {}));
+}
+
+void execute(const RoundInput& input, TransferTask& task, TaskResult& result) {
+  for (; !task.transfers.empty(); task.transfers.pop_back()) {
+    execute_transfer(input, task.transfers.back(), result);
+  }
 }
 
 // Replaces `task_indices` with those of the tasks whose bounds overlap a chunk of `index`.
@@ -259,11 +267,16 @@ std::vector<StepTask> create_step_tasks(const RunTable& runs,
   return tasks;
 }
 
-void add_transfer_tasks(TransferTask task, const MemoryPlan& memory,
+void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory,
                         std::vector<RoundTask>& tasks) {
-  for (EntryContent& part :
-       divide_content(std::exchange(task.content, {}), 4 * memory.frame_size)) {
-    std::get<TransferTask>(tasks.emplace_back(task)).content = std::move(part);
+  const std::uint64_t part_size = 2 * memory.frame_size;
+  for (EntryContent& part : divide_content(std::exchange(transfer.content, {}), part_size)) {
+    auto* task = tasks.empty() ? nullptr : std::get_if<TransferTask>(&tasks.back());
+    if (task == nullptr || task->byte_count >= part_size) {
+      task = &std::get<TransferTask>(tasks.emplace_back(TransferTask()));
+    }
+    task->byte_count += count_content_bytes(part);
+    task->transfers.emplace_back(transfer).content = std::move(part);
   }
 }
 

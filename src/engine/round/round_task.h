@@ -53,7 +53,8 @@ struct TaskResult {
   // The output that did not fit in `parcels`. The caller must run these tasks in the same round.
   std::vector<MigrationTask> deferred_tasks;
   wire::RoundSummary summary;
-  ParcelTag tag = kNextRoundTag;  // Of local_runs and parcels.
+  ParcelTag tag = kNextRoundTag;                                 // Of the last parcel.
+  std::vector<std::pair<ParcelTag, RunTable>> transferred_runs;  // Instead of local_runs.
 };
 
 // Completes and expands the depth inside `intervals`.
@@ -75,12 +76,18 @@ struct SelectionTask {
 };
 // Sends the runs of a log entry to their owners, who receive them under `tag`. Drops what belongs
 // to kNoOwner.
-struct TransferTask {
+struct Transfer {
   EntryContent content;
   std::shared_ptr<const PartitionMap> owners;
   EntryPointer entry = nullptr;  // To be removed if it is unreadable.
   ParcelTag tag = kNextRoundTag;
   std::uint64_t representation_id = 0;
+};
+
+// Removes each transfer that it has finished, from the back.
+struct TransferTask {
+  std::vector<Transfer> transfers;
+  std::uint64_t byte_count = 0;
 };
 // Chooses the first representation, and writes the start position as its only candidate.
 struct StartTask {
@@ -98,8 +105,8 @@ struct ConversionTask {
 using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask,
                                MigrationTask, SelectionTask, TransferTask>;
 
-// Appends `task` to `tasks`, in parts that fit a task's memory.
-void add_transfer_tasks(TransferTask task, const MemoryPlan& memory, std::vector<RoundTask>& tasks);
+// Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
+void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);
 
 // Returns one task per list of intervals. Precondition: the lists are ascending and disjoint.
 std::vector<StepTask> create_step_tasks(const RunTable& runs,

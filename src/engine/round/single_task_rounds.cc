@@ -10,7 +10,6 @@ namespace neroli {
 void run_single_task_rounds(MemberTable& table, wire::RoundSummary additions,
                             std::vector<LogEntry>& trace_entries) {
   constexpr std::uint64_t kRoundOverhead = 200;  // In positions.
-  const std::uint64_t pending_save_count = get_sum(additions.counters(), kPendingSaveCounter);
   std::uint64_t position_count = 0;
   std::uint64_t max_position_count = 0;
   const bool is_short = table.is_short_round();
@@ -25,7 +24,6 @@ void run_single_task_rounds(MemberTable& table, wire::RoundSummary additions,
     merge_summary(table.get_report(), additions);
     table.end_round(table.get_report());
     additions.Clear();
-    add_sum(*additions.mutable_counters(), kPendingSaveCounter, pending_save_count);
     position_count += get_frontier_size(table.get_state()) + kRoundOverhead;
   } while (position_count < max_position_count && table.is_single_task_round() &&
            table.is_short_round() == is_short);
