@@ -97,13 +97,11 @@ StateId ColumnAutomaton::parse_definition(std::string_view& input) {
 }
 
 void ColumnAutomaton::reserve_memory(std::size_t byte_count) {
-  constexpr std::size_t kMinReservationBytes = 256 << 10;
-  if (byte_count > unused_reserved_bytes_) {
-    const std::size_t added_bytes = std::max(byte_count, kMinReservationBytes);
-    reservations_.push_back(reserve_table_memory(accountant_, added_bytes));
-    unused_reserved_bytes_ += added_bytes;
+  constexpr std::size_t kSpareBytes = 256 << 10;
+  used_bytes_ += byte_count;
+  if (used_bytes_ > memory_.get_byte_count()) {
+    resize_table_memory(accountant_, memory_, used_bytes_ + kSpareBytes);
   }
-  unused_reserved_bytes_ -= byte_count;
 }
 
 std::span<const Component> ColumnAutomaton::intern_components(std::size_t column,
@@ -273,13 +271,13 @@ Conflicts ColumnAutomaton::compute_conflicts(StateId state, std::size_t freed_ro
   return entry = conflicts;
 }
 
-MemoryReservation reserve_table_memory(const MemoryAccountant& accountant, std::size_t byte_count) {
-  std::optional<MemoryReservation> reservation =
-      accountant.reserve_bytes_evicting(byte_count, MemoryClass::kEvictable);
-  if (!reservation) {
-    throw RepresentationError("representation=labels needs more memory than --memory allows");
-  }
-  return std::move(*reservation);
+void resize_table_memory(const MemoryAccountant& accountant, MemoryReservation& memory,
+                         std::size_t byte_count) {
+  enforce_limit("bytes of tables at this --memory", byte_count,
+                accountant.get_capacity_bytes() / 3);
+  memory = accountant.charge_bytes(0);
+  memory.set_byte_count(byte_count);
+  accountant.restore_headroom();
 }
 
 }  // namespace neroli::labels

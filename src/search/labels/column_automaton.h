@@ -177,8 +177,8 @@ class ColumnAutomaton {
   std::atomic<std::size_t> state_count_ = 0;
   std::uint32_t alternative_count_ = 1;
   MemoryAccountant accountant_;
-  std::vector<MemoryReservation> reservations_;
-  std::size_t unused_reserved_bytes_ = 0;
+  MemoryReservation memory_;
+  std::size_t used_bytes_ = 0;
   Component neutral_component_;
   std::pmr::monotonic_buffer_resource arena_;  // Definitions and cost counts.
   boost::unordered_flat_map<std::pair<std::size_t, CellMask>, std::vector<Component>> components_;
@@ -186,7 +186,9 @@ class ColumnAutomaton {
   boost::unordered_flat_map<std::pair<const Component*, GoalMask>, StateId> goal_states_;
 };
 
-// Throws RepresentationError if `accountant` refuses the bytes.
-MemoryReservation reserve_table_memory(const MemoryAccountant& accountant, std::size_t byte_count);
+// Makes runs spill as needed. Throws RepresentationError beyond a fixed share of the capacity, so
+// that the memory of running tasks cannot end a search with labels.
+void resize_table_memory(const MemoryAccountant& accountant, MemoryReservation& memory,
+                         std::size_t byte_count);
 
 }  // namespace neroli::labels

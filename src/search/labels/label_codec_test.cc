@@ -55,7 +55,7 @@ TEST_F(LabelCodecTest, RejectsEveryTruncation) {
   }
 }
 
-TEST_F(LabelCodecTest, FailsIfTheAccountantRefusesTheTables) {
+TEST_F(LabelCodecTest, FailsIfTheTablesExceedTheirShareOfTheMemory) {
   EXPECT_THROW(ColumnAutomaton(layout, MemoryAccountant(1024)), RepresentationError);
 }
 

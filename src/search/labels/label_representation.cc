@@ -13,7 +13,8 @@
 namespace neroli::labels {
 namespace {
 
-std::size_t estimate_layout_bytes(const LabelLayout& layout) {
+MemoryReservation reserve_layout_memory(const LabelLayout& layout,
+                                        const MemoryAccountant& accountant) {
   constexpr std::size_t kBytesPerPlacement = 32;
   constexpr std::size_t kBytesPerCar = 8;
   std::size_t byte_count = 0;
@@ -26,7 +27,9 @@ std::size_t estimate_layout_bytes(const LabelLayout& layout) {
                     (kBytesPerPlacement + (lane.get_cars().size() * kBytesPerCar));
     }
   }
-  return byte_count;
+  MemoryReservation memory;
+  resize_table_memory(accountant, memory, byte_count);
+  return memory;
 }
 
 template <typename Label>
@@ -35,7 +38,7 @@ class LabelRepresentation final : public Representation {
   LabelRepresentation(LabelLayout layout, std::shared_ptr<const PositionSpace> space,
                       const MemoryAccountant& accountant)
       : layout_(std::move(layout)),
-        layout_memory_(reserve_table_memory(accountant, estimate_layout_bytes(layout_))),
+        layout_memory_(reserve_layout_memory(layout_, accountant)),
         space_(std::move(space)),
         row_moves_(build_row_moves(layout_)),
         automaton_(std::make_unique<ColumnAutomaton>(layout_, accountant)),

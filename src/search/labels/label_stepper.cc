@@ -171,7 +171,8 @@ class LabelStepper final : public DepthStepper {
     for (const LabelIndex index : get_span(table_.unexpanded_indices)) {
       const Label& label = table_.labels[index];
       group[group_size] = label;
-      group_size += (label.get_relative_depth(task.input.depth) == 0) & !table_.is_removed[index];
+      const bool is_removed = table_.is_removed[index];
+      group_size += (label.get_relative_depth(task.input.depth) == 0) & !is_removed;
       if (group_size == group.size())
         expand_group(task, {group.data(), std::exchange(group_size, 0)});
     }

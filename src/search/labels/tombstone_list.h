@@ -64,7 +64,7 @@ class TombstoneList {
     }
     added_group_.clear();
     if (!added_keys_.empty()) {
-      // Each neighboring record gets a label that dominates all candidates of this depth or more.
+      // docs/lane-labels.md derives the last step in which a candidate can arrive.
       append_value(added_group_, step + (max_added_depth_ + 1) + std::max(1, max_freed_diameter));
       append_value(added_group_, static_cast<std::uint32_t>(added_keys_.size()));
       append_values(added_group_, get_span(added_keys_));
