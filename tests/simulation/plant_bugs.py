@@ -1,8 +1,13 @@
 #!/usr/bin/env python3
-"""Plants each bug of planted_bugs.toml in a copy of the sources, and runs seeds until one fails."""
+"""Checks that a simulation seed or a test detects each bug of planted_bugs.toml.
+
+Requires an up-to-date build/ with its tests. Changes neither that directory nor the sources.
+"""
 
 import argparse
-import shutil
+import json
+import re
+import shlex
 import subprocess
 import sys
 import tempfile
@@ -10,47 +15,86 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from run_seeds import run_seeds, split_seeds
+from run_seeds import run_seeds
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = REPOSITORY_ROOT / "build"
 BUGS = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())
 
 
-def find_first_failure(program: Path, max_seed: int, process_count: int) -> str | None:
-    """Returns the report of the lowest failing seed, from batches of growing size."""
-    first_seed = 1
-    with ThreadPoolExecutor(process_count) as pool:
-        while first_seed <= max_seed:
-            seeds = range(first_seed, min(3 * first_seed + 100, max_seed + 1))
-            chunks = split_seeds(seeds, process_count)
-            for summary in list(pool.map(lambda chunk: run_seeds(program, chunk, True), chunks)):
-                if summary.failures:
-                    return summary.failures[0]
-            first_seed = seeds.stop
-    return None
+class UndetectedBugError(Exception):
+    """The bug cannot be planted, or no failure is attributable to it."""
 
 
-def detect_bug(directory: Path, name: str, max_seed: int, process_count: int) -> bool:
-    """Builds and runs the copy in `directory` with one bug, and restores the copy."""
-    bug = BUGS[name]
-    path = directory / bug["file"]
-    source = path.read_text()
+def run_build_command(command: list[str], output_path: Path) -> None:
+    """Runs a compiler or linker `command` of the build, with its output at `output_path`."""
+    command[command.index("-o") + 1] = str(output_path)
+    if subprocess.run(command, cwd=BUILD_DIRECTORY, check=False).returncode != 0:
+        raise UndetectedBugError(f"cannot build {output_path.name}")
+
+
+def compile_bug(bug: dict[str, str], directory: Path) -> Path:
+    """Returns the object file of a modified copy of the bug's source file."""
+    path = REPOSITORY_ROOT / bug["file"]
+    source = path.read_text() if path.exists() else ""
     if source.count(bug["original"]) != 1:
-        print(f"{name}: STALE: the original text does not occur exactly once in {bug['file']}")
-        return False
-    path.write_text(source.replace(bug["original"], bug["replacement"]))
-    target = "job_protocols_test" if "test" in bug else "simulate_cluster"
-    build_command = ["ninja", "--quiet", "-C", "build", f"-j{process_count}", target]
-    subprocess.run(build_command, cwd=directory, check=True)
-    path.write_text(source)
-    if "test" in bug:
-        command = ["build/job_protocols_test", f"--gtest_filter={bug['test']}"]
-        process = subprocess.run(command, cwd=directory, capture_output=True, check=False)
-        print(f"{name}: {'found' if process.returncode else 'NOT FOUND'} by {bug['test']}")
-        return process.returncode != 0
-    failure = find_first_failure(directory / "build/simulate_cluster", max_seed, process_count)
-    print(f"{name}: {failure or f'NOT FOUND in {max_seed} seeds'}", flush=True)
-    return failure is not None
+        raise UndetectedBugError(f"the original text does not occur exactly once in {bug['file']}")
+    modified_path = directory / path.name
+    modified_path.write_text(source.replace(bug["original"], bug["replacement"]))
+    entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
+    [entry] = [entry for entry in entries if Path(entry["file"]).resolve() == path]
+    command = [*shlex.split(entry["command"]), "-w"]
+    command[command.index(entry["file"])] = str(modified_path)
+    object_path = modified_path.with_suffix(".o")
+    run_build_command(command, object_path)
+    return object_path
+
+
+def link_program(target: str, object_path: Path) -> Path:
+    """Links `target` with `object_path` first, so that it supersedes a static library's member."""
+    shell_command = subprocess.check_output(
+        ["ninja", "-t", "commands", "-s", target], cwd=BUILD_DIRECTORY, text=True
+    )
+    [link_command] = [part for part in shell_command.split("&&") if f" -o {target} " in part]
+    linker, *arguments = shlex.split(link_command)
+    program = object_path.with_name(target)
+    run_build_command([linker, str(object_path), *arguments], program)
+    return program
+
+
+def detect_by_test(object_path: Path, test_name: str) -> str:
+    command = [link_program("job_protocols_test", object_path), f"--gtest_filter={test_name}"]
+    if subprocess.run(command, capture_output=True, check=False).returncode == 0:
+        raise UndetectedBugError(f"{test_name} passes")
+    return f"{test_name} fails"
+
+
+def detect_by_seeds(object_path: Path, max_seed: int) -> str:
+    program = link_program("simulate_cluster", object_path)
+    failures = run_seeds(program, range(1, max_seed + 1), stops_at_failure=True).failures
+    if not failures:
+        raise UndetectedBugError(f"{max_seed} seeds pass")
+    seed = int(re.match(r"seed=(\d+)", failures[0])[1])
+    if run_seeds(BUILD_DIRECTORY / program.name, range(seed, seed + 1)).failures:
+        raise UndetectedBugError(f"seed {seed} also fails without the bug: {failures[0]}")
+    return failures[0]
+
+
+def detect_bug(name: str, max_seed: int) -> bool:
+    """Prints the failure that the bug causes, or the reason why there is none."""
+    bug = BUGS[name]
+    with tempfile.TemporaryDirectory() as directory:
+        try:
+            object_path = compile_bug(bug, Path(directory))
+            if "test" in bug:
+                failure = detect_by_test(object_path, bug["test"])
+            else:
+                failure = detect_by_seeds(object_path, max_seed)
+        except UndetectedBugError as error:
+            print(f"{name}: NOT DETECTED: {error}", flush=True)
+            return False
+    print(f"{name}: detected: {failure}", flush=True)
+    return True
 
 
 def main() -> int:
@@ -62,24 +106,10 @@ def main() -> int:
     if unknown_names := [name for name in arguments.names if name not in BUGS]:
         parser.error(f"planted_bugs.toml has no bug named {unknown_names[0]}")
 
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        directory = Path(temporary_directory) / "neroli"
-        shutil.copytree(REPOSITORY_ROOT, directory, ignore=shutil.ignore_patterns(".git", "build*"))
-        configure_command = [
-            "cmake",
-            "-S",
-            ".",
-            "-B",
-            "build",
-            "-G",
-            "Ninja",
-            "-DCMAKE_CXX_FLAGS=-w",
-        ]
-        subprocess.run(configure_command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
-        results = [
-            detect_bug(directory, name, arguments.max_seed, arguments.processes)
-            for name in arguments.names or BUGS
-        ]
+    names = arguments.names or BUGS
+    with ThreadPoolExecutor(arguments.processes) as pool:
+        results = list(pool.map(lambda name: detect_bug(name, arguments.max_seed), names))
+    print(f"{sum(results)} of {len(results)} bugs detected")
     return 0 if all(results) else 1
 
 
