@@ -6,14 +6,11 @@ add_custom_target(unit_tests)
 # neroli_configure_vector_sources(files...)
 #
 # Highway includes some of the files once per target, so a unity build compiles those separately.
-# UndefinedBehaviorSanitizer's pointer checks would take most of their compile time.
 function(neroli_configure_vector_sources)
   foreach(source IN LISTS ARGN)
     file(STRINGS ${source} target_include REGEX "^#define HWY_TARGET_INCLUDE")
     if(target_include)
-      set_source_files_properties(
-        ${source} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON COMPILE_OPTIONS
-        $<$<CONFIG:Sanitize>:-fno-sanitize=null,alignment,pointer-overflow,object-size,vptr>)
+      set_source_files_properties(${source} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
     endif()
   endforeach()
 endfunction()

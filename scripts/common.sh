@@ -71,11 +71,17 @@ configure_preset() {
 # build_preset PRESET [CMAKE_BUILD_OPTIONS...]
 build_preset() {
   # If ccache is the compiler launcher, CCACHE_BASEDIR lets checkouts share its entries.
-  (cd "$repository_root" &&
-    CCACHE_BASEDIR=$repository_root cmake --build --parallel "$(get_job_count)" --preset "$@")
+  # nice gives priority to concurrent tests, which have real timeouts.
+  (cd "$repository_root" && CCACHE_BASEDIR=$repository_root \
+    nice cmake --build --parallel "$(get_job_count)" --preset "$@")
 }
 
 # test_preset PRESET [CTEST_OPTIONS...]
 test_preset() {
   (cd "$repository_root" && ctest --parallel "$(get_job_count)" --preset "$@")
+}
+
+# Builds the release preset with its tests and benchmarks.
+build_release_tests() {
+  configure_preset release -DNEROLI_BUILD_TESTS=ON && build_preset release
 }

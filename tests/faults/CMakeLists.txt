@@ -42,3 +42,27 @@ add_record_scenario(hung-batch-driver 5)
 add_record_scenario(hung-driver 5)
 add_record_scenario(hung-coordinator 5)
 add_record_scenario(two-processes 3)
+
+# The tests of the CI stage `faults`: 9 nodes, and a job that lasts for several seconds.
+function(add_large_scenario scenario workload representation)
+  set(name faults_large_${scenario}_${representation})
+  neroli_add_python_test(${name} run_faults.py ${scenario} --seed 1 --workload ${workload}
+                         --representation ${representation} --timeout 600 ${ARGN})
+  set_tests_properties(${name} PROPERTIES LABELS ci_faults PROCESSORS 4)
+endfunction()
+
+foreach(scenario IN ITEMS
+        no-fault lose-worker lose-driver lose-minority wipe-minorities kill-periodically
+        wipe-periodically coordinator-before-commit driver-before-commit coordinator-during-commit
+        driver-during-commit minority-after-commit kill-all kill-all-damaged partition cut-link
+        cut-one-way cut-many-links pause-coordinator pause-driver stall-worker stall-driver
+        slow-worker-link slow-driver-link kill-recovery damage-logs layout-change rolling-restart)
+  add_large_scenario(${scenario} sliding-step-2g positions)
+endforeach()
+foreach(scenario IN ITEMS damage-spill fail-writes)
+  add_large_scenario(${scenario} sliding-step-2g positions --memory 128)
+endforeach()
+foreach(scenario IN ITEMS damage-trace kill-trace)
+  add_large_scenario(${scenario} parking-slide-2g positions --memory 256)
+endforeach()
+add_large_scenario(random sliding-step-100m auto)
