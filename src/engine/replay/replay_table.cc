@@ -58,7 +58,8 @@ bool ReplayTable::stays_with_holder(std::size_t index, const wire::SnapshotSourc
 std::shared_ptr<const PartitionMap> ReplayTable::build_map(std::size_t index,
                                                            IntervalSet intervals) const {
   OwnedIntervals assignments;
-  for (std::size_t earlier = index + 1; earlier-- > 0 && earlier + 1 >= get_open_index();) {
+  const std::size_t min_index = std::max<std::size_t>(get_open_index(), 1) - 1;
+  for (std::size_t earlier = index + 1; earlier-- > min_index;) {
     std::vector<PrefixInterval> held;
     for (const wire::SnapshotSource& source : get_step(earlier).snapshots()) {
       if (!stays_with_holder(earlier, source)) continue;

@@ -237,8 +237,9 @@ void mark_known_keys(std::span<const KeyWord> keys, const KeyWord* outer_words,
                      std::span<const KeyWord> known_keys, std::size_t key_word_count,
                      std::uint8_t* bitmap) {
   const auto [min_size, max_size] = std::minmax({keys.size(), known_keys.size()});
+  const bool have_similar_sizes = max_size < kMinSkewedRatio * min_size;
   specialize_word_count(key_word_count, [&](auto word_count) HWY_ATTR {
-    if (max_size < kMinSkewedRatio * min_size) {
+    if (have_similar_sizes) {
       mark_by_merge(keys, outer_words, known_keys, word_count, bitmap);
     } else {
       mark_by_search(keys, known_keys, word_count, bitmap);
