@@ -10,6 +10,7 @@ describes the current release.
 | --- | --- |
 | [Key layout](key-layout.md), [bit planes](bit-planes.md) | Which bits encode a position, and in which order? |
 | [Move generation](move-generation.md), [lane generator](lane-generator.md) | How are moves generated in vectors? |
+| [Lane labels](lane-labels.md) | How is a parking lot searched without enumerating its positions? |
 | [Omitted successors](omitted-successors.md) | Which moves need not be generated? |
 | [Block table](block-table.md), [block filter](block-filter.md), [bitmap records](bitmap-records.md) | How are duplicates removed? |
 | [Block sort](block-sort.md), [run codec](run-codec.md) | How are keys sorted and compressed? |
