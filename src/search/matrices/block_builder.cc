@@ -38,11 +38,12 @@ void BlockBuilder::visit_inner_moves(Side side, const auto& visit, const auto& f
   }
 }
 
-void BlockBuilder::write_neighbors(Side side) {
+void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size) {
   const LineSet& lines = lines_[side];
   const auto add_edges = [&](std::uint32_t source, std::uint32_t target) {
-    const std::uint16_t source_rank = lines.get_rank(source);
-    const std::uint16_t target_rank = lines.get_rank(target);
+    const std::uint32_t source_rank = lines.get_rank(source);
+    const std::uint32_t target_rank = lines.get_rank(target);
+    if ((source_rank ^ target_rank) >= band_size) return;
     edges_[lines.get_parity(source)].push_back({source_rank, target_rank});
     edges_[lines.get_parity(target)].push_back({target_rank, source_rank});
   };
@@ -59,7 +60,7 @@ void BlockBuilder::write_neighbors(Side side) {
                         first_offset);
     neighbors_.resize(edges.size());
     for (const auto& [source, target] : edges)
-      neighbors_[--offsets_[source] - first_offset] = target;
+      neighbors_[--offsets_[source] - first_offset] = target & (band_size - 1);
     tables_.neighbors[side][parity] = append_array(tables_, offsets_);
     append_array(tables_, neighbors_);
     edges.clear();
@@ -82,12 +83,15 @@ void BlockBuilder::add_column_crossings(const MatrixBlock& block) {
     append_range(maps[0][parity], {0, 0, tables_.line_counts[kPrefixSide][parity]});
   const CrossingList::LineMap same_rows = store_map(maps[0]);
   const auto add_columns = [&](std::uint32_t source, std::uint32_t target) {
+    if ((columns.get_rank(source) ^ columns.get_rank(target)) < block.layout.get_band_size())
+      return;
     append_range(maps[0][columns.get_parity(source)],
                  {columns.get_rank(source), columns.get_rank(target), 1});
     append_range(maps[1][columns.get_parity(target)],
                  {columns.get_rank(target), columns.get_rank(source), 1});
   };
   visit_inner_moves(kSuffixSide, add_columns, [&] {
+    if (maps[0][0].empty() && maps[0][1].empty()) return;
     for (RankMap& map : maps)
       crossings_.crossings.push_back(
           {&block, plan_.move_parity * get_parity_bit(kSuffixSide), {same_rows, store_map(map)}});
@@ -103,10 +107,11 @@ const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
     tables_.line_counts[side] = lines_[side].get_line_counts();
   }
   list_crossings(plan_, block.node, lines_, crossings_);
-  write_neighbors(kPrefixSide);
-  block.layout.has_bands() ? add_column_crossings(block) : write_neighbors(kSuffixSide);
-  write_products(plan_, block, crossings_, get_vector_shape(), tables_);
+  if (block.layout.has_bands()) add_column_crossings(block);
+  write_neighbors(kPrefixSide, kMaxBlockColumnCount);
+  write_neighbors(kSuffixSide, block.layout.get_band_size());
   write_goal_masks(plan_.rules.goals, lines_, tables_);
+  write_products(plan_, block, crossings_, get_vector_shape(), tables_);
   allocate_words(tables_, kPanelWordCount);
   return tables_;
 }

@@ -42,7 +42,7 @@ struct BitShuffle {
 // product picks the lines of one side, and shuffles their bits by the other side's map.
 struct Product {
   MatrixIndex target_matrix = 0;  // Of the source matrix with even rows and columns.
-  TableOffset shuffles = 0;
+  TableOffset shuffles = 0;       // From BlockTables::shuffles.
   std::uint32_t shuffle_count = 0;
 };
 
@@ -50,8 +50,7 @@ struct Product {
 struct ProductSet {
   std::uint32_t product_count = 0;
   ByParity products{};  // By the parity of the other side.
-  // By the parity of the picked side. Every product has a window, and they are ascending by
-  // product.
+  // By the parity of the picked side. They are ascending by product.
   ByParity windows{};
   ByParity window_counts{};
   ByParity target_lines{};  // 16 bits for each line of each window.
@@ -66,14 +65,15 @@ struct BlockTables {
 
   std::array<ByParity, 2> line_counts{};  // By side.
   // By side and parity: an offset per line and one more, in 16-bit units, to the lines that one
-  // move inside that side leads to. In a block with bands, the moves of the columns are products
-  // instead.
+  // move inside that side leads to. A column is relative to its band. Its moves into other bands
+  // are products instead.
   std::array<ByParity, 2> neighbors{};
   std::uint32_t max_neighbor_count = 0;
   TableOffset product_sets = 0;  // By band and side.
-  // By matrix index modulo 4, if the block has a goal position: for each row, 0 or the offset of
+  // By matrix index modulo 4, if the block has a goal position: for each row, the offset of
   // the bitmap of its goal columns.
   std::array<TableOffset, kMatricesPerBand> goal_masks{};
+  TableOffset shuffles = 0;  // They come last, because a visit can skip most of them.
   // A whole panel can be read at any offset.
   std::vector<std::uint32_t> words;
 };

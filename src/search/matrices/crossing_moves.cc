@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/matrices/crossing_moves.cc"
@@ -39,7 +40,7 @@ HWY_INLINE void shuffle_lines(const BitShuffle& shuffle, const std::uint32_t* pa
   const std::uint32_t* const high_words = panels + shuffle.source_offsets[1];
   const std::uint32_t first_header = shuffle.target_offset / kPanelWordCount * kHeaderUnit;
   const std::uint32_t first_word = shuffle.target_offset & (kPanelWordCount - kPartLaneCount);
-  for (const std::uint32_t picked : picked_lines) {
+  const auto shuffle_line = [&](std::uint32_t picked) HWY_ATTR {
     const std::size_t line = picked % kHeaderUnit;
     const ShuffleSource words(low_words + (line * kPanelWordCount),
                               high_words + (line * kPanelWordCount));
@@ -48,8 +49,20 @@ HWY_INLINE void shuffle_lines(const BitShuffle& shuffle, const std::uint32_t* pa
       part = hn::Or(part, layers[index].extract_fields(words));
     for (std::size_t index = kLayerCount; index < layer_count; ++index)
       part = hn::Or(part, more_layers[index].extract_fields(words));
-    write_header(first_header + picked - line, write_words(part, output) << first_word, output);
+    return part;
+  };
+  const auto write_line = [&](std::uint32_t picked, Part part) HWY_ATTR {
+    write_header(first_header + (picked & -kHeaderUnit), write_words(part, output) << first_word,
+                 output);
+  };
+  // Writing each line one iteration late shortens the chains of dependent instructions.
+  Part part = shuffle_line(picked_lines[0]);
+  for (std::size_t index = 1; index < picked_lines.size(); ++index) {
+    const Part next_part = shuffle_line(picked_lines[index]);
+    write_line(picked_lines[index - 1], part);
+    part = next_part;
   }
+  write_line(picked_lines.back(), part);
 }
 
 // Returns a bit per nonzero line of `side`.
@@ -70,10 +83,16 @@ const std::uint8_t* find_nonzero_lines(const MatrixLayout& layout, Side side,
   return line_bits;
 }
 
-// Fills scratch.lists[0] with the nonzero lines of each product, and lists[1] with each product's
-// end.
-HWY_NOINLINE void pick_lines(const MatrixVisit& visit, const ProductSet& set, Side side,
-                             MatrixScratch& scratch) {
+// A product with a nonzero line.
+struct ActiveProduct {
+  std::uint32_t index = 0;
+  std::uint32_t line_end = 0;  // In scratch.lists[0].
+};
+
+// Fills scratch.lists[0] with the nonzero lines of each product. The result is in lists[1].
+HWY_NOINLINE std::span<const ActiveProduct> pick_lines(const MatrixVisit& visit,
+                                                       const ProductSet& set, Side side,
+                                                       MatrixScratch& scratch) {
   const std::uint32_t parity = get_side_parity(visit.matrix, side);
   const std::span windows(visit.tables->get_array<LineWindow>(set.windows[parity]),
                           set.window_counts[parity]);
@@ -81,7 +100,10 @@ HWY_NOINLINE void pick_lines(const MatrixVisit& visit, const ProductSet& set, Si
   const std::uint8_t* const line_bits = find_nonzero_lines(visit.layout, side, scratch);
   std::uint32_t* const picked_lines =
       scratch.lists[0].reserve_words(windows.size() * kPartLaneCount);
-  std::uint32_t* const product_ends = scratch.lists[1].reserve_words(set.product_count);
+  auto* const products = reinterpret_cast<ActiveProduct*>(
+      scratch.lists[1].reserve_words(std::size_t{2} * set.product_count));
+  std::size_t product_count = 0;
+  std::uint32_t last_product = ~0U;
   const Part lanes = hn::Iota(PartTag(), 0);
   std::size_t count = 0;
   for (const LineWindow& window : windows) {
@@ -90,31 +112,53 @@ HWY_NOINLINE void pick_lines(const MatrixVisit& visit, const ProductSet& set, Si
     const std::uint32_t lane_bits =
         load_unaligned<std::uint32_t>(line_bits + (first_line / 8)) >> (first_line % 8) &
         window_bits;
+    const std::uint16_t* const window_targets =
+        std::exchange(targets, targets + hwy::PopCount(window_bits));
+    if (lane_bits == 0) continue;
     const Part target_lines = permute_selected<true>(
-        hn::ShiftLeft<kPanelWordCount>(load_half_words(targets)), window_bits);
+        hn::ShiftLeft<kPanelWordCount>(load_half_words(window_targets)), window_bits);
     store_part(permute_selected<false>(
                    hn::Add(hn::Add(lanes, broadcast_word(first_line)), target_lines), lane_bits),
                picked_lines + count);
-    targets += hwy::PopCount(window_bits);
-    product_ends[window.product] = count += hwy::PopCount(lane_bits);
+    count += hwy::PopCount(lane_bits);
+    product_count +=
+        static_cast<std::size_t>(std::exchange(last_product, window.product) != window.product);
+    products[product_count - 1].index = last_product;
+    products[product_count - 1].line_end = count;
   }
+  return {products, product_count};
 }
 
-HWY_NOINLINE void apply_products(const MatrixVisit& visit, const ProductSet& set, Side side,
-                                 MatrixScratch& scratch, SuccessorBuffer& successors) {
+HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const ProductSet& set,
+                                             Side side, MatrixScratch& scratch,
+                                             SuccessorBuffer& successors) {
+  constexpr std::size_t kPrefetchDistance = 3;
+  constexpr std::size_t kPrefetchedLineCount = 5;
+  const std::span<const ActiveProduct> active_products = pick_lines(visit, set, side, scratch);
+  if (active_products.empty()) return;
   const std::span products(visit.tables->get_array<Product>(
                                set.products[get_side_parity(visit.matrix, get_other_side(side))]),
                            set.product_count);
   const std::uint32_t* const panels = scratch.panels.get_words();
   const std::uint32_t* const picked_lines = scratch.lists[0].get_words();
-  const std::uint32_t* product_end = scratch.lists[1].get_words();
+  const auto* const shuffles = visit.tables->get_array<std::uint32_t>(visit.tables->shuffles);
+  std::size_t prefetched_count = 0;
+  const auto prefetch_product = [&] {
+    const Product& product =
+        products[active_products[std::min(prefetched_count++, active_products.size() - 1)].index];
+    for (std::size_t line = 0; line < kPrefetchedLineCount; ++line)
+      __builtin_prefetch(shuffles + product.shuffles + (line * kPanelWordCount));
+    successors.prefetch_matrix(product.target_matrix);
+  };
+  while (prefetched_count < kPrefetchDistance) prefetch_product();
   const MatrixIndex parity_bits = visit.matrix % kMatricesPerBand;
   RecordWords lines(picked_lines, picked_lines);
-  for (const Product& product : products) {
-    lines = {lines.data() + lines.size(), picked_lines + *product_end++};
-    if (lines.empty()) continue;
+  for (const ActiveProduct& active : active_products) {
+    prefetch_product();
+    const Product& product = products[active.index];
+    lines = {lines.data() + lines.size(), picked_lines + active.line_end};
     PanelOutput output = successors.begin_batch(lines.size() * product.shuffle_count);
-    const auto* words = visit.tables->get_array<std::uint32_t>(product.shuffles);
+    const std::uint32_t* words = shuffles + product.shuffles;
     for (std::uint32_t index = 0; index < product.shuffle_count; ++index) {
       const auto& shuffle = *reinterpret_cast<const BitShuffle*>(words);
       words += (sizeof(BitShuffle) / sizeof(*words)) +
@@ -140,7 +184,6 @@ void move_across_cut(const MatrixVisit& visit, const CompletedMatrix& matrix,
   for (const Side side : {kSuffixSide, kPrefixSide}) {
     const ProductSet& set =
         visit.tables->get_array<ProductSet>(visit.tables->product_sets)[(2 * visit.band) + side];
-    pick_lines(visit, set, side, scratch);
     apply_products(visit, set, side, scratch, successors);
     std::uint32_t* const panels = scratch.panels.get_words();
     for (const std::size_t header : RecordWords(PanelRecord(matrix.records[side]).headers)) {

@@ -64,7 +64,6 @@ void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>&
   std::vector<ByParity> offsets(masks.size());
   for (std::uint32_t row = 0; row < mask_indices.size(); ++row) {
     const std::uint32_t index = mask_indices[row];
-    if (index == 0) continue;
     if (offsets[index][0] == 0) offsets[index] = write_column_mask(columns, masks[index], tables);
     for (const std::uint32_t parity : {0, 1}) {
       if (columns.get_line_counts()[parity] == 0) continue;

@@ -33,6 +33,36 @@ std::uint64_t count_positions(PanelOutput first, PanelOutput end) {
   return count;
 }
 
+// Calls visitor(index, get_part) for each panel of `rows`. get_part(word offset) returns its goals.
+HWY_INLINE void visit_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,
+                                  const std::uint32_t* panels, const auto& visitor) {
+  const PanelDivider divider(visit.layout.pitches[kPrefixSide]);
+  const auto* const row_masks = visit.tables->get_array<TableOffset>(
+      visit.tables->goal_masks[visit.matrix % kMatricesPerBand]);
+  const auto* const band_masks =
+      visit.tables->get_array<std::uint32_t>((visit.band << visit.layout.band_shift) / 32);
+  for (const std::uint32_t header : RecordWords(rows.headers)) {
+    const std::size_t index = header / kHeaderUnit;
+    const auto [panel, row] = divider.split_index(index);
+    const std::uint32_t* const mask =
+        band_masks + row_masks[row] + (std::size_t{panel} * kPanelWordCount);
+    visitor(index, [&](std::uint32_t offset) HWY_ATTR {
+      return hn::And(load_part(panels + (index * kPanelWordCount) + offset),
+                     load_part(mask + offset));
+    });
+  }
+}
+
+HWY_NOINLINE std::uint64_t count_goals(const MatrixVisit& visit, const PanelRecord& rows,
+                                       const std::uint32_t* panels) {
+  Part counts = broadcast_word(0);
+  visit_goal_panels(visit, rows, panels, [&](std::size_t /*index*/, const auto& get_part) HWY_ATTR {
+    visit_parts([&](std::uint32_t offset)
+                    HWY_ATTR { counts = hn::Add(counts, hn::PopulationCount(get_part(offset))); });
+  });
+  return hn::GetLane(hn::SumOfLanes(PartTag(), counts));
+}
+
 // Most loops are over flat lists, without a data-dependent branch, so that cache misses overlap.
 class MatrixCompletion {
  public:
@@ -61,8 +91,9 @@ class MatrixCompletion {
     CompletedMatrix matrix;
     if (!encode_side(kPrefixSide, matrix)) return matrix;
     const PanelRecord rows(matrix.records[kPrefixSide]);
-    for (const std::uint32_t header : RecordWords(rows.headers))
-      flags_[header / kHeaderUnit] = 0xFF;
+    if (visit_.tables->goal_masks[0] != 0) matrix.goal_count = count_goals(visit_, rows, panels_);
+    for (std::uint8_t* const flags = flags_; const std::uint32_t header : RecordWords(rows.headers))
+      flags[header / kHeaderUnit] = 0xFF;
     take_flags();
     transpose_side<kPrefixSide>(matrix.position_count * 2 / 3);
     encode_side(kSuffixSide, matrix);
@@ -74,21 +105,24 @@ class MatrixCompletion {
     const TableOffset lists =
         visit_.tables->neighbors[side][get_side_parity(visit_.matrix, side) ^ visit_.move_parity];
     if (lists == 0) return;
+    const std::uint32_t first_line = side == kPrefixSide ? 0 : visit_.band << layout_.band_shift;
     const PanelDivider divider(layout_.pitches[side]);
     const std::uint32_t* words = record.words;
     for (RecordWords headers = record.headers; !headers.empty();) {
       const RecordWords pass = headers.first(std::min(headers.size(), kPassPanelCount));
-      const RecordWords moves = list_moves(pass, visit_.tables->get_array<std::uint32_t>(lists),
-                                           divider, layout_.get_panel_index(side, 0));
-      words = decode_panels(pass, words);
+      const RecordWords moves =
+          list_moves(pass, words, visit_.tables->get_array<std::uint32_t>(lists + first_line),
+                     divider, layout_.get_panel_index(side, 0));
       apply_moves(moves);
       headers = headers.subspan(pass.size());
     }
   }
 
+  // Decodes the panels into lists[1], and advances `record_words` past them.
   // A move is the index of its target panel, plus 2^16 times the byte offset of its decoded source.
-  HWY_NOINLINE RecordWords list_moves(RecordWords headers, const std::uint32_t* offsets,
-                                      PanelDivider divider, std::uint32_t first_index) {
+  HWY_NOINLINE RecordWords list_moves(RecordWords headers, const std::uint32_t*& record_words,
+                                      const std::uint32_t* offsets, PanelDivider divider,
+                                      std::uint32_t first_index) {
     constexpr std::size_t kStepSize = 8;
     const hn::CappedTag<std::uint32_t, kStepSize> tag;
     std::uint32_t* const moves =
@@ -96,6 +130,8 @@ class MatrixCompletion {
     const auto* const neighbors = visit_.tables->get_array<std::uint16_t>(0);
     std::uint32_t* end = moves;
     std::uint32_t source = 0;
+    const std::uint32_t* words = record_words;
+    std::uint32_t* panel = scratch_.lists[1].reserve_words(kPassPanelCount * kPanelWordCount);
     for (const std::uint32_t header : headers) {
       const std::uint32_t index = header / kHeaderUnit;
       const std::size_t line = divider.split_index(index - first_index)[1];
@@ -115,19 +151,12 @@ class MatrixCompletion {
       }
       end += size;
       source += kPanelBitCount / 8 << 16;
-    }
-    return {moves, end};
-  }
-
-  // Returns the end of the panels' words.
-  HWY_NOINLINE const std::uint32_t* decode_panels(RecordWords headers, const std::uint32_t* words) {
-    std::uint32_t* panel = scratch_.lists[1].reserve_words(kPassPanelCount * kPanelWordCount);
-    for (const std::uint32_t header : headers) {
       visit_parts([&](std::uint32_t offset)
                       HWY_ATTR { store_part(read_part(header, offset, words), panel + offset); });
       panel += kPanelWordCount;
     }
-    return words;
+    record_words = words;
+    return {moves, end};
   }
 
   HWY_NOINLINE void apply_moves(RecordWords moves) {
@@ -324,42 +353,16 @@ CompletedMatrix run_completion(const MatrixVisit& visit, MatrixScratch& scratch)
   return MatrixCompletion(visit, scratch).run_passes();
 }
 
-CompletedMatrix select_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,
-                                   MatrixScratch& scratch) {
-  const PanelDivider divider(visit.layout.pitches[kPrefixSide]);
-  const auto* const row_masks = visit.tables->get_array<TableOffset>(
-      visit.tables->goal_masks[visit.matrix % kMatricesPerBand]);
-  // Most rows allow no goal. The others' panels are listed as their headers and their words'
-  // offsets.
-  std::uint32_t* const first_selected = scratch.lists[0].reserve_words(2 * rows.headers.size());
-  std::uint32_t* selected = first_selected;
-  std::uint32_t word_offset = 0;
-  for (const std::uint32_t header : RecordWords(rows.headers)) {
-    selected[0] = header;
-    selected[1] = word_offset;
-    word_offset += hwy::PopCount(header % kHeaderUnit);
-    selected +=
-        2 * static_cast<std::size_t>(row_masks[divider.split_index(header / kHeaderUnit)[1]] != 0);
-  }
-  const std::size_t panel_count = (selected - first_selected) / 2;
-  const PanelOutput first{scratch.lists[1].reserve_words(panel_count),
-                          scratch.lists[2].reserve_words(panel_count * (kPanelWordCount + 1))};
+std::string_view select_goal_panels(const MatrixVisit& visit, const PanelRecord& rows,
+                                    MatrixScratch& scratch) {
+  const PanelOutput first{
+      scratch.lists[0].reserve_words(rows.headers.size()),
+      scratch.lists[1].reserve_words(rows.headers.size() * (kPanelWordCount + 1))};
   PanelOutput output = first;
-  const auto* const band_masks =
-      visit.tables->get_array<std::uint32_t>((visit.band << visit.layout.band_shift) / 32);
-  for (const std::uint32_t* entry = first_selected; entry != selected; entry += 2) {
-    const std::uint32_t header = entry[0];
-    const auto [panel, row] = divider.split_index(header / kHeaderUnit);
-    const std::uint32_t* const mask =
-        band_masks + row_masks[row] + (std::size_t{panel} * kPanelWordCount);
-    const std::uint32_t* words = rows.words + entry[1];
-    write_panel(header / kHeaderUnit, output, [&](std::uint32_t offset) HWY_ATTR {
-      return hn::And(read_part(header, offset, words), load_part(mask + offset));
-    });
-  }
-  if (output.header == first.header) return {};
-  const std::uint64_t position_count = count_positions(first, output);
-  return {{finish_panel_record(visit.matrix, first, output)}, position_count};
+  visit_goal_panels(visit, rows, scratch.panels.get_words(),
+                    [&](std::size_t index, const auto& get_part)
+                        HWY_ATTR { write_panel(index, output, get_part); });
+  return finish_panel_record(visit.matrix, first, output);
 }
 
 }  // namespace
@@ -376,8 +379,8 @@ CompletedMatrix complete_matrix(const MatrixVisit& visit, MatrixScratch& scratch
   return HWY_DYNAMIC_DISPATCH(run_completion)(visit, scratch);
 }
 
-CompletedMatrix select_goals(const MatrixVisit& visit, const PanelRecord& rows,
-                             MatrixScratch& scratch) {
+std::string_view select_goals(const MatrixVisit& visit, const PanelRecord& rows,
+                              MatrixScratch& scratch) {
   return HWY_DYNAMIC_DISPATCH(select_goal_panels)(visit, rows, scratch);
 }
 

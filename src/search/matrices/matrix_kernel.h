@@ -48,6 +48,7 @@ struct MatrixScratch {
 struct CompletedMatrix {
   std::array<std::string_view, 2> records;  // By side.
   std::uint64_t position_count = 0;
+  std::uint64_t goal_count = 0;
 };
 
 VectorShape get_vector_shape();
@@ -57,9 +58,9 @@ VectorShape get_vector_shape();
 CompletedMatrix complete_matrix(const MatrixVisit& visit, MatrixScratch& scratch);
 
 // Returns the goal positions of `rows`, as rows, which are valid until the next call of the kernel.
-// Precondition: the block has goal masks.
-CompletedMatrix select_goals(const MatrixVisit& visit, const PanelRecord& rows,
-                             MatrixScratch& scratch);
+// Precondition: they are those of the completed matrix, and its goal_count is positive.
+std::string_view select_goals(const MatrixVisit& visit, const PanelRecord& rows,
+                              MatrixScratch& scratch);
 
 // Applies the products to the completed matrix, and clears it.
 void send_crossings(const MatrixVisit& visit, const CompletedMatrix& matrix, MatrixScratch& scratch,

@@ -1,3 +1,5 @@
+#define HWY_WANT_AVX3_DL
+
 #include "search/matrices/matrix_representation.h"
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
@@ -54,14 +56,15 @@ TEST(MatrixRepresentationTest, BandsAndUncachedTablesChangeNoCount) {
     ASSERT_GT(plan->blocks_by_band.size(), plan->blocks.size());
     const auto expected_counts =
         count_first_depths(*create_position_representation(space), *space, kDepthCount);
-    for (const auto& [targets, memory_bytes] : {std::pair<std::int64_t, std::uint64_t>{0, 0},
-                                                {hwy::SupportedTargets() & -HWY_AVX2, 1 << 30}}) {
-      hwy::SetSupportedTargetsForTest(targets);
+    std::uint64_t memory_bytes = 0;
+    for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
       EXPECT_EQ(count_first_depths(
                     *create_matrix_representation(plan, space, MemoryAccountant(memory_bytes)),
                     *space, kDepthCount),
                 expected_counts)
-          << metric << " targets=" << targets;
+          << metric << " target=" << target;
+      memory_bytes = 1 << 30;
       hwy::SetSupportedTargetsForTest(0);
     }
   }

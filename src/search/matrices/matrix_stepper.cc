@@ -113,11 +113,6 @@ class MatrixStepper final : public DepthStepper {
     std::size_t parent_bytes = 0;
     for (const RecordView& record : band.records[kPreviousRole])
       parent_bytes += record.payload.size();
-    if (includes_tables && band.tables) {
-      const auto bytes = std::as_bytes(std::span(band.tables->words));
-      if (bytes.size() < kMaxTableBytesPerRecordByte * parent_bytes)
-        scratch_.prefetches.add_range(bytes);
-    }
     for (const RunRole role : kMatrixInputRoles) {
       for (const RecordView& record : band.records[role]) {
         __builtin_prefetch(record.payload.data());
@@ -125,6 +120,11 @@ class MatrixStepper final : public DepthStepper {
         if (record.payload.size() > 128)
           scratch_.prefetches.add_range(std::as_bytes(std::span(record.payload)));
       }
+    }
+    if (includes_tables && band.tables) {
+      const auto bytes = std::as_bytes(std::span(band.tables->words).first(band.tables->shuffles));
+      if (bytes.size() < kMaxTableBytesPerRecordByte * parent_bytes)
+        scratch_.prefetches.add_range(bytes);
     }
   }
 
@@ -186,17 +186,16 @@ class MatrixStepper final : public DepthStepper {
       std::ranges::copy(space_.encode_position(plan_.decode_position({visit.matrix, address})),
                         std::back_inserter(task.output.sample_keys));
     }
-    if (visit.tables->goal_masks[0] == 0) return;
-    const CompletedMatrix goals = select_goals(visit, record, scratch_);
-    if (goals.position_count == 0) return;
-    task.output.goal_count += goals.position_count;
+    task.output.goal_count += completed.goal_count;
+    if (completed.goal_count == 0 || !(task.input.collect_goals || task.input.find_smallest_goal))
+      return;
+    const std::string_view goals = select_goals(visit, record, scratch_);
     if (task.input.collect_goals) {
-      task.goal_writer.append_record(visit.matrix / kMatricesPerBand, goals.records[kPrefixSide]);
-      task.undrained_bytes += goals.records[kPrefixSide].size();
+      task.goal_writer.append_record(visit.matrix / kMatricesPerBand, goals);
+      task.undrained_bytes += goals.size();
     }
     if (task.input.find_smallest_goal)
-      keep_smallest_position(plan_, {visit.matrix / kMatricesPerBand, goals.records[kPrefixSide]},
-                             task.smallest_goal);
+      keep_smallest_position(plan_, {visit.matrix / kMatricesPerBand, goals}, task.smallest_goal);
   }
 
   void write_successors(Task& task) {

@@ -72,6 +72,7 @@ class ProductWriter {
         sets.push_back(write_product_set(crossings[side], side, column));
     }
     tables_.product_sets = append_array(tables_, sets);
+    tables_.shuffles = append_array(tables_, shuffle_words_);
   }
 
  private:
@@ -181,30 +182,34 @@ class ProductWriter {
         ((bands.first_target >> first.target->layout.band_shift) * kMatricesPerBand) +
         first.parity_bits;
     for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
-      windows_[parity].push_back({.product = static_cast<std::uint32_t>(products_[parity].size())});
       for (const Crossing* crossing : group) {
         clip_ranges(list_.get_ranges(crossing->maps[side], parity), side, bands, ranges_);
         for (const RankRange& range : ranges_) add_lines(range, parity);
       }
       clip_ranges(list_.get_ranges(first.maps[other_side], parity), other_side, bands, ranges_);
-      const TableOffset offset = tables_.words.size();
+      const TableOffset offset = shuffle_words_.size();
       products_[parity].push_back(
           {target_matrix, offset,
-           write_shuffles(ranges_, side, layout_, first.target->layout, shape_, tables_)});
+           write_shuffles(ranges_, side, layout_, first.target->layout, shape_, shuffle_words_)});
     }
+  }
+
+  [[nodiscard]] bool can_extend_window(const LineWindow& window, std::uint32_t product,
+                                       std::uint32_t line) const {
+    const std::uint32_t lane = line - window.first_line;
+    return window.product == product && lane < shape_.lane_count && window.line_bits >> lane == 0;
   }
 
   void add_lines(RankRange range, std::uint32_t parity) {
     std::vector<LineWindow>& windows = windows_[parity];
     for (std::uint32_t offset = 0; offset < range.size; ++offset)
       target_lines_[parity].push_back(range.target + offset);
+    const std::uint32_t product = products_[parity].size();
     while (range.size > 0) {
-      const LineWindow last = windows.back();
-      const std::uint32_t lane = range.source - last.first_line;
-      if (last.line_bits != 0 && (lane >= shape_.lane_count || last.line_bits >> lane != 0))
-        windows.push_back({.product = last.product});
+      if (windows.empty() || !can_extend_window(windows.back(), product, range.source))
+        windows.push_back(
+            {.first_line = static_cast<std::uint16_t>(range.source), .product = product});
       LineWindow& window = windows.back();
-      if (window.line_bits == 0) window.first_line = range.source;
       const RankRange part = range.take_front(window.first_line + shape_.lane_count - range.source);
       window.line_bits |= ((1U << part.size) - 1) << (part.source - window.first_line);
     }
@@ -217,6 +222,7 @@ class ProductWriter {
   BlockTables& tables_;
   std::vector<RankRange> ranges_;
   std::vector<std::uint32_t> target_bands_;
+  std::vector<std::uint32_t> shuffle_words_;
   // The current set, by parity.
   std::array<std::vector<LineWindow>, 2> windows_;
   std::array<std::vector<std::uint16_t>, 2> target_lines_;

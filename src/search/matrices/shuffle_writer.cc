@@ -1,7 +1,6 @@
 #include "search/matrices/shuffle_writer.h"
 #include <algorithm>
 #include <cstring>
-#include "search/matrices/table_writer.h"
 
 namespace neroli {
 
@@ -21,7 +20,8 @@ std::uint32_t get_word_offset(const MatrixLayout& layout, Side side, std::uint32
 }  // namespace
 
 std::uint32_t write_shuffles(std::span<RankRange> ranges, Side side, const MatrixLayout& source,
-                             const MatrixLayout& target, VectorShape shape, BlockTables& tables) {
+                             const MatrixLayout& target, VectorShape shape,
+                             std::vector<std::uint32_t>& words) {
   const std::uint32_t vector_size = 32 * shape.lane_count;
   const std::uint32_t source_size = shape.has_two_sources ? 2 * vector_size : vector_size;
   std::uint32_t shuffle_count = 0;
@@ -33,7 +33,8 @@ std::uint32_t write_shuffles(std::span<RankRange> ranges, Side side, const Matri
             ? first_source + source_size
             : std::min(first_source + source_size, (first_source | (kPanelBitCount - 1)) + 1);
     const std::uint32_t first_target = range->target & -vector_size;
-    const TableOffset offset = allocate_words(tables, kShuffleWordCount);
+    const std::size_t offset = words.size();
+    words.resize(offset + kShuffleWordCount);
     BitShuffle shuffle{.target_offset = get_word_offset(target, side, first_target)};
     std::uint32_t last_source = 0;
     std::uint32_t last_word = ~0U;
@@ -47,9 +48,9 @@ std::uint32_t write_shuffles(std::span<RankRange> ranges, Side side, const Matri
       layer = word == last_word ? layer + 1 : 0;
       if (layer == shuffle.layer_count) {
         ++shuffle.layer_count;
-        tables.words.insert(tables.words.end(), shape.lane_count, encode_mask(16, 0));
+        words.insert(words.end(), shape.lane_count, encode_mask(16, 0));
       }
-      tables.words[offset + kShuffleWordCount + (layer * shape.lane_count) + word] =
+      words[offset + kShuffleWordCount + (layer * shape.lane_count) + word] =
           encode_mask(field.target % 32, field.size) +
           ((field.source - first_source - (field.target % 32)) & (source_size - 1));
       last_source = field.source + field.size - 1;
@@ -57,7 +58,7 @@ std::uint32_t write_shuffles(std::span<RankRange> ranges, Side side, const Matri
     }
     shuffle.source_offsets = {get_word_offset(source, side, first_source),
                               get_word_offset(source, side, last_source & -vector_size)};
-    std::memcpy(&tables.words[offset], &shuffle, sizeof(shuffle));
+    std::memcpy(&words[offset], &shuffle, sizeof(shuffle));
   }
   return shuffle_count;
 }

@@ -34,8 +34,10 @@ HWY_INLINE Part load_part(const std::uint32_t* words) { return hn::LoadU(PartTag
 HWY_INLINE void store_part(Part part, std::uint32_t* words) { hn::StoreU(part, PartTag(), words); }
 HWY_INLINE Part broadcast_word(std::uint32_t word) { return hn::Set(PartTag(), word); }
 
-// Returns a bit per lane.
-HWY_INLINE std::uint32_t find_nonzero_lanes(Part part) {
+// A wider type would move each mask through an integer register.
+using LaneBits = std::uint16_t;
+
+HWY_INLINE LaneBits find_nonzero_lanes(Part part) {
 #if HWY_TARGET <= HWY_AVX3
   return _mm512_test_epi32_mask(part.raw, part.raw);
 #else
@@ -48,7 +50,7 @@ HWY_INLINE std::uint32_t find_nonzero_lanes(Part part) {
 // Moves the lanes in `lane_bits` to the front, or with kIsInverse the front lanes to them and zeros
 // to the others.
 template <bool kIsInverse>
-HWY_INLINE Part permute_selected(Part part, std::uint32_t lane_bits) {
+HWY_INLINE Part permute_selected(Part part, LaneBits lane_bits) {
 #if HWY_TARGET <= HWY_AVX3
   // The zero-masking forms have a false dependency on their destination register on AMD CPUs.
   if constexpr (!kIsInverse) return {_mm512_mask_compress_epi32(part.raw, lane_bits, part.raw)};
@@ -91,7 +93,7 @@ HWY_INLINE Part take_part(std::uint32_t* words) {
 
 // Appends the nonzero words of `part`, and returns a bit for each.
 HWY_INLINE std::uint32_t write_words(Part part, PanelOutput& output) {
-  const std::uint32_t lane_bits = find_nonzero_lanes(part);
+  const LaneBits lane_bits = find_nonzero_lanes(part);
   store_part(permute_selected<false>(part, lane_bits), output.word);
   output.word += hwy::PopCount(lane_bits);
   return lane_bits;

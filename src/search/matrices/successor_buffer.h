@@ -15,6 +15,10 @@ class SuccessorBuffer {
   explicit SuccessorBuffer(std::size_t matrix_count)
       : last_batches_(matrix_count), used_flags_((matrix_count + 63) / 64) {}
 
+  [[gnu::always_inline]] void prefetch_matrix(MatrixIndex matrix) const {
+    __builtin_prefetch(&last_batches_[matrix]);
+  }
+
   // Returns space for `panel_count` panels.
   PanelOutput begin_batch(std::size_t panel_count) {
     const Batch& last = batches_.back();

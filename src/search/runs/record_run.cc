@@ -8,6 +8,10 @@ namespace neroli {
 
 namespace {
 
+constexpr std::size_t kInitialChunkCount = 128;
+constexpr std::size_t kCacheLineSize = 64;
+constexpr std::size_t kPrefetchDistance = 2048;
+
 KeyDigest compute_record_digest(KeyWord prefix, std::size_t payload_size) {
   constexpr std::uint64_t kMultiplier = 0x9E3779B97F4A7C15;
   const std::uint64_t hash = ((prefix * kMultiplier) + payload_size + 1) * kMultiplier;
@@ -58,9 +62,17 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
   } else if (size > kRunPayloadSizeLimit / 16) {
     run.payload.reserve(kRunPayloadSizeLimit);
   }
+  if (run.chunks.empty()) {
+    run.payload.reserve(kRunPayloadSizeLimit / 16);
+    run.chunks.reserve(kInitialChunkCount);
+  }
   run.append_chunk({prefix, prefix}, payload, compute_record_digest(prefix, record_size));
   run.payload += payload_tail;
   run.chunks.back().payload_size = record_size;
+  // A new payload is rarely in the cache.
+  for (std::size_t offset = std::min(record_size, kPrefetchDistance) & -kCacheLineSize; offset != 0;
+       offset -= kCacheLineSize)
+    __builtin_prefetch(run.payload.data() + run.payload.size() + kPrefetchDistance - offset, 1);
 }
 
 void RecordWriter::finish_runs() {
