@@ -114,13 +114,16 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
                    RecoveryPlan& plan) {
   const double holder_count = replay.plan.steps(0).snapshots_size();
   const bool replays = replay.plan.steps_size() > 1;
-  plan.counters = recover_counters(
-      input.replies, input.known_counters,
-      replays ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0) : 0);
-  plan.is_handover = !replays && state.suspension() >= wire::SUSPENSION_BARRIER;
-  if (!plan.is_handover) count_recovery(plan.counters, input.earlier_driver_count);
   plan.replayed_share =
       static_cast<double>(replay.replayed_load) / static_cast<double>(replay.total_load + 1);
+  // Beside a replay of most of the work, an estimate could count more than one whole search.
+  const bool estimates_lost_work = replays && plan.replayed_share < 0.5;
+  plan.counters = recover_counters(
+      input.replies, input.known_counters,
+      estimates_lost_work ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0)
+                          : 0);
+  plan.is_handover = !replays && state.suspension() >= wire::SUSPENSION_BARRIER;
+  if (!plan.is_handover) count_recovery(plan.counters, input.earlier_driver_count);
 
   plan.max_delay = choose_max_delay(state, input, plan.replayed_share);
 
