@@ -67,7 +67,10 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
   scenario.options.max_thread_count = 2;
   scenario.tuning = draw_scenario(seed, scenario.options.node_count).tuning;
   LargeJob job(scenario, expected);
-  job.submit_job(0, {.find_hardest_start = true, .representation = kind});
+  // No lower bound of a representation may exceed the exact count.
+  job.submit_job(0, {.max_positions = seed % 3 == 0 ? 0 : expected.result.reachable_positions,
+                     .find_hardest_start = true,
+                     .representation = kind});
   const bool has_faults = seed % 2 == 1 && restart_members(job.cluster.simulator);
   const Job ended_job = job.wait_for_end(0);
   if (!ended_job.outcome) return {ended_job.error, ""};

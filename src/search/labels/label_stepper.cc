@@ -145,6 +145,8 @@ class LabelStepper final : public DepthStepper {
   void bound_uncounted_positions(Task& task) const {
     for (std::size_t index = 0; index < table_.labels.size(); ++index) {
       if (table_.is_removed[index] || table_.next_indices[index] != kNoLabel) continue;
+      // A new label can belong to a counted record: only the next step checks the tombstones.
+      if (table_.labels[index].get_relative_depth(task.input.depth) > 0) continue;
       task.min_uncounted_positions = add_counts(
           task.min_uncounted_positions, count_positions(automaton_, table_.labels[index].states));
     }
