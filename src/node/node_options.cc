@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "net/tcp_network.h"
 #include "node/machine_limits.h"
@@ -16,10 +17,12 @@ namespace {
 std::size_t count_colocated_nodes(const ClusterConfig& config, NodeId node_id) {
   const std::string& own_host = config.nodes[node_id].peer_address.host;
   const bool is_loopback = is_loopback_host(own_host);
-  return static_cast<std::size_t>(std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
+  const std::size_t node_count = std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
     return node.peer_address.host == own_host ||
            (is_loopback && is_loopback_host(node.peer_address.host));
-  }));
+  });
+  CHECK(node_count > 0, "node_id={} is not among the nodes of its host", node_id);
+  return node_count;
 }
 
 // The libraries and the service threads' stacks take a fixed part of the address space. The
