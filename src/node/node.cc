@@ -59,6 +59,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
       file_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-file"),
       record_executor_(io_context, 1, ThreadPriority::kNormal, "neroli-record") {
   configure_process();
+  if (compute_executor_.get_thread_count() == 1) share_allocator_arena();
   if (options_.memory_limit_bytes / compute_executor_.get_thread_count() < kMinFastAllocatorBytes) {
     minimize_allocator_overhead();
   }
@@ -126,8 +127,12 @@ void Node::start_protocols() {
                  format_network_address(config.peer_address),
                  format_network_address(config.http_address), options_.thread_count,
                  options_.memory_limit_bytes >> 20);
-    job_service_ = create_job_service(environment_, *record_store_, [](auto&... arguments) {
-      return create_search_service(arguments...);
+    SearchTuning tuning;
+    // No process could resume from the snapshots, and each holds its runs until it is written.
+    if (options_.is_temporary && options_.config.nodes.size() == 1)
+      tuning.solo_snapshot_interval = Duration::max();
+    job_service_ = create_job_service(environment_, *record_store_, [tuning](auto&... arguments) {
+      return create_search_service(arguments..., tuning);
     });
   }
   memory_monitor_ = std::make_unique<MemoryMonitor>(environment_, compute_executor_);

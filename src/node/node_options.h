@@ -24,6 +24,7 @@ struct NodeOptions {
   // Where to listen for peers instead; port 0 keeps the port. HTTPS listens on the same host.
   std::optional<NetworkAddress> bind_address;
   std::filesystem::path data_directory;  // Created if it is absent.
+  bool is_temporary = false;             // The data directory is deleted when the cluster stops.
   // For both, 0 selects an equal share of the machine or cgroup among the configured nodes that
   // have this node's peer host: of all cores, and of three quarters of the memory.
   std::size_t thread_count = 0;

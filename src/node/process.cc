@@ -93,6 +93,10 @@ void minimize_allocator_overhead() {
   mallopt(M_TOP_PAD, 256 << 10);         // NOLINT(concurrency-mt-unsafe)
 }
 
+void share_allocator_arena() {
+  mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe)
+}
+
 void release_free_memory() { malloc_trim(0); }
 
 void lower_thread_priority() { set_thread_scheduling(SCHED_BATCH, 5, 0); }

@@ -20,6 +20,10 @@ void configure_process();
 // return to the system at once. Call it after configure_process.
 void minimize_allocator_overhead();
 
+// Makes all threads allocate from one arena. The tasks of a single worker alternate among a few
+// threads, and the arena of each would otherwise grow to hold all runs.
+void share_allocator_arena();
+
 // Returns the allocator's free pages to the system. It can take long.
 void release_free_memory();
 

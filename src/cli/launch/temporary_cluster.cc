@@ -63,6 +63,7 @@ pid_t fork_child(int death_signal, Body body) {
 void run_temporary_node(ClusterPlan& plan, NodeId node_id) {
   NodeOptions options = create_node_options(
       plan.config, node_id, plan.directory / fmt::format("node-{}", node_id), plan.resources);
+  options.is_temporary = true;
   options.peer_listener_descriptor = plan.listeners[2 * node_id].socket.release();
   options.http_listener_descriptor = plan.listeners[2 * node_id + 1].socket.release();
   plan.listeners.clear();

@@ -56,6 +56,9 @@ struct LineMapper {
       next_line = find_selected_line(end_line);
       return;
     }
+    // LineSet has loaded the source's paths into the cache, but not the target's.
+    for (const WordGraph::Edge& edge : plan.graph.list_edges(target.node, side))
+      __builtin_prefetch(plan.graph.list_edges(edge.node, side).data());
     const std::uint32_t first_line = get_first_line(source);
     for (auto edge = edges.begin(); next_line < end_line; ++edge) {
       const std::uint32_t edge_end =

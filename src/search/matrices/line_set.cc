@@ -1,5 +1,6 @@
 #include "search/matrices/line_set.h"
 #include <algorithm>
+#include <utility>
 
 namespace neroli {
 
@@ -14,17 +15,31 @@ void LineSet::load_node(WordGraph::NodeIndex node) {
   items_.clear();
   bitmap_offsets_.assign(board_.get_items().size(), kNoBitmap);
   bitmaps_.clear();
-  add_paths(node, 0);
+  groups_.assign(1, {node, 0, graph_.get_node(node).count_paths(side_)});
+  while (!graph_.list_edges(groups_[0].node, side_).empty()) extend_groups();
+  for (const LineGroup& line : groups_)
+    ranks_.push_back((2 * line_counts_[line.parity]++) + line.parity);
 }
 
-void LineSet::add_paths(WordGraph::NodeIndex node, std::uint32_t parity) {
-  const auto edges = graph_.list_edges(node, side_);
-  if (edges.empty()) ranks_.push_back((2 * line_counts_[parity]++) + parity);
-  for (const WordGraph::Edge& edge : edges) {
-    const std::uint32_t first_line = ranks_.size();
-    add_paths(edge.node, parity ^ edge.parity);
-    mark_item(edge.item, first_line, ranks_.size());
+// A breadth-first traversal lets the cache misses of one level overlap.
+void LineSet::extend_groups() {
+  for (const LineGroup& group : groups_)
+    __builtin_prefetch(graph_.list_edges(group.node, side_).data());
+  next_groups_.clear();
+  std::uint32_t line = 0;
+  for (const LineGroup group : groups_) {
+    const auto edges = graph_.list_edges(group.node, side_);
+    const std::uint32_t first_line = line;
+    for (auto edge = edges.begin(); edge != edges.end(); ++edge) {
+      const std::uint32_t end_line =
+          edge + 1 == edges.end() ? group.end_line
+                                  : first_line + edge[1].first_ranks[0] + edge[1].first_ranks[1];
+      __builtin_prefetch(&graph_.get_node(edge->node).first_edges);
+      mark_item(edge->item, std::exchange(line, end_line), end_line);
+      next_groups_.emplace_back() = {edge->node, group.parity ^ edge->parity, end_line};
+    }
   }
+  groups_.swap(next_groups_);
 }
 
 inline void LineSet::mark_item(ItemIndex item, std::uint32_t first_line, std::uint32_t end_line) {

@@ -69,7 +69,14 @@ class LineSet {
  private:
   static constexpr std::uint32_t kNoBitmap = ~0U;
 
-  void add_paths(WordGraph::NodeIndex node, std::uint32_t parity);
+  // The lines that share their items up to `node`.
+  struct LineGroup {
+    WordGraph::NodeIndex node = 0;
+    std::uint32_t parity = 0;
+    std::uint32_t end_line = 0;
+  };
+
+  void extend_groups();
   void mark_item(ItemIndex item, std::uint32_t first_line, std::uint32_t end_line);
 
   const ItemBoard& board_;
@@ -83,6 +90,8 @@ class LineSet {
   Word items_;
   std::vector<std::uint32_t> bitmap_offsets_;  // By item.
   Bitmap bitmaps_;
+  std::vector<LineGroup> groups_;  // Ascending.
+  std::vector<LineGroup> next_groups_;
 };
 
 }  // namespace neroli

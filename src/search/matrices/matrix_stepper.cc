@@ -10,8 +10,8 @@ namespace neroli {
 
 namespace {
 
-// Successors are grouped by matrix while they are still in the cache.
-constexpr std::size_t kMaxSuccessorBytes = 210 << 10;
+// Grouping more successors by matrix gives fewer records, and runs that fewer tasks read.
+constexpr std::size_t kMaxSuccessorBytes = 4 << 20;
 constexpr std::array kMatrixInputRoles{kOlderRole, kCandidateRole, kPrivateRole, kPreviousRole};
 // The rows of a depth are read for two more depths, and its columns for one.
 constexpr std::array kSideRoles{kPreviousRole, kPrivateRole};
@@ -46,7 +46,8 @@ class MatrixStepper final : public DepthStepper {
       visit_band(band, task);
       input.report_progress(task.output.position_counts[0] - earlier_count, {});
       band = std::move(next_band);
-      if (successors_.get_byte_count() >= kMaxSuccessorBytes) write_successors(task);
+      if (successors_.get_byte_count() >= std::min(kMaxSuccessorBytes, scratch_byte_limit_ / 10))
+        write_successors(task);
       if (task.undrained_bytes > input.output_byte_limit) drain_output(task);
     }
     write_successors(task);

@@ -95,8 +95,11 @@ HWY_INLINE Part take_part(std::uint32_t* words) {
 HWY_INLINE std::uint32_t write_words(Part part, PanelOutput& output) {
   const LaneBits lane_bits = find_nonzero_lanes(part);
   store_part(permute_selected<false>(part, lane_bits), output.word);
-  output.word += hwy::PopCount(lane_bits);
-  return lane_bits;
+  std::uint32_t word_bits = lane_bits;
+  // Otherwise GCC moves the mask of the permutation through this integer register.
+  asm("" : "+r"(word_bits));
+  output.word += hwy::PopCount(word_bits);
+  return word_bits;
 }
 
 // Ends a panel, unless it has no word. It has no branch.

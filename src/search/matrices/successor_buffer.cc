@@ -8,38 +8,46 @@ namespace neroli {
 
 namespace {
 
-// Copies whole cache lines, which saves most batches a branch. Returns the end of the copy.
-std::uint32_t* copy_words(const std::uint32_t* source, std::size_t word_count,
-                          std::uint32_t* destination) {
+// Copies whole cache lines, which saves most batches a branch. Advances `size`.
+void append_words(RecordWords source, WordArray& array, std::size_t& size) {
+  std::uint32_t* const destination = array.reserve_words(size + source.size()) + size;
   constexpr std::size_t kStepWordCount = 32;
   std::size_t offset = 0;
   do {
-    std::memcpy(destination + offset, source + offset, kStepWordCount * sizeof(std::uint32_t));
+    std::memcpy(destination + offset, source.data() + offset,
+                kStepWordCount * sizeof(std::uint32_t));
     offset += kStepWordCount;
-  } while (offset < word_count);
-  return destination + word_count;
+  } while (offset < source.size());
+  size += source.size();
 }
 
 }  // namespace
 
 std::string_view SuccessorBuffer::join_batches(MatrixIndex matrix) {
-  std::uint32_t* const headers = joined_headers_.get_words();
-  std::uint32_t* const words = record_.get_words();
-  PanelOutput end{headers, words};
+  std::size_t header_count = 0;
+  std::size_t word_count = 0;
   for (std::uint32_t index = std::exchange(last_batches_[matrix], 0); index != 0;
        index = batches_[index].earlier_batch) {
     const Batch& before = batches_[index - 1];
-    end.header = copy_words(headers_.get_words() + before.header_end,
-                            batches_[index].header_end - before.header_end, end.header);
-    end.word = copy_words(words_.get_words() + before.word_end,
-                          batches_[index].word_end - before.word_end, end.word);
+    const Batch& next = batches_[std::max(batches_[index].earlier_batch, 1U) - 1];
+    __builtin_prefetch(headers_.get_words() + next.header_end);
+    for (std::size_t line = 0; line < 4; ++line)
+      __builtin_prefetch(words_.get_words() + next.word_end + (line * kPanelWordCount));
+    append_words({headers_.get_words() + before.header_end,
+                  headers_.get_words() + batches_[index].header_end},
+                 joined_headers_, header_count);
+    append_words(
+        {words_.get_words() + before.word_end, words_.get_words() + batches_[index].word_end},
+        record_, word_count);
   }
-  return finish_panel_record(matrix, {headers, words}, end);
+  std::uint32_t* const headers = joined_headers_.get_words();
+  std::uint32_t* const words =
+      record_.reserve_words(word_count + header_count + kPanelRecordOverhead);
+  return finish_panel_record(matrix, {headers, words},
+                             {headers + header_count, words + word_count});
 }
 
 void SuccessorBuffer::write_records(RecordWriter& writer) {
-  joined_headers_.reserve_words(get_panel_count());
-  record_.reserve_words((get_byte_count() / sizeof(std::uint32_t)) + kPanelRecordOverhead);
   visit_bits(used_flags_, [&](MatrixIndex matrix) {
     writer.append_record(matrix / kMatricesPerBand, join_batches(matrix));
   });

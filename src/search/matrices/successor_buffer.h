@@ -45,7 +45,7 @@ class SuccessorBuffer {
   }
 
   [[nodiscard]] std::size_t get_capacity_bytes() const {
-    return (2 * headers_.get_byte_count()) + words_.get_byte_count() + record_.get_byte_count();
+    return headers_.get_byte_count() + words_.get_byte_count() + record_.get_byte_count();
   }
 
   // Writes one record per matrix, finishes the writer's runs and empties the buffer.
