@@ -17,8 +17,17 @@ cores. They varied by 20% between minutes, so compared programs ran at the same 
 | `parking-slide-30g`, against the prototype | 39.7, 40.6, 33.9 | 36.8, 38.3, 32.4 | 1.06 |
 | An 18-billion 9×9 lot, against the prototype | 13.6, 13.4, 12.8 | 15.7, 13.5, 11.5 | 0.99 |
 
-On an idle 32-core machine with AVX2 only, before the last three changes of the table below,
-`parking-slide-30g` took 33.7 to 35.1 s on one thread, 3.2 to 3.3 s on 16, and 2.4 to 2.6 s on 32.
+Wall seconds of the whole command on an idle 32-core machine that has only AVX2:
+
+| measure | 0.3.0 | labels | ratio |
+| --- | ---: | ---: | ---: |
+| `parking-slide-2g`, one thread, three copies at once | 104 to 106 | 4.8 to 5.3 | 21 |
+| The 30 lots, one thread, one run each | | | median 17.2; 3.5 to 169 |
+| `parking-slide-30g`, one thread (one run) and 32 threads | | 29.9 and 2.3 to 2.5 | 12.7 |
+| `parking-deep`, which keeps positions | 0.14 to 0.16 | 0.15 to 0.17 | 0.87 |
+| A pack of 660 6×6 lots, of which 659 keep positions | 0.75 to 0.83 | 0.95 to 0.99 | 0.85 |
+
+The code of labels has 0.04% and 1% of the last two profiles, so those losses have another cause.
 On six local nodes, `parking-slide-2g` sent 0.22 bytes per position, at an imbalance of 1.17.
 
 The numbers of labels equal the prototype's. Twice its speed was not reached: the profile is flat, with
