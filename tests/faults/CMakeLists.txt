@@ -26,8 +26,10 @@ add_fault_scenario(lose-minority untuned-sliding-12x9)
 add_fault_scenario(kill-recovery sliding-step-100m)
 add_fault_scenario(lose-driver sliding-step-100m)
 add_fault_scenario(stop-minority sliding-step-100m)
+add_fault_scenario(convert-driver untuned-sliding-4x8 --memory 256)
+add_fault_scenario(kill-second-search parking-slide-2g --hardest-start --memory 512)
 
-add_library(blocking_sync MODULE blocking_sync.cc)
+add_library(blocking_disk MODULE blocking_disk.cc)
 
 function(add_record_scenario scenario node_count)
   neroli_add_python_test(faults_${scenario} run_faults.py ${scenario} --seed 1 --nodes
@@ -42,6 +44,7 @@ add_record_scenario(hung-batch-driver 5)
 add_record_scenario(hung-driver 5)
 add_record_scenario(hung-coordinator 5)
 add_record_scenario(two-processes 3)
+add_record_scenario(restore-backup 5)
 
 # The tests of the CI stage `faults`: 9 nodes, and a job that lasts for several seconds.
 function(add_large_scenario scenario workload representation)
@@ -62,7 +65,11 @@ endforeach()
 foreach(scenario IN ITEMS damage-spill fail-writes)
   add_large_scenario(${scenario} sliding-step-2g positions --memory 128)
 endforeach()
-foreach(scenario IN ITEMS damage-trace kill-trace)
+foreach(scenario IN ITEMS damage-trace kill-trace hung-worker-disk hung-driver-disk)
   add_large_scenario(${scenario} parking-slide-2g positions --memory 256)
 endforeach()
-add_large_scenario(random sliding-step-100m auto)
+add_large_scenario(convert-worker sliding-step-2g auto --memory 256)
+add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
+add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
+add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large
+                   sliding-gate-step untuned-parking-8x10)

@@ -27,6 +27,7 @@ DOCUMENTED_STATUSES = {
     "cancel": (200, 404, 503),
     "list": (200, 503),
     "export": (200, 503),
+    "import": (200, 503),
     "health": (200, 503),
 }
 # Heartbeats detect a partition within 2.4 s; /healthz may lag by this much.

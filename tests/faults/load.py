@@ -22,6 +22,7 @@ from history import HistoryWriter, get_time
 from recording_client import ALL_PAGES, RecordingClient, Reply, Submission
 
 ENDED_STATES = ("complete", "cancelled", "failed")
+MAX_IMPORT_COUNT = 50
 
 
 @dataclasses.dataclass(frozen=True)
@@ -32,23 +33,24 @@ class LoadOptions:
     small_puzzle_count: int = 30
     medium_puzzle_count: int = 2
     large_puzzles: tuple[puzzles.Puzzle, ...] = ()
-    representation: str = "auto"  # of a scenario's large job
+    large_job_count: int = 1  # that run at once
 
 
 class Load:
-    """Clients that send random operations, and one client each for medium and large jobs."""
+    """Clients that send random operations, and one client for each medium or large job."""
 
     def __init__(self, client: RecordingClient, options: LoadOptions) -> None:
         self._client = client
         self._options = options
-        self.representation = options.representation
         self._name_prefix = f"load-{options.seed}-{secrets.token_hex(3)}"
         self._submission_numbers = itertools.count()
         self._submissions: list[Submission] = []
         self._job_ids: list[str] = []
         self._cancellable_job_ids: list[str] = []
+        self._exports: list[list[str]] = []
         self._stop_event = threading.Event()
-        self._executor = concurrent.futures.ThreadPoolExecutor(options.client_count + 2)
+        thread_count = options.client_count + options.large_job_count + 1
+        self._executor = concurrent.futures.ThreadPoolExecutor(thread_count)
         self._futures: list[concurrent.futures.Future[None]] = []
         self._small_puzzles = puzzles.load_small_workloads() + [
             puzzles.generate_small_puzzle(options.seed, index)
@@ -70,8 +72,9 @@ class Load:
         for index in range(self._options.client_count):
             generator = random.Random(f"{self._options.seed}-{index}")
             self._futures.append(self._executor.submit(self._send_operations, generator))
-        for choices in filter(None, (self._medium_puzzles, self._large_puzzles)):
-            generator = random.Random(f"{self._options.seed}-{choices[0].name}")
+        large_choices = [self._large_puzzles] * self._options.large_job_count
+        for index, choices in enumerate(filter(None, [self._medium_puzzles, *large_choices])):
+            generator = random.Random(f"{self._options.seed}-jobs-{index}")
             self._futures.append(self._executor.submit(self._run_jobs, generator, choices))
 
     def stop_clients(self) -> None:
@@ -175,6 +178,14 @@ class Load:
         self._job_ids.extend(reply.body["id"] for reply in replies if reply.status == 202)
         self._client.get_batch(self._choose_node(generator), self._job_ids[-count:])
 
+    def _export_and_import(self, generator: random.Random) -> None:
+        """Imports records of an earlier export, whose old states must not replace newer ones."""
+        if records := self._client.export_records(self._choose_node(generator)).body.get("records"):
+            self._exports.append(records)
+            # The records of unfinished jobs are the shortest.
+            records = sorted(generator.choice(self._exports), key=len)[:MAX_IMPORT_COUNT]
+            self._client.import_records(self._choose_node(generator), records)
+
     def _send_operations(self, generator: random.Random) -> None:
         client = self._client
         while not self._stop_event.wait(generator.uniform(0, 2 * self._options.mean_delay_seconds)):
@@ -188,8 +199,8 @@ class Load:
                 client.get_job(node_id, generator.choice(self._job_ids[-10:]))
             elif draw < 0.655:
                 self._submit_batch(generator)
-            elif draw < 0.658:
-                client.export_records(node_id)
+            elif draw < 0.665:
+                self._export_and_import(generator)
             elif draw < 0.80:
                 client.get_job(node_id, generator.choice(self._job_ids))
             elif draw < 0.83:
@@ -207,10 +218,14 @@ class Load:
 
     def _run_jobs(self, generator: random.Random, choices: list[puzzles.Puzzle]) -> None:
         """Keeps one job of `choices` unfinished. Every fifth is cancelled while it runs."""
-        for index, puzzle in enumerate(itertools.cycle(choices), start=1):
+        shuffled_choices = generator.sample(choices, len(choices))
+        for index, puzzle in enumerate(itertools.cycle(shuffled_choices), start=1):
             if self._stop_event.wait(5 * self._options.mean_delay_seconds):
                 return
-            submission = self.create_submission(puzzle, hardest_start=index % 4 == 0)
+            priority = generator.choice(["low", "normal", "high"])
+            submission = self.create_submission(
+                puzzle, hardest_start=generator.random() < 0.3, priority=priority
+            )
             reply = self._submit_with_retries(generator, submission, 1000)
             job_id = reply.body.get("id")
             while job_id and reply.body.get("state") not in ENDED_STATES:
@@ -232,6 +247,7 @@ def main() -> None:
     parser.add_argument("--delay", type=float, default=0.1, help="mean seconds between operations")
     parser.add_argument("--medium", type=int, default=2, help="count of new medium puzzles")
     parser.add_argument("--large", nargs="*", default=["sliding-step-100m"], metavar="WORKLOAD")
+    parser.add_argument("--large-jobs", type=int, default=1, help="count of concurrent large jobs")
     parser.add_argument("--fault-free", action="store_true", help="no recovery is permitted")
     arguments = parser.parse_args()
 
@@ -243,6 +259,7 @@ def main() -> None:
         mean_delay_seconds=arguments.delay,
         medium_puzzle_count=arguments.medium,
         large_puzzles=tuple(map(puzzles.load_workload, arguments.large)),
+        large_job_count=arguments.large_jobs,
     )
     load = Load(RecordingClient(arguments.config, history), options)
     stop_event = threading.Event()

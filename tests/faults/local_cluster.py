@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import Literal
 
 from history import HistoryWriter, get_time
 from network import Link, Network, get_node_host
@@ -47,7 +48,10 @@ def damage_file(path: Path, generator: random.Random) -> None:
 
 
 class LocalCluster:
-    """Only the main thread may start nodes: a node is killed when its parent thread ends."""
+    """Only the main thread may start nodes: a node is killed when its parent thread ends.
+
+    The methods that start, signal or wipe nodes also accept `worker_ids`.
+    """
 
     def __init__(
         self,
@@ -57,18 +61,21 @@ class LocalCluster:
         node_count: int,
         thread_count: int,
         memory_mebibytes: int,
+        worker_count: int,
     ) -> None:
         self.node_ids = list(range(node_count))
+        process_count = node_count + worker_count
+        self.worker_ids = list(range(node_count, process_count))
         self.max_faulty_count = (node_count - 1) // 2
         self.peak_rss_bytes = 0
         self._binary = binary
-        self._sync_library = binary.resolve().parent / "tests/faults/libblocking_sync.so"
+        self._disk_library = binary.resolve().parent / "tests/faults/libblocking_disk.so"
         self._directory = directory
-        self._data_directories = [directory / "cluster" / f"node-{i}" for i in self.node_ids]
+        self._data_directories = [directory / "cluster" / f"node-{i}" for i in range(process_count)]
         self._history = history
         self._memory_bytes = memory_mebibytes * MEBIBYTE
         self._options = ["--threads", str(thread_count), "--memory", f"{memory_mebibytes}MiB"]
-        self._network = Network(node_count)
+        self._network = Network(process_count)
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         hosts_path = directory / "hosts.txt"
         hosts_path.write_text("".join(f"{get_node_host(i)}\n" for i in self.node_ids))
@@ -81,7 +88,7 @@ class LocalCluster:
         self.client = RecordingClient(self._config_path, history)
 
     def get_running_ids(self) -> list[int]:
-        return sorted(self._processes)
+        return sorted(self._processes.keys() - self.worker_ids)
 
     def get_data_directory(self, node_id: int) -> Path:
         return self._data_directories[node_id]
@@ -113,10 +120,14 @@ class LocalCluster:
         for node_id in node_ids:
             command = [*self._network.get_command_prefix(node_id), "setpriv", "--pdeathsig=KILL"]
             command += ["env", "--ignore-signal=XFSZ"]  # for fail_writes
-            if self._sync_library.exists():
-                command += [f"LD_PRELOAD={self._sync_library}"]
-                command += [f"NEROLI_SYNC_BLOCKER_PATH={self._get_sync_blocker_path(node_id)}"]
-            command += [self._binary, "node", "--config", self._config_path, "--id", str(node_id)]
+            if self._disk_library.exists():
+                command += [f"LD_PRELOAD={self._disk_library}"]
+                command += [f"NEROLI_DISK_BLOCKER_PATH={self._get_disk_blocker_path(node_id)}"]
+            if node_id in self.worker_ids:
+                command += [self._binary, "worker", "--address", f"{get_node_host(node_id)}:7400"]
+            else:
+                command += [self._binary, "node", "--id", str(node_id)]
+            command += ["--config", self._config_path]
             command += ["--data-dir", self.get_data_directory(node_id), *self._options]
             with (self._directory / f"node-{node_id}.log").open("ab") as log:
                 self._processes[node_id] = subprocess.Popen(command, stdout=log, stderr=log)
@@ -249,13 +260,13 @@ class LocalCluster:
             file.seek(offset)
             file.write(bytes(size))
 
-    def block_syncs(self, node_id: int) -> Callable:
-        """Makes every sync of the node block. Returns the function that ends this."""
-        if not self._sync_library.exists():
-            raise FileNotFoundError(f"{self._sync_library}: build the target blocking_sync")
-        self._record_fault("block syncs", [node_id])
-        path = self._get_sync_blocker_path(node_id)
-        path.touch()
+    def block_disk(self, node_id: int, operations: Literal["sync", "all"]) -> Callable:
+        """Makes those file operations of the node block. Returns the function that ends this."""
+        if not self._disk_library.exists():
+            raise FileNotFoundError(f"{self._disk_library}: build the target blocking_disk")
+        self._record_fault(f"block disk with {operations=}", [node_id])
+        path = self._get_disk_blocker_path(node_id)
+        path.write_text("" if operations == "sync" else operations)
         return path.unlink
 
     def fail_writes(self, node_ids: list[int]) -> Callable:
@@ -286,7 +297,8 @@ class LocalCluster:
         self._network.limit_bandwidth(node_id, megabits_per_second)
 
     def get_outgoing_links(self, node_ids: list[int]) -> list[Link]:
-        return [(a, b) for a in node_ids for b in self.node_ids if b not in node_ids]
+        process_ids = self.node_ids + self.worker_ids
+        return [(a, b) for a in node_ids for b in process_ids if b not in node_ids]
 
     def isolate_nodes(self, node_ids: list[int]) -> Callable:
         """Cuts a minority off in both directions. Returns the function that reconnects it."""
@@ -317,8 +329,8 @@ class LocalCluster:
         while self._processes:
             self._processes.popitem()[1].wait()
 
-    def _get_sync_blocker_path(self, node_id: int) -> Path:
-        return self.get_data_directory(node_id).with_suffix(".sync-blocker")
+    def _get_disk_blocker_path(self, node_id: int) -> Path:
+        return self.get_data_directory(node_id).with_suffix(".disk-blocker")
 
     def _check_process(self, node_id: int) -> None:
         process = self._processes[node_id]

@@ -1,7 +1,8 @@
 """A seeded sequence of overlapping faults that stays within the fault model.
 
 A node counts as faulty from the start of its fault until it is healthy again, and the faulty nodes
-are always a minority. The exception is the kill of all nodes, which keeps their disks.
+are always a minority. The exception is the kill of all nodes, which keeps their disks. Any number
+of workers fail meanwhile.
 """
 
 import dataclasses
@@ -25,12 +26,14 @@ FAULT_KINDS = (
     "damage_positions",
     "damage_job_store",
     "fail_writes",
+    "hang_disk",
     "partition",
     "cut_outgoing",
     "cut_incoming",
     "cut_link",
     "kill_all",
 )
+WORKER_FAULT_KINDS = ("kill", "terminate", "pause", "wipe_disk", "partition", "cut_outgoing")
 RECOVERY_TIMEOUT_SECONDS = 60
 
 
@@ -47,6 +50,7 @@ class RandomFaults:
         self._generator = generator
         self._active_faults: list[ActiveFault] = []
         self._recovering_ids: set[int] = set()
+        self._undo_worker_fault: Callable[[], None] | None = None
 
     def inject_faults(self, round_count: int, max_fault_seconds: float) -> None:
         """Injects each kind once per round, in random order, and undoes every fault."""
@@ -55,16 +59,30 @@ class RandomFaults:
             cluster.copy_disk(node_id)
         for _ in range(round_count):
             for kind in generator.sample(FAULT_KINDS, len(FAULT_KINDS)):
+                self._toggle_worker_fault()
                 self._advance_time(generator.uniform(0.1, 0.5) * max_fault_seconds)
                 count = generator.randint(1, cluster.max_faulty_count)
-                count = {"cut_link": 1, "kill_all": cluster.max_faulty_count}.get(kind, count)
+                fixed_counts = {"cut_link": 1, "hang_disk": 1, "kill_all": cluster.max_faulty_count}
+                count = fixed_counts.get(kind, count)
                 if not self._wait_for_faulty_count(cluster.max_faulty_count - count):
                     return
                 node_ids = cluster.node_ids if kind == "kill_all" else self._choose_nodes(count)
                 undo = self._start_fault(kind, node_ids)
                 end_time = get_time() + generator.uniform(0.02, 1) * max_fault_seconds
                 self._active_faults.append(ActiveFault(node_ids, end_time, undo))
+        if self._undo_worker_fault:
+            self._toggle_worker_fault()
         self._wait_for_faulty_count(0)
+
+    def _toggle_worker_fault(self) -> None:
+        worker_ids, generator = self._cluster.worker_ids, self._generator
+        if self._undo_worker_fault:
+            self._undo_worker_fault()
+            self._undo_worker_fault = None
+        elif worker_ids:
+            kind = generator.choice(WORKER_FAULT_KINDS)
+            faulty_ids = generator.sample(worker_ids, generator.randint(1, len(worker_ids)))
+            self._undo_worker_fault = self._start_fault(kind, faulty_ids)
 
     def _get_faulty_ids(self) -> set[int]:
         return self._recovering_ids.union(*(fault.node_ids for fault in self._active_faults))
@@ -94,6 +112,8 @@ class RandomFaults:
                 return damage
             case "fail_writes":
                 return cluster.fail_writes(node_ids)
+            case "hang_disk":
+                return cluster.block_disk(node_ids[0], "all")
             case "partition":
                 return cluster.isolate_nodes(node_ids)
             case "cut_outgoing":

@@ -156,7 +156,7 @@ def hang_disk(client: RecordClient, role: str) -> None:
         client.complete_job(accepting_id)
     if role == "driver":
         client.submit_jobs(hung_id, LONG_WORKLOAD)
-    unblock_syncs = cluster.block_syncs(hung_id)
+    unblock_syncs = cluster.block_disk(hung_id, "sync")
     client.submit_jobs(accepting_id, SMALL_WORKLOAD)
     client.abandon_reads(hung_id)
     if role == "batch":  # A batch is spread over all nodes that appear ready.
@@ -186,6 +186,24 @@ def resume_replaced_process(client: RecordClient) -> None:
     cluster.start_nodes([holder_id])
 
 
+def restore_backup(client: RecordClient) -> None:
+    """A bare majority of a new cluster imports a backup. Then each minority loses its disks."""
+    cluster = client.cluster
+    client.complete_job(0)
+    client.submit_jobs(0, LONG_WORKLOAD)
+    records = cluster.client.export_records(0).body["records"]
+    cluster.wipe_when_all_healthy(cluster.node_ids)
+    cluster.wait_until_healthy(cluster.node_ids)
+    node_ids, count = client.list_node_ids(), cluster.max_faulty_count
+    reconnect_nodes = cluster.isolate_nodes(node_ids[-count:])
+    cluster.client.import_records(node_ids[-1], records)
+    if (reply := cluster.client.import_records(node_ids[1], records)).status != 200:
+        raise ScenarioError(f"node {node_ids[1]} did not accept the import: {reply}")
+    reconnect_nodes()
+    for index in range(0, len(node_ids), count):
+        cluster.wipe_when_all_healthy(node_ids[index : index + count])
+
+
 RECORD_SCENARIOS: dict[str, Callable[[RecordClient], None]] = {
     "late-holder": functools.partial(lose_holders_in_turn, stops_all_nodes=True),
     "isolated-holder": functools.partial(lose_holders_in_turn, stops_all_nodes=False),
@@ -195,4 +213,5 @@ RECORD_SCENARIOS: dict[str, Callable[[RecordClient], None]] = {
     "hung-driver": functools.partial(hang_disk, role="driver"),
     "hung-coordinator": functools.partial(hang_disk, role="coordinator"),
     "two-processes": resume_replaced_process,
+    "restore-backup": restore_backup,
 }

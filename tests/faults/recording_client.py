@@ -31,10 +31,11 @@ class Submission:
     hardest_start: bool = False
     representation: str = "auto"
     solution_only: bool = False
+    priority: str = "normal"
 
     def get_options(self) -> Record:
-        names = ("force", "max_positions", "hardest_start", "representation", "solution_only")
-        return {name: vars(self)[name] for name in names if vars(self)[name] != "auto"}
+        excluded_names = ("name", "key", "puzzle")
+        return {name: value for name, value in vars(self).items() if name not in excluded_names}
 
     def get_definition(self) -> Record:
         return self.puzzle.definition | {"name": self.name}
@@ -45,6 +46,10 @@ class Reply:
     status: int | None  # None if no reply arrived
     body: Record
     has_retry_after: bool = False
+
+
+def parse_record_ids(records: list[str]) -> list[str]:
+    return [EXPORTED_ID_PATTERN.match(text)[1] for text in records]
 
 
 def is_loopback_host(host: str) -> bool:
@@ -156,9 +161,15 @@ class RecordingClient:
         """Records the pages as one request."""
         start = get_time()
         reply = self._read_pages(node_id, "records", {}, ALL_PAGES)
-        job_ids = [EXPORTED_ID_PATTERN.match(text)[1] for text in reply.body.get("records", [])]
+        job_ids = parse_record_ids(reply.body.get("records", []))
         arguments = {"is_exhaustive": reply.status == 200, "job_ids": job_ids}
         return self._record_reply("export", node_id, start, reply, **arguments)
+
+    def import_records(self, node_id: int, records: list[str]) -> Reply:
+        start = get_time()
+        reply = self.send_request(node_id, "POST", "/v1/records", {"records": records})
+        job_ids = parse_record_ids(records)
+        return self._record_reply("import", node_id, start, reply, job_ids=job_ids)
 
     def is_healthy(self, node_id: int) -> bool:
         start = get_time()

@@ -28,6 +28,7 @@ SKIPPED_STATUS = 77
 EVENTS = {
     "failed attempts": "attempt ended",
     "restarts at depth 0": "starting at depth 0",
+    "conversions": "converting",
     "link checks": "for their failed links",
     "retirements": "leaves the search",
     "handovers": "taking over",
@@ -42,16 +43,20 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--output", type=Path, help="a new directory for the history and the logs")
     parser.add_argument("--nodes", type=int, default=9)
+    parser.add_argument("--workers", type=int, default=0)
     parser.add_argument("--threads", type=int, default=1, help="per node")
     parser.add_argument("--memory", type=int, default=64, help="MiB per node")
     parser.add_argument("--workload", default="sliding-step-2g", help="a name or an absolute stem")
     parser.add_argument("--representation", default="auto", help="of a scenario's large job")
+    parser.add_argument("--hardest-start", action="store_true", help="for a scenario's large job")
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--delay", type=float, default=0.1, help="mean seconds between operations")
     parser.add_argument("--small", type=int, default=10, help="count of new small puzzles")
     parser.add_argument("--timeout", type=float, default=300, help="seconds for the jobs to end")
     group = parser.add_argument_group("random scenario")
     group.add_argument("--medium", type=int, default=2, help="count of new medium puzzles")
+    group.add_argument("--large", nargs="*", default=[], help="large puzzles besides --workload")
+    group.add_argument("--large-jobs", type=int, default=1, help="count of concurrent large jobs")
     group.add_argument("--rounds", type=int, default=3, help="each has every kind of fault")
     group.add_argument("--fault-seconds", type=float, default=6, help="the longest fault")
     return parser.parse_args()
@@ -80,11 +85,11 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
         mean_delay_seconds=arguments.delay,
         small_puzzle_count=arguments.small,
         medium_puzzle_count=arguments.medium if is_random else 0,
-        large_puzzles=(puzzle,) if is_random else (),
-        representation=arguments.representation,
+        large_puzzles=(puzzle, *map(puzzles.load_workload, arguments.large)),
+        large_job_count=arguments.large_jobs if is_random else 0,
     )
     load = Load(cluster.client, options)
-    cluster.start_nodes(cluster.node_ids)
+    cluster.start_nodes(cluster.node_ids + cluster.worker_ids)
     cluster.wait_until_healthy(cluster.node_ids)
     try:
         if arguments.scenario in RECORD_SCENARIOS:
@@ -95,8 +100,12 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
             faults.inject_faults(arguments.rounds, arguments.fault_seconds)
         else:
             load.start_clients()
-            history.append_record("puzzle", **vars(puzzle))
-            large = LargeJob(cluster, load, puzzle, generator, arguments.timeout)
+            submission = load.create_submission(
+                puzzle,
+                representation=arguments.representation,
+                hardest_start=arguments.hardest_start,
+            )
+            large = LargeJob(cluster, load, submission, generator, arguments.timeout)
             SCENARIOS[arguments.scenario](large)
             large.wait_for_end()
             print_large_job(large, history)
@@ -118,7 +127,13 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> Path:
     is_fault_free = arguments.scenario == "no-fault"
     history.append_record("header", seed=arguments.seed, is_fault_free=is_fault_free)
     cluster = LocalCluster(
-        arguments.binary, directory, history, arguments.nodes, arguments.threads, arguments.memory
+        arguments.binary,
+        directory,
+        history,
+        arguments.nodes,
+        arguments.threads,
+        arguments.memory,
+        arguments.workers,
     )
     try:
         run_scenario(arguments, cluster)

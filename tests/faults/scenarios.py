@@ -11,7 +11,7 @@ from history import Record, get_time
 from load import ENDED_STATES, Load
 from local_cluster import LocalCluster, wait_until
 from promises import Promise
-from puzzles import Puzzle
+from recording_client import Submission
 
 
 class ScenarioError(Exception):
@@ -19,20 +19,20 @@ class ScenarioError(Exception):
 
 
 class LargeJob:
-    """Submits `puzzle` and follows its job. `job` is the last job object that a node returned."""
+    """Sends `submission` and follows its job. `job` is the last job object that a node returned."""
 
     def __init__(
         self,
         cluster: LocalCluster,
         load: Load,
-        puzzle: Puzzle,
+        submission: Submission,
         generator: random.Random,
         timeout_seconds: float,
     ) -> None:
         self.cluster = cluster
         self.load = load
         self.generator = generator
-        self.expected = puzzle.expected
+        self.expected = submission.puzzle.expected
         histogram = self.expected["depth_histogram"]
         self.widest_depth = histogram.index(max(histogram))
         self.start_time = get_time()
@@ -41,7 +41,6 @@ class LargeJob:
         # The accepting node is not the coordinator, so that each role can fail by itself.
         wait_until(lambda: cluster.get_coordinator_id() is not None, timeout=30)
         node_id = generator.choice(sorted({*cluster.node_ids} - {cluster.get_coordinator_id()}))
-        submission = load.create_submission(puzzle, representation=load.representation)
         reply = cluster.client.submit_job(node_id, submission)
         if reply.status != 202:
             raise ScenarioError(f"the submission was not accepted: {reply}")
@@ -63,8 +62,10 @@ class LargeJob:
         return self.end_time is not None
 
     def wait_for_progress(self, field: str, minimum: float) -> None:
+        """Waits until `field`, or its sum if it is a histogram, has reached `minimum`."""
         while not self.has_ended():
-            if self.job.get("progress", {}).get(field, 0) >= minimum:
+            value = self.job.get("progress", {}).get(field, 0)
+            if (sum(value) if isinstance(value, list) else value) >= minimum:
                 return
             time.sleep(0.01)
         raise ScenarioError(f"the job ended before {field} reached {minimum}")
@@ -379,6 +380,51 @@ def interrupt_layout_change(large: LargeJob) -> None:
     large.destroy_nodes([node_id])
 
 
+def interrupt_conversion(large: LargeJob, role: str) -> None:
+    """Kills a node during the conversion to matrices. A later loss replays that conversion."""
+    cluster = large.cluster
+    node_ids = [large.get_role_id(role)]
+    pattern = f"job {large.job['id']}: converting"
+    if not wait_until(lambda: cluster.count_log_matches(pattern), timeout=60, interval=0.002):
+        raise ScenarioError(f"no log line matches {pattern=} after 60 s")
+    time.sleep(large.generator.uniform(0, 0.1))
+    cluster.kill_nodes(node_ids)
+    cluster.start_nodes(node_ids)
+    large.wait_for_fraction(0.4)
+    large.destroy_nodes([large.get_role_id(role)])
+    large.require_recovery()
+
+
+def interrupt_second_search(large: LargeJob) -> None:
+    """Loses a member as the search from the goals begins, and the driver in its middle."""
+    node_ids = [large.get_role_id("worker")]
+    large.wait_for_fraction(1)
+    large.destroy_nodes(node_ids)
+    half_count = large.expected["reachable_positions"] / 2
+    large.wait_for_progress("unfinished_distance_histogram", half_count)
+    large.destroy_nodes([large.get_role_id("driver")])
+    large.require_recovery()
+
+
+def hang_disk_until_end(large: LargeJob, role: str) -> None:
+    """All file operations of a node block, from shortly before the trace reads its files."""
+    large.wait_for_progress("depth", large.expected["optimal_moves"] - 3)
+    unblock_disk = large.cluster.block_disk(large.get_role_id(role), "all")
+    large.wait_for_end()
+    unblock_disk()
+
+
+def lose_all_workers(large: LargeJob) -> None:
+    """All workers stop as planned and return. Then they vanish together with the driver."""
+    cluster = large.cluster
+    large.wait_for_progress("node_count", len(cluster.node_ids) + 1)
+    cluster.kill_nodes(cluster.worker_ids, signal.SIGTERM)
+    cluster.start_nodes(cluster.worker_ids)
+    large.wait_for_fraction(0.6)
+    large.destroy_nodes([*cluster.worker_ids, large.get_role_id("driver")])
+    large.require_recovery()
+
+
 def restart_each_node(large: LargeJob) -> None:
     large.wait_for_fraction(0.1)
     for node_id in large.cluster.node_ids:
@@ -431,6 +477,12 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "damage-trace": functools.partial(interrupt_trace, fault="damage"),
     "kill-trace": functools.partial(interrupt_trace, fault="kill"),
     "layout-change": interrupt_layout_change,
+    "convert-worker": functools.partial(interrupt_conversion, role="worker"),
+    "convert-driver": functools.partial(interrupt_conversion, role="driver"),
+    "kill-second-search": interrupt_second_search,
+    "hung-worker-disk": functools.partial(hang_disk_until_end, role="worker"),
+    "hung-driver-disk": functools.partial(hang_disk_until_end, role="driver"),
+    "lose-all-workers": lose_all_workers,
     "rolling-restart": restart_each_node,
     "stop-minority": stop_minority,
 }

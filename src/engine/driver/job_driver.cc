@@ -130,6 +130,8 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   if (width_ > 1 && state.step() > state_.step() && timeline_.size() < kMaxTimelineSize) {
     timeline_.push_back(describe_depth(state_, summary, elapsed));
   }
+  if (state.action() == wire::ROUND_ACTION_CONVERT)
+    spdlog::info("job {}: converting to matrices at depth {}", request_.job_id, state.depth());
   retire_straggler(summary, elapsed);
   state_ = state;
   if (std::exchange(attempt_->may_need_leavers, attempt_->is_replaying)) leaving_ids_.clear();
