@@ -18,9 +18,9 @@ namespace neroli::HWY_NAMESPACE {
 namespace {
 
 // The panels of one pass stay in the first-level cache.
-constexpr std::size_t kPassPanelCount = 96;
+constexpr std::size_t kPassPanelCount = 192;
 // A side with fewer words than this per 8 panels is transposed bit by bit.
-constexpr std::size_t kMinDenseWordCount = 3;
+constexpr std::size_t kMinDenseWordCount = 2;
 
 // Overwrites a panel at end.word.
 std::uint64_t count_positions(PanelOutput first, PanelOutput end) {
@@ -163,6 +163,7 @@ class MatrixCompletion {
     const std::uint8_t* const sources = get_bytes(scratch_.lists[1]);
     std::uint32_t* const panels = panels_;
     std::uint8_t* const flags = flags_;
+    PrefetchQueue& prefetches = scratch_.prefetches;
     const auto apply_move = [&](std::size_t move) HWY_ATTR {
       const auto* const source = reinterpret_cast<const std::uint32_t*>(sources + (move >> 16));
       std::uint32_t* const target = panels + ((move & 0xFFFF) * kPanelWordCount);
@@ -174,6 +175,7 @@ class MatrixCompletion {
     const std::size_t quarter = moves.size() / 4;
     for (std::size_t index = 0; index < quarter; ++index) {
       for (std::size_t part = 0; part < 4; ++part) apply_move(moves[index + (part * quarter)]);
+      prefetches.prefetch_lines();
     }
     for (const std::uint32_t move : moves.subspan(4 * quarter)) apply_move(move);
   }

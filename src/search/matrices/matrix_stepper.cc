@@ -109,7 +109,7 @@ class MatrixStepper final : public DepthStepper {
 
   void plan_prefetches(const Band& band, bool includes_tables) {
     // A thin depth reads little of the tables.
-    constexpr std::size_t kMaxTableBytesPerRecordByte = 32;
+    constexpr std::size_t kMaxTableBytesPerRecordByte = 64;
     scratch_.prefetches.clear();
     std::size_t parent_bytes = 0;
     for (const RecordView& record : band.records[kPreviousRole])

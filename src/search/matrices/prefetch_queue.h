@@ -12,7 +12,7 @@ class PrefetchQueue {
   void add_range(std::span<const std::byte> bytes) { ranges_.push_back(bytes); }
 
   [[gnu::always_inline]] void prefetch_lines() {
-    constexpr std::size_t kStepSize = 256;
+    constexpr std::size_t kStepSize = 128;
     if (offset_ >= current_.size()) [[unlikely]] {
       if (ranges_.empty()) return;
       current_ = ranges_.back();

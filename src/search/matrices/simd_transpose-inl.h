@@ -302,6 +302,7 @@ HWY_NOINLINE HWY_FLATTEN void transpose_square(PanelSquare source, PanelSquare t
        tile_bits != 0; tile_bits &= tile_bits - 1) {
     const std::size_t index = hwy::Num0BitsBelowLS1Bit_Nonzero64(tile_bits);
     std::uint32_t* const tile = tiles + (index % 8 * kTilePitch) + (index / 8 * kGroupWordCount);
+    prefetches.prefetch_lines();
     PanelGroup<8> panels;
     panels.visit_all([&](Part& part, std::size_t panel, std::size_t offset)
                          HWY_ATTR { part = load_part(tile + (panel * kPanelWordCount) + offset); });
