@@ -97,7 +97,10 @@ void ThreadPool::run_tasks() {
       --queued_short_task_count_;
       ++running_short_task_count_;
     }
-    if (find_startable_task() != tasks_.end()) condition_.notify_one();
+    // Below thread_count_, submit_task has already woken a thread for each task.
+    if (running_task_count_ >= thread_count_ && find_startable_task() != tasks_.end()) {
+      condition_.notify_one();
+    }
     lock.unlock();
     task.work();
     lock.lock();
