@@ -28,5 +28,5 @@ run did. Solvability now comes from the selected goal, and the check of each rep
 job. For the same reason, `max_positions` can count some positions beyond the goal's depth.
 
 With bit matrices, `solomon` converted at 2 million positions, built tables, and ended at 3.4 million: 4.5 to 5.8 s
-instead of 0.57 s. A `solution_only` search therefore converts only after 2^26 positions. A whole search still converts
+instead of 0.57 s. A `solution_only` search therefore [converts late](matrix-choice.md). A whole search still converts
 early, which delays its `proven_solution` by that much.

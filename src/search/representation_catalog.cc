@@ -34,7 +34,8 @@ bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> histogr
   return puzzle_.kind == PuzzleKind::kSliding && is_matrix_choice_due(histogram, position_count);
 }
 
-RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uint64_t> histogram) {
+RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uint64_t> histogram,
+                                                        std::uint64_t max_position_count) {
   const std::uint64_t memory_bytes = accountant_.get_capacity_bytes();
   std::shared_ptr<const MatrixPlan> plan = get_kept_plan();
   if (!plan)
@@ -42,7 +43,9 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
         propose_matrix_plan(puzzle_, std::reduce(histogram.begin(), histogram.end()), memory_bytes);
   if (!plan) return {};
   const RepresentationChoice choice = keep_matrix_plan(plan);
-  return are_matrices_faster(*plan, histogram, memory_bytes) ? choice : RepresentationChoice();
+  return are_matrices_faster(*plan, histogram, max_position_count, memory_bytes)
+             ? choice
+             : RepresentationChoice();
 }
 
 RepresentationChoice RepresentationCatalog::choose_small_matrices() {

@@ -49,8 +49,10 @@ class RepresentationCatalog {
   // Returns true if a search of single positions must call choose_next after these depths.
   [[nodiscard]] bool is_choice_due(std::span<const std::uint64_t> histogram,
                                    std::uint64_t position_count) const;
-  // Returns the representation that such a search continues with, which can be the same.
-  RepresentationChoice choose_next(std::span<const std::uint64_t> histogram);
+  // Returns the representation that such a search continues with, which can be the same. The search
+  // is assumed to end at `max_position_count` positions, at the latest.
+  RepresentationChoice choose_next(std::span<const std::uint64_t> histogram,
+                                   std::uint64_t max_position_count);
 
   // Returns matrices if their plan is tiny, whether or not they are faster.
   RepresentationChoice choose_small_matrices();

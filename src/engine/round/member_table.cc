@@ -155,12 +155,6 @@ RoundPlan MemberTable::plan_round() {
 }
 
 bool MemberTable::is_choice_due() const {
-  // A search for only the solution can end at any depth, so it first spends about as much time
-  // as a conversion and its tables can cost.
-  constexpr std::uint64_t kMinSolutionOnlyPositionCount = std::uint64_t{1} << 26;
-  if (context_->invite.options().solution_only() &&
-      state_.progress() < kMinSolutionOnlyPositionCount)
-    return false;
   const SumList& histogram = state_.depth_histogram();
   return static_cast<RepresentationKind>(state_.representation_kind()) ==
              RepresentationKind::kAuto &&

@@ -1,4 +1,5 @@
 #include "engine/round/round_task.h"
+#include <numeric>
 
 #include <algorithm>
 
@@ -177,11 +178,20 @@ void execute(const RoundInput& input, const StartTask& task, TaskResult& result)
              kCandidateRole, input, result);
 }
 
+std::uint64_t estimate_position_limit(const RoundInput& input, const ChoiceTask& task) {
+  const auto& options = input.context->invite.options();
+  const std::uint64_t limit = options.max_positions() == 0 ? UINT64_MAX : options.max_positions();
+  if (!options.solution_only()) return limit;
+  // Such a search can end at any depth, so it risks only as much time as it has already spent.
+  return std::min(limit, 2 * std::reduce(task.histogram.begin(), task.histogram.end()));
+}
+
 void execute(const RoundInput& input, const ChoiceTask& task, TaskResult& result) {
   RepresentationCatalog& catalog = input.context->prepared->catalog;
-  const RepresentationChoice choice = input.context->node.tuning.conversion_depth
-                                          ? catalog.choose_small_matrices()
-                                          : catalog.choose_next(task.histogram);
+  const RepresentationChoice choice =
+      input.context->node.tuning.conversion_depth
+          ? catalog.choose_small_matrices()
+          : catalog.choose_next(task.histogram, estimate_position_limit(input, task));
   result.summary.set_representation_id(choice.encode_id());
 }
 

@@ -12,11 +12,11 @@ namespace neroli {
 namespace {
 
 // journal/matrix-choice.md has the measurements behind these constants.
-// Matrices are as fast as single positions at this many reachable positions per line.
-constexpr double kBreakEvenDensity = 45;
-
-double compute_density(const MatrixPlan& plan) {
-  return plan.graph.count_words() / plan.estimate_size();
+// Returns the number of positions that repays the plan and its tables.
+double compute_break_even_count(const MatrixPlan& plan) {
+  constexpr double kPositionsPerLine = 30;
+  constexpr double kMinPositionCount = 30e6;
+  return std::max(kMinPositionCount, kPositionsPerLine * plan.estimate_size());
 }
 
 // Estimates the logarithm of the number of outlines that the pieces before a central cut can have
@@ -65,7 +65,7 @@ std::vector<Orientation> rank_orientations(const Puzzle& puzzle) {
 
 std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
                                                      const MatrixPlanLimits& limits,
-                                                     double min_density) {
+                                                     bool is_optional) {
   // The whole search waits for this choice. Graphs of this many nodes take about 30 ms.
   constexpr std::size_t kComparedNodeCount = 100'000;
   std::shared_ptr<const MatrixPlan> best_plan;
@@ -80,7 +80,9 @@ std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
       if (!best_plan) throw;
       break;
     }
-    if (node_count >= kComparedNodeCount || compute_density(*best_plan) < min_density) break;
+    const bool can_break_even =
+        best_plan->graph.count_words() >= compute_break_even_count(*best_plan);
+    if (node_count >= kComparedNodeCount || (is_optional && !can_break_even)) break;
   }
   return best_plan;
 }
@@ -93,7 +95,8 @@ MatrixPlanLimits get_matrix_plan_limits(std::uint64_t memory_bytes) {
 }
 
 bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_t position_count) {
-  constexpr std::uint64_t kMinPositionCount = 1 << 21;
+  // The conversion of a key costs as much as ten expansions, so it must be early.
+  constexpr std::uint64_t kMinPositionCount = 1 << 17;
   return position_count >= kMinPositionCount &&
          position_count - histogram.back() < std::bit_floor(position_count);
 }
@@ -102,42 +105,38 @@ std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
                                                       std::uint64_t position_count,
                                                       std::uint64_t memory_bytes) {
   // A node costs as much as a few positions.
-  constexpr std::uint64_t kPositionsPerNode = 8;
+  constexpr std::uint64_t kPositionsPerNode = 16;
   MatrixPlanLimits limits = get_matrix_plan_limits(memory_bytes);
   // An earlier call has already failed with the full limits.
   if (position_count / kPositionsPerNode > 4 * limits.node_count) return nullptr;
   limits.node_count = std::min(limits.node_count, position_count / kPositionsPerNode);
   try {
-    return choose_matrix_plan(puzzle, limits, kBreakEvenDensity);
+    return choose_matrix_plan(puzzle, limits, /*is_optional=*/true);
   } catch (const RepresentationError&) {
     return nullptr;
   }
 }
 
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,
-                         std::uint64_t memory_bytes) {
+                         std::uint64_t max_position_count, std::uint64_t memory_bytes) {
   // With less memory, most tables are built again at every depth.
   constexpr double kMinBytesPerLine = 4;
   constexpr double kScratchBytes = 64 << 20;
-  // A smaller search gains little, and its growth says little.
-  constexpr double kMinPositionCount = 150e6;
-  // Denser plans win even if few legal positions are reachable, so they need less evidence.
-  constexpr double kSafeDensity = 3 * kBreakEvenDensity;
   // The logarithm of the factor that a count still grows by, over its last depth's share.
-  constexpr double kGrowthExponent = 28;
+  constexpr double kGrowthExponent = 48;
+  // The conversion of two depths and their candidates, in expansions per position of the last
+  // depth.
+  constexpr double kConversionCostFactor = 25;
 
-  const double density = compute_density(plan);
   const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
-  const double break_even_count = kBreakEvenDensity * plan.estimate_size();
-  const double remaining_count =
-      position_count *
-      std::expm1(kGrowthExponent * static_cast<double>(histogram.back()) / position_count);
+  const auto frontier_size = static_cast<double>(histogram.back());
+  const double remaining_count = std::min(
+      std::min(plan.graph.count_words(), static_cast<double>(max_position_count)) - position_count,
+      position_count * std::expm1(kGrowthExponent * frontier_size / position_count));
   return static_cast<double>(memory_bytes) >=
              kScratchBytes + (kMinBytesPerLine * plan.estimate_size()) &&
-         plan.graph.count_words() - position_count >= break_even_count &&
          remaining_count >=
-             std::max(kMinPositionCount,
-                      break_even_count * std::min(std::pow(kSafeDensity / density, 2), 1.0));
+             compute_break_even_count(plan) + (kConversionCostFactor * frontier_size);
 }
 
 }  // namespace neroli

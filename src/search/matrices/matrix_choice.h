@@ -10,11 +10,11 @@ namespace neroli {
 // Returns the limits of a plan on a node whose tables and runs can take `memory_bytes`.
 MatrixPlanLimits get_matrix_plan_limits(std::uint64_t memory_bytes);
 
-// Returns the plan of the best orientation that a short search finds. It stops at a plan with fewer
-// than `min_density` legal positions per line. Throws RepresentationError.
+// Returns the plan of the best orientation that a short search finds. If `is_optional`, it stops at
+// a plan that single positions are faster than. Throws RepresentationError.
 std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
                                                      const MatrixPlanLimits& limits,
-                                                     double min_density = 0);
+                                                     bool is_optional = false);
 
 // A search of single positions reconsiders matrices whenever its count has doubled. Both arguments
 // describe its complete depths.
@@ -26,8 +26,9 @@ std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
                                                       std::uint64_t position_count,
                                                       std::uint64_t memory_bytes);
 
-// Returns true if the rest of the search is likely to repay the plan's tables.
+// Returns true if the rest of the search is likely to repay the plan's tables. The search is
+// assumed to end at `max_position_count` positions, at the latest.
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,
-                         std::uint64_t memory_bytes);
+                         std::uint64_t max_position_count, std::uint64_t memory_bytes);
 
 }  // namespace neroli
