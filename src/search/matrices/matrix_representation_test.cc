@@ -88,9 +88,10 @@ TEST(MatrixRepresentationTest, OnlyAGrowingSearchWithEnoughMemoryChangesToMatric
   const auto plan = choose_matrix_plan(create_tray("step", "['AABCH', 'DEF.I', 'G...J', 'G.K##']"),
                                        get_matrix_plan_limits(kAmpleBytes));
   const std::vector<std::uint64_t> growing{500'000, 800'000, 1'200'000};
-  EXPECT_TRUE(are_matrices_faster(*plan, growing, kAmpleBytes));
-  EXPECT_FALSE(are_matrices_faster(*plan, growing, 20 << 20));
-  EXPECT_FALSE(are_matrices_faster(*plan, std::vector<std::uint64_t>(100, 25'000), kAmpleBytes));
+  EXPECT_TRUE(are_matrices_faster(*plan, growing, UINT64_MAX, kAmpleBytes));
+  EXPECT_FALSE(are_matrices_faster(*plan, growing, UINT64_MAX, 20 << 20));
+  EXPECT_FALSE(
+      are_matrices_faster(*plan, std::vector<std::uint64_t>(100, 25'000), UINT64_MAX, kAmpleBytes));
 }
 
 }  // namespace
