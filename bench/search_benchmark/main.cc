@@ -13,8 +13,8 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "local_search.h"
 #include "puzzle/formats/puzzle_file.h"
+#include "tests/depth_step/planned_search.h"
 #include "tests/support/run_main.h"
 #include "timed_space.h"
 
@@ -102,10 +102,10 @@ bool run_benchmark(const std::filesystem::path& path, const BenchmarkOptions& op
   };
   const auto start_time = std::chrono::steady_clock::now();
   const std::vector<std::uint64_t> histogram =
-      run_local_search(*space, *create_depth_stepper(space, kScratchByteLimit),
-                       {.plan_depth = plan_tasks,
-                        .observe_step = observe_step,
-                        .max_positions = options.max_positions});
+      run_planned_search(*space, *create_depth_stepper(space, kScratchByteLimit),
+                         {.plan_depth = plan_tasks,
+                          .observe_step = observe_step,
+                          .max_positions = options.max_positions});
   const Nanoseconds duration = std::chrono::steady_clock::now() - start_time;
 
   const std::optional<bool> is_correct =

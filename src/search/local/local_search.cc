@@ -21,11 +21,6 @@ std::uint64_t count_run_bytes(const std::vector<OwnedRun>& runs) {
   return byte_count;
 }
 
-void move_runs(std::vector<OwnedRun>& source, std::vector<OwnedRun>& destination) {
-  std::ranges::move(source, std::back_inserter(destination));
-  source.clear();
-}
-
 }  // namespace
 
 LocalSearch::LocalSearch(std::shared_ptr<const PositionSpace> space, LocalSearchLimits limits)
@@ -61,9 +56,7 @@ bool LocalSearch::complete_next_depth() {
   } catch (const TaskStoppedError&) {
     return false;
   }
-  move_runs(runs_[kPreviousRole], output.runs[kOlderRole]);
-  move_runs(runs_[kAcceptedRole], output.runs[kPreviousRole]);
-  runs_ = std::move(output.runs);
+  advance_roles(runs_, std::move(output.runs));
   std::uint64_t byte_count = kLocalScratchBytes;
   for (const auto& runs : runs_) byte_count += count_run_bytes(runs);
   reservation_.set_byte_count(byte_count);
@@ -74,7 +67,7 @@ bool LocalSearch::complete_next_depth() {
 }
 
 StepOutput LocalSearch::run_step() {
-  RoleArray<std::vector<OwnedRun>> drained_runs;
+  RoleRuns drained_runs;
   input_.depth = depth_count_;
   input_.partition_map = &partition_map_;
   input_.drain_runs = [this, &drained_runs](RunRole role, std::vector<OwnedRun>& runs) {
@@ -87,12 +80,7 @@ StepOutput LocalSearch::run_step() {
     if (limits_.stop_token.stop_requested()) state_ = LocalSearchState::kStopped;
     if (state_ != LocalSearchState::kRunning) throw TaskStoppedError();
   };
-  for (const RunRole role : kStepInputRoles) {
-    input_.slices[role].clear();
-    for (const auto& [owner, run] : runs_[role]) {
-      input_.slices[role].push_back({run.chunks, run.payload});
-    }
-  }
+  assign_input_slices(runs_, input_);
   StepOutput output = stepper_->run_step(input_);
   for (const RunRole role : kRunRoles) move_runs(drained_runs[role], output.runs[role]);
   return output;

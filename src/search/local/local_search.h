@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/memory_accountant.h"
+#include "search/local/role_runs.h"
 #include "search/moves/position_space.h"
 #include "search/step/depth_stepper.h"
 
@@ -67,7 +68,7 @@ class LocalSearch {
   std::unique_ptr<DepthStepper> stepper_;
   PartitionMap partition_map_;
   StepInput input_;  // Reused, because most depths of a small puzzle cost less than allocating it.
-  RoleArray<std::vector<OwnedRun>> runs_;
+  RoleRuns runs_;
   MemoryReservation reservation_;
   LocalSearchState state_ = LocalSearchState::kRunning;
   std::uint64_t depth_count_ = 0;

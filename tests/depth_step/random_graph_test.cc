@@ -6,8 +6,8 @@
 #include <random>
 #include <set>
 
-#include "local_search.h"
-#include "random_plan.h"
+#include "tests/depth_step/planned_search.h"
+#include "tests/depth_step/random_plan.h"
 
 namespace neroli {
 namespace {
@@ -146,7 +146,7 @@ void check_random_graph(const GraphShape& shape, std::uint64_t seed) {
     EXPECT_EQ(output.smallest_goal, expected_goal);
     goals[depth].merge(step_goals);
   };
-  const std::vector<std::uint64_t> histogram = run_local_search(
+  const std::vector<std::uint64_t> histogram = run_planned_search(
       *graph, *create_depth_stepper(graph, 2 << 20),
       {.plan_depth = [&](const auto& runs) { return create_random_plan(runs, random); },
        .observe_step = observe_step,

@@ -15,7 +15,7 @@ struct DepthPlan {
   PartitionMap partition_map;
 };
 
-struct LocalSearchOptions {
+struct PlannedSearchOptions {
   // Receives the runs that the depth reads. The tasks must cover every prefix once.
   std::function<DepthPlan(const std::vector<const Run*>&)> plan_depth;
   std::function<void(std::size_t depth, const DepthPlan&, const StepOutput&)> observe_step;
@@ -26,7 +26,7 @@ struct LocalSearchOptions {
 
 // Runs a search on the calling thread and returns the depth histogram. Aborts if the digests
 // that a depth reads differ from those that were written.
-std::vector<std::uint64_t> run_local_search(const PositionSpace& space, DepthStepper& stepper,
-                                            const LocalSearchOptions& options);
+std::vector<std::uint64_t> run_planned_search(const PositionSpace& space, DepthStepper& stepper,
+                                              const PlannedSearchOptions& options);
 
 }  // namespace neroli

@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "local_search.h"
+#include "tests/depth_step/planned_search.h"
 
 namespace neroli {
 

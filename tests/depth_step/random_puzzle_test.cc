@@ -2,10 +2,10 @@
 
 #include <random>
 
-#include "local_search.h"
-#include "random_plan.h"
 #include "reference/solver.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/depth_step/planned_search.h"
+#include "tests/depth_step/random_plan.h"
 
 namespace neroli {
 namespace {
@@ -19,7 +19,7 @@ TEST(RandomPuzzleTest, MatchesReferenceUnderRandomPlans) {
       std::mt19937_64 random(seed);
       const auto space = create_position_space(puzzle, word_bit_limit);
       std::uint64_t goal_count = 0;
-      const std::vector<std::uint64_t> histogram = run_local_search(
+      const std::vector<std::uint64_t> histogram = run_planned_search(
           *space, *create_depth_stepper(space, 2 << 20),
           {.plan_depth = [&](const auto& runs) { return create_random_plan(runs, random); },
            .observe_step = [&](std::size_t, const DepthPlan&,
