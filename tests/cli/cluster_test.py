@@ -28,11 +28,6 @@ class RunningClusterTest(CommandTest):
         super().setUp()
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("main", 3))
 
-    def run_cluster(self, command, *arguments, expected_status=0):
-        return self.run_neroli(
-            "cluster", command, "--dir", "main", *arguments, expected_status=expected_status
-        )
-
     def read_process_ids(self):
         return [int((self.directory / f"main/node-{i}.pid").read_text()) for i in range(3)]
 

@@ -15,11 +15,6 @@ class RotationTest(CommandTest):
         (self.directory / "client").mkdir()
         self.client_config = shutil.copy(self.config, self.directory / "client")
 
-    def run_cluster(self, *arguments, expected_status=0):
-        return self.run_neroli(
-            "cluster", *arguments, "--dir", "main", expected_status=expected_status
-        )
-
     def assert_cluster_solves(self):
         self.run_neroli("solve", PARKING, "--force", "--config", self.config)
         self.assertIn("3 of 3 nodes are healthy", self.run_cluster("status").stdout)

@@ -2,15 +2,21 @@
 
 import json
 import random
-import re
 import resource
 import tempfile
-from pathlib import Path
 
-from support import BINARY, HUARONG_DAO, CommandTest, find_processes, run_tests, wait_until
+from support import (
+    BINARY,
+    HUARONG_DAO,
+    CommandTest,
+    find_processes,
+    read_peak_mebibytes,
+    run_tests,
+    wait_until,
+)
 
-MEMORY_BYTES = 64 << 20
-RESOURCES = ("--threads", 2, "--memory", "64MiB")
+MEMORY_MEBIBYTES = 64
+RESOURCES = ("--threads", 2, "--memory", f"{MEMORY_MEBIBYTES}MiB")
 
 
 class LimitsTest(CommandTest):
@@ -37,8 +43,7 @@ class LimitsTest(CommandTest):
 
     def assert_peak_memory_within_limit(self):
         for process_id in self.process_ids:
-            status = Path(f"/proc/{process_id}/status").read_text()
-            self.assertLessEqual(int(re.search(r"VmHWM:\s*(\d+)", status)[1]) << 10, MEMORY_BYTES)
+            self.assertLessEqual(read_peak_mebibytes(process_id), MEMORY_MEBIBYTES)
 
     def test_max_positions_ends_a_depth_of_any_width(self):
         self.start_nodes(1)

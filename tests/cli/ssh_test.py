@@ -64,11 +64,6 @@ class SshTest(CommandTest):
         self.addCleanup(server.terminate)
         wait_until((self.directory / "sshd.pid").exists, "sshd listens")
 
-    def run_cluster(self, command, *arguments, expected_status=0):
-        return self.run_neroli(
-            "cluster", command, "--dir", "main", *arguments, expected_status=expected_status
-        )
-
     def start_hosts(self, hosts, expected_status):
         self.run_neroli("cluster", "init", "--dir", "ports", "--local", len(hosts))
         nodes = tomllib.loads((self.directory / "ports/cluster.toml").read_text())["nodes"]

@@ -46,6 +46,11 @@ def find_processes(marker):
     return process_ids
 
 
+def read_peak_mebibytes(process_id):
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) / 1024
+
+
 class CommandTest(unittest.TestCase):
     """Runs commands in a private directory, with a private TMPDIR."""
 
@@ -71,6 +76,12 @@ class CommandTest(unittest.TestCase):
 
     def run_neroli(self, *arguments, expected_status=0):
         return self.run_program(BINARY, *arguments, expected_status=expected_status)
+
+    def run_cluster(self, command, *arguments, expected_status=0):
+        """Runs `neroli cluster COMMAND` on the cluster directory `main`."""
+        return self.run_neroli(
+            "cluster", command, "--dir", "main", *arguments, expected_status=expected_status
+        )
 
     def run_json(self, *arguments, expected_status=0):
         output = self.run_neroli(*arguments, "--json", expected_status=expected_status).stdout

@@ -1,5 +1,6 @@
-neroli_add_python_test(openapi_test openapi_test.py OpenApiTest)
-neroli_add_python_test(bulk_reply_test openapi_test.py BulkReplyTest SlowReaderTest)
-neroli_add_python_test(metrics_format_test openapi_test.py MetricsFormatTest)
-set_tests_properties(openapi_test bulk_reply_test metrics_format_test
-                     PROPERTIES RESOURCE_LOCK loopback_ports)
+foreach(name IN ITEMS openapi_test bulk_reply_test metrics_format_test)
+  neroli_add_python_test(${name} ${name}.py)
+  set_tests_properties(
+    ${name} PROPERTIES RESOURCE_LOCK loopback_ports
+    ENVIRONMENT_MODIFICATION PYTHONPATH=set:${PROJECT_SOURCE_DIR}/tests/cli)
+endforeach()

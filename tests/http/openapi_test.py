@@ -1,149 +1,18 @@
 """Checks the replies of a real cluster against docs/openapi.yaml."""
 
 import hashlib
-import http.client
-import json
-import os
 import re
-import select
-import shutil
 import signal
-import socket
 import statistics
-import subprocess
-import sys
-import tempfile
-import time
-import unittest
-import urllib.parse
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from xml.etree import ElementTree
 
-import jsonschema
-import yaml
-
-ROOT = Path(__file__).resolve().parents[2]
-BINARY = os.environ["NEROLI_BINARY"]
-SMALL_PUZZLE = {"start": "AB.\n...", "goal": "...\n..A"}
-PARKING_LINE = "IBBxooIooLDDJAALooJoKEEMFFKooMGGHHHM"
-LARGE_PUZZLE = (ROOT / "workloads/sliding-step-40g.toml").read_text()
-UNKNOWN_ID = "f" * 64
-JOB_PATH = "/v1/jobs/{id}"
-SKIP_EXIT_STATUS = 77
-
-
-def convert_to_json_schema(node, document):
-    """Inlines references, and replaces OpenAPI's `nullable` by a union type."""
-    if isinstance(node, list):
-        return [convert_to_json_schema(item, document) for item in node]
-    if not isinstance(node, dict):
-        return node
-    if "$ref" in node:
-        _, components, kind, name = node["$ref"].split("/")
-        return convert_to_json_schema(document[components][kind][name], document)
-    converted = {key: convert_to_json_schema(value, document) for key, value in node.items()}
-    # Generated clients hold any other integer in 32 bits.
-    if converted.get("type") == "integer" and converted.get("format") != "int64":
-        converted.setdefault("maximum", 2**31 - 1)
-    if converted.pop("nullable", False):
-        converted["type"] = [converted["type"], "null"]
-    return converted
-
-
-DOCUMENT = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
-PATHS = convert_to_json_schema(DOCUMENT["paths"], DOCUMENT)
-OPERATIONS = [(method.upper(), path) for path, methods in PATHS.items() for method in methods]
-
-
-class ClusterTestCase(unittest.TestCase):
-    def start_cluster(self, node_count, *node_options):
-        """Starts one process per node and waits for their health. Later requests go to them."""
-        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        ports = [self.reserve_port() for _ in range(2 * node_count)]
-        self.http_ports = ports[1::2]
-        self.token = os.urandom(16).hex()
-        (directory / "token").write_text(self.token)
-        (directory / "secret").write_text(os.urandom(16).hex())
-        config = directory / "cluster.toml"
-        config.write_text(
-            "".join(
-                f"[[nodes]]\nid = {node}\nmachine = 'm{node}'\n"
-                f"peer_address = '127.0.0.1:{ports[2 * node]}'\n"
-                f"http_address = '127.0.0.1:{ports[2 * node + 1]}'\n"
-                for node in range(node_count)
-            )
-        )
-        self.processes = []
-        for node in range(node_count):
-            options = ["--id", str(node), "--data-dir", directory / str(node), "--threads", "1"]
-            process = subprocess.Popen(
-                [BINARY, "node", "--config", config, *options, *node_options]
-            )
-            self.addCleanup(self.stop_node, process)
-            self.processes.append(process)
-        for node in range(node_count):
-            self.wait_until(lambda node=node: self.get_health_status(node) == 200)
-
-    def reserve_port(self):
-        reservation = self.enterContext(socket.socket())
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        return reservation.getsockname()[1]
-
-    def stop_node(self, process):
-        process.terminate()
-        self.assertEqual(process.wait(60), 0)
-
-    def wait_until(self, condition):
-        deadline = time.monotonic() + 60
-        while not (value := condition()):
-            self.assertLess(time.monotonic(), deadline)
-            time.sleep(0.01)
-        return value
-
-    def get_health_status(self, node):
-        try:
-            return self.send_request("GET", "/healthz", node=node)[0].status
-        except ConnectionError:
-            return None
-
-    def send_request(self, method, target, body=None, headers=None, node=0):
-        connection = http.client.HTTPConnection("127.0.0.1", self.http_ports[node], timeout=90)
-        try:
-            headers = {"Authorization": f"Bearer {self.token}"} | (headers or {})
-            connection.request(method, target, body, headers)
-            response = connection.getresponse()
-            return response, response.read()
-        finally:
-            connection.close()
-
-    def call_api(self, method, path, status, body=None, headers=None, node=0, **parameters):
-        """Checks the request's names and the whole reply against the document; returns the body."""
-        operation = PATHS[path][method.lower()]
-        locations = {item["name"]: item["in"] for item in operation.get("parameters", [])}
-        query = {name: value for name, value in parameters.items() if locations[name] == "query"}
-        headers = dict(headers or {})
-        if isinstance(body, dict):
-            body = json.dumps(body)
-            headers["Content-Type"] = "application/json"
-        target = f"{path.format(**parameters)}?{urllib.parse.urlencode(query)}"
-        response, content = self.send_request(method, target, body, headers, node)
-        self.assertEqual(response.status, status, content)
-        documented = operation["responses"][str(status)]
-        for header in documented.get("headers", {}):
-            self.assertIn(header, response.headers)
-        media_type = response.headers.get_content_type()
-        value = json.loads(content) if media_type == "application/json" else content.decode()
-        jsonschema.validate(value, documented["content"][media_type]["schema"])
-        return value
-
-    def read_peak_mebibytes(self):
-        status = Path(f"/proc/{self.processes[0].pid}/status").read_text()
-        return int(status.split("VmHWM:")[1].split()[0]) / 1024
-
-    def submit_job(self, puzzle, **options):
-        return self.call_api("POST", "/v1/jobs", 202, puzzle, **options)
+from api_case import JOB_PATH, OPERATIONS, PARKING_LINE, SMALL_PUZZLE, UNKNOWN_ID, ClusterTestCase
+from support import (
+    HUARONG_DAO,
+    LARGE_PUZZLE,
+    run_tests,
+    wait_until,
+)
 
 
 class OpenApiTest(ClusterTestCase):
@@ -160,7 +29,7 @@ class OpenApiTest(ClusterTestCase):
         self.assertIn("default-src 'self'", response.headers["Content-Security-Policy"])
 
     def test_complete_job(self):
-        puzzle = (ROOT / "workloads/small-huarong-dao-piece.toml").read_text()
+        puzzle = HUARONG_DAO.read_text()
         headers = {"Content-Type": "application/toml", "Idempotency-Key": "key"}
         accepted = self.submit_job(puzzle, headers=headers, hardest_start="true")
         job = self.submit_job(puzzle, headers=headers, hardest_start="true", node=1, wait=60)
@@ -186,7 +55,7 @@ class OpenApiTest(ClusterTestCase):
         self.assertFalse(self.submit_job(PARKING_LINE, force=1, wait=60)["from_stored_result"])
         stepwise = self.submit_job(SMALL_PUZZLE, metric="step", name=name, wait=60)
         self.assertEqual((stepwise["metric"], stepwise["name"]), ("step", name))
-        failed = self.submit_job(LARGE_PUZZLE, max_positions=100, wait=60)
+        failed = self.submit_job(LARGE_PUZZLE.read_text(), max_positions=100, wait=60)
         self.assertEqual(failed["state"], "failed")
         self.assertIn("max_positions", failed["error"])
 
@@ -212,8 +81,11 @@ class OpenApiTest(ClusterTestCase):
         self.assertEqual(self.submit_job(SMALL_PUZZLE | {"name": "a_b"}, name="a/b")["name"], "a_b")
 
     def test_running_job_has_progress_and_no_result(self):
-        job_id = self.submit_job(LARGE_PUZZLE)["id"]
-        self.wait_until(lambda: "progress" in self.call_api("GET", JOB_PATH, 200, id=job_id))
+        job_id = self.submit_job(LARGE_PUZZLE.read_text())["id"]
+        wait_until(
+            lambda: "progress" in self.call_api("GET", JOB_PATH, 200, id=job_id),
+            "the job has progress",
+        )
         self.assertNotIn("result", self.call_api("GET", JOB_PATH, 200, id=job_id, wait=0.1, node=1))
         self.call_api("GET", JOB_PATH + "/{image}.svg", 409, id=job_id, image="histogram")
         cancelled = self.call_api("POST", JOB_PATH + "/cancel", 200, id=job_id, node=2)
@@ -224,11 +96,11 @@ class OpenApiTest(ClusterTestCase):
             text = self.call_api("GET", "/metrics", 200, node=node)
             return int(re.search(f"^neroli_search_{name} (.*)", text, re.MULTILINE)[1])
 
-        self.submit_job(LARGE_PUZZLE)
+        self.submit_job(LARGE_PUZZLE.read_text())
         for name in ("depth", "thread_speed", "expanded_positions_total"):
-            self.wait_until(lambda name=name: read_metric(name, node=2))
+            wait_until(lambda name=name: read_metric(name, node=2), f"{name} is nonzero")
         self.processes[2].send_signal(signal.SIGINT)  # It hands nothing over.
-        self.wait_until(lambda: read_metric("recoveries_total", node=0))
+        wait_until(lambda: read_metric("recoveries_total", node=0), "a recovery is counted")
 
     def test_bad_requests(self):
         error = self.call_api("POST", "/v1/jobs", 400, {"start": "AB\nA?"})["error"]
@@ -359,7 +231,7 @@ class OpenApiTest(ClusterTestCase):
         self.assertEqual(len(self.call_api("GET", "/v1/cluster", 200)["nodes"]), 3)
         for process in self.processes[1:]:
             self.stop_node(process)
-        self.wait_until(lambda: self.get_health_status(0) == 503)
+        wait_until(lambda: self.get_health_status(0) == 503, "node 0 is unhealthy")
         self.call_api("GET", "/healthz", 503)
         self.call_api("POST", "/v1/jobs", 503, SMALL_PUZZLE)
         self.call_api("GET", JOB_PATH, 503, id=UNKNOWN_ID)
@@ -367,94 +239,5 @@ class OpenApiTest(ClusterTestCase):
         self.assertIn("\nneroli_healthy 0\n", self.call_api("GET", "/metrics", 200))
 
 
-class BulkReplyTest(ClusterTestCase):
-    """Each job has a long solution, and so 60 KB of JSON."""
-
-    MEMORY_MEBIBYTES = 64
-
-    def setUp(self):
-        self.start_cluster(1, f"--memory={self.MEMORY_MEBIBYTES}MiB")
-        self.puzzle = (ROOT / "workloads/parking-deep.toml").read_text()
-        first_job = self.submit_job(self.puzzle, wait=60)
-        self.result = first_job["result"]
-        body = {"entries": [{"text": self.puzzle}] * 999}
-        entries = self.read_json("POST", "/v1/batch/submit", body)["entries"]
-        self.assertEqual({entry["status"] for entry in entries}, {202})
-        self.job_ids = [entry["job"]["id"] for entry in entries] + [first_job["id"]]
-
-    def read_json(self, method, target, body=None):
-        response, content = self.send_request(method, target, body and json.dumps(body))
-        self.assertEqual(response.status, 200, content)
-        return json.loads(content)
-
-    def list_job_ids(self, resource):
-        items, cursor = [], ""
-        while cursor is not None:
-            page = self.read_json("GET", f"/v1/{resource}?cursor={cursor}")
-            items += page[resource]
-            cursor = page["next_cursor"]
-        if resource == "jobs":
-            return sorted(job["id"] for job in items)
-        # A record starts with its ID. A proven solution has a record and an ID of its own.
-        record_ids = (record.split(":")[2][4:68] for record in items)
-        return sorted(record_id for record_id in record_ids if record_id in self.job_ids)
-
-    def check_batch_read(self):
-        body = {"ids": [*self.job_ids[:200], UNKNOWN_ID]}
-        *found, unknown = self.read_json("POST", "/v1/batch/get?wait=60", body)["entries"]
-        self.assertEqual([entry["job"]["id"] for entry in found], self.job_ids[:200])
-        self.assertEqual(found[-1]["job"]["result"], self.result)
-        self.assertEqual(unknown["status"], 404)
-
-    def test_concurrent_reads_are_complete_and_stay_within_the_memory_limit(self):
-        with ThreadPoolExecutor(8) as pool:
-            batch_reads = [pool.submit(self.check_batch_read) for _ in range(4)]
-            id_lists = list(pool.map(self.list_job_ids, ["jobs", "records"] * 2))
-            for batch_read in batch_reads:
-                batch_read.result()
-        self.assertEqual(id_lists, [sorted(self.job_ids)] * 4)
-        self.assertLess(self.read_peak_mebibytes(), self.MEMORY_MEBIBYTES)
-
-
-class SlowReaderTest(ClusterTestCase):
-    MEMORY_MEBIBYTES = 256
-
-    def test_unread_images_stay_within_the_memory_limit_and_delay_no_small_request(self):
-        self.start_cluster(1, f"--memory={self.MEMORY_MEBIBYTES}MiB")
-        job_id = self.submit_job((ROOT / "tests/fixtures/ring16.toml").read_text(), wait=60)["id"]
-        request = f"GET /v1/jobs/{job_id}/solution.svg HTTP/1.0\r\n"
-        request += f"Authorization: Bearer {self.token}\r\n\r\n"
-        address = ("127.0.0.1", self.http_ports[0])
-        readers = [self.enterContext(socket.create_connection(address)) for _ in range(20)]
-        for reader in readers:
-            reader.sendall(request.encode())
-        while readers:
-            (reader,) = select.select(readers, [], [], 90)[0]
-            self.assertEqual(self.submit_job(SMALL_PUZZLE, force=1, wait=60)["state"], "complete")
-            self.call_api("GET", "/v1/jobs", 200, limit=1)
-            self.assertEqual(reader.recv(12), b"HTTP/1.1 200")
-            readers.remove(reader)
-            reader.close()
-        self.assertLess(self.read_peak_mebibytes(), self.MEMORY_MEBIBYTES)
-
-
-class MetricsFormatTest(ClusterTestCase):
-    def test_metrics_pass_promtool_and_include_the_documented_ones(self):
-        self.start_cluster(1)
-        text = self.call_api("GET", "/metrics", 200)
-        subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
-        # Plain HTTP has no certificate.
-        names = {*re.findall(r"# TYPE (\w+)", text), "neroli_certificate_expiry_timestamp_seconds"}
-        for path in ("docs/operations.md", "packaging/neroli.rules.yml"):
-            self.assertLessEqual(set(re.findall(r"neroli_\w+", (ROOT / path).read_text())), names)
-
-    def test_alert_rules(self):
-        rule_tests = ROOT / "tests/http/alert_rules_test.yml"
-        subprocess.run(["promtool", "test", "rules", rule_tests], check=True)
-
-
 if __name__ == "__main__":
-    if sys.argv[1:] == ["MetricsFormatTest"] and not shutil.which("promtool"):
-        print("promtool is absent: install the Debian package prometheus")
-        sys.exit(SKIP_EXIT_STATUS)
-    unittest.main()
+    run_tests()
