@@ -1,4 +1,5 @@
 #include "lockstep_search.h"
+#include "tests/support/workloads.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +7,6 @@
 
 #include "engine/algorithm/search_state.h"
 #include "engine/protocol/round_summary.h"
-#include "puzzle/formats/puzzle_file.h"
 
 namespace neroli {
 namespace {
@@ -27,9 +27,7 @@ class LockstepSearchTest : public ::testing::Test {
     return ratios;
   }
 
-  LockstepSearch search{
-      read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/sliding-skewed.toml").puzzle,
-      kMemberCount, SearchTuning(), 2};
+  LockstepSearch search{read_workload("sliding-skewed"), kMemberCount, SearchTuning(), 2};
 };
 
 // At these depths, some ranges double per depth while others shrink.

@@ -13,6 +13,7 @@
 #include "storage/file_descriptor.h"
 #include "tests/support/loopback.h"
 #include "tests/support/test_directory.h"
+#include "tests/support/workloads.h"
 
 namespace neroli {
 namespace {
@@ -21,9 +22,8 @@ using nlohmann::json;
 
 constexpr NodeId kNodeCount = 3;
 
-std::string read_workload(const std::string& name) {
-  return read_small_file(std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads" / name,
-                         1 << 20);
+std::string read_workload_text(const std::string& name) {
+  return read_small_file(get_workload_directory() / name, 1 << 20);
 }
 
 void sleep_briefly() { std::this_thread::sleep_for(std::chrono::milliseconds(2)); }
@@ -94,10 +94,10 @@ class NodeServerTest : public ::testing::Test {
 
 TEST_F(NodeServerTest, SolvesAJobAndKeepsItAcrossARestartOfAllNodes) {
   const json job = wait_for_job(0, "complete", "POST /v1/jobs?wait=10",
-                                read_workload("small-huarong-dao-piece.toml"));
-  EXPECT_EQ(
-      job.at("result").at("depth_histogram"),
-      json::parse(read_workload("small-huarong-dao-piece.expected.json")).at("depth_histogram"));
+                                read_workload_text("small-huarong-dao-piece.toml"));
+  EXPECT_EQ(job.at("result").at("depth_histogram"),
+            json::parse(read_workload_text("small-huarong-dao-piece.expected.json"))
+                .at("depth_histogram"));
   for (std::optional<BackgroundNode>& server : servers_) server.reset();
   for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) start_node(node_id);
   const std::string target = "GET /v1/jobs/" + job.at("id").get<std::string>();
@@ -106,7 +106,7 @@ TEST_F(NodeServerTest, SolvesAJobAndKeepsItAcrossARestartOfAllNodes) {
 
 TEST_F(NodeServerTest, StopsDuringASearchAndALongPoll) {
   const json job =
-      wait_for_job(0, "running", "POST /v1/jobs", read_workload("sliding-step-2g.toml"));
+      wait_for_job(0, "running", "POST /v1/jobs", read_workload_text("sliding-step-2g.toml"));
   const std::string target = "GET /v1/jobs/" + job.at("id").get<std::string>();
   RawClient client(http_ports_[1]);
   client.send_bytes(format_request(target + "?wait=60", ""));

@@ -4,11 +4,14 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <ostream>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "puzzle/diagnostic.h"
+#include "puzzle/position.h"
 #include "puzzle/puzzle.h"
 
 namespace neroli {
@@ -29,6 +32,16 @@ inline std::vector<std::string> list_class_labels(const Puzzle& puzzle) {
     for (const Piece& piece : piece_class.pieces) labels += piece.label;
   }
   return class_labels;
+}
+
+// Sorts the anchors of each class.
+inline Position sort_anchors(const Puzzle& puzzle, PieceAnchors anchors) {
+  std::span<CellIndex> remaining_anchors = anchors;
+  for (const PieceClass& piece_class : puzzle.classes) {
+    std::ranges::sort(remaining_anchors.first(piece_class.pieces.size()));
+    remaining_anchors = remaining_anchors.subspan(piece_class.pieces.size());
+  }
+  return anchors;
 }
 
 // Matches a callable that throws an InputError whose message contains `text`.

@@ -8,6 +8,7 @@
 
 #include "puzzle/position.h"
 #include "puzzle/resolver.h"
+#include "puzzle/test_helpers.h"
 #include "reference/verifier.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 
@@ -19,15 +20,6 @@ using Distances = std::map<Position, std::size_t>;
 
 // An oracle that transcribes the definitions: it stores every position, and uses the step rule of
 // puzzle/position.h instead of the solver's move generator.
-
-Position sort_classes(const Puzzle& puzzle, PieceAnchors anchors) {
-  auto begin = anchors.begin();
-  for (const PieceClass& piece_class : puzzle.classes) {
-    const auto end = begin + std::ssize(piece_class.pieces);
-    std::sort(std::exchange(begin, end), end);
-  }
-  return anchors;
-}
 
 // Returns each neighbor with its shortest, then alphabetically first, path.
 std::map<Position, std::string> list_neighbors(const Puzzle& puzzle, const Position& position) {
@@ -47,7 +39,7 @@ std::map<Position, std::string> list_neighbors(const Puzzle& puzzle, const Posit
       if (!node.path.empty() && !can_continue) continue;
       Node next{node.anchors, step.piece_index, node.path + step.direction};
       next.anchors[step.piece_index] = step.destination;
-      const auto [entry, is_new] = paths.emplace(sort_classes(puzzle, next.anchors), next.path);
+      const auto [entry, is_new] = paths.emplace(sort_anchors(puzzle, next.anchors), next.path);
       if (!is_new && (next.path.size() > entry->second.size() || next.path >= entry->second))
         continue;
       entry->second = next.path;
@@ -84,7 +76,7 @@ void expect_canonical_solution(const Puzzle& puzzle, const Distances& depths, Po
   ASSERT_EQ(moves.size(), depths.at(position));
   const std::vector<PieceAnchors> history = replay_moves(puzzle, moves);
   for (std::size_t depth = moves.size(); depth > 0; --depth) {
-    ASSERT_EQ(sort_classes(puzzle, history[depth]), position) << "depth=" << depth;
+    ASSERT_EQ(sort_anchors(puzzle, history[depth]), position) << "depth=" << depth;
     const auto neighbors = list_neighbors(puzzle, position);
     const Position previous = std::ranges::find_if(neighbors, [&](const auto& neighbor) {
                                 return depths.at(neighbor.first) == depth - 1;

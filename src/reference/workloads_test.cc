@@ -11,14 +11,13 @@
 #include "puzzle/result_json.h"
 #include "reference/solver.h"
 #include "reference/verifier.h"
+#include "tests/support/workloads.h"
 
 namespace neroli {
 namespace {
 
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
-
-fs::path get_workload_directory() { return fs::path(NEROLI_SOURCE_DIRECTORY) / "workloads"; }
 
 Json read_expected_fields(fs::path puzzle_path) {
   return Json::parse(std::ifstream(puzzle_path.replace_extension(".expected.json")));
@@ -56,8 +55,7 @@ TEST(WorkloadTest, SolvesEveryWorkloadOfAtMostTwoMillionPositions) {
 }
 
 TEST(WorkloadTest, HardestStartOfHuarongDaoTakes93Moves) {
-  const Puzzle puzzle =
-      read_single_puzzle(get_workload_directory() / "small-huarong-dao-piece.toml").puzzle;
+  const Puzzle puzzle = read_workload("small-huarong-dao-piece");
   EXPECT_EQ(find_reference_hardest_start(puzzle).value().distance_histogram.size() - 1, 93);
 }
 

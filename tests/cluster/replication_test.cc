@@ -53,7 +53,7 @@ void expect_rejection_of_earlier_boot(bool is_new_store_writable, const std::str
           jobs != nullptr ? cluster.count_holders(jobs->at(0).id, RecordState::kSubmitted) : 0;
     });
   };
-  // Nodes 2 to 4 answer node 1 as usual, but hear the job from no one for now.
+  // Nodes 2 to 4 answer node 1 as usual, but do not yet receive the job.
   bool is_blocking = true;
   network.set_message_hook([&](const simulation::Message& message) {
     const bool carries_job = message.payload.find("held") != std::string::npos;

@@ -1,6 +1,7 @@
 // Compares the successors and goals of every SIMD target with those of the reference solver.
 
 #include "reference/move_generator.h"
+#include "tests/support/workloads.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
@@ -153,7 +154,7 @@ TEST_F(MoveGeneratorTest, MatchesReferenceOnTilePuzzles) {
 
 TEST_F(MoveGeneratorTest, MatchesReferenceOnEveryWorkload) {
   int workload_count = 0;
-  for (const auto& file : fs::directory_iterator(fs::path(NEROLI_SOURCE_DIRECTORY) / "workloads")) {
+  for (const auto& file : fs::directory_iterator(get_workload_directory())) {
     if (file.path().extension() != ".toml") continue;
     SCOPED_TRACE(file.path());
     check_puzzle(read_single_puzzle(file.path()).puzzle, 150'000);

@@ -1,24 +1,18 @@
 #include "search/moves/position_space.h"
+#include "tests/support/workloads.h"
 
 #include <gtest/gtest.h>
 
-#include <filesystem>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "puzzle/formats/native_format.h"
-#include "puzzle/formats/puzzle_file.h"
 #include "puzzle/position.h"
 
 namespace neroli {
 namespace {
-
-Puzzle read_workload(const std::string& name) {
-  const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
-  return read_single_puzzle(directory / (name + ".toml")).puzzle;
-}
 
 TEST(PositionSpaceTest, FitsEachLargeWorkloadInOneWord) {
   for (const char* name :

@@ -6,18 +6,17 @@
 
 #include <algorithm>
 #include <bit>
-#include <filesystem>
 #include <random>
 #include <ranges>
 #include <set>
 #include <string>
 
 #include "puzzle/formats/native_format.h"
-#include "puzzle/formats/puzzle_file.h"
 #include "puzzle/position.h"
 #include "reference/move_generator.h"
 #include "search/keys/duplicate_filter.h"
 #include "search/moves/position_space.h"
+#include "tests/support/workloads.h"
 #include "unbounded_puzzle.h"
 
 namespace neroli {
@@ -137,30 +136,26 @@ TEST_F(PruningTest, KeepsEveryPositionOfTheNextDepthOnRandomPuzzles) {
 }
 
 TEST_F(PruningTest, OmitsOverAThirdOfTheSuccessorsOfADenseParkingLot) {
-  const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
-  check_puzzle(read_single_puzzle(directory / "parking-slide-70m.toml").puzzle, 20'000);
+  check_puzzle(read_workload("parking-slide-70m"), 20'000);
   EXPECT_LT(3 * successor_count_, 2 * neighbor_count_);
 }
 
 TEST_F(PruningTest, OmitsOverAQuarterOfTheSuccessorsOfSlidingPuzzlesInTheStepMetric) {
-  const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
-  for (const char* name :
-       {"sliding-step-40g.toml", "sliding-step-2g.toml", "untuned-sliding-wide-key.toml",
-        "untuned-sliding-10x10.toml", "untuned-sliding-20x20.toml"}) {
+  for (const char* name : {"sliding-step-40g", "sliding-step-2g", "untuned-sliding-wide-key",
+                           "untuned-sliding-10x10", "untuned-sliding-20x20"}) {
     SCOPED_TRACE(name);
     neighbor_count_ = successor_count_ = 0;
-    check_puzzle(read_single_puzzle(directory / name).puzzle, 10'000);
+    check_puzzle(read_workload(name), 10'000);
     EXPECT_LT(4 * successor_count_, 3 * neighbor_count_);
   }
 }
 
 TEST_F(PruningTest, OmitsOverAQuarterOfTheSuccessorsOfSlidingPuzzlesInTheSlideMetric) {
-  const auto directory = std::filesystem::path(NEROLI_SOURCE_DIRECTORY) / "workloads";
-  for (const char* name : {"sliding-slide-30m.toml", "untuned-sliding-7x6.toml",
-                           "untuned-sliding-ten-empty.toml", "small-shapes.toml"}) {
+  for (const char* name :
+       {"sliding-slide-30m", "untuned-sliding-7x6", "untuned-sliding-ten-empty", "small-shapes"}) {
     SCOPED_TRACE(name);
     neighbor_count_ = successor_count_ = 0;
-    Puzzle puzzle = read_single_puzzle(directory / name).puzzle;
+    Puzzle puzzle = read_workload(name);
     puzzle.metric = Metric::kSlide;
     check_puzzle(puzzle, 10'000);
     EXPECT_LT(4 * successor_count_, 3 * neighbor_count_);

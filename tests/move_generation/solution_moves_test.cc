@@ -1,4 +1,5 @@
 #include "search/moves/solution_moves.h"
+#include "puzzle/test_helpers.h"
 
 #include <gmock/gmock.h>
 
@@ -13,15 +14,6 @@ namespace neroli {
 namespace {
 
 using testing::ElementsAre;
-
-Position sort_anchors(const Puzzle& puzzle, PieceAnchors anchors) {
-  std::span<CellIndex> remaining_anchors = anchors;
-  for (const PieceClass& piece_class : puzzle.classes) {
-    std::ranges::sort(remaining_anchors.first(piece_class.pieces.size()));
-    remaining_anchors = remaining_anchors.subspan(piece_class.pieces.size());
-  }
-  return anchors;
-}
 
 TEST(SolutionMovesTest, ChoosesTheAlphabeticallyFirstShortestPath) {
   const Puzzle puzzle = parse_toml_puzzle("start = '''\nA..\n...\n#..'''").puzzle;

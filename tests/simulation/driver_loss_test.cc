@@ -7,7 +7,6 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr std::size_t kDriverLossDepth = 30;
 constexpr Duration kDetectionTime = 1s;
 
 // Members find a silent peer before the coordinator or an election does.
@@ -44,7 +43,7 @@ TEST_P(DriverLossTest, ResumesSoonAfterTheMembersFindTheDriverSilent) {
     LargeJob job(scenario, get_large_job_puzzle());
     const NodeId driver_id = (job.get_coordinator_id() + (is_coordinator ? 0 : 1)) % GetParam();
     job.submit_job(driver_id);
-    job.wait_for_depth(driver_id, kDriverLossDepth);
+    job.wait_for_depth(driver_id, kFaultDepth);
     job.cluster.simulator.power_off_node(driver_id);
 
     const Duration outage = measure_outage(job.cluster.simulator);
@@ -59,13 +58,10 @@ INSTANTIATE_TEST_SUITE_P(NodeCounts, DriverLossTest, testing::Values(3, 9, 64));
 
 TEST(DriverHandoverTest, CutOffMembersDoNotReplaceTheDriver) {
   for (NodeId first_id = 1; first_id <= 5; ++first_id) {
-    LargeJob job(create_fast_detection_scenario(9), get_large_job_puzzle());
-    job.submit_job(0);
-    job.wait_for_depth(0, kDriverLossDepth);
-    job.cluster.simulator.get_network().partition_nodes(
-        {first_id, first_id + 1, first_id + 2, first_id + 3});
-    EXPECT_EQ(job.wait_for_end(0).outcome.value().result, get_large_job_puzzle().result);
-    job.cluster.simulator.run_for(10s);
+    RunningJob job(create_fast_detection_scenario(9));
+    job.network.partition_nodes({first_id, first_id + 1, first_id + 2, first_id + 3});
+    job.verify_result(0);
+    job.simulator.run_for(10s);
     for (NodeId node_id = 1; node_id < 9; ++node_id) {
       EXPECT_EQ(job.cluster.get_service(node_id).get_metrics().searches_started, 0)
           << "first_id=" << first_id << " node_id=" << node_id;
@@ -74,17 +70,15 @@ TEST(DriverHandoverTest, CutOffMembersDoNotReplaceTheDriver) {
 }
 
 TEST(DriverHandoverTest, JobEndsAlthoughItsDriverAnswersOnlyHeartbeatsInTime) {
-  LargeJob job(create_large_job_scenario(40, 1), get_large_job_puzzle());
-  job.submit_job(0);
-  job.wait_for_depth(0, kDriverLossDepth);
-  job.cluster.simulator.get_network().set_message_hook([](const Message& message) {
+  RunningJob job(create_large_job_scenario(40, 1));
+  job.network.set_message_hook([](const Message& message) {
     const bool is_delayed =
         message.channel == Channel::kSearchData && message.sender == 0 && message.receiver != 0;
     return MessageAction{.extra_delay = is_delayed ? 10s : 0s};
   });
-  const Duration start_time = job.cluster.simulator.get_time();
-  EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_large_job_puzzle().result);
-  EXPECT_LT((job.cluster.simulator.get_time() - start_time) / 1s, 30);
+  const Duration start_time = job.simulator.get_time();
+  job.verify_result(1);
+  EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 30);
 }
 
 }  // namespace

@@ -8,11 +8,11 @@
 
 #include "base/check.h"
 #include "puzzle/canonical_form.h"
-#include "puzzle/formats/puzzle_file.h"
 #include "reference/solver.h"
 #include "reference/verifier.h"
 #include "testing/puzzle_generator/random_puzzle.h"
 #include "tests/simulation/representation_check.h"
+#include "tests/support/workloads.h"
 
 namespace neroli::simulation {
 namespace {
@@ -48,9 +48,7 @@ SolvedPuzzle solve_puzzle(const std::string& name, const Puzzle& puzzle) {
 }
 
 const SolvedPuzzle& get_workload(const std::string& name) {
-  return get_solved_puzzle(name, [&] {
-    return read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
-  });
+  return get_solved_puzzle(name, [&] { return read_workload(name); });
 }
 
 const SolvedPuzzle& draw_puzzle(Random& random) {

@@ -7,28 +7,21 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr std::size_t kSlowNetworkDepth = 30;
-
 struct DelayedRun {
   SearchStatistics statistics;
   Duration duration;  // From the start of the delays.
 };
 
-// Runs a job on `node_count` nodes, and adds `get_delay` to each message from kSlowNetworkDepth on.
+// Runs a job on `node_count` nodes, and adds `get_delay` to each message from kFaultDepth on.
 DelayedRun run_with_delays(std::size_t node_count,
                            const std::function<Duration(const Message&)>& get_delay) {
-  const SolvedPuzzle& puzzle = get_large_job_puzzle();
-  LargeJob job(create_large_job_scenario(node_count, 1), puzzle);
-  Simulator& simulator = job.cluster.simulator;
-  job.submit_job(0);
-  job.wait_for_depth(0, kSlowNetworkDepth);
-  simulator.get_network().set_message_hook(
+  RunningJob job(create_large_job_scenario(node_count, 1));
+  job.network.set_message_hook(
       [&](const Message& message) { return MessageAction{.extra_delay = get_delay(message)}; });
-  const Duration start_time = simulator.get_time();
-  const SearchOutcome outcome = job.wait_for_end(1).outcome.value();
-  EXPECT_EQ(outcome.result, puzzle.result);
-  simulator.get_network().set_message_hook(nullptr);
-  return {outcome.statistics, simulator.get_time() - start_time};
+  const Duration start_time = job.simulator.get_time();
+  const SearchStatistics statistics = job.verify_result(1);
+  job.network.set_message_hook(nullptr);
+  return {statistics, job.simulator.get_time() - start_time};
 }
 
 class SlowNetworkTest : public testing::TestWithParam<std::size_t> {

@@ -4,15 +4,12 @@
 
 #include "design/test_helpers.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/support/workloads.h"
 
 namespace neroli {
 namespace {
 
 constexpr std::size_t kLargeStateBudget = 1'000'000;
-
-Puzzle read_workload(const std::string& name) {
-  return read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
-}
 
 TEST(PlacementCountTest, CountsThePlacementsOfHuarongDao) {
   const Puzzle puzzle = read_workload("small-huarong-dao-piece");

@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "puzzle/formats/puzzle_file.h"
 #include "reference/solver.h"
 #include "search/keys/key_set.h"
 #include "search/keys/key_sorter.h"
 #include "search/moves/solution_moves.h"
 #include "search/runs/run.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/support/workloads.h"
 
 namespace neroli {
 namespace {
@@ -97,8 +97,7 @@ TEST(PathReconstructionTest, FindsTheSameSolutionInPartsThatFitItsMemory) {
   std::size_t max_whole_bytes = 0;
   std::size_t max_part_bytes = 0;
   for (const std::string name : {"small-parking", "small-shapes", "small-gates"}) {
-    const Puzzle puzzle =
-        read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+    const Puzzle puzzle = read_workload(name);
     for (const std::uint64_t interval : {2, 5, 7}) {
       const SearchedPuzzle searched(puzzle, interval);
       EXPECT_EQ(trace_positions(searched, kMaxBytes, max_part_bytes),
