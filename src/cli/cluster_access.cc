@@ -68,7 +68,7 @@ std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const
   const client::ClusterAccess access = create_cluster_access(config);
   const std::string token = access.read_token();
   std::vector<NodeStatus> statuses(node_ids.size());
-  run_in_parallel(node_ids.size(), [&](std::size_t index) {
+  run_indexed_tasks(node_ids.size(), [&](std::size_t index) {
     const NodeId node_id = node_ids[index];
     statuses[index] = probe_node(access.endpoints[node_id], token, node_id);
   });

@@ -12,10 +12,10 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <cerrno>
 #include <cstdlib>
-#include <future>
 #include <system_error>
 
 #include "base/errors.h"
+#include "base/parallel.h"
 #include "storage/posix_file_system.h"
 
 namespace neroli::cli {
@@ -95,16 +95,13 @@ std::string quote_for_shell(std::string_view text) {
   return fmt::format("'{}'", word);
 }
 
-void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task) {
+void run_indexed_tasks(std::size_t task_count, const std::function<void(std::size_t)>& task) {
   constexpr std::size_t kMaxWorkerCount = 64;
   std::atomic<std::size_t> next_index = 0;
-  std::vector<std::future<void>> workers;
-  while (workers.size() < std::min(task_count, kMaxWorkerCount)) {
-    workers.push_back(std::async(std::launch::async, [&] {
-      for (std::size_t index = next_index++; index < task_count; index = next_index++) task(index);
-    }));
-  }
-  for (std::future<void>& worker : workers) worker.get();
+  std::stop_source stop_source(std::nostopstate);  // A failed task does not cancel the others.
+  run_in_parallel(std::min(task_count, kMaxWorkerCount), stop_source, [&] {
+    for (std::size_t index = next_index++; index < task_count; index = next_index++) task(index);
+  });
 }
 
 std::filesystem::path create_temporary_directory() {

@@ -48,7 +48,7 @@ std::string quote_for_shell(std::string_view text);
 
 // Calls `task` with each index below `task_count`, on several threads, and rethrows one of its
 // exceptions. For tasks that wait for other machines.
-void run_in_parallel(std::size_t task_count, const std::function<void(std::size_t)>& task);
+void run_indexed_tasks(std::size_t task_count, const std::function<void(std::size_t)>& task);
 
 // Creates a private directory under TMPDIR, or under /var/tmp if only that is on a disk. The caller
 // removes it.

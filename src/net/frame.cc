@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <boost/endian/buffers.hpp>
-#include <cstring>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/crc32c.h"
 #include "base/errors.h"
 
@@ -31,19 +31,8 @@ struct WireHello {
 };
 static_assert(sizeof(WireHello) == 24);
 
-std::string_view view_bytes(const auto& wire_struct) {
-  return {reinterpret_cast<const char*>(&wire_struct), sizeof(wire_struct)};
-}
-
-template <typename WireStruct>
-WireStruct load_struct(std::string_view bytes) {
-  WireStruct wire_struct{};
-  std::memcpy(&wire_struct, bytes.data(), sizeof(wire_struct));
-  return wire_struct;
-}
-
 std::uint32_t compute_checksum(const WireHeader& header, std::string_view payload) {
-  return compute_crc32c(view_bytes(header).substr(0, offsetof(WireHeader, checksum))) ^
+  return compute_crc32c(view_value_bytes(header).substr(0, offsetof(WireHeader, checksum))) ^
          compute_crc32c(payload);
 }
 
@@ -66,7 +55,7 @@ void append_frame(const TransportFrame& frame, std::string& output) {
   header.cluster_id = frame.cluster_id;
   header.message_size = static_cast<std::uint32_t>(frame.message_size);
   header.checksum = compute_checksum(header, frame.payload);
-  output.append(view_bytes(header));
+  output.append(view_value_bytes(header));
   output.append(frame.payload);
 }
 
@@ -84,7 +73,7 @@ void FrameDecoder::decode_bytes(std::string_view bytes, std::vector<DecodedMessa
 }
 
 void FrameDecoder::begin_frame() {
-  const auto header = load_struct<WireHeader>(header_);
+  const auto header = load_unaligned<WireHeader>(header_.data());
   if (header.version.value() != kProtocolVersion) {
     throw CorruptDataError(fmt::format("frame has protocol version {}, expected {}",
                                        header.version.value(), kProtocolVersion));
@@ -112,7 +101,7 @@ void FrameDecoder::begin_frame() {
 }
 
 void FrameDecoder::end_frame(std::vector<DecodedMessage>& messages) {
-  const auto header = load_struct<WireHeader>(header_);
+  const auto header = load_unaligned<WireHeader>(header_.data());
   header_.clear();
   PartialMessage& message = partial_messages_[stream_];
   const std::string_view payload =
@@ -131,7 +120,7 @@ std::string encode_hello(const Hello& hello) {
   wire_hello.receiver = hello.receiver;
   wire_hello.boot_id = hello.boot_id;
   wire_hello.dial_count = hello.dial_count;
-  return std::string(view_bytes(wire_hello));
+  return std::string(view_value_bytes(wire_hello));
 }
 
 Hello decode_hello(std::string_view bytes) {
@@ -139,7 +128,7 @@ Hello decode_hello(std::string_view bytes) {
     throw CorruptDataError(
         fmt::format("hello has {} bytes, expected {}", bytes.size(), sizeof(WireHello)));
   }
-  const auto wire_hello = load_struct<WireHello>(bytes);
+  const auto wire_hello = load_unaligned<WireHello>(bytes.data());
   return {.sender = wire_hello.sender.value(),
           .receiver = wire_hello.receiver.value(),
           .boot_id = wire_hello.boot_id.value(),

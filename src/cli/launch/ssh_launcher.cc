@@ -124,7 +124,7 @@ class SshLauncher final : public NodeLauncher {
       ids_by_host[cluster_.config.nodes[node_id].peer_address.host].push_back(node_id);
     }
     std::vector<LaunchFailure> failures(ids_by_host.size());
-    run_in_parallel(ids_by_host.size(), [&](std::size_t index) {
+    run_indexed_tasks(ids_by_host.size(), [&](std::size_t index) {
       const auto& [host, host_node_ids] = *std::next(ids_by_host.begin(), index);
       std::vector<std::string> arguments = create_ssh_arguments(host);
       const std::string script =

@@ -22,8 +22,7 @@ void SnapshotSchedule::add_round(const wire::SearchState& state, const wire::Rou
 void SnapshotSchedule::add_directives(const wire::SearchState& state, TimePoint now,
                                       wire::RoundSummary& directives) const {
   // A replayed step can take as long as the original, so while failures repeat, at most a third of
-  // an
-  // attempt's steps may lack a checkpoint. Their number grows only with the logarithm of its
+  // an attempt's steps may lack a checkpoint. Their number grows only with the logarithm of its
   // length.
   constexpr std::uint64_t kMinCheckpointStepCount = 4;
   if (get_sum(state.counters(), kRecoveryCounter) > 1 &&

@@ -26,8 +26,7 @@ class RoundLog {
   // Both add tasks that send entries to `destination`, and return the parcels that precede those.
   [[nodiscard]] std::string copy_entry(const EntryPointer& entry, Slot destination);
   // Copies the trace entries and the checkpoints that none of the first `member_count` members
-  // holds
-  // as well. With `only_repairs`, omits those that have never had a second copy.
+  // holds as well. With `only_repairs`, omits those that have never had a second copy.
   [[nodiscard]] std::string copy_unreplicated_entries(const wire::SearchState& state,
                                                       int member_count, Slot destination,
                                                       bool only_repairs);

@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include <cstdint>
-#include <cstring>
 #include <string>
 #include <string_view>
 #include <type_traits>
 
+#include "base/bytes.h"
 #include "base/errors.h"
 
 namespace neroli {
@@ -22,7 +22,7 @@ enum class SearchMessageType : std::uint8_t {
 template <typename Trailer>
 void append_trailer(std::string& message, const Trailer& trailer) {
   static_assert(std::has_unique_object_representations_v<Trailer>);
-  message.append(reinterpret_cast<const char*>(&trailer), sizeof(trailer));
+  message += view_value_bytes(trailer);
 }
 
 // Removes and returns the last `size` bytes of `message`. Throws CorruptDataError.
@@ -37,9 +37,7 @@ inline std::string_view take_suffix(std::string_view& message, std::size_t size)
 
 template <typename Trailer>
 Trailer take_trailer(std::string_view& message) {
-  Trailer trailer{};
-  std::memcpy(&trailer, take_suffix(message, sizeof(trailer)).data(), sizeof(trailer));
-  return trailer;
+  return load_unaligned<Trailer>(take_suffix(message, sizeof(Trailer)).data());
 }
 
 template <typename Trailer>

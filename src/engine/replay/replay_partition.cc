@@ -62,8 +62,8 @@ void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report
   samples.mutable_prefixes()->Add(prefixes.begin(), prefixes.end());
 }
 
-PartitionMap deal_pieces(const wire::RoundSummary& summary, std::uint32_t width,
-                         const SearchTuning& tuning) {
+PartitionMap distribute_pieces(const wire::RoundSummary& summary, std::uint32_t width,
+                               const SearchTuning& tuning) {
   std::map<KeyWord, std::uint64_t> loads;
   std::uint64_t total_load = 0;
   for (const wire::LoadSamples& samples : summary.samples()) {

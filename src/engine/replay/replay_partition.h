@@ -29,7 +29,7 @@ std::shared_ptr<const PartitionMap> build_partition_map(OwnedIntervals assignmen
 void sample_load(const std::vector<RunTable>& tables, wire::RoundSummary& report);
 
 // Returns the map that divides the merged samples of all members among `width` slots.
-PartitionMap deal_pieces(const wire::RoundSummary& summary, std::uint32_t width,
-                         const SearchTuning& tuning);
+PartitionMap distribute_pieces(const wire::RoundSummary& summary, std::uint32_t width,
+                               const SearchTuning& tuning);
 
 }  // namespace neroli

@@ -238,7 +238,7 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   state_.set_round(state_.round() + 1);
   if (phase_ == Phase::kLoad) {
     if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
-    pieces_ = deal_pieces(summary, plan_.replay_width(), context_->node.tuning);
+    pieces_ = distribute_pieces(summary, plan_.replay_width(), context_->node.tuning);
     open_pieces_ = choose_open_pieces();
     phase_ = Phase::kCollect;
   } else if (phase_ == Phase::kResume) {

@@ -4,6 +4,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/bytes.h"
+
 namespace neroli {
 namespace {
 
@@ -34,8 +36,7 @@ void PositionLimit::add_successors(std::span<const KeyWord> keys) {
   if (bitmap_.empty()) return;
   std::uint64_t new_bit_count = 0;
   for (; !keys.empty(); keys = keys.subspan(key_word_count_)) {
-    const std::string_view key(reinterpret_cast<const char*>(keys.data()),
-                               key_word_count_ * sizeof(KeyWord));
+    const std::string_view key = view_bytes(keys.first(key_word_count_));
     const std::uint64_t bit_index = std::hash<std::string_view>()(key) % (64 * bitmap_.size());
     const std::uint64_t mask = std::uint64_t{1} << (bit_index % 64);
     if ((bitmap_[bit_index / 64].fetch_or(mask) & mask) == 0) ++new_bit_count;

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/crc32c.h"
 #include "base/errors.h"
 #include "base/probe.h"
@@ -258,8 +259,7 @@ std::uint64_t RunStore::write_run(StoredRun& run) {
     record_probe("engine.spill_index");
     spill->chunk_count = resident->chunks.size();
     bytes_with_index = resident->payload;
-    bytes_with_index.append(reinterpret_cast<const char*>(resident->chunks.data()),
-                            spill->chunk_count * sizeof(Chunk));
+    bytes_with_index += view_bytes(std::span(resident->chunks));
     bytes = bytes_with_index;
   }
   spill->file = get_spill_file();

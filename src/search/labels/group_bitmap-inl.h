@@ -9,9 +9,10 @@
 #include <hwy/highway.h>
 
 #include <array>
-#include <bit>
 #include <cstdint>
 #include <span>
+
+#include "base/bits.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace neroli::labels::HWY_NAMESPACE {
@@ -36,12 +37,7 @@ HWY_INLINE void set_group_bits(std::uint64_t* bitmap, std::size_t group, std::si
 
 // Calls visit(group, index in the group) for each set bit.
 HWY_INLINE void visit_bitmap(std::span<const std::uint64_t> bitmap, const auto& visit) {
-  for (std::size_t word = 0; word < bitmap.size(); ++word) {
-    for (std::uint64_t bits = bitmap[word]; bits != 0; bits &= bits - 1) {
-      const std::size_t bit = (64 * word) + std::countr_zero(bits);
-      visit(bit / kGroupSize, bit % kGroupSize);
-    }
-  }
+  visit_bits(bitmap, [&](std::size_t bit) HWY_ATTR { visit(bit / kGroupSize, bit % kGroupSize); });
 }
 
 }  // namespace neroli::labels::HWY_NAMESPACE

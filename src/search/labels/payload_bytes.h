@@ -2,21 +2,16 @@
 
 #include <fmt/core.h>
 
-#include <cstring>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "base/errors.h"
 
 // Payloads contain the little-endian bytes of values, without alignment.
 
 namespace neroli::labels {
-
-template <typename Value>
-std::string_view view_bytes(std::span<const Value> values) {
-  return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
-}
 
 template <typename Value>
 void append_values(std::string& output, std::span<const Value> values) {
@@ -25,7 +20,7 @@ void append_values(std::string& output, std::span<const Value> values) {
 
 template <typename Value>
 void append_value(std::string& output, const Value& value) {
-  append_values(output, std::span(&value, 1));
+  output += view_value_bytes(value);
 }
 
 // Removes the result from the front of `input`. Throws CorruptDataError.
@@ -42,9 +37,7 @@ inline std::string_view take_bytes(std::string_view& input, std::size_t byte_cou
 // Precondition: `bytes` contains more than `index` values.
 template <typename Value>
 Value load_value(std::string_view bytes, std::size_t index) {
-  Value value;
-  std::memcpy(&value, bytes.data() + (index * sizeof(Value)), sizeof(Value));
-  return value;
+  return load_unaligned<Value>(bytes.data() + (index * sizeof(Value)));
 }
 
 template <typename Value>

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 #include <functional>
 
+#include "base/bytes.h"
 #include "base/errors.h"
 #include "search/keys/key_array.h"
 
@@ -117,8 +117,7 @@ HWY_INLINE void decode_plane(Plane plane, const KeyWord* remainders, const auto&
 HWY_INLINE std::size_t count_remainders(Plane plane) {
   std::size_t count = 0;
   for (std::size_t index = 0; index < plane.count; index += 64) {
-    std::uint64_t bits = 0;
-    std::memcpy(&bits, plane.bitmap + (index / 8), sizeof(bits));
+    const auto bits = load_unaligned<std::uint64_t>(plane.bitmap + (index / 8));
     count += std::popcount(bits << (64 - std::min<std::size_t>(64, plane.count - index)));
   }
   return count;

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "base/bits.h"
 #include "search/moves/board/board_layout.h"
 
 namespace neroli {
@@ -29,9 +30,7 @@ int count_cut_edges(const BoardClass& board_class, std::uint64_t first, std::uin
 std::uint64_t bisect_anchors(const BoardClass& board_class, int row_stride, std::uint64_t anchors,
                              int max_size) {
   std::vector<int> by_row;
-  for (std::uint64_t rest = anchors; rest != 0; rest &= rest - 1) {
-    by_row.push_back(std::countr_zero(rest));
-  }
+  visit_bits({&anchors, 1}, [&](std::size_t bit) { by_row.push_back(static_cast<int>(bit)); });
   std::vector<int> by_column = by_row;
   std::ranges::sort(by_column, {}, [&](int bit) { return std::pair(bit % row_stride, bit); });
   std::uint64_t best_part = 0;

@@ -3,17 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "puzzle/cell_grid.h"
+
 namespace neroli {
 namespace {
 
 bool is_confined_to_lane(const PieceClass& piece_class) {
   if (piece_class.moves_horizontally == piece_class.moves_vertically) return false;
-  for (int index = 0; index < std::ssize(piece_class.shape); ++index) {
-    const CellOffset expected =
-        piece_class.moves_horizontally ? CellOffset{0, index} : CellOffset{index, 0};
-    if (piece_class.shape[index] != expected) return false;
-  }
-  return true;
+  return piece_class.moves_horizontally ? is_horizontal_line(piece_class.shape)
+                                        : is_vertical_line(piece_class.shape);
 }
 
 // Returns the piece with its start as its only anchor.

@@ -7,6 +7,7 @@
 #include <memory>
 #include <span>
 
+#include "base/bits.h"
 #include "search/keys/duplicate_filter.h"
 #include "search/moves/board/board_layout.h"
 
@@ -79,11 +80,9 @@ class SlicedGenerator final : public MoveGenerator {
       keys = keys & placed_keys;
       if (keys.is_empty()) return keys;
     }
-    for (std::size_t word = 0; word < Bitboard::kMaxWordCount; ++word) {
-      for (KeyWord cells = goal.empty_cells.words[word]; cells != 0; cells &= cells - 1) {
-        keys = keys & load_mask(decoder_.get_empty_cells()[(64 * word) + std::countr_zero(cells)]);
-      }
-    }
+    visit_bits(goal.empty_cells.words, [&](std::size_t cell) HWY_ATTR {
+      keys = keys & load_mask(decoder_.get_empty_cells()[cell]);
+    });
     return keys;
   }
 
