@@ -20,6 +20,7 @@ from recording_client import RecordingClient
 
 MEBIBYTE = 1 << 20
 FILE_REMOVAL_TIMEOUT_SECONDS = 60
+STOP_TIMEOUT_SECONDS = 15
 
 
 def wait_until(predicate: Callable[[], object], timeout: float, interval: float = 0.1) -> bool:
@@ -138,14 +139,21 @@ class LocalCluster:
                 self.report_violation(Promise.LIVENESS, f"node {node_id} is unhealthy after 60 s")
                 return
 
-    def kill_nodes(self, node_ids: list[int], signal_number: int = signal.SIGKILL) -> None:
+    def kill_nodes(
+        self,
+        node_ids: list[int],
+        signal_number: int = signal.SIGKILL,
+        sleep: Callable[[float], None] = time.sleep,
+    ) -> None:
+        """Calls `sleep` until each process has exited."""
         for node_id in node_ids:
             self._check_process(node_id)
         self._send_signal(node_ids, signal_number)
         for node_id in node_ids:
             process = self._processes.pop(node_id)
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                process.wait(15)
+            deadline = get_time() + STOP_TIMEOUT_SECONDS
+            while process.poll() is None and get_time() < deadline:
+                sleep(0.001)
             if signal_number == signal.SIGTERM and process.returncode != 0:
                 message = f"node {node_id} has returncode={process.returncode} after SIGTERM"
                 self.report_violation(Promise.NO_CRASH, message)

@@ -123,7 +123,9 @@ class RandomFaults:
             case "cut_link":
                 a, b = self._generator.choice(links)
                 return cluster.cut_links("link cut", [a, b], [(a, b), (b, a)])
-        cluster.kill_nodes(node_ids, signal.SIGTERM if kind == "terminate" else signal.SIGKILL)
+        # The other faults must end on time, because a stopping node can be waiting for them.
+        signal_number = signal.SIGTERM if kind == "terminate" else signal.SIGKILL
+        cluster.kill_nodes(node_ids, signal_number, sleep=self._advance_time)
         match kind:
             case "wipe_disk":
                 cluster.wipe_disks(node_ids)

@@ -65,6 +65,7 @@ TEST_P(SlowNetworkTest, SlowMemberLeavesWithoutRecovery) {
 TEST_P(SlowNetworkTest, SlowDriverHandsItsJobOver) {
   const DelayedRun run = run_with_slow_node(0);
   EXPECT_EQ(run.statistics.recoveries, 0);
+  EXPECT_EQ(run.statistics.positions_expanded, 25'955);
   EXPECT_LT(run.duration / 1ms, (measure_fault_free_duration() + 9s) / 1ms);
 }
 
