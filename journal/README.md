@@ -9,6 +9,7 @@ describes the current release.
 | entry | question |
 | --- | --- |
 | [Key layout](key-layout.md), [bit planes](bit-planes.md) | Which bits encode a position, and in which order? |
+| [Matrix kernel](matrix-kernel.md) | What limits the speed and memory of bit matrices on one machine? |
 | [Move generation](move-generation.md), [lane generator](lane-generator.md) | How are moves generated in vectors? |
 | [Lane labels](lane-labels.md) | How is a parking lot searched without enumerating its positions? |
 | [Omitted successors](omitted-successors.md) | Which moves need not be generated? |

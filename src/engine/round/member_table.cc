@@ -182,8 +182,15 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   load_ = compute_load(weight_runs(runs));
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
   add_sums(*report_.mutable_counters(), lookahead.get_counters());
+  // A task of matrices reads a slice of hundreds of candidate runs, so fewer tasks are faster.
+  // Large ones would delay the parcels for other members, and load too much of a spilled input.
+  constexpr std::uint64_t kLargeTaskFactor = 3;
+  const bool has_large_tasks = RepresentationChoice::decode_id(state_.representation_id()).kind ==
+                                   RepresentationKind::kMatrices &&
+                               partition_plan_.grid.get_width() == 1 &&
+                               context_->node.run_store->is_mostly_free();
   add_step_tasks(plan, runs, subtract_intervals(intervals, lookahead.list_intervals()),
-                 get_task_key_count() * kLoadPerKey);
+                 get_task_key_count() * kLoadPerKey * (has_large_tasks ? kLargeTaskFactor : 1));
   for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
     plan.tasks.emplace_back(std::move(task));
   }

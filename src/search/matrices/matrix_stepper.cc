@@ -173,6 +173,8 @@ class MatrixStepper final : public DepthStepper {
 
   void record_positions(const MatrixVisit& visit, const CompletedMatrix& completed, Task& task) {
     for (const Side side : kSides) {
+      // Only the inner moves read the columns.
+      if (side == kSuffixSide && visit.tables->neighbors[side] == ByParity{}) continue;
       task.side_writers[side].append_record(visit.matrix / kMatricesPerBand,
                                             completed.records[side]);
       task.undrained_bytes += completed.records[side].size();
