@@ -8,6 +8,7 @@ import argparse
 import json
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -33,44 +34,50 @@ def run_build_command(command: list[str], output_path: Path) -> None:
         raise UndetectedBugError(f"cannot build {output_path.name}")
 
 
-def compile_bug(bug: dict[str, str], directory: Path) -> Path:
-    """Returns the object file of a modified copy of the bug's source file."""
+def compile_bug(bug: dict, directory: Path) -> list[Path]:
+    """Copies the bug's files to `directory`, plants it there and returns the object files."""
     path = REPOSITORY_ROOT / bug["file"]
-    source = path.read_text() if path.exists() else ""
-    if source.count(bug["original"]) != 1:
+    text = path.read_text() if path.exists() else ""
+    if text.count(bug["original"]) != 1:
         raise UndetectedBugError(f"the original text does not occur exactly once in {bug['file']}")
-    modified_path = directory / path.name
-    modified_path.write_text(source.replace(bug["original"], bug["replacement"]))
+    sources = bug.get("sources", [bug["file"]])
+    for name in {bug["file"], *sources}:
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copyfile(REPOSITORY_ROOT / name, directory / name)
+    (directory / bug["file"]).write_text(text.replace(bug["original"], bug["replacement"]))
+    return [compile_copy(source, directory) for source in sources]
+
+
+def compile_copy(source: str, directory: Path) -> Path:
+    """Compiles the copy of `source` in `directory`, whose headers precede the repository's."""
     entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
+    path = REPOSITORY_ROOT / source
     [entry] = [entry for entry in entries if Path(entry["file"]).resolve() == path]
-    command = [*shlex.split(entry["command"]), "-w"]
-    command[command.index(entry["file"])] = str(modified_path)
-    object_path = modified_path.with_suffix(".o")
+    command = [*shlex.split(entry["command"]), "-w", "-iquote", str(directory / "src")]
+    command[command.index(entry["file"])] = str(directory / source)
+    object_path = directory / f"{source}.o"
     run_build_command(command, object_path)
     return object_path
 
 
-def link_program(target: str, object_path: Path) -> Path:
-    """Links `target` with `object_path` first, so that it supersedes a static library's member."""
+def link_program(program: Path, object_paths: list[Path]) -> None:
+    """Links the target that `program` is named after. `object_paths` supersede its libraries."""
     shell_command = subprocess.check_output(
-        ["ninja", "-t", "commands", "-s", target], cwd=BUILD_DIRECTORY, text=True
+        ["ninja", "-t", "commands", "-s", program.name], cwd=BUILD_DIRECTORY, text=True
     )
-    [link_command] = [part for part in shell_command.split("&&") if f" -o {target} " in part]
+    [link_command] = [part for part in shell_command.split("&&") if f" -o {program.name} " in part]
     linker, *arguments = shlex.split(link_command)
-    program = object_path.with_name(target)
-    run_build_command([linker, str(object_path), *arguments], program)
-    return program
+    run_build_command([linker, *map(str, object_paths), *arguments], program)
 
 
-def detect_by_test(object_path: Path, test_name: str) -> str:
-    command = [link_program("job_protocols_test", object_path), f"--gtest_filter={test_name}"]
+def detect_by_test(program: Path, test_name: str) -> str:
+    command = [program, f"--gtest_filter={test_name}"]
     if subprocess.run(command, capture_output=True, check=False).returncode == 0:
         raise UndetectedBugError(f"{test_name} passes")
     return f"{test_name} fails"
 
 
-def detect_by_seeds(object_path: Path, max_seed: int) -> str:
-    program = link_program("simulate_cluster", object_path)
+def detect_by_seeds(program: Path, max_seed: int) -> str:
     failures = run_seeds(program, range(1, max_seed + 1), stops_at_failure=True).failures
     if not failures:
         raise UndetectedBugError(f"{max_seed} seeds pass")
@@ -85,11 +92,12 @@ def detect_bug(name: str, max_seed: int) -> bool:
     bug = BUGS[name]
     with tempfile.TemporaryDirectory() as directory:
         try:
-            object_path = compile_bug(bug, Path(directory))
+            program = Path(directory) / bug.get("program", "simulate_cluster")
+            link_program(program, compile_bug(bug, Path(directory)))
             if "test" in bug:
-                failure = detect_by_test(object_path, bug["test"])
+                failure = detect_by_test(program, bug["test"])
             else:
-                failure = detect_by_seeds(object_path, max_seed)
+                failure = detect_by_seeds(program, max_seed)
         except UndetectedBugError as error:
             print(f"{name}: NOT DETECTED: {error}", flush=True)
             return False
