@@ -7,6 +7,7 @@
 #include "api/json_response.h"
 #include "base/count.h"
 #include "jobs/job_record.h"
+#include "jobs/outcome_codec.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/result_json.h"
 

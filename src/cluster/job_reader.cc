@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "jobs/outcome_codec.h"
+
 namespace neroli {
 namespace {
 

@@ -11,6 +11,7 @@
 #include "cluster/replication/catch_up.h"
 #include "cluster/replication/record_server.h"
 #include "cluster/scheduling/admission.h"
+#include "jobs/outcome_codec.h"
 
 namespace neroli {
 namespace {

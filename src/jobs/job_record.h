@@ -49,12 +49,6 @@ Record merge_record_pair(const Record& first, const Record& second);
 JobId compute_solution_record_id(const JobId& job_id);
 Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution);
 
-void encode_progress(const SearchProgress& progress, stored::Progress& encoded);
-SearchProgress decode_progress(const stored::Progress& encoded);
-// Keeps `progress` in the record of a job that ends without a result, if it has counted a depth.
-void set_last_progress(const SearchProgress& progress, stored::JobRecord& fields);
-
-stored::Outcome encode_outcome(const SearchOutcome& outcome);
 // A submitted record becomes a queued job: only its driver knows whether it runs.
 Job convert_to_job(const StoredRecord& record);
 // Skips null records. A solution record becomes the proven_solution of its job.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "jobs/outcome_codec.h"
 
 namespace neroli {
 namespace {

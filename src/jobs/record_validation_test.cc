@@ -7,6 +7,7 @@
 
 #include "base/count.h"
 #include "jobs/job_record.h"
+#include "jobs/outcome_codec.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/puzzle_file.h"
 #include "puzzle/test_helpers.h"

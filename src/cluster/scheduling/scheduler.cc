@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "jobs/outcome_codec.h"
 
 namespace neroli {
 namespace {
