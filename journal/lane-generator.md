@@ -25,3 +25,17 @@ On an idle Zen 3 machine (AVX2), in seconds, three or nine alternating runs:
 | `untuned-parking-9x9` | 7.46 (7.35–8.29) | 6.71 (6.58–6.88) |
 | `untuned-parking-12x12` | 2.45 (2.35–2.71) | 2.32 (2.17–2.47) |
 | `untuned-parking-step` | 1.44 (1.39–1.76) | 1.38 (1.31–1.39) |
+
+## Is it still needed beside labels?
+
+Yes: small lots and the design tools still search positions. One `search_benchmark --max-positions 20000000` run each, side by side
+on a busy machine, in seconds:
+
+| workload | lane generator | board generators |
+| --- | --- | --- |
+| `parking-slide-70m` | 1.5 | 5.4 |
+| `untuned-parking-12x12` | 1.3 | 2.8 |
+| `untuned-parking-step` | 1.0 | 1.4 |
+| `parking-deep` | 0.083 | 0.039 |
+
+It loses on `parking-deep`, whose lane key has two words and whose board key has one.
