@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include <utility>
+
 #include "api/api_error.h"
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"

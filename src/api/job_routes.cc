@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include <spdlog/spdlog.h>
+
 #include "api/batch_reply.h"
 #include "api/batch_submission.h"
 #include "api/job_json.h"

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <span>
+
 #include "base/count.h"
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"

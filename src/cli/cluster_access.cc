@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <numeric>
+
 #include "base/errors.h"
 #include "cli/process.h"
 #include "net/frame.h"

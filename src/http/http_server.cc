@@ -9,6 +9,7 @@
 #include <list>
 
 #include <ctime>
+
 #include "base/errors.h"
 #include "http/http_stream.h"
 #include "net/openssl_support.h"

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <string>
 #include <thread>
+
 #include "puzzle/text.h"
 
 namespace neroli {

@@ -12,6 +12,7 @@
 
 #include <boost/container_hash/hash.hpp>
 #include <tuple>
+
 #include "base/errors.h"
 #include "jobs/record_store.h"
 #include "storage/file_descriptor.h"

@@ -9,6 +9,7 @@
 #include <limits>
 
 #include <spdlog/spdlog.h>
+
 #include "base/errors.h"
 #include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"

@@ -1,6 +1,7 @@
 // Compares the successors and goals of every SIMD target with those of the reference solver.
 
 #include "reference/move_generator.h"
+
 #include "tests/support/workloads.h"
 
 #include <fmt/core.h>

@@ -1,4 +1,5 @@
 #include "search/moves/position_space.h"
+
 #include "tests/support/workloads.h"
 
 #include <gtest/gtest.h>

@@ -1,4 +1,5 @@
 #include "search/moves/solution_moves.h"
+
 #include "puzzle/test_helpers.h"
 
 #include <gmock/gmock.h>

@@ -1,6 +1,9 @@
 #include "tests/simulation/representation_check.h"
+
 #include <hwy/targets.h>
+
 #include <nlohmann/json.hpp>
+
 #include "base/errors.h"
 #include "puzzle/result_json.h"
 #include "search/matrices/matrix_choice.h"

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+
 #include "puzzle/puzzle.h"
 #include "puzzle/representation_kind.h"
 

@@ -1,6 +1,8 @@
 #include "tests/simulation/representation_check.h"
+
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
+
 #include "testing/puzzle_generator/random_puzzle.h"
 
 namespace neroli::simulation {

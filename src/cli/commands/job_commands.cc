@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+
 #include "base/errors.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"

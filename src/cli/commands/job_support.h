@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <chrono>
+
 #include "cli/launch/temporary_cluster.h"
 #include "cli/options.h"
 #include "client/job_client.h"

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <utility>
+
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"
 #include "cli/puzzle_report.h"

@@ -3,11 +3,13 @@
 #include <fmt/core.h>
 
 #include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <functional>
 #include <map>
 #include <set>
 #include <utility>
+
 #include "base/errors.h"
 
 namespace neroli {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include <limits>
+
 #include "base/probe.h"
 
 namespace neroli {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <compare>
+
 #include "runtime/peer_health.h"
 
 namespace neroli {

@@ -9,7 +9,7 @@
 #include "engine/resources/run_store.h"
 
 // Who owns the prefixes of a replay. One map serves all its steps, so that nothing migrates. It
-// deals many small pieces to the members in turn, which balances each step by itself.
+// assigns many small pieces to the members round-robin, which balances each step by itself.
 namespace neroli {
 
 struct OwnedInterval {

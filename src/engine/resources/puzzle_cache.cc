@@ -1,4 +1,5 @@
 #include "engine/resources/puzzle_cache.h"
+
 #include "puzzle/canonical_form.h"
 
 namespace neroli {

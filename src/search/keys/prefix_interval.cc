@@ -1,4 +1,5 @@
 #include "search/keys/prefix_interval.h"
+
 #include <algorithm>
 
 namespace neroli {

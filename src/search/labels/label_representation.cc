@@ -105,7 +105,7 @@ class LabelRepresentation final : public Representation {
         const RecordLabels labels = table.remove_record(label.key, depth, views.data());
         if (labels.empty()) continue;
         if (auto position = find_smallest_position(*automaton_, label.key, labels)) {
-          keep_smaller(smallest, std::move(*position));
+          update_minimum(smallest, std::move(*position));
         }
       }
     }

@@ -92,7 +92,7 @@ class LabelStepper final : public DepthStepper {
       const RoleArray<std::span<const RecordView>>& records) {
     std::optional<KeyWord> prefix;
     for (const RunRole role : {kPreviousRole, kCandidateRole, kPrivateRole}) {
-      if (!records[role].empty()) keep_smaller(prefix, records[role].front().prefix);
+      if (!records[role].empty()) update_minimum(prefix, records[role].front().prefix);
     }
     return prefix;
   }
@@ -160,8 +160,8 @@ class LabelStepper final : public DepthStepper {
         const GoalMask term = goals & -goals;
         if (!table_.is_removed[index] &&
             compute_goal_depth(automaton_, label.get_view(task.input.depth), term) == 0) {
-          keep_smaller(task.smallest_goal,
-                       find_nearest_position(automaton_, label.key, label.states.data(), term));
+          update_minimum(task.smallest_goal,
+                         find_nearest_position(automaton_, label.key, label.states.data(), term));
         }
       }
     }

@@ -116,7 +116,7 @@ Position find_nearest_position(const ColumnAutomaton& automaton, RecordKey key,
     std::optional<PartialPosition> smallest;
     for (std::size_t index = 0; index < state.placement_count; ++index) {
       if (get_goal_cost(lane, state, index, term) != min_cost) continue;
-      keep_smaller(smallest, extend_position(cars, lane, state.component->placements[index]));
+      update_minimum(smallest, extend_position(cars, lane, state.component->placements[index]));
     }
     cars = std::move(*smallest);
   }
@@ -143,14 +143,14 @@ std::optional<Position> find_smallest_position(const ColumnAutomaton& automaton,
           depths[label] = previous_depths[label] - state.max_cost + state.costs[index];
         }
         if (std::ranges::min(depths) < 0) continue;
-        keep_smaller(partial_positions[depths],
-                     extend_position(*cars, layout.columns[column], placements[index]));
+        update_minimum(partial_positions[depths],
+                       extend_position(*cars, layout.columns[column], placements[index]));
       }
     }
   }
   std::optional<Position> smallest;
   for (const auto& [final_depths, cars] : partial_positions) {
-    if (std::ranges::min(final_depths) == 0) keep_smaller(smallest, convert_to_position(*cars));
+    if (std::ranges::min(final_depths) == 0) update_minimum(smallest, convert_to_position(*cars));
   }
   return smallest;
 }

@@ -48,7 +48,7 @@ std::optional<Position> find_smallest_position(const ColumnAutomaton& automaton,
                                                RecordLabels labels);
 
 template <typename Value>
-void keep_smaller(std::optional<Value>& smallest, Value value) {
+void update_minimum(std::optional<Value>& smallest, Value value) {
   if (!smallest || value < *smallest) smallest = std::move(value);
 }
 

@@ -13,8 +13,8 @@
 namespace neroli::labels {
 
 // The keys of one bucket's retired records, for as long as a candidate can arrive for them. The
-// payload is a sequence of groups, the oldest first: the last step that needs
-// the group (8 bytes), the number of keys (4 bytes) and the keys. Not thread-safe.
+// payload is a sequence of groups, the oldest first: the last step that needs the group (8 bytes),
+// the number of keys (4 bytes) and the keys. Not thread-safe.
 template <typename Label>
 class TombstoneList {
  public:

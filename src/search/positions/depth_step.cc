@@ -8,6 +8,7 @@
 #include <utility>
 
 #include <fmt/core.h>
+
 #include "base/errors.h"
 #include "search/keys/duplicate_filter.h"
 #include "search/keys/key_array.h"

@@ -1,7 +1,9 @@
 #include "search/positions/position_representation.h"
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
+
 #include "search/keys/key_set.h"
 #include "search/keys/key_sorter.h"
 #include "search/positions/depth_step.h"

@@ -3,6 +3,7 @@
 #include <iterator>
 #include <map>
 #include <utility>
+
 #include "search/keys/key_sorter.h"
 #include "search/positions/block_plan.h"
 #include "search/runs/chunk_codec.h"

@@ -1,7 +1,9 @@
 #include "search/runs/record_run.h"
+
 #include <algorithm>
 #include <bit>
 #include <utility>
+
 #include "search/runs/run_writer.h"
 
 namespace neroli {

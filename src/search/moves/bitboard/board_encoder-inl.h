@@ -82,8 +82,8 @@ class MoveEncoder {
   }
 
   // Returns the index of each row's position. Precondition: the key has over
-  // KeyBatch::kMaxJoinedWordCount words, or the
-  // rows are steps, the layout can omit successors and the class is not the first.
+  // KeyBatch::kMaxJoinedWordCount words, or the rows are steps, the layout can omit successors and
+  // the class is not the first.
   [[nodiscard]] const KeyWord* get_position_indices(ColumnView rows) const {
     return rows.get_column(kKeyColumn + changed_word_indices_.size());
   }
