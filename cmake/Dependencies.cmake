@@ -18,6 +18,7 @@ if(NEROLI_STATIC_LIBRARIES)
   set(OPENSSL_USE_STATIC_LIBS ON)
   set(Protobuf_USE_STATIC_LIBS ON)
   find_library(SQLite3_LIBRARY libsqlite3.a REQUIRED)
+  find_library(ZSTD_LIBRARY libzstd.a REQUIRED)
 
   # These have no archive either, but their headers hold the whole source. Compiling fmt and spdlog
   # once, instead of in every file, shortens the build by a third.
@@ -36,6 +37,7 @@ endif()
 find_package(OpenSSL REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(SQLite3 REQUIRED)
+find_library(ZSTD_LIBRARY zstd REQUIRED)
 
 if(NEROLI_BUILD_TESTS)
   find_package(GTest REQUIRED)

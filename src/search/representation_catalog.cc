@@ -9,6 +9,14 @@
 #include "search/positions/position_representation.h"
 
 namespace neroli {
+namespace {
+
+// The share of the matrices' moves that leave a machine grows with the machines, until single
+// positions are faster. journal/distributed-matrices.md has the measurements.
+constexpr std::size_t kMaxMatrixMachineCount = 64;
+constexpr double kMinPositionsPerMachinePair = 3e6;
+
+}  // namespace
 
 RepresentationCatalog::RepresentationCatalog(Puzzle puzzle,
                                              std::shared_ptr<const PositionSpace> space,
@@ -30,12 +38,15 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
 }
 
 bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> histogram,
-                                          std::uint64_t position_count) const {
-  return puzzle_.kind == PuzzleKind::kSliding && is_matrix_choice_due(histogram, position_count);
+                                          std::uint64_t position_count,
+                                          std::size_t machine_count) const {
+  return puzzle_.kind == PuzzleKind::kSliding && machine_count <= kMaxMatrixMachineCount &&
+         is_matrix_choice_due(histogram, position_count);
 }
 
 RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uint64_t> histogram,
-                                                        std::uint64_t max_position_count) {
+                                                        std::uint64_t max_position_count,
+                                                        std::size_t machine_count) {
   const std::uint64_t memory_bytes = accountant_.get_capacity_bytes();
   std::shared_ptr<const MatrixPlan> plan = get_kept_plan();
   if (!plan)
@@ -43,6 +54,9 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
         propose_matrix_plan(puzzle_, std::reduce(histogram.begin(), histogram.end()), memory_bytes);
   if (!plan) return {};
   const RepresentationChoice choice = keep_matrix_plan(plan);
+  if (plan->graph.count_words() <
+      kMinPositionsPerMachinePair * static_cast<double>(machine_count * (machine_count - 1)))
+    return {};
   return are_matrices_faster(*plan, histogram, max_position_count, memory_bytes)
              ? choice
              : RepresentationChoice();

@@ -35,7 +35,7 @@ struct RepresentationChoice {
 inline constexpr RepresentationChoice kWeightedPositions{RepresentationKind::kPositions, 1};
 
 // Chooses and creates the representations of one puzzle. A choice is a pure function of the puzzle,
-// the memory limit and the arguments: it depends on neither the processor nor the cluster. Only the
+// the memory limit and the arguments: it does not depend on the processor. Only the
 // constructor is quick. Thread-safe.
 class RepresentationCatalog {
  public:
@@ -48,11 +48,11 @@ class RepresentationCatalog {
 
   // Returns true if a search of single positions must call choose_next after these depths.
   [[nodiscard]] bool is_choice_due(std::span<const std::uint64_t> histogram,
-                                   std::uint64_t position_count) const;
+                                   std::uint64_t position_count, std::size_t machine_count) const;
   // Returns the representation that such a search continues with, which can be the same. The search
   // is assumed to end at `max_position_count` positions, at the latest.
   RepresentationChoice choose_next(std::span<const std::uint64_t> histogram,
-                                   std::uint64_t max_position_count);
+                                   std::uint64_t max_position_count, std::size_t machine_count);
 
   // Returns matrices if their plan is tiny, whether or not they are faster.
   RepresentationChoice choose_small_matrices();

@@ -207,6 +207,7 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
   earlier.set_goal_depth(state.goal_depth());
   earlier.set_search_id(state.search_id());
   earlier.set_epoch(state.epoch());
+  earlier.set_table_load(state.table_load());
   earlier.set_representation_kind(state.representation_kind());
   earlier.set_output_bytes_per_key(state.output_bytes_per_key());
   for (const wire::TraceLayer& layer :
@@ -251,6 +252,8 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   }
   state.set_step(state.step() + 1);
   state.set_width(next_width);
+  if (summary.share_size() > 0) state.set_share_size(summary.share_size());
+  state.set_table_load(std::max(state.table_load(), summary.table_load()));
   schedule_snapshot(state, summary);
 
   if (summary.exceeds_position_limit()) {
@@ -300,9 +303,12 @@ std::uint64_t forecast_frontier_size(const wire::SearchState& state) {
   const auto count_keys = [&](RunRole role) {
     return get_digest(state.expected_digests(), role).count;
   };
+  // A change of the width builds the tables again, as far as the frontier visits them.
+  constexpr std::uint64_t kMaxTableLoadPerKey = 400;
+  const std::uint64_t table_load = std::min(state.table_load(), kMaxTableLoadPerKey * size);
   // The goal positions are the first depth of the second search, so they must stay spread out.
-  return std::max(growth * std::max(growth * size, count_keys(kAcceptedRole)),
-                  count_keys(state.depth() == 0 ? kCandidateRole : kGoalRole));
+  return table_load + std::max(growth * std::max(growth * size, count_keys(kAcceptedRole)),
+                               count_keys(state.depth() == 0 ? kCandidateRole : kGoalRole));
 }
 
 std::uint64_t get_frontier_size(const wire::SearchState& state) {

@@ -1,6 +1,7 @@
 #include "engine/balance/load_profile.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace neroli {
@@ -73,6 +74,19 @@ LoadProfile::LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max
   std::ranges::transform(samples, prefixes_.begin(), find_sample_prefix);
   std::ranges::sort(prefixes_);
   sample_load_ = step;
+}
+
+LoadProfile LoadProfile::sample_prefix_loads(std::span<const std::uint32_t> loads,
+                                             std::size_t max_sample_count) {
+  LoadProfile profile({}, 1);
+  profile.sample_load_ =
+      (std::accumulate(loads.begin(), loads.end(), std::uint64_t{0}) / max_sample_count) + 1;
+  std::uint64_t load = 0;
+  for (KeyWord prefix = 0; prefix < loads.size(); ++prefix) {
+    load += loads[prefix];
+    profile.prefixes_.resize(load / profile.sample_load_, prefix);
+  }
+  return profile;
 }
 
 std::span<const KeyWord> LoadProfile::list_samples(const PrefixInterval& interval) const {

@@ -13,6 +13,8 @@ namespace neroli {
 
 // The relative time that a round spends on one input key, by RunRole.
 inline constexpr RoleArray<std::uint64_t> kRoleLoads{1, 1, 8, 3, 0, 8};
+// The load of all roles of a typical round of records, per key in kPreviousRole.
+inline constexpr double kLoadPerRecordKey = 16;
 
 // Returns the load of all members' input, from a SearchState's expected_digests.
 std::uint64_t compute_total_load(const SumList& digests);
@@ -30,6 +32,9 @@ std::uint64_t compute_load(const std::vector<WeightedRuns>& lists);
 class LoadProfile {
  public:
   LoadProfile(const std::vector<WeightedRuns>& lists, std::size_t max_sample_count);
+  // Returns the profile in which prefix i has loads[i].
+  static LoadProfile sample_prefix_loads(std::span<const std::uint32_t> loads,
+                                         std::size_t max_sample_count);
 
   [[nodiscard]] std::uint64_t get_load(const PrefixInterval& interval) const;
 

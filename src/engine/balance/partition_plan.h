@@ -41,6 +41,8 @@ struct PartitionPlanInput {
   std::size_t member_count = 1;
   std::size_t node_count = 1;
   std::uint32_t thread_count = 1;
+  bool has_tables = false;
+  bool is_conversion = false;
 };
 
 // Returns the next round's partition plan: the offered ranges go to nearby slots that are below

@@ -30,6 +30,9 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
   const bool is_large_round =
       get_sum(summary.counters(), kExpandedCounter) >= kMinMeanPositionCount * width;
 
+  // The ranges of a representation with tables differ in their cost per load.
+  const std::uint64_t speed_factor = kSlowdownFactor * (state.table_load() > 0 ? 3 : 1);
+
   std::map<NodeId, Duration> stragglers;
   for (int slot = 0; slot < width; ++slot) {
     const std::uint64_t delay = summary.link_milliseconds(slot);
@@ -40,7 +43,7 @@ std::map<NodeId, Duration> StragglerDetector::add_round(const wire::SearchState&
     // An idle driver has measured its speed long ago, possibly with another representation.
     const bool is_idle = slot == 0 && summary.is_driver_idle();
     const bool has_slow_processor =
-        is_large_round && !is_idle && speed > 0 && speed * kSlowdownFactor < usual_speed;
+        is_large_round && !is_idle && speed > 0 && speed * speed_factor < usual_speed;
     if (!has_slow_links && !has_slow_processor) continue;
     const NodeId node_id = state.members(slot).node_id();
     Suspect& suspect = suspects_[node_id] = old_suspects[node_id];

@@ -50,6 +50,7 @@ bool ShareTracker::must_wait(const wire::SearchState& state) const {
 void ShareTracker::add_directives(const wire::SearchState& state, TimePoint now,
                                   wire::RoundSummary& directives) {
   if (!share_) return;
+  directives.set_share_size(share_->machine_ids.size());
   std::vector<NodeId> member_ids = list_member_node_ids(state);
   for (const auto& member : directives.added_members()) member_ids.push_back(member.node_id());
   const auto is_granted = std::bind_front(&ShareTracker::contains_machine, this);

@@ -102,7 +102,7 @@ void RoundExchange::receive_frame(NodeId sender, const Frame& frame) {
                                          sender, destination, trailer.role));
     }
     if (destination == slot_) {
-      handle_parcel_(trailer, run);
+      unpack_parcel(trailer, run, handle_parcel_);
     } else {
       send_parcels(destination, {run.data(), run.size() + sizeof(trailer)});
     }

@@ -22,8 +22,6 @@ namespace neroli {
 // markers of the last stage, every parcel for it has arrived, and it has every member's report.
 class RoundExchange {
  public:
-  using ParcelHandler = std::function<void(const ParcelTrailer& trailer, std::string_view content)>;
-
   RoundExchange(AttemptLinks& links, const NodeResources& node, const wire::SearchState& state,
                 ExchangeGrid grid, Slot slot, ParcelHandler handle_parcel);
 

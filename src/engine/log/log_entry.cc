@@ -31,15 +31,18 @@ void visit_content(const EntryContent& content, const RunFilter& filter,
       if (is_selected(run->get_bounds())) visitor(role, *run->load_run());
     }
   }
+  const ParcelHandler visit_run = [&](const ParcelTrailer& trailer, std::string_view bytes) {
+    const Run run = parse_run(bytes);
+    if (is_selected({run.chunks.front().first_prefix, run.chunks.back().last_prefix})) {
+      visitor(kRunRoles.at(trailer.role), run);
+    }
+  };
   for (const LogBlock& block : content.blocks) {
     if (!is_selected(block.bounds)) continue;
-    visit_parcels(
-        content.file->read_block(block), [&](const ParcelTrailer& trailer, std::string_view bytes) {
-          const Run run = parse_run(bytes);
-          if (is_selected({run.chunks.front().first_prefix, run.chunks.back().last_prefix})) {
-            visitor(kRunRoles.at(trailer.role), run);
-          }
-        });
+    visit_parcels(content.file->read_block(block),
+                  [&](const ParcelTrailer& trailer, std::string_view bytes) {
+                    unpack_parcel(trailer, bytes, visit_run);
+                  });
   }
 }
 

@@ -101,8 +101,7 @@ void AttemptMember::start_lookahead_tasks() {
                 [this, table = table_, start_time = environment_.clock->get_time()](TaskRun& run) {
                   lookahead_time_ +=
                       (round_ ? environment_.clock->get_time() : round_end_time_) - start_time;
-                  table->get_lookahead().add_step(std::move(std::get<StepTask>(run.task).intervals),
-                                                  std::move(run.result));
+                  table->add_lookahead_result(std::move(run.task), std::move(run.result));
                 });
   }
 }

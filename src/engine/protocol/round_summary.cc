@@ -75,6 +75,7 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_unfinished_depth_count(
       std::max(summary.unfinished_depth_count(), later.unfinished_depth_count()));
   summary.set_representation_id(std::max(summary.representation_id(), later.representation_id()));
+  summary.set_table_load(std::max(summary.table_load(), later.table_load()));
   if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);
   if (summary.representation_error().empty() && !later.representation_error().empty()) {
     summary.set_representation_error(later.representation_error());
@@ -95,6 +96,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.mutable_solution_keys()->MergeFrom(later.solution_keys());
   summary.mutable_retired_node_ids()->MergeFrom(later.retired_node_ids());
   summary.mutable_total_counters()->MergeFrom(later.total_counters());
+  summary.mutable_table_quantiles()->MergeFrom(later.table_quantiles());
+  summary.set_share_size(std::max(summary.share_size(), later.share_size()));
   summary.set_max_width(std::max(summary.max_width(), later.max_width()));
   summary.set_is_driver_idle(summary.is_driver_idle() || later.is_driver_idle());
   summary.set_requests_snapshot(summary.requests_snapshot() || later.requests_snapshot());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,8 @@ inline constexpr ParcelTag kFirstCopyTag = 1U << 20;  // Each copied log entry h
 
 // The role of a parcel that holds the EntryHeader of a copy instead of a run.
 inline constexpr std::uint16_t kHeaderRole = kRunRoles.size();
+// The role of a parcel that holds other parcels for its destination, as one Zstandard frame.
+inline constexpr std::uint16_t kCompressedRole = 0xffff;
 
 // A parcel is one serialized run on its way to another slot, followed by this trailer.
 struct ParcelTrailer {
@@ -42,11 +45,22 @@ inline void append_parcel(const Run& run, RunRole role, Slot destination, Parcel
 void visit_parcels(std::string_view parcels, const auto& visit) {
   while (!parcels.empty()) {
     const auto trailer = take_trailer<ParcelTrailer>(parcels);
-    if (trailer.role >= kRunRoles.size() + (trailer.tag >= kFirstCopyTag ? 1 : 0)) {
+    if (trailer.role != kCompressedRole &&
+        trailer.role >= kRunRoles.size() + (trailer.tag >= kFirstCopyTag ? 1 : 0)) {
       throw CorruptDataError(fmt::format("a parcel has role={}", trailer.role));
     }
     visit(trailer, take_suffix(parcels, trailer.size));
   }
 }
+
+// Replaces `parcels` with one parcel in kCompressedRole, unless their size makes that useless.
+void compress_parcels(Slot destination, std::string& parcels);
+
+using ParcelHandler = std::function<void(const ParcelTrailer&, std::string_view content)>;
+
+// Passes the parcel to `handle_parcel`, or those inside it if it has kCompressedRole. Throws
+// CorruptDataError.
+void unpack_parcel(const ParcelTrailer& trailer, std::string_view content,
+                   const ParcelHandler& handle_parcel);
 
 }  // namespace neroli

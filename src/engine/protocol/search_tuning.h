@@ -30,6 +30,9 @@ struct SearchTuning {
 
   // A member gives up ranges when its load exceeds its target by this much.
   std::uint32_t imbalance_tolerance_percent = 3;
+  // Ranges with tables move only at this interval of steps, so that their new owners build the
+  // tables at the same time.
+  std::uint32_t table_move_interval = 4;
   // A worker's speed counts only up to this multiple of the median, because a lead over the others
   // on a shared host ends without notice.
   std::uint32_t max_speed_percent = 100;

@@ -109,6 +109,7 @@ RoundPlan ReplayTable::plan_round() {
   auto input = std::make_shared<RoundInput>();
   input->context = context_;
   input->slot = slot_;
+  input->compresses_parcels = state_.table_load() > 0;
   RoundPlan plan;
   plan.input = std::move(input);
   if (phase_ == Phase::kLoad) plan_load(plan);

@@ -16,12 +16,13 @@ constexpr double kMaxCostRatio = 3;
 
 }  // namespace
 
-void SpeedEstimate::add_round(std::uint64_t load, Duration busy_time, const SearchTuning& tuning) {
+void SpeedEstimate::add_round(std::uint64_t load, Duration busy_time, const SearchTuning& tuning,
+                              bool is_small_share) {
   if (load == 0) return;
   const double cost = static_cast<double>(busy_time.count()) / static_cast<double>(load);
   // The fixed costs of a small round would make a member with little work look slow. Such a round
   // still shows a speedup, so that a member can regain the work that it lost.
-  if (load < 4 * tuning.min_task_key_count && cost >= mean_cost_) return;
+  if ((is_small_share || load < 4 * tuning.min_task_key_count) && cost >= mean_cost_) return;
   if (mean_cost_ == 0) {
     mean_cost_ = cost;
     return;

@@ -11,12 +11,19 @@ namespace neroli {
 // loses to other processes and to slow links.
 class SpeedEstimate {
  public:
-  void add_round(std::uint64_t load, Duration busy_time, const SearchTuning& tuning);
+  // Forgets the rounds of any other representation, whose loads have other units.
+  void set_representation(std::uint64_t representation_id) {
+    if (representation_id != representation_id_) *this = {};
+    representation_id_ = representation_id;
+  }
+  void add_round(std::uint64_t load, Duration busy_time, const SearchTuning& tuning,
+                 bool is_small_share = false);
 
   // Returns the load per 10 microseconds, or 0 before the first measurement.
   [[nodiscard]] std::uint32_t get_speed() const;
 
  private:
+  std::uint64_t representation_id_ = 0;
   double mean_cost_ = 0;     // Nanoseconds per unit of load.
   double deviation_ = 0.1;   // The mean distance of a round's cost from mean_cost_, relative to it.
   double outlier_cost_ = 0;  // The last round's cost if it exceeded the bound, or 0.

@@ -25,10 +25,12 @@ void add_goal_digests(const RunTable& runs, wire::RoundSummary& report) {
   }
 }
 
-// Returns the bytes that a member sent in the round, without relayed bytes .
-std::uint64_t estimate_bytes_per_member(const wire::RoundSummary& summary, std::uint32_t width) {
+// Returns the bytes that a member sent in the round, before compression and without relayed bytes.
+std::uint64_t estimate_bytes_per_member(const wire::RoundSummary& summary, std::uint32_t width,
+                                        bool has_tables) {
   constexpr std::uint64_t kBytesPerSuccessor = 3;
-  return get_sum(summary.counters(), kSentSuccessorCounter) * kBytesPerSuccessor / width;
+  return get_sum(summary.counters(), kSentSuccessorCounter) *
+         (has_tables ? kRecordBytesPerKey : kBytesPerSuccessor) / width;
 }
 
 }  // namespace
@@ -104,6 +106,8 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   input->depth = state_.depth();
   input->representation_id = state_.representation_id();
   input->output_map = partition_plan_.output_map;
+  // Gap-coded keys do not compress.
+  input->compresses_parcels = state_.table_load() > 0;
   const bool counts_goals = !state_.is_measuring_distance();
   // Several positions at depth 0 can differ in parity, even in a bipartite space.
   input->has_parity = context_->space->is_bipartite() && !state_.is_measuring_distance();
@@ -133,6 +137,8 @@ RoundPlan MemberTable::plan_round() {
       list_owned_intervals(*partition_plan_.input_map, slot_);
   kept_intervals_ =
       intersect_intervals(intervals, list_owned_intervals(*partition_plan_.output_map, slot_));
+  if (state_.representation_id() != 0 && !table_loads_ && !state_.is_replay())
+    plan.tasks.emplace_back(TableLoadTask{});
   if (state_.action() == wire::ROUND_ACTION_STEP) {
     plan_step(plan, runs, intervals);
   } else if (state_.action() == wire::ROUND_ACTION_START_AT_GOALS) {
@@ -147,11 +153,16 @@ RoundPlan MemberTable::plan_round() {
           StartTask{static_cast<RepresentationKind>(state_.representation_kind())});
     }
   } else if (state_.action() == wire::ROUND_ACTION_CONVERT) {
+    kept_intervals_ = list_owned_intervals(*partition_plan_.output_map, slot_);
     for (const RunRole role : kRunRoles) {
       for (const auto& run : runs[role]) plan.tasks.emplace_back(ConversionTask{role, run});
     }
   }
   return plan;
+}
+
+std::size_t MemberTable::get_machine_count() const {
+  return state_.share_size() > 0 ? state_.share_size() : context_->node.node_count;
 }
 
 bool MemberTable::is_choice_due() const {
@@ -162,14 +173,17 @@ bool MemberTable::is_choice_due() const {
          !state_.is_measuring_distance() &&
          (state_.depth() == context_->node.tuning.conversion_depth ||
           context_->prepared->catalog.is_choice_due(
-              {histogram.data(), histogram.data() + histogram.size()}, state_.progress()));
+              {histogram.data(), histogram.data() + histogram.size()}, state_.progress(),
+              get_machine_count()));
 }
 
 void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
                             const std::vector<PrefixInterval>& intervals) {
   if (slot_ == 0 && is_choice_due()) {
     plan.tasks.emplace_back(
-        ChoiceTask{{state_.depth_histogram().begin(), state_.depth_histogram().end()}});
+        ChoiceTask{{state_.depth_histogram().begin(), state_.depth_histogram().end()},
+                   get_machine_count(),
+                   partition_plan_.target_shares.size()});
   }
   add_goal_digests(runs, report_);
 
@@ -196,7 +210,35 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
   }
 }
 
+RoundPlan MemberTable::plan_preparation() const {
+  // The next round waits for the running tasks, which take a few milliseconds.
+  constexpr std::uint64_t kTaskLoad = 500;
+  if (state_.action() != wire::ROUND_ACTION_STEP ||
+      partition_plan_.target_shares.size() != partition_plan_.output_width)
+    return {};
+  RoundPlan plan;
+  for (IntervalSet& intervals : divide_intervals(
+           *table_loads_,
+           intersect_intervals(unprepared_intervals_,
+                               list_owned_intervals(*partition_plan_.output_map, slot_)),
+           1, kTaskLoad, kTaskLoad)) {
+    plan.tasks.emplace_back(PreparationTask{std::move(intervals)});
+  }
+  plan.input = create_round_input();
+  return plan;
+}
+
+void MemberTable::add_lookahead_result(RoundTask task, TaskResult result) {
+  if (auto* step = std::get_if<StepTask>(&task)) {
+    lookahead_.add_step(std::move(step->intervals), std::move(result));
+  } else {
+    unprepared_intervals_ =
+        subtract_intervals(unprepared_intervals_, std::get<PreparationTask>(task).intervals);
+  }
+}
+
 RoundPlan MemberTable::plan_lookahead() {
+  if (get_table_load() > 0) return plan_preparation();
   const NodeResources& node = context_->node;
   // Accepted keys prove that a next round exists. A completion task reads all late candidates of
   // its intervals, so they must fit in memory. They are about as large as this member's output.
@@ -297,13 +339,20 @@ void MemberTable::add_result(TaskResult& result) {
   }
   admitted_runs_.insert(admitted_runs_.end(), result.admitted_runs.begin(),
                         result.admitted_runs.end());
+  if (result.table_loads) table_loads_ = std::move(result.table_loads);
   merge_summary(report_, result.summary);
 }
 
 void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
                                   SpeedEstimate& speed) {
   const std::size_t worker_count = context_->node.memory.worker_count;
-  speed.add_round(load_, (busy_time + lookahead_time) * worker_count, context_->node.tuning);
+  speed.set_representation(state_.representation_id());
+  // Ranges with tables are uneven, and a member with little load mostly relays the others' parcels.
+  const bool is_small_share =
+      state_.table_load() > 0 &&
+      3 * load_ * partition_plan_.input_width < 2 * compute_total_load(state_.expected_digests());
+  speed.add_round(is_dominated_by_tables() ? 0 : load_, (busy_time + lookahead_time) * worker_count,
+                  context_->node.tuning, is_small_share);
   add_sum(*report_.mutable_counters(), kLookaheadMicrosecondCounter,
           lookahead_time / std::chrono::microseconds(1));
   report_.add_busy_microseconds(busy_time / std::chrono::microseconds(1));
@@ -316,6 +365,21 @@ void MemberTable::complete_report(Duration busy_time, Duration lookahead_time,
                             state_.action() != wire::ROUND_ACTION_START_AT_GOALS &&
                             state_.suspension() != wire::SUSPENSION_BARRIER;
   if (has_forecast && !is_alone) add_offers();
+}
+
+bool MemberTable::is_dominated_by_tables() const {
+  constexpr std::uint64_t kMinFrontierPercent = 50;
+  return 100 * get_frontier_size(state_) < kMinFrontierPercent * get_table_load();
+}
+
+std::uint32_t MemberTable::choose_tolerance_percent() const {
+  constexpr std::uint32_t kStaticTolerancePercent = 1000;
+  const SearchTuning& tuning = context_->node.tuning;
+  const bool may_move_ranges =
+      get_table_load() == 0 ||
+      partition_plan_.target_shares.size() != partition_plan_.input_width ||
+      (!is_dominated_by_tables() && state_.step() % tuning.table_move_interval == 0);
+  return may_move_ranges ? tuning.imbalance_tolerance_percent : kStaticTolerancePercent;
 }
 
 void MemberTable::add_offers() {
@@ -331,10 +395,22 @@ void MemberTable::add_offers() {
   // The last depths before the second search cost little beside its first one.
   constexpr double kMinGoalsPerKey = 16;
   const bool balances_goals = count_keys(kGoalRole) > kMinGoalsPerKey * key_count;
-  offer_ranges(partition_plan_, slot_, kept_intervals_,
-               balances_goals ? LoadForecast(runs_[kGoalRole], sample_count)
-                              : LoadForecast(runs_, admitted_runs_, growth, sample_count),
-               balances_goals ? count_keys(kGoalRole) : key_count, tuning, report_);
+  const auto offer_by_forecast = [&](const LoadForecast& forecast, double whole_count) {
+    offer_ranges(partition_plan_, slot_, kept_intervals_, forecast, whole_count,
+                 choose_tolerance_percent(), tuning, report_);
+  };
+  if (get_table_load() > 0) {
+    constexpr double kMoveDepthCount = 1.5;
+    const double depth_count = kMoveDepthCount + (tuning.table_move_interval / 2.0);
+    offer_by_forecast(LoadForecast(runs_, *table_loads_, growth, depth_count, sample_count),
+                      (growth * static_cast<double>(compute_total_load(state_.expected_digests())) /
+                       kLoadPerRecordKey) +
+                          static_cast<double>(get_table_load()));
+  } else if (balances_goals) {
+    offer_by_forecast(LoadForecast(runs_[kGoalRole], sample_count), count_keys(kGoalRole));
+  } else {
+    offer_by_forecast(LoadForecast(runs_, admitted_runs_, growth, sample_count), key_count);
+  }
 }
 
 void MemberTable::end_round(const wire::RoundSummary& summary) {
@@ -343,14 +419,20 @@ void MemberTable::end_round(const wire::RoundSummary& summary) {
   if (state_.suspension() == wire::SUSPENSION_COMPLETE) return;
   if (state_.representation_id() != representation_id) release_steppers();
   if (summary.written_digests_size() > 0) {
-    state_.set_bytes_per_member(estimate_bytes_per_member(summary, partition_plan_.input_width));
+    state_.set_bytes_per_member(
+        estimate_bytes_per_member(summary, partition_plan_.input_width, state_.table_load() > 0));
   }
   const PartitionPlanInput input{.frontier_size = forecast_frontier_size(state_),
                                  .bytes_per_member = state_.bytes_per_member(),
                                  .member_count = static_cast<std::size_t>(state_.members_size()),
                                  .node_count = context_->node.node_count,
-                                 .thread_count = state_.thread_count()};
+                                 .thread_count = state_.thread_count(),
+                                 .has_tables = state_.table_load() > 0,
+                                 .is_conversion = state_.action() == wire::ROUND_ACTION_CONVERT};
   partition_plan_ = advance_partition_plan(partition_plan_, summary, input, context_->node.tuning);
+  // A narrowing search has left most tables for good.
+  if (state_.table_load() > 0 && partition_plan_.output_width < partition_plan_.input_width)
+    unprepared_intervals_.clear();
   report_.Clear();
   admitted_runs_.clear();
 }

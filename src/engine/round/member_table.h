@@ -41,10 +41,11 @@ class MemberTable final : public RoundTable {
   // Adds the member's speed and its offers. Single-task rounds omit it.
   void complete_report(Duration busy_time, Duration lookahead_time, SpeedEstimate& speed) override;
   void end_round(const wire::RoundSummary& summary) override;
-  // Returns steps of the next round that can run now, or none. Any of them may run, and their
-  // results must be in get_lookahead() before the next plan_round. Precondition: the report is
+  // Returns work of later rounds that can run now, or none. Any of the tasks may run, and their
+  // results must be added before the next plan_round. Precondition: the report is
   // complete.
   RoundPlan plan_lookahead();
+  void add_lookahead_result(RoundTask task, TaskResult result);
   [[nodiscard]] Lookahead& get_lookahead() { return lookahead_; }
 
   // Frees the scratch memory of the workers.
@@ -53,6 +54,8 @@ class MemberTable final : public RoundTable {
  private:
   [[nodiscard]] std::uint64_t get_task_key_count() const;
   [[nodiscard]] std::shared_ptr<RoundInput> create_round_input() const;
+  // Returns the number of machines that the search can spread to.
+  [[nodiscard]] std::size_t get_machine_count() const;
   // Returns true if the next round can have another representation.
   [[nodiscard]] bool is_choice_due() const;
   void add_step_tasks(RoundPlan& plan, const RunTable& runs,
@@ -63,6 +66,13 @@ class MemberTable final : public RoundTable {
                       std::span<const PrefixInterval> lost_intervals);
   void plan_entries(RoundPlan& plan, const RunTable& runs) const;
   [[nodiscard]] wire::EntryHeader create_entry_header(wire::EntryKind kind) const;
+  [[nodiscard]] RoundPlan plan_preparation() const;
+  [[nodiscard]] std::uint64_t get_table_load() const {
+    return table_loads_ ? table_loads_->get_load({}) : 0;
+  }
+  // Returns true if the round's time says more about the tables than about the load or the speed.
+  [[nodiscard]] bool is_dominated_by_tables() const;
+  [[nodiscard]] std::uint32_t choose_tolerance_percent() const;
   void add_offers();
 
   std::shared_ptr<const AttemptContext> context_;
@@ -72,6 +82,8 @@ class MemberTable final : public RoundTable {
   PartitionPlan partition_plan_;
   RunTable runs_;  // Input of the next round.
   Lookahead lookahead_;
+  std::shared_ptr<const LoadProfile> table_loads_;
+  IntervalSet unprepared_intervals_{PrefixInterval{}};
   // The rest describes the current round.
   std::uint64_t load_ = 0;
   std::vector<PrefixInterval> kept_intervals_;  // Owned under both maps.

@@ -186,13 +186,24 @@ std::uint64_t estimate_position_limit(const RoundInput& input, const ChoiceTask&
   return std::min(limit, 2 * std::reduce(task.histogram.begin(), task.histogram.end()));
 }
 
+LoadProfile sample_table_loads(const Representation& representation) {
+  constexpr std::size_t kSampleCount = 1 << 17;
+  return LoadProfile::sample_prefix_loads(representation.list_table_loads(), kSampleCount);
+}
+
 void execute(const RoundInput& input, const ChoiceTask& task, TaskResult& result) {
   RepresentationCatalog& catalog = input.context->prepared->catalog;
   const RepresentationChoice choice =
       input.context->node.tuning.conversion_depth
           ? catalog.choose_small_matrices()
-          : catalog.choose_next(task.histogram, estimate_position_limit(input, task));
+          : catalog.choose_next(task.histogram, estimate_position_limit(input, task),
+                                task.machine_count);
+  if (choice == RepresentationChoice()) return;
   result.summary.set_representation_id(choice.encode_id());
+  const LoadProfile table_loads = sample_table_loads(catalog.get_representation(choice));
+  const std::span<const KeyWord> samples = table_loads.list_samples({});
+  for (std::size_t index = 1; index < task.range_count && !samples.empty(); ++index)
+    result.summary.add_table_quantiles(samples[index * samples.size() / task.range_count]);
 }
 
 void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) {
@@ -205,6 +216,19 @@ void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) 
   const RunRole role = task.role == kAcceptedRole ? kCandidateRole : task.role;
   write_runs(input.get_representation().encode_keys(role, keys, *input.output_map), role, input,
              result);
+}
+
+void execute(const RoundInput& input, const TableLoadTask& /*task*/, TaskResult& result) {
+  result.table_loads =
+      std::make_shared<LoadProfile>(sample_table_loads(input.get_representation()));
+  result.summary.set_table_load(result.table_loads->get_load({}));
+}
+
+void execute(const RoundInput& input, const PreparationTask& task, TaskResult& /*result*/) {
+  input.steppers->run_step({.intervals = task.intervals,
+                            .partition_map = input.output_map.get(),
+                            .prepares_tables = true,
+                            .stop_token = input.context->stopper.get_token()});
 }
 
 void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskResult& result) {
@@ -299,6 +323,9 @@ TaskResult execute_task(const RoundInput& input, RoundTask& task) {
     result.summary.set_representation_error(error.what());
   } catch (const PositionLimitError&) {
     result.summary.set_exceeds_position_limit(true);
+  }
+  if (input.compresses_parcels) {
+    for (auto& [destination, parcels] : result.parcels) compress_parcels(destination, parcels);
   }
   return result;
 }

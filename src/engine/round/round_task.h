@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "engine/balance/load_profile.h"
 #include "engine/log/log_entry.h"
 #include "engine/protocol/exchange_grid.h"
 #include "engine/protocol/routed_run.h"
@@ -32,6 +33,7 @@ struct RoundInput {
   bool is_depth_queried = true;
   bool collects_goals = false;
   bool samples_neighbors = false;
+  bool compresses_parcels = false;
   bool is_lookahead = false;  // All output stays local, because its owners are not yet known.
 
   // Can take long. Throws RepresentationError.
@@ -52,6 +54,7 @@ struct TaskResult {
   std::map<Slot, std::string> parcels;  // By destination.
   // The output that did not fit in `parcels`. The caller must run these tasks in the same round.
   std::vector<MigrationTask> deferred_tasks;
+  std::shared_ptr<const LoadProfile> table_loads;  // Only of a TableLoadTask.
   wire::RoundSummary summary;
   ParcelTag tag = kNextRoundTag;                                 // Of the last parcel.
   std::vector<std::pair<ParcelTag, RunTable>> transferred_runs;  // Instead of local_runs.
@@ -96,14 +99,23 @@ struct StartTask {
 // Chooses the representation that follows single positions.
 struct ChoiceTask {
   std::vector<std::uint64_t> histogram;
+  std::size_t machine_count = 1;
+  std::size_t range_count = 1;  // Of the conversion's output.
 };
 // Encodes a run of single positions in the round's representation.
 struct ConversionTask {
   RunRole role = kOlderRole;
   std::shared_ptr<StoredRun> run;
 };
-using RoundTask = std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask,
-                               MigrationTask, SelectionTask, TransferTask>;
+// Lists the loads of the representation's tables.
+struct TableLoadTask {};
+// Builds tables before a step needs them.
+struct PreparationTask {
+  std::vector<PrefixInterval> intervals;
+};
+using RoundTask =
+    std::variant<StepTask, StartTask, ChoiceTask, ConversionTask, CompletionTask, MigrationTask,
+                 SelectionTask, TransferTask, TableLoadTask, PreparationTask>;
 
 // Adds `transfer` to the last of `tasks` and to new ones, so that each fits a task's memory.
 void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory, std::vector<RoundTask>& tasks);

@@ -32,7 +32,9 @@ void BlockBuilder::visit_inner_moves(Side side, const auto& visit, const auto& f
       target_lines_.clear();
       visit_bits(targets, [&](std::uint32_t line) { target_lines_.push_back(line); });
       const std::uint32_t* target = target_lines_.data();
-      visit_bits(sources, [&](std::uint32_t line) { visit(line, *target++); });
+      const bool is_direct = move.swept_cells == (plan_.board.get_item(item).cells |
+                                                  plan_.board.get_item(move.target).cells);
+      visit_bits(sources, [&](std::uint32_t line) { visit(line, *target++, is_direct); });
       finish_move();
     }
   }
@@ -40,17 +42,23 @@ void BlockBuilder::visit_inner_moves(Side side, const auto& visit, const auto& f
 
 void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size) {
   const LineSet& lines = lines_[side];
-  const auto add_edges = [&](std::uint32_t source, std::uint32_t target) {
+  const auto add_edges = [&](std::uint32_t source, std::uint32_t target, bool is_direct) {
     const std::uint32_t source_rank = lines.get_rank(source);
     const std::uint32_t target_rank = lines.get_rank(target);
     if ((source_rank ^ target_rank) >= band_size) return;
-    edges_[lines.get_parity(source)].push_back({source_rank, target_rank});
-    edges_[lines.get_parity(target)].push_back({target_rank, source_rank});
+    edges_[lines.get_parity(source)][is_direct ? 1 : 0].push_back({source_rank, target_rank});
+    edges_[lines.get_parity(target)][is_direct ? 1 : 0].push_back({target_rank, source_rank});
   };
   visit_inner_moves(side, add_edges, [] {});
   for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
-    auto& edges = edges_[parity];
-    if (edges.empty()) continue;
+    auto& [edges, direct_edges] = edges_[parity];
+    if (edges.empty() && direct_edges.empty()) continue;
+    // A count that wraps around only prunes less.
+    direct_counts_.assign(lines.get_line_counts()[parity], 0);
+    for (const auto& [source, target] : direct_edges) ++direct_counts_[source];
+    tables_.direct_counts[side][parity] = append_array(tables_, direct_counts_);
+    edges.insert(edges.end(), direct_edges.begin(), direct_edges.end());
+    direct_edges.clear();
     // Each line's offset starts at the end of its list, and moves to the start.
     offsets_.assign(lines.get_line_counts()[parity] + 1, 0);
     for (const auto& [source, target] : edges) ++offsets_[source];
@@ -82,7 +90,7 @@ void BlockBuilder::add_column_crossings(const MatrixBlock& block) {
   for (const std::uint32_t parity : {0, 1})
     append_range(maps[0][parity], {0, 0, tables_.line_counts[kPrefixSide][parity]});
   const CrossingList::LineMap same_rows = store_map(maps[0]);
-  const auto add_columns = [&](std::uint32_t source, std::uint32_t target) {
+  const auto add_columns = [&](std::uint32_t source, std::uint32_t target, bool /*is_direct*/) {
     if ((columns.get_rank(source) ^ columns.get_rank(target)) < block.layout.get_band_size())
       return;
     append_range(maps[0][columns.get_parity(source)],

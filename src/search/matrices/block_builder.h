@@ -22,8 +22,8 @@ class BlockBuilder {
   }
 
  private:
-  // Calls visit(source line, target line) for the lines of each move inside `side`, in ascending
-  // order, and then finish_move(). It omits one of each move and its reverse.
+  // Calls visit(source line, target line, is_direct) for the lines of each move inside `side`, in
+  // ascending order, and then finish_move(). It omits one of each move and its reverse.
   void visit_inner_moves(Side side, const auto& visit, const auto& finish_move);
   void write_neighbors(Side side, std::uint32_t band_size);
   void add_column_crossings(const MatrixBlock& block);
@@ -31,7 +31,9 @@ class BlockBuilder {
   const MatrixPlan& plan_;
   std::array<LineSet, 2> lines_;  // By side.
   std::array<LineSet::Bitmap, 2> bitmaps_;
-  std::array<std::vector<std::array<std::uint32_t, 2>>, 2> edges_;  // By parity: source and target.
+  // By parity, then the indirect and the direct moves: source and target.
+  std::array<std::array<std::vector<std::array<std::uint32_t, 2>>, 2>, 2> edges_;
+  std::vector<std::uint8_t> direct_counts_;
   std::vector<std::uint32_t> target_lines_;
   std::vector<std::uint32_t> offsets_;
   std::vector<std::uint16_t> neighbors_;

@@ -18,11 +18,13 @@ struct VectorShape {
   bool has_two_sources = false;
 };
 
-// Some of the lane_count lines from `first_line` on, which one product moves.
+inline constexpr std::uint32_t kMaxCrossingsPerProduct = 256;
+
+// Some of the lane_count lines from `first_line` on, which one crossing of a product moves.
 struct LineWindow {
   std::uint16_t first_line = 0;
   std::uint16_t line_bits = 0;
-  std::uint32_t product = 0;
+  std::uint32_t crossing = 0;  // Its product * kMaxCrossingsPerProduct, plus its index there.
 };
 
 // Fills lane_count words of a line of another matrix, from one or two vectors of a source line. Its
@@ -50,7 +52,7 @@ struct Product {
 struct ProductSet {
   std::uint32_t product_count = 0;
   ByParity products{};  // By the parity of the other side.
-  // By the parity of the picked side. They are ascending by product.
+  // By the parity of the picked side. They are ascending by crossing.
   ByParity windows{};
   ByParity window_counts{};
   ByParity target_lines{};  // 16 bits for each line of each window.
@@ -68,6 +70,9 @@ struct BlockTables {
   // move inside that side leads to. A column is relative to its band. Its moves into other bands
   // are products instead.
   std::array<ByParity, 2> neighbors{};
+  // By side and parity, a byte per line: this many of its first neighbors are direct. A direct move
+  // sweeps only the cells of its two ends.
+  std::array<ByParity, 2> direct_counts{};
   std::uint32_t max_neighbor_count = 0;
   TableOffset product_sets = 0;  // By band and side.
   // By matrix index modulo 4, if the block has a goal position: for each row, the offset of

@@ -11,6 +11,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "search/matrices/simd_pruning-inl.h"
 #include "search/matrices/simd_shuffle-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -92,12 +93,12 @@ struct ActiveProduct {
 // Fills scratch.lists[0] with the nonzero lines of each product. The result is in lists[1].
 HWY_NOINLINE std::span<const ActiveProduct> pick_lines(const MatrixVisit& visit,
                                                        const ProductSet& set, Side side,
+                                                       const std::uint8_t* line_bits,
                                                        MatrixScratch& scratch) {
   const std::uint32_t parity = get_side_parity(visit.matrix, side);
   const std::span windows(visit.tables->get_array<LineWindow>(set.windows[parity]),
                           set.window_counts[parity]);
   const auto* targets = visit.tables->get_array<std::uint16_t>(set.target_lines[parity]);
-  const std::uint8_t* const line_bits = find_nonzero_lines(visit.layout, side, scratch);
   std::uint32_t* const picked_lines =
       scratch.lists[0].reserve_words(windows.size() * kPartLaneCount);
   auto* const products = reinterpret_cast<ActiveProduct*>(
@@ -109,9 +110,7 @@ HWY_NOINLINE std::span<const ActiveProduct> pick_lines(const MatrixVisit& visit,
   for (const LineWindow& window : windows) {
     const std::uint32_t first_line = window.first_line;
     const std::uint32_t window_bits = window.line_bits;
-    const std::uint32_t lane_bits =
-        load_unaligned<std::uint32_t>(line_bits + (first_line / 8)) >> (first_line % 8) &
-        window_bits;
+    const std::uint32_t lane_bits = select_window_lines(window, line_bits);
     const std::uint16_t* const window_targets =
         std::exchange(targets, targets + hwy::PopCount(window_bits));
     if (lane_bits == 0) continue;
@@ -121,12 +120,49 @@ HWY_NOINLINE std::span<const ActiveProduct> pick_lines(const MatrixVisit& visit,
                    hn::Add(hn::Add(lanes, broadcast_word(first_line)), target_lines), lane_bits),
                picked_lines + count);
     count += hwy::PopCount(lane_bits);
-    product_count +=
-        static_cast<std::size_t>(std::exchange(last_product, window.product) != window.product);
+    const std::uint32_t product = window.crossing / kMaxCrossingsPerProduct;
+    product_count += static_cast<std::size_t>(std::exchange(last_product, product) != product);
     products[product_count - 1].index = last_product;
     products[product_count - 1].line_end = count;
   }
   return {products, product_count};
+}
+
+HWY_INLINE const BitShuffle& take_shuffle(const std::uint32_t*& words) {
+  const auto& shuffle = *reinterpret_cast<const BitShuffle*>(words);
+  words +=
+      (sizeof(BitShuffle) / sizeof(*words)) + (std::size_t{shuffle.layer_count} * kPartLaneCount);
+  return shuffle;
+}
+
+// Returns the first and the last of the source offsets of the product's shuffles at `words`.
+HWY_INLINE std::array<std::uint32_t, 2> find_source_offsets(const Product& product,
+                                                            const std::uint32_t* words) {
+  std::array<std::uint32_t, 2> offsets{~0U, 0};
+  for (std::uint32_t index = 0; index < product.shuffle_count; ++index) {
+    for (const std::uint32_t offset : take_shuffle(words).source_offsets)
+      offsets = {std::min(offsets[0], offset), std::max(offsets[1], offset)};
+  }
+  return offsets;
+}
+
+HWY_INLINE void apply_shuffles(const Product& product, const std::uint32_t* words,
+                               const std::uint32_t* panels, RecordWords lines,
+                               PanelOutput& output) {
+  for (std::uint32_t index = 0; index < product.shuffle_count; ++index) {
+    const BitShuffle& shuffle = take_shuffle(words);
+    for (std::size_t line = 1; line <= 3; ++line)
+      __builtin_prefetch(words + (line * kPanelWordCount));
+    if (shuffle.layer_count == 1) {
+      shuffle_lines<1>(shuffle, panels, lines, output);
+    } else if (shuffle.layer_count == 2) {
+      shuffle_lines<2>(shuffle, panels, lines, output);
+    } else if (shuffle.layer_count < kRegisterLayerCount) {
+      shuffle_lines<kRegisterLayerCount - 1>(shuffle, panels, lines, output);
+    } else {
+      shuffle_lines<kRegisterLayerCount>(shuffle, panels, lines, output);
+    }
+  }
 }
 
 HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const ProductSet& set,
@@ -134,7 +170,9 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
                                              SuccessorBuffer& successors) {
   constexpr std::size_t kPrefetchDistance = 3;
   constexpr std::size_t kPrefetchedLineCount = 5;
-  const std::span<const ActiveProduct> active_products = pick_lines(visit, set, side, scratch);
+  const std::uint8_t* const line_bits = find_nonzero_lines(visit.layout, side, scratch);
+  const std::span<const ActiveProduct> active_products =
+      pick_lines(visit, set, side, line_bits, scratch);
   if (active_products.empty()) return;
   const std::span products(visit.tables->get_array<Product>(
                                set.products[get_side_parity(visit.matrix, get_other_side(side))]),
@@ -152,6 +190,7 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
   };
   while (prefetched_count < kPrefetchDistance) prefetch_product();
   const MatrixIndex parity_bits = visit.matrix % kMatricesPerBand;
+  CrossingPruner pruner(visit, set, side, scratch);
   RecordWords lines(picked_lines, picked_lines);
   for (const ActiveProduct& active : active_products) {
     prefetch_product();
@@ -159,21 +198,16 @@ HWY_NOINLINE HWY_FLATTEN void apply_products(const MatrixVisit& visit, const Pro
     lines = {lines.data() + lines.size(), picked_lines + active.line_end};
     PanelOutput output = successors.begin_batch(lines.size() * product.shuffle_count);
     const std::uint32_t* words = shuffles + product.shuffles;
-    for (std::uint32_t index = 0; index < product.shuffle_count; ++index) {
-      const auto& shuffle = *reinterpret_cast<const BitShuffle*>(words);
-      words += (sizeof(BitShuffle) / sizeof(*words)) +
-               (std::size_t{shuffle.layer_count} * kPartLaneCount);
-      for (std::size_t line = 1; line <= 3; ++line)
-        __builtin_prefetch(words + (line * kPanelWordCount));
-      if (shuffle.layer_count == 1) {
-        shuffle_lines<1>(shuffle, panels, lines, output);
-      } else if (shuffle.layer_count == 2) {
-        shuffle_lines<2>(shuffle, panels, lines, output);
-      } else if (shuffle.layer_count < kRegisterLayerCount) {
-        shuffle_lines<kRegisterLayerCount - 1>(shuffle, panels, lines, output);
-      } else {
-        shuffle_lines<kRegisterLayerCount>(shuffle, panels, lines, output);
+    if (pruner.should_prune(product)) {
+      const std::array source_offsets = find_source_offsets(product, words);
+      for (RecordWords rest = lines; !rest.empty();) {
+        const RecordWords kept_lines =
+            pruner.prune_crossing(active.index, rest, source_offsets, line_bits);
+        if (!kept_lines.empty())
+          apply_shuffles(product, words, pruner.get_panels(), kept_lines, output);
       }
+    } else {
+      apply_shuffles(product, words, panels, lines, output);
     }
     successors.end_batch(product.target_matrix ^ parity_bits, output);
   }

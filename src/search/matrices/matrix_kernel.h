@@ -23,6 +23,8 @@ struct MatrixVisit {
   std::array<std::vector<PanelRecord>, 2> parents;
   std::vector<PanelRecord> known;  // The rows of this matrix at the two previous depths.
   std::vector<PanelRecord> candidates;
+  // By band, or empty if there is one owner. Products for other owners are pruned.
+  std::span<const std::uint32_t> owners;
 };
 
 // The memory of the kernel, which holds the matrix of the current visit.
@@ -34,12 +36,14 @@ struct MatrixScratch {
   WordArray panel_bits;              // A bit per panel, which is set if the panel can be nonzero.
   std::array<WordArray, 2> records;  // By side.
   std::array<WordArray, 3> lists;    // Temporary.
-  PrefetchQueue prefetches;          // What the next visits read.
+  std::array<WordArray, 5> pruning_lists;
+  PrefetchQueue prefetches;  // What the next visits read.
 
   [[nodiscard]] std::size_t get_byte_count() const {
     std::size_t byte_count = panels.get_byte_count();
     for (const WordArray& array : records) byte_count += array.get_byte_count();
     for (const WordArray& array : lists) byte_count += array.get_byte_count();
+    for (const WordArray& array : pruning_lists) byte_count += array.get_byte_count();
     return byte_count;
   }
 };

@@ -28,6 +28,8 @@ struct MatrixPlanLimits {
 // blocks have the same large pieces on each side, so few moves leave a range of matrices.
 // Immutable.
 struct MatrixPlan {
+  static constexpr double kLinesPerBlock = 500;  // The fixed cost of a block.
+
   // Throws RepresentationError.
   MatrixPlan(const Puzzle& puzzle, Orientation orientation, const MatrixPlanLimits& limits);
 
@@ -40,7 +42,6 @@ struct MatrixPlan {
 
   // Returns the cost of the tables and of a visit of every block, in lines.
   [[nodiscard]] double estimate_size() const {
-    constexpr double kLinesPerBlock = 500;
     return get_cut().count_lines() + (kLinesPerBlock * get_cut().node_count);
   }
 

@@ -88,6 +88,25 @@ class MatrixRepresentation final : public Representation {
     return found_keys;
   }
 
+  // Large blocks have more positions per line, so half of the load follows the areas. Ranges with
+  // equal loads then need few changes when the search reaches its widest depths.
+  [[nodiscard]] std::vector<std::uint32_t> list_table_loads() const override {
+    constexpr double kLinesPerKey = 12;
+    const double lines_per_word = plan_->estimate_size() / plan_->graph.count_words();
+    std::vector<std::uint32_t> loads;
+    for (const std::uint32_t block : plan_->blocks_by_band) {
+      const auto& [rows, columns] = plan_->graph.get_node(plan_->blocks[block].node).path_counts;
+      const double row_count = rows[0] + rows[1];
+      const double column_count = columns[0] + columns[1];
+      const double size = MatrixPlan::kLinesPerBlock + row_count + column_count +
+                          (row_count * column_count * lines_per_word);
+      const auto band_count =
+          static_cast<double>(std::ranges::equal_range(plan_->blocks_by_band, block).size());
+      loads.push_back(static_cast<std::uint32_t>(size / 2 / kLinesPerKey / band_count));
+    }
+    return loads;
+  }
+
   [[nodiscard]] Key find_smallest_key(const Run& run, std::uint64_t /*depth*/) const override {
     std::optional<Position> smallest;
     for (const Chunk& chunk : run.chunks)

@@ -30,6 +30,8 @@ class MatrixStepper final : public DepthStepper {
         successors_(plan.blocks_by_band.size() * kMatricesPerBand) {}
 
   StepOutput run_step(const StepInput& input) override {
+    if (input.prepares_tables) prepare_tables(input);
+    list_band_owners(*input.partition_map);
     Task task(input);
     RoleArray<std::span<const RecordView>> unread_records;
     for (const RunRole role : kMatrixInputRoles) {
@@ -83,6 +85,25 @@ class MatrixStepper final : public DepthStepper {
     std::shared_ptr<const BlockTables> tables;
     RoleArray<std::span<const RecordView>> records;
   };
+
+  void list_band_owners(const PartitionMap& map) {
+    if (map == listed_map_) return;
+    listed_map_ = map;
+    band_owners_.clear();
+    const KeyWord band_count = plan_.blocks_by_band.size();
+    for (std::size_t range = 1; range < map.owners.size(); ++range)
+      band_owners_.resize(std::min(map.first_prefixes[range], band_count), map.owners[range - 1]);
+    if (map.owners.size() > 1) band_owners_.resize(band_count, map.owners.back());
+  }
+
+  void prepare_tables(const StepInput& input) {
+    for (const auto& [first, last] : input.intervals) {
+      for (KeyWord band = first; band <= last && band < plan_.blocks_by_band.size(); ++band) {
+        input.throw_if_stopped();
+        cache_.prepare_tables(plan_.blocks_by_band[band], builder_);
+      }
+    }
+  }
 
   // Returns the next band that has any work, with its tables if they are cached.
   Band take_band(RoleArray<std::span<const RecordView>>& unread_records, std::uint64_t depth) {
@@ -164,6 +185,7 @@ class MatrixStepper final : public DepthStepper {
       visit.layout = block.layout;
       visit.band = (visit.matrix - block.first_matrix) / kMatricesPerBand;
       visit.move_parity = plan_.move_parity;
+      visit.owners = band_owners_;
       const CompletedMatrix completed = complete_matrix(visit, scratch_);
       if (completed.position_count == 0) continue;
       record_positions(visit, completed, task);
@@ -230,6 +252,8 @@ class MatrixStepper final : public DepthStepper {
   std::size_t scratch_byte_limit_;
   BlockBuilder builder_;
   MatrixScratch scratch_;
+  PartitionMap listed_map_;
+  std::vector<std::uint32_t> band_owners_;
   SuccessorBuffer successors_;
   RoleArray<std::vector<RecordView>> records_;
   std::array<MatrixVisit, kMatricesPerBand> visits_;

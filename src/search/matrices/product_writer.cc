@@ -128,9 +128,11 @@ class ProductWriter {
   ProductSet write_product_set(std::span<const Crossing* const> crossings, Side side,
                                std::uint32_t first_column) {
     for (auto first = crossings.begin(); first != crossings.end();) {
-      const auto end = std::find_if(first, crossings.end(), [&](const Crossing* other) {
-        return get_product_key(*other, side) != get_product_key(**first, side);
-      });
+      const auto end =
+          std::find_if(first, std::ranges::next(first, kMaxCrossingsPerProduct, crossings.end()),
+                       [&](const Crossing* other) {
+                         return get_product_key(*other, side) != get_product_key(**first, side);
+                       });
       const std::span group(std::exchange(first, end), end);
       const std::uint32_t target_size = group[0]->target->layout.get_band_size();
       for (const std::uint32_t band : list_target_bands(group, first_column)) {
@@ -182,9 +184,11 @@ class ProductWriter {
         ((bands.first_target >> first.target->layout.band_shift) * kMatricesPerBand) +
         first.parity_bits;
     for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
+      std::uint32_t crossing_index = products_[parity].size() * kMaxCrossingsPerProduct;
       for (const Crossing* crossing : group) {
         clip_ranges(list_.get_ranges(crossing->maps[side], parity), side, bands, ranges_);
-        for (const RankRange& range : ranges_) add_lines(range, parity);
+        for (const RankRange& range : ranges_) add_lines(range, parity, crossing_index);
+        ++crossing_index;
       }
       clip_ranges(list_.get_ranges(first.maps[other_side], parity), other_side, bands, ranges_);
       const TableOffset offset = shuffle_words_.size();
@@ -194,21 +198,20 @@ class ProductWriter {
     }
   }
 
-  [[nodiscard]] bool can_extend_window(const LineWindow& window, std::uint32_t product,
+  [[nodiscard]] bool can_extend_window(const LineWindow& window, std::uint32_t crossing,
                                        std::uint32_t line) const {
     const std::uint32_t lane = line - window.first_line;
-    return window.product == product && lane < shape_.lane_count && window.line_bits >> lane == 0;
+    return window.crossing == crossing && lane < shape_.lane_count && window.line_bits >> lane == 0;
   }
 
-  void add_lines(RankRange range, std::uint32_t parity) {
+  void add_lines(RankRange range, std::uint32_t parity, std::uint32_t crossing) {
     std::vector<LineWindow>& windows = windows_[parity];
     for (std::uint32_t offset = 0; offset < range.size; ++offset)
       target_lines_[parity].push_back(range.target + offset);
-    const std::uint32_t product = products_[parity].size();
     while (range.size > 0) {
-      if (windows.empty() || !can_extend_window(windows.back(), product, range.source))
+      if (windows.empty() || !can_extend_window(windows.back(), crossing, range.source))
         windows.push_back(
-            {.first_line = static_cast<std::uint16_t>(range.source), .product = product});
+            {.first_line = static_cast<std::uint16_t>(range.source), .crossing = crossing});
       LineWindow& window = windows.back();
       const RankRange part = range.take_front(window.first_line + shape_.lane_count - range.source);
       window.line_bits |= ((1U << part.size) - 1) << (part.source - window.first_line);

@@ -35,13 +35,28 @@ std::shared_ptr<const BlockTables> TableCache::get_tables(std::uint32_t block, s
       swept_depth_.compare_exchange_strong(swept_depth, depth)) {
     evict_tables(kUnlimited, depth - kIdleDepthCount);
   }
+  return add_tables(block, builder);
+}
+
+void TableCache::prepare_tables(std::uint32_t block, BlockBuilder& builder) {
+  if (accountant_.get_available_bytes(MemoryClass::kEvictable) <
+      accountant_.get_capacity_bytes() / 2)
+    return;
+  if (const std::scoped_lock lock(get_mutex(block));
+      entries_[block].tables || entries_[block].depth != kUnvisited)
+    return;
+  add_tables(block, builder);
+}
+
+std::shared_ptr<const BlockTables> TableCache::add_tables(std::uint32_t block,
+                                                          BlockBuilder& builder) {
   auto tables = std::make_shared<const BlockTables>(builder.build_tables(plan_.blocks[block]));
   const std::size_t byte_count = sizeof(BlockTables) + std::span(tables->words).size_bytes();
   // Every depth visits the blocks in the same order, so replacing one table by another gains
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {
     const std::scoped_lock lock(get_mutex(block));
-    entries_[block] = {tables, std::move(*memory), depth};
+    entries_[block] = {tables, std::move(*memory), entries_[block].depth};
   }
   return tables;
 }
@@ -58,7 +73,7 @@ void TableCache::evict_tables(std::uint64_t byte_count, std::uint64_t end_depth)
   for (const auto& [depth, block] : blocks_by_depth) {
     if (freed_bytes >= byte_count) return;
     const std::scoped_lock lock(get_mutex(block));
-    freed_bytes += std::exchange(entries_[block], {}).memory.get_byte_count();
+    freed_bytes += std::exchange(entries_[block], {nullptr, {}, depth}).memory.get_byte_count();
   }
 }
 

@@ -23,6 +23,8 @@ struct StepInput {
   RoleArray<std::vector<RunSlice>> slices = {};
   const PartitionMap* partition_map = nullptr;  // The owners of the output.
   bool has_parity = false;  // True only if no move connects two positions of one depth.
+  // The step has no slices, and only builds the tables of its intervals. See list_table_loads.
+  bool prepares_tables = false;
   bool find_smallest_goal = false;
   // False if neither find_keys nor find_smallest_key will read this depth. Equal in a replay.
   bool is_depth_queried = true;

@@ -57,6 +57,10 @@ class Representation {
     return split_record_run(run, partition_map);
   }
 
+  // Returns, by prefix from 0, the cost of the tables that its owner must build, as a number of
+  // keys. A representation without such tables returns none.
+  [[nodiscard]] virtual std::vector<std::uint32_t> list_table_loads() const { return {}; }
+
   // Returns the union of the candidates inside input.intervals, or std::nullopt if that would not
   // be smaller than they are.
   [[nodiscard]] virtual std::optional<MergedRuns> merge_candidates(
