@@ -1,4 +1,5 @@
 #include "search/moves/position_space.h"
+#include "puzzle/position.h"
 
 #include <algorithm>
 #include <optional>
@@ -34,11 +35,8 @@ class LayoutSpace : public PositionSpace {
   LayoutSpace(const Puzzle& puzzle, Layout layout)
       : layout_(std::move(layout)),
         metric_(puzzle.metric),
-        max_move_count_(compute_max_move_count(puzzle)) {
-    for (const PieceClass& piece_class : puzzle.classes) {
-      for (const Piece& piece : piece_class.pieces) start_.push_back(piece.start_anchor);
-    }
-  }
+        max_move_count_(compute_max_move_count(puzzle)),
+        start_(get_start_position(puzzle)) {}
 
   [[nodiscard]] std::size_t get_key_word_count() const override { return layout_.key_word_count; }
 

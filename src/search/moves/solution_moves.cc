@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "puzzle/position.h"
 
 namespace neroli {
 namespace {
@@ -43,32 +44,24 @@ std::vector<bool> find_free_cells(const Puzzle& puzzle, const std::vector<Placed
 std::string find_path(const Puzzle& puzzle, const std::vector<bool>& is_free,
                       const PlacedPiece& piece, CellIndex destination) {
   const PieceClass& piece_class = *piece.piece_class;
-  const auto can_place = [&](CellOffset anchor) {
+  const auto can_place = [&](CellIndex anchor) {
     return std::ranges::all_of(piece_class.shape, [&](CellOffset offset) {
-      const int row = anchor.row + offset.row;
-      const int column = anchor.column + offset.column;
-      return row >= 0 && row < puzzle.row_count && column >= 0 && column < puzzle.column_count &&
-             is_free[(row * puzzle.column_count) + column];
+      return is_free[anchor + (offset.row * puzzle.column_count) + offset.column];
     });
   };
-  std::vector<CellOffset> queue{
-      {piece.anchor / puzzle.column_count, piece.anchor % puzzle.column_count}};
-  std::map<CellOffset, std::string> paths{{queue.front(), ""}};
+  std::vector<CellIndex> queue{piece.anchor};
+  std::map<CellIndex, std::string> paths{{piece.anchor, ""}};
   for (std::size_t index = 0; index < queue.size(); ++index) {
-    const CellOffset anchor = queue[index];
+    const CellIndex anchor = queue[index];
     for (const auto& [letter, offset] : kDirections) {
-      if (!(offset.row == 0 ? piece_class.moves_horizontally : piece_class.moves_vertically)) {
-        continue;
-      }
-      const CellOffset next{anchor.row + offset.row, anchor.column + offset.column};
-      if (can_place(next) && paths.try_emplace(next, paths.at(anchor) + letter).second) {
-        queue.push_back(next);
+      const auto next = step_anchor(puzzle, piece_class, anchor, offset);
+      if (next && can_place(*next) && paths.try_emplace(*next, paths.at(anchor) + letter).second) {
+        queue.push_back(*next);
       }
     }
   }
   // A legal step or slide is a straight line, and therefore the only shortest path.
-  const auto path =
-      paths.find({destination / puzzle.column_count, destination % puzzle.column_count});
+  const auto path = paths.find(destination);
   CHECK(path != paths.end(), "piece {} has no path from anchor={} to destination={}", piece.label,
         piece.anchor, destination);
   return path->second;

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "search/keys/key_array.h"
 #include "search/runs/run_writer.h"
 
 namespace neroli {
@@ -15,8 +16,7 @@ constexpr std::size_t kCacheLineSize = 64;
 constexpr std::size_t kPrefetchDistance = 2048;
 
 KeyDigest compute_record_digest(KeyWord prefix, std::size_t payload_size) {
-  constexpr std::uint64_t kMultiplier = 0x9E3779B97F4A7C15;
-  const std::uint64_t hash = ((prefix * kMultiplier) + payload_size + 1) * kMultiplier;
+  const std::uint64_t hash = ((prefix * kHashMultiplier) + payload_size + 1) * kHashMultiplier;
   return {1 + (payload_size / kRecordBytesPerKey), hash ^ (hash >> 32)};
 }
 
