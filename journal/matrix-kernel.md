@@ -58,6 +58,10 @@ Most of the excess memory was not the matrices' own:
 At depth 130 of `sliding-step-40g`, two depths of rows take 2,970 MiB, the columns 1,510, the candidates 2,060 and the
 tables 1,420. A node with a permanent data directory still writes snapshots, within `--memory`.
 
+The thin designs still gain little. With the automatic choice and two threads, `sliding-piece-2g` takes 41.8 against
+76.7 for release 0.3.0, and `climb-15-winter` 72.9 against 75.4. Their blocks have 160 and 115 products, against 27 for
+`tray-2-1-step`, and each has only a few nonzero lines per depth. The products and the tables take about half of the time.
+
 ## Failure: rows only, with omitted moves
 
 Moves of the rows commute with moves of the columns. A position that a row move has reached therefore needs no column
@@ -88,7 +92,11 @@ reached by a move that commutes with all crossings of its line, and divided rows
 | Other weights in the choice of a product's side | No gain; a fixed cost of 300 lines makes the products 40% slower |
 | Joining batches from a flat list, with a deeper prefetch | No gain |
 | Prefetching the output runs during the transposition | 0.7%, not worth an interface |
+| Huge pages for the scratch arrays | 1.3%, pinned |
 | Shuffling and compressing in two passes | No gain in a microbenchmark |
+
+Not adopted: huge pages for the whole heap. `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` took `tray-2-1-step` from 11.84 to
+11.22, pinned, but only the environment can set it, and its effect on `--memory` is unmeasured.
 
 Untried: non-temporal stores for the runs. They cost 0.10 instead of 0.16 ns per byte in a microbenchmark, about 3% of a
 search, but a `std::string` cannot grow without being initialized.
