@@ -102,7 +102,7 @@ TEST_F(PartitionPlanTest, RecordPreservesEverythingButInputMap) {
   EXPECT_EQ(decoded.grid.get_radices(), partition_plan.grid.get_radices());
 }
 
-TEST(PartitionPlanTest, ConversionGivesEachSlotOneRangeOfTheTables) {
+TEST(ConversionPlanTest, ConversionGivesEachSlotOneRangeOfTheTables) {
   const SearchTuning tuning;
   wire::RoundSummary summary;
   for (const KeyWord prefix : {10, 10, 30}) summary.add_table_quantiles(prefix);
