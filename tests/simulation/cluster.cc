@@ -7,7 +7,10 @@ Cluster::Cluster(const Scenario& scenario)
       record_executors(scenario.options.node_count),
       simulator(
           scenario.options,
-          [this, tuning = scenario.tuning](Environment& environment) -> std::shared_ptr<void> {
+          [this, tuning = scenario.tuning, capacities = scenario.memory_capacities](
+              Environment& environment) -> std::shared_ptr<void> {
+            if (capacities.contains(environment.node_id))
+              environment.memory_accountant = MemoryAccountant(capacities.at(environment.node_id));
             if (environment.is_worker()) {
               return create_worker_service(environment, [&](auto&... arguments) {
                 return create_member_service(arguments..., tuning);

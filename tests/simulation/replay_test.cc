@@ -10,6 +10,15 @@ namespace neroli::simulation {
 namespace {
 
 constexpr std::size_t kLateDepth = 110;
+constexpr std::size_t kConversionDepth = 100;
+
+// Node 2 lacks the memory for the matrices that the driver chooses at kConversionDepth.
+Scenario create_fallback_scenario() {
+  Scenario scenario = create_long_job_scenario(9, 1);
+  scenario.tuning.conversion_depth = kConversionDepth;
+  scenario.memory_capacities[2] = 64 << 10;
+  return scenario;
+}
 
 double get_repeated_share(const SearchStatistics& statistics) {
   return static_cast<double>(statistics.positions_expanded) /
@@ -105,6 +114,29 @@ TEST(ReplayTest, TotalPowerLossRepeatsAndCountsOnlyTheLastSeconds) {
   const double repeated_share = get_repeated_share(job.verify_result(0));
   EXPECT_GT(repeated_share, 0);
   EXPECT_LT(repeated_share, 0.15);
+}
+
+TEST(ReplayTest, FallbackToPositionsCountsAsARecovery) {
+  RunningJob job(create_fallback_scenario());
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.fall_back_to_positions"), 1);
+  EXPECT_GT(get_repeated_share(statistics), 0);
+  EXPECT_EQ(statistics.recoveries, 1);
+}
+
+TEST(ReplayTest, FallbackToPositionsSurvivesATotalPowerLoss) {
+  RunningJob job(create_fallback_scenario());
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.fall_back_to_positions") > 0; }, 1h));
+  job.simulator.run_for(1s);
+  job.wait_for_depth(0, 30);
+  job.simulator.run_for(15s);
+  cut_all_power(job);
+  for (NodeId node_id = 0; node_id < 9; ++node_id) job.simulator.start_node(node_id);
+  EXPECT_GT(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(), 30);
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.fall_back_to_positions"), 1);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
 TEST(ReplayTest, DriverWaitsForTheNodesThatStartLaterAfterAPowerLoss) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -57,6 +58,8 @@ enum class FaultTrigger : std::uint8_t {
 struct Scenario {
   SimulatorOptions options;
   SearchTuning tuning;
+  // The capacity of a node's MemoryAccountant, in bytes. That of other nodes is unlimited.
+  std::map<NodeId, std::uint64_t> memory_capacities;
   std::size_t client_count = 1;
   std::size_t max_job_count = 1;
   Duration workload_duration{};

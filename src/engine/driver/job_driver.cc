@@ -95,7 +95,8 @@ void JobDriver::begin_attempt(bool is_recovery) {
   if (is_recovery) {
     invite_first_members();
   } else {
-    start_at_depth_zero(/*epoch=*/0);
+    // A log keeps the snapshot of the highest epoch, which must not be an abandoned search's.
+    start_at_depth_zero(has_search_failed(state_) ? state_.epoch() + 1 : 0);
   }
 }
 
@@ -190,6 +191,7 @@ void JobDriver::handle_representation_error(const std::string& error) {
   spdlog::warn("job {}: {}; starting again with single positions", request_.job_id, error);
   record_probe("engine.fall_back_to_positions");
   representation_ = RepresentationKind::kPositions;
+  add_sum(*state_.mutable_counters(), kRecoveryCounter, 1);
   attempt_->has_failed = true;
   timer_ = environment_.clock->start_timer({}, [this] { begin_attempt(/*is_recovery=*/false); });
 }
