@@ -13,8 +13,15 @@ namespace {
 
 // The share of the matrices' moves that leave a machine grows with the machines, until single
 // positions are faster. journal/distributed-matrices.md has the measurements.
-constexpr std::size_t kMaxMatrixMachineCount = 64;
-constexpr double kMinPositionsPerMachinePair = 3e6;
+constexpr std::size_t kMaxMatrixMachineCount = 24;
+
+bool can_matrices_use_machines(const MatrixPlan& plan, double machine_count) {
+  constexpr double kPositionsPerMachinePair = 3e6;
+  constexpr double kPositionsPerLineAndMachine = 9;
+  return plan.graph.count_words() >=
+         (machine_count - 1) * std::max(kPositionsPerMachinePair * machine_count,
+                                        kPositionsPerLineAndMachine * plan.estimate_size());
+}
 
 }  // namespace
 
@@ -54,9 +61,7 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
         propose_matrix_plan(puzzle_, std::reduce(histogram.begin(), histogram.end()), memory_bytes);
   if (!plan) return {};
   const RepresentationChoice choice = keep_matrix_plan(plan);
-  if (plan->graph.count_words() <
-      kMinPositionsPerMachinePair * static_cast<double>(machine_count * (machine_count - 1)))
-    return {};
+  if (!can_matrices_use_machines(*plan, static_cast<double>(machine_count))) return {};
   return are_matrices_faster(*plan, histogram, max_position_count, memory_bytes)
              ? choice
              : RepresentationChoice();

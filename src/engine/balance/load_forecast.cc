@@ -21,12 +21,14 @@ LoadForecast::LoadForecast(const RunTable& runs, const RunList& admitted_runs, d
 LoadForecast::LoadForecast(const RunList& goal_runs, std::size_t max_sample_count)
     : current_({{goal_runs}}, max_sample_count), next_(current_), growth_(1) {}
 
-LoadForecast::LoadForecast(const RunTable& runs, const LoadProfile& table_loads, double growth,
-                           double depth_count, std::size_t max_sample_count)
+LoadForecast::LoadForecast(const RunTable& runs, const LoadProfile& table_loads,
+                           double table_weight, double growth, double depth_count,
+                           std::size_t max_sample_count)
     : current_({{runs[kOlderRole]}}, max_sample_count),
       next_({{runs[kPreviousRole]}}, max_sample_count),
       growth_(growth),
       depth_count_(depth_count),
+      table_weight_(table_weight),
       record_loads_(std::in_place, weight_runs(runs), max_sample_count),
       table_loads_(&table_loads) {}
 
@@ -40,7 +42,7 @@ LoadForecast::Prediction LoadForecast::predict_positions(const PrefixInterval& i
   const double count = static_cast<double>(record_loads_->get_load(interval)) / kLoadPerRecordKey *
                        std::min(std::pow(growth / growth_, depth_count_), kMaxGrowth);
   const auto table_load = static_cast<double>(table_loads_->get_load(interval));
-  return {count + table_load, std::max(count / (table_load + 1), 1.0)};
+  return {count + (table_weight_ * table_load), std::max(count / (table_load + 1), 1.0)};
 }
 
 PrefixInterval LoadForecast::halve_interval(const PrefixInterval& interval) const {

@@ -26,9 +26,10 @@ class LoadForecast {
   // Predicts the positions of `goal_runs`, which start the second search.
   LoadForecast(const RunList& goal_runs, std::size_t max_sample_count);
   // Predicts the records, which have no kAcceptedRole, `depth_count` depths ahead but without the
-  // whole frontier's `growth`, and adds `table_loads`. Those must outlive the forecast.
-  LoadForecast(const RunTable& runs, const LoadProfile& table_loads, double growth,
-               double depth_count, std::size_t max_sample_count);
+  // whole frontier's `growth`, and adds `table_weight` times `table_loads`. Those must outlive the
+  // forecast.
+  LoadForecast(const RunTable& runs, const LoadProfile& table_loads, double table_weight,
+               double growth, double depth_count, std::size_t max_sample_count);
 
   [[nodiscard]] Prediction predict_positions(const PrefixInterval& interval) const;
   // Returns the front part of `interval` with about half of its positions, or all of it if it
@@ -40,6 +41,7 @@ class LoadForecast {
   LoadProfile next_;     // Depth d + 1, assuming that it admits as many candidates as depth d.
   double growth_;
   double depth_count_ = 1;
+  double table_weight_ = 0;
   std::optional<LoadProfile> record_loads_;
   const LoadProfile* table_loads_ = nullptr;
 };

@@ -29,8 +29,10 @@ void add_goal_digests(const RunTable& runs, wire::RoundSummary& report) {
 std::uint64_t estimate_bytes_per_member(const wire::RoundSummary& summary, std::uint32_t width,
                                         bool has_tables) {
   constexpr std::uint64_t kBytesPerSuccessor = 3;
+  // These count several times: without a lookahead, every member waits while one relays.
+  constexpr std::uint64_t kBytesPerMatrixKey = 4 * kRecordBytesPerKey;
   return get_sum(summary.counters(), kSentSuccessorCounter) *
-         (has_tables ? kRecordBytesPerKey : kBytesPerSuccessor) / width;
+         (has_tables ? kBytesPerMatrixKey : kBytesPerSuccessor) / width;
 }
 
 }  // namespace
@@ -376,8 +378,7 @@ std::uint32_t MemberTable::choose_tolerance_percent() const {
   constexpr std::uint32_t kStaticTolerancePercent = 1000;
   const SearchTuning& tuning = context_->node.tuning;
   const bool may_move_ranges =
-      get_table_load() == 0 ||
-      partition_plan_.target_shares.size() != partition_plan_.input_width ||
+      get_table_load() == 0 || is_width_changing() ||
       (!is_dominated_by_tables() && state_.step() % tuning.table_move_interval == 0);
   return may_move_ranges ? tuning.imbalance_tolerance_percent : kStaticTolerancePercent;
 }
@@ -402,10 +403,13 @@ void MemberTable::add_offers() {
   if (get_table_load() > 0) {
     constexpr double kMoveDepthCount = 1.5;
     const double depth_count = kMoveDepthCount + (tuning.table_move_interval / 2.0);
-    offer_by_forecast(LoadForecast(runs_, *table_loads_, growth, depth_count, sample_count),
-                      (growth * static_cast<double>(compute_total_load(state_.expected_digests())) /
-                       kLoadPerRecordKey) +
-                          static_cast<double>(get_table_load()));
+    const double table_weight = is_dominated_by_tables() || is_width_changing() ? 1 : 0;
+    const double record_load = growth *
+                               static_cast<double>(compute_total_load(state_.expected_digests())) /
+                               kLoadPerRecordKey;
+    offer_by_forecast(
+        LoadForecast(runs_, *table_loads_, table_weight, growth, depth_count, sample_count),
+        record_load + (table_weight * static_cast<double>(get_table_load())));
   } else if (balances_goals) {
     offer_by_forecast(LoadForecast(runs_[kGoalRole], sample_count), count_keys(kGoalRole));
   } else {

@@ -72,6 +72,9 @@ class MemberTable final : public RoundTable {
   }
   // Returns true if the round's time says more about the tables than about the load or the speed.
   [[nodiscard]] bool is_dominated_by_tables() const;
+  [[nodiscard]] bool is_width_changing() const {
+    return partition_plan_.target_shares.size() != partition_plan_.input_width;
+  }
   [[nodiscard]] std::uint32_t choose_tolerance_percent() const;
   void add_offers();
 
