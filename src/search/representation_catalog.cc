@@ -54,12 +54,16 @@ bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> histogr
 RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uint64_t> histogram,
                                                         std::uint64_t max_position_count,
                                                         std::size_t machine_count) {
+  if (!can_any_plan_break_even(histogram, max_position_count)) return {};
+  const std::uint64_t position_count = std::reduce(histogram.begin(), histogram.end());
   const std::uint64_t memory_bytes = accountant_.get_capacity_bytes();
   std::shared_ptr<const MatrixPlan> plan = get_kept_plan();
   if (!plan)
-    plan =
-        propose_matrix_plan(puzzle_, std::reduce(histogram.begin(), histogram.end()), memory_bytes);
-  if (!plan) return {};
+    plan = propose_matrix_plan(puzzle_, position_count, memory_bytes, failed_position_count_);
+  if (!plan) {
+    failed_position_count_ = position_count;
+    return {};
+  }
   const RepresentationChoice choice = keep_matrix_plan(plan);
   if (!can_matrices_use_machines(*plan, static_cast<double>(machine_count))) return {};
   return are_matrices_faster(*plan, histogram, max_position_count, memory_bytes)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -78,6 +79,7 @@ class RepresentationCatalog {
   std::mutex plan_mutex_;
   std::shared_ptr<const MatrixPlan> matrix_plan_;  // The last one that was built.
   MemoryReservation plan_memory_;
+  std::atomic<std::uint64_t> failed_position_count_ = 0;  // For propose_matrix_plan.
 };
 
 }  // namespace neroli

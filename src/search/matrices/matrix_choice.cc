@@ -12,11 +12,29 @@ namespace neroli {
 namespace {
 
 // journal/matrix-choice.md has the measurements behind these constants.
+constexpr double kMinBreakEvenCount = 30e6;
+
+// Returns the expansions that remain in a search of single positions, minus the conversion's cost.
+double estimate_saved_expansions(std::span<const std::uint64_t> histogram,
+                                 double max_position_count) {
+  // The logarithm of the factor that a count still grows by, over its last depth's share.
+  constexpr double kGrowthExponent = 48;
+  // The conversion of two depths and their candidates, in expansions per position of the last
+  // depth.
+  constexpr double kConversionCostFactor = 25;
+
+  const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
+  const auto frontier_size = static_cast<double>(histogram.back());
+  const double remaining_count =
+      std::min(max_position_count - position_count,
+               position_count * std::expm1(kGrowthExponent * frontier_size / position_count));
+  return remaining_count - (kConversionCostFactor * frontier_size);
+}
+
 // Returns the number of positions that repays the plan and its tables.
 double compute_break_even_count(const MatrixPlan& plan) {
   constexpr double kPositionsPerLine = 30;
-  constexpr double kMinPositionCount = 30e6;
-  return std::max(kMinPositionCount, kPositionsPerLine * plan.estimate_size());
+  return std::max(kMinBreakEvenCount, kPositionsPerLine * plan.estimate_size());
 }
 
 // Estimates the logarithm of the number of outlines that the pieces before a central cut can have
@@ -101,14 +119,21 @@ bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_
          position_count - histogram.back() < std::bit_floor(position_count);
 }
 
+bool can_any_plan_break_even(std::span<const std::uint64_t> histogram,
+                             std::uint64_t max_position_count) {
+  return estimate_saved_expansions(histogram, static_cast<double>(max_position_count)) >=
+         kMinBreakEvenCount;
+}
+
 std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
                                                       std::uint64_t position_count,
-                                                      std::uint64_t memory_bytes) {
+                                                      std::uint64_t memory_bytes,
+                                                      std::uint64_t failed_position_count) {
   // A node costs as much as a few positions.
   constexpr std::uint64_t kPositionsPerNode = 16;
   MatrixPlanLimits limits = get_matrix_plan_limits(memory_bytes);
   // An earlier call has already failed with the full limits.
-  if (position_count / kPositionsPerNode > 4 * limits.node_count) return nullptr;
+  if (failed_position_count / kPositionsPerNode >= limits.node_count) return nullptr;
   limits.node_count = std::min(limits.node_count, position_count / kPositionsPerNode);
   try {
     return choose_matrix_plan(puzzle, limits, /*is_optional=*/true);
@@ -122,21 +147,11 @@ bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> 
   // With less memory, most tables are built again at every depth.
   constexpr double kMinBytesPerLine = 4;
   constexpr double kScratchBytes = 64 << 20;
-  // The logarithm of the factor that a count still grows by, over its last depth's share.
-  constexpr double kGrowthExponent = 48;
-  // The conversion of two depths and their candidates, in expansions per position of the last
-  // depth.
-  constexpr double kConversionCostFactor = 25;
-
-  const auto position_count = static_cast<double>(std::reduce(histogram.begin(), histogram.end()));
-  const auto frontier_size = static_cast<double>(histogram.back());
-  const double remaining_count = std::min(
-      std::min(plan.graph.count_words(), static_cast<double>(max_position_count)) - position_count,
-      position_count * std::expm1(kGrowthExponent * frontier_size / position_count));
+  const double max_count =
+      std::min(plan.graph.count_words(), static_cast<double>(max_position_count));
   return static_cast<double>(memory_bytes) >=
              kScratchBytes + (kMinBytesPerLine * plan.estimate_size()) &&
-         remaining_count >=
-             compute_break_even_count(plan) + (kConversionCostFactor * frontier_size);
+         estimate_saved_expansions(histogram, max_count) >= compute_break_even_count(plan);
 }
 
 }  // namespace neroli

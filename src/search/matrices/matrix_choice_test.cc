@@ -24,6 +24,7 @@ std::optional<std::uint64_t> find_conversion_count(const std::string& name,
   for (const nlohmann::json& count : expected.at("depth_histogram")) {
     position_count += histogram.emplace_back(count.get<std::uint64_t>());
     if (!is_matrix_choice_due(histogram, position_count)) continue;
+    if (!can_any_plan_break_even(histogram, max_position_count)) continue;
     if (!plan) plan = propose_matrix_plan(puzzle, position_count, memory_bytes);
     if (plan && are_matrices_faster(*plan, histogram, max_position_count, memory_bytes))
       return position_count;
@@ -45,6 +46,21 @@ TEST(MatrixChoiceTest, KeepsPositionsForSmallSparseAndMostlyUnreachableDesigns) 
 
 TEST(MatrixChoiceTest, KeepsPositionsIfThePositionLimitPrecedesTheBreakEven) {
   EXPECT_EQ(find_conversion_count("tiles-2x7-44g", 1U << 30, 100'000'000), std::nullopt);
+}
+
+TEST(MatrixChoiceTest, NoPlanBreaksEvenWithANarrowFrontierOrALowPositionLimit) {
+  EXPECT_FALSE(can_any_plan_break_even(std::vector<std::uint64_t>(10'000, 20'000), UINT64_MAX));
+  const std::vector<std::uint64_t> growing_histogram{1, 1000, 1'000'000};
+  EXPECT_TRUE(can_any_plan_break_even(growing_histogram, UINT64_MAX));
+  EXPECT_FALSE(can_any_plan_break_even(growing_histogram, 20'000'000));
+}
+
+TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
+  const Puzzle puzzle =
+      read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/small-axes.toml").puzzle;
+  constexpr std::uint64_t kPositionCount = 1U << 31;
+  EXPECT_NE(propose_matrix_plan(puzzle, kPositionCount, 1U << 30, 1U << 17), nullptr);
+  EXPECT_EQ(propose_matrix_plan(puzzle, kPositionCount, 1U << 30, kPositionCount / 2), nullptr);
 }
 
 TEST(MatrixChoiceTest, KeepsPositionsIfTheTablesExceedTheMemory) {
