@@ -126,6 +126,13 @@ Json encode_estimated_count(std::optional<double> count) {
   return *count < 0x1p63 ? Json(std::llround(*count)) : Json(*count);
 }
 
-Json encode_move(const Move& move) { return {{"piece", move.piece}, {"path", move.path}}; }
+Json encode_move(const Move& move) {
+  // An initializer list would allocate a temporary array for each member.
+  Json::object_t members;
+  members.reserve(2);
+  members.emplace_back("piece", move.piece);
+  members.emplace_back("path", move.path);
+  return members;
+}
 
 }  // namespace neroli
