@@ -10,6 +10,8 @@ describes the current release.
 | --- | --- |
 | [Key layout](key-layout.md), [bit planes](bit-planes.md) | Which bits encode a position, and in which order? |
 | [Matrix kernel](matrix-kernel.md) | What limits the speed and memory of bit matrices on one machine? |
+| [Wide keys](wide-keys.md) | What do large boards and many goals cost? |
+| [Weighted positions](weighted-positions.md) | Which positions can be counted without being stored? |
 | [Move generation](move-generation.md), [lane generator](lane-generator.md) | How are moves generated in vectors? |
 | [Lane labels](lane-labels.md) | How is a parking lot searched without enumerating its positions? |
 | [Omitted successors](omitted-successors.md) | Which moves need not be generated? |
