@@ -27,6 +27,7 @@ describes the current release.
 | [Transport](transport.md), [hedged frames](hedged-frames.md) | What does a message cost, and what if one link stalls? |
 | [Machine shares](machine-shares.md) | How do jobs share nodes and workers? |
 | [Single machine](single-machine.md), [threads and allocator](threads-and-allocator.md) | What does the engine cost on many cores? |
+| [Job overhead](job-overhead.md) | What does a small job pay beside its search? |
 | [Memory and task limits](memory-and-task-limits.md), [replies](reply-memory.md), [requests](request-memory.md) | How does `--memory` hold? |
 
 ## Failures
