@@ -65,3 +65,12 @@ remaining copy of a checkpoint. A simulation whose rounds cost more than their w
 
 Wiping four of nine nodes, four times in turn, replays 44 to 81% of the work so far each time, on five nodes. Two copies do
 not help against that.
+
+## A restart of all nodes
+
+On 24 machines, `tiles-2x7-44g` with positions lost one node at depth 63, and all power at depth 77. The second recovery
+replayed nothing, but took 40 s and sent 22.8 GB. New boot IDs and moved snapshots were wrong guesses: any second recovery
+made the job's first checkpoint, which copies every trace entry so far. The depth of the next checkpoint sent 3.7 GB.
+
+Copies do not help against a restart that keeps all logs, so it now causes no checkpoint. Omitting only the replay's checkpoint
+would have moved the same copies four steps later. The change was tested in the simulator only.

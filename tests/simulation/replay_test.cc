@@ -43,6 +43,12 @@ void cut_all_power(RunningJob& job) {
     job.simulator.power_off_node(node_id);
 }
 
+void restart_all_nodes(RunningJob& job) {
+  cut_all_power(job);
+  for (NodeId node_id = 0; node_id < job.cluster.get_node_count(); ++node_id)
+    job.simulator.start_node(node_id);
+}
+
 TEST(ReplayTest, OneLostNodeRepeatsAboutItsOwnWorkAndIdlesNoOther) {
   RunningJob job(create_large_job_scenario(72, 1), 60);
   job.simulator.power_off_node(20);
@@ -108,12 +114,38 @@ TEST(ReplayTest, SearchEndsAlthoughDisksAreWipedFasterThanTheFirstReplay) {
 TEST(ReplayTest, TotalPowerLossRepeatsAndCountsOnlyTheLastSeconds) {
   RunningJob job(create_long_job_scenario(9, 1), 60);
   job.simulator.run_for(15s);
-  cut_all_power(job);
-  for (NodeId node_id = 0; node_id < 9; ++node_id) job.simulator.start_node(node_id);
+  restart_all_nodes(job);
   EXPECT_GT(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(), 60);
   const double repeated_share = get_repeated_share(job.verify_result(0));
   EXPECT_GT(repeated_share, 0);
   EXPECT_LT(repeated_share, 0.15);
+}
+
+TEST(ReplayTest, RestartOfAllNodesCopiesNothing) {
+  RunningJob job(create_long_job_scenario(9, 1));
+  for (const std::size_t depth : {50, 70}) {
+    job.wait_for_depth(0, depth);
+    restart_all_nodes(job);
+  }
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_EQ(statistics.recoveries, 2);
+  EXPECT_EQ(job.count_probes("engine.copy_trace_entry"), 0);
+  // The counter includes the input of replayed steps.
+  EXPECT_LT(statistics.checkpoint_bytes_sent, statistics.bytes_sent / 1000);
+}
+
+TEST(ReplayTest, OnlyALostNodeCausesACheckpoint) {
+  RunningJob job(create_long_job_scenario(9, 1));
+  job.simulator.power_off_node(4);
+  job.wait_for_depth(0, 60);
+  job.simulator.start_node(4);
+  restart_all_nodes(job);
+  job.wait_for_depth(0, 80);
+  EXPECT_EQ(job.count_probes("engine.copy_trace_entry"), 0);
+  EXPECT_EQ(job.count_probes("engine.checkpoint_confirmed"), 0);
+  job.simulator.power_off_node(5);
+  job.verify_result(0);
+  EXPECT_GT(job.count_probes("engine.checkpoint_confirmed"), 0);
 }
 
 TEST(ReplayTest, FallbackToPositionsCountsAsARecovery) {
@@ -131,8 +163,7 @@ TEST(ReplayTest, FallbackToPositionsSurvivesATotalPowerLoss) {
   job.simulator.run_for(1s);
   job.wait_for_depth(0, 30);
   job.simulator.run_for(15s);
-  cut_all_power(job);
-  for (NodeId node_id = 0; node_id < 9; ++node_id) job.simulator.start_node(node_id);
+  restart_all_nodes(job);
   EXPECT_GT(job.wait_for_depth(0, 0).progress.value().depth_histogram.size(), 30);
   job.verify_result(0);
   EXPECT_EQ(job.count_probes("engine.fall_back_to_positions"), 1);

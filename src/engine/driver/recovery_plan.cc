@@ -68,14 +68,28 @@ void choose_widths(const wire::SearchState& state, const RecoveryInput& input,
                                         : find_fastest_width(lost, node.tuning));
 }
 
-// A checkpoint costs about as much as a step. It is worth that if failures recur, or if the leaving
-// members take the logs of many steps with them.
+bool have_all_restarted(const InviteReplies& replies) {
+  return std::ranges::all_of(replies,
+                             [](const auto& entry) { return entry.second.counters().empty(); });
+}
+
+// Copies on other members would not have shortened such a recovery.
+bool is_cluster_restart(const wire::SearchState& state, const RecoveryInput& input) {
+  const auto log_count = std::ranges::count_if(input.members, [&](const wire::MemberId& member) {
+    return !input.replies.at(member.node_id()).entries().empty();
+  });
+  return have_all_restarted(input.replies) && std::cmp_greater_equal(log_count, state.width());
+}
+
+// A checkpoint costs about as much as a step, and the first one also copies all trace entries. It
+// is worth that if losses of nodes recur, or if the leaving members take the logs of many steps
+// with them.
 bool is_checkpoint_due(const wire::SearchState& state, const PlannedReplay& replay) {
   constexpr std::uint64_t kMaxUnloggedStepCount = 16;
   const std::uint64_t step_load = compute_total_load(state.expected_digests());
   const std::uint64_t member_load = replay.unprotected_load / state.members_size();
   const std::uint64_t leaver_count = state.members_size() - replay.plan.member_count();
-  return (get_sum(state.counters(), kRecoveryCounter) > 1 &&
+  return (get_sum(state.counters(), kRecoveryCounter) > 1 && !state.follows_cluster_restart() &&
           state.step() > state.checkpoint_step() + 2) ||
          member_load * leaver_count > kMaxUnloggedStepCount * step_load;
 }
@@ -101,10 +115,8 @@ Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& i
   const std::chrono::microseconds search_time(
       get_sum(state.counters(), kElapsedMicrosecondCounter));
   const auto replay_time = std::chrono::round<Duration>(search_time * replayed_share);
-  const bool have_all_restarted = std::ranges::all_of(
-      input.replies, [](const auto& entry) { return entry.second.counters().empty(); });
   const std::size_t width = state.width();
-  if (have_all_restarted && input.members.size() < width)
+  if (have_all_restarted(input.replies) && input.members.size() < width)
     return std::min(replay_time, kMaxPowerLossDelay);
   return 3 * input.members.size() < 2 * width ? std::min(replay_time / 4, kMaxMassLossDelay)
                                               : Duration();
@@ -135,6 +147,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   resumed.set_epoch(plan.epoch);
   resumed.clear_suspension();
   resumed.clear_saves_snapshot();
+  if (!plan.is_handover) resumed.set_follows_cluster_restart(is_cluster_restart(state, input));
   resumed.set_pending_checkpoint_step(is_checkpoint_due(resumed, replay) ? state.step() : 0);
   resumed.set_width(replay.plan.resume_width());
   *join.mutable_replay() = std::move(replay.plan);

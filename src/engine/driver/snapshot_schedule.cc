@@ -13,7 +13,8 @@ void SnapshotSchedule::add_round(const wire::SearchState& state, const wire::Rou
   has_full_log_ = get_sum(summary.counters(), kFullLogCounter) > 0;
   step_count_ += width > 1 ? 1 : 0;
   if (!state.saves_snapshot()) return;
-  if (state.pending_checkpoint_step() == state.step()) checkpoint_step_count_ = step_count_;
+  if (state.pending_checkpoint_step() == state.step() || state.follows_cluster_restart())
+    checkpoint_step_count_ = step_count_;
   snapshot_time_ = now;
   write_time_ = {};
   has_spilled_ = false;
@@ -23,12 +24,12 @@ void SnapshotSchedule::add_directives(const wire::SearchState& state, TimePoint 
                                       wire::RoundSummary& directives) const {
   // A replayed step can take as long as the original, so while failures repeat, at most a third of
   // an attempt's steps may lack a checkpoint. Their number grows only with the logarithm of its
-  // length.
+  // length. Against restarts of the whole cluster, a snapshot without a copy suffices.
   constexpr std::uint64_t kMinCheckpointStepCount = 4;
   if (get_sum(state.counters(), kRecoveryCounter) > 1 &&
       step_count_ - checkpoint_step_count_ >= std::max(kMinCheckpointStepCount, step_count_ / 3)) {
     directives.set_requests_snapshot(true);
-    directives.set_requests_checkpoint(true);
+    directives.set_requests_checkpoint(!state.follows_cluster_restart() || has_full_log_);
     return;
   }
 
