@@ -94,6 +94,26 @@ No run was on a machine with two cores.
 Three options gained too little: `-fdelayed-template-parsing` for clang-tidy (from 21% less to 23% more on four
 files), and for `board_generator.cc` `-fsanitize-trap` (18%) and no use-after-scope checks (2%).
 
+### All checks on 32 cores
+
+With 32 cores for CI, the cuts above were undone: clang-tidy checks each file by itself with every check that was
+dropped for time, ThreadSanitizer runs all suites and vector targets, and the vector code has its pointer checks.
+The sanitizers keep their unity builds. The figures are from one run each, at a load average of 20 to 80.
+
+| stage | CPU minutes | found |
+| --- | ---: | --- |
+| `lint`, now with the static analyzer | 92 | One unclear loop condition; every report of the analyzer that was read was false |
+| `asan`, tests only | 27 | Nothing |
+| `tsan`, build and tests | 19 and 42 | Nothing |
+| `bugs` | 15 | Three bugs that random seeds miss, which now name a unit test |
+
+With its default limit of 225,000 nodes per function, the analyzer took `tcp_network_test.cc` to 163 s, so the limit is
+20,000. Three of its checks are off, because they misread `std::function`, bitmask enums and Asio's locks.
+
+Planting a bug used to rebuild a copy of the tree, one bug after another. It now compiles the changed file and links it
+ahead of the libraries of `build/`. A failing seed counts only if it passes without the bug: in the first run, three bugs
+"failed" at a seed that a real fault of `max_positions` broke.
+
 ## A fresh root file system
 
 Both README commands ran in a `debootstrap --variant=minbase` tree as a user with sudo. The page test

@@ -46,12 +46,12 @@ add_record_scenario(hung-coordinator 5)
 add_record_scenario(two-processes 3)
 add_record_scenario(restore-backup 5)
 
-# The tests of the CI stage `faults`: 9 nodes, and a job that lasts for several seconds.
+# The tests of the CI stage `faults`: 9 nodes, a large job and up to 4 GB of disk each.
 function(add_large_scenario scenario workload representation)
   set(name faults_large_${scenario}_${representation})
   neroli_add_python_test(${name} run_faults.py ${scenario} --seed 1 --workload ${workload}
                          --representation ${representation} --timeout 600 ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS ci_faults PROCESSORS 4)
+  set_tests_properties(${name} PROPERTIES LABELS ci_faults PROCESSORS 3)
 endfunction()
 
 foreach(scenario IN ITEMS
@@ -73,3 +73,10 @@ add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large
                    sliding-gate-step untuned-parking-8x10)
+
+# The longest scenarios start first.
+foreach(scenario IN ITEMS stall-worker stall-driver wipe-minorities)
+  set_tests_properties(faults_large_${scenario}_positions PROPERTIES COST 300)
+endforeach()
+# Its faults have a fixed interval, so the work between two of them depends on the idle cores.
+set_tests_properties(faults_large_wipe-periodically_positions PROPERTIES RUN_SERIAL ON)
