@@ -9,6 +9,8 @@ describes the current release.
 | entry | question |
 | --- | --- |
 | [Key layout](key-layout.md), [bit planes](bit-planes.md) | Which bits encode a position, and in which order? |
+| [Bit matrices](bit-matrices.md) | How does a matrix apply the moves of both halves, and what does it gain? |
+| [Matrix choice](matrix-choice.md) | When does a search convert to bit matrices? |
 | [Matrix kernel](matrix-kernel.md) | What limits the speed and memory of bit matrices on one machine? |
 | [Wide keys](wide-keys.md) | What do large boards and many goals cost? |
 | [Weighted positions](weighted-positions.md) | Which positions can be counted without being stored? |

@@ -30,18 +30,32 @@ RepresentationCatalog::RepresentationCatalog(Puzzle puzzle,
                                              MemoryAccountant accountant)
     : puzzle_(std::move(puzzle)), space_(std::move(space)), accountant_(std::move(accountant)) {}
 
-RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requested_kind) {
+RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requested_kind,
+                                                         std::uint64_t max_position_count,
+                                                         std::size_t machine_count) {
   if (requested_kind == RepresentationKind::kLabels) {
     return {requested_kind, labels::choose_label_parameters(puzzle_)};
   }
   if (requested_kind == RepresentationKind::kAuto) {
     const std::optional<std::uint32_t> parameters = labels::propose_label_parameters(puzzle_);
     if (parameters) return {RepresentationKind::kLabels, *parameters};
-    if (get_weighted_space()) return kWeightedPositions;
+    if (get_weighted_space() && !expects_matrices(max_position_count, machine_count)) {
+      return kWeightedPositions;
+    }
   }
   if (requested_kind != RepresentationKind::kMatrices) return {};
   return keep_matrix_plan(
       choose_matrix_plan(puzzle_, get_matrix_plan_limits(accountant_.get_capacity_bytes())));
+}
+
+bool RepresentationCatalog::expects_matrices(std::uint64_t max_position_count,
+                                             std::size_t machine_count) {
+  if (machine_count > kMaxMatrixMachineCount) return false;
+  const std::shared_ptr<const MatrixPlan> plan =
+      propose_dense_matrix_plan(puzzle_, max_position_count, accountant_.get_capacity_bytes());
+  if (!plan || !can_matrices_use_machines(*plan, static_cast<double>(machine_count))) return false;
+  keep_matrix_plan(plan);
+  return true;
 }
 
 bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> histogram,

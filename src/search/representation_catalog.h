@@ -45,7 +45,8 @@ class RepresentationCatalog {
 
   // Returns the representation of depth 0. Throws RepresentationError if `requested_kind` cannot
   // hold the puzzle.
-  RepresentationChoice choose_first(RepresentationKind requested_kind);
+  RepresentationChoice choose_first(RepresentationKind requested_kind,
+                                    std::uint64_t max_position_count, std::size_t machine_count);
 
   // Returns true if a search of single positions must call choose_next after these depths.
   [[nodiscard]] bool is_choice_due(std::span<const std::uint64_t> histogram,
@@ -65,6 +66,8 @@ class RepresentationCatalog {
   const std::shared_ptr<const PositionSpace>& get_weighted_space();
 
  private:
+  // Returns true if a search must stay unweighted, so that it can convert to matrices.
+  bool expects_matrices(std::uint64_t max_position_count, std::size_t machine_count);
   RepresentationChoice keep_matrix_plan(const std::shared_ptr<const MatrixPlan>& plan);
   std::shared_ptr<const MatrixPlan> get_kept_plan();
   std::shared_ptr<const Representation> create_matrices(std::uint32_t orientation);

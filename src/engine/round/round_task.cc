@@ -169,21 +169,23 @@ void execute(const RoundInput& input, const SelectionTask& task, TaskResult& res
   result.summary.mutable_selected_keys()->Add(smallest.begin(), smallest.end());
 }
 
-void execute(const RoundInput& input, const StartTask& task, TaskResult& result) {
-  PreparedPuzzle& puzzle = *input.context->prepared;
-  const RepresentationChoice choice = puzzle.catalog.choose_first(task.kind);
-  result.summary.set_representation_id(choice.encode_id());
-  write_runs(puzzle.catalog.get_representation(choice).encode_keys(
-                 kCandidateRole, puzzle.space->get_start_key(), *input.output_map),
-             kCandidateRole, input, result);
-}
-
-std::uint64_t estimate_position_limit(const RoundInput& input, const ChoiceTask& task) {
+std::uint64_t estimate_position_limit(const RoundInput& input,
+                                      std::span<const std::uint64_t> histogram) {
   const auto& options = input.context->invite.options();
   const std::uint64_t limit = options.max_positions() == 0 ? UINT64_MAX : options.max_positions();
   if (!options.solution_only()) return limit;
   // Such a search can end at any depth, so it risks only as much time as it has already spent.
-  return std::min(limit, 2 * std::reduce(task.histogram.begin(), task.histogram.end()));
+  return std::min(limit, 2 * std::reduce(histogram.begin(), histogram.end()));
+}
+
+void execute(const RoundInput& input, const StartTask& task, TaskResult& result) {
+  PreparedPuzzle& puzzle = *input.context->prepared;
+  const RepresentationChoice choice = puzzle.catalog.choose_first(
+      task.kind, estimate_position_limit(input, {}), task.machine_count);
+  result.summary.set_representation_id(choice.encode_id());
+  write_runs(puzzle.catalog.get_representation(choice).encode_keys(
+                 kCandidateRole, puzzle.space->get_start_key(), *input.output_map),
+             kCandidateRole, input, result);
 }
 
 LoadProfile sample_table_loads(const Representation& representation) {
@@ -196,7 +198,7 @@ void execute(const RoundInput& input, const ChoiceTask& task, TaskResult& result
   const RepresentationChoice choice =
       input.context->node.tuning.conversion_depth
           ? catalog.choose_small_matrices()
-          : catalog.choose_next(task.histogram, estimate_position_limit(input, task),
+          : catalog.choose_next(task.histogram, estimate_position_limit(input, task.histogram),
                                 task.machine_count);
   if (choice == RepresentationChoice()) return;
   result.summary.set_representation_id(choice.encode_id());

@@ -95,6 +95,7 @@ struct TransferTask {
 // Chooses the first representation, and writes the start position as its only candidate.
 struct StartTask {
   RepresentationKind kind = RepresentationKind::kAuto;
+  std::size_t machine_count = 1;
 };
 // Chooses the representation that follows single positions.
 struct ChoiceTask {

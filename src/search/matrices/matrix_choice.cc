@@ -18,7 +18,7 @@ constexpr double kMinBreakEvenCount = 30e6;
 double estimate_saved_expansions(std::span<const std::uint64_t> histogram,
                                  double max_position_count) {
   // The logarithm of the factor that a count still grows by, over its last depth's share.
-  constexpr double kGrowthExponent = 48;
+  constexpr double kGrowthExponent = 28;
   // The conversion of two depths and their candidates, in expansions per position of the last
   // depth.
   constexpr double kConversionCostFactor = 25;
@@ -33,8 +33,16 @@ double estimate_saved_expansions(std::span<const std::uint64_t> histogram,
 
 // Returns the number of positions that repays the plan and its tables.
 double compute_break_even_count(const MatrixPlan& plan) {
-  constexpr double kPositionsPerLine = 30;
+  constexpr double kPositionsPerLine = 45;
   return std::max(kMinBreakEvenCount, kPositionsPerLine * plan.estimate_size());
+}
+
+// With less memory, most tables are built again at every depth.
+bool can_cache_tables(const MatrixPlan& plan, std::uint64_t memory_bytes) {
+  constexpr double kMinBytesPerLine = 4;
+  constexpr double kScratchBytes = 64 << 20;
+  return static_cast<double>(memory_bytes) >=
+         kScratchBytes + (kMinBytesPerLine * plan.estimate_size());
 }
 
 // Estimates the logarithm of the number of outlines that the pieces before a central cut can have
@@ -142,15 +150,26 @@ std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
   }
 }
 
+std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle,
+                                                            std::uint64_t max_position_count,
+                                                            std::uint64_t memory_bytes) {
+  // The plan can cost as much as this many positions.
+  constexpr std::uint64_t kPlanPositionCount = 1 << 21;
+  constexpr double kMinBreakEvenFactor = 3;
+  const auto max_count = static_cast<double>(max_position_count);
+  if (max_count < kMinBreakEvenFactor * kMinBreakEvenCount) return nullptr;
+  const auto plan = propose_matrix_plan(puzzle, kPlanPositionCount, memory_bytes, 0);
+  const bool is_dense = plan && can_cache_tables(*plan, memory_bytes) &&
+                        std::min(plan->graph.count_words(), max_count) >=
+                            kMinBreakEvenFactor * compute_break_even_count(*plan);
+  return is_dense ? plan : nullptr;
+}
+
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,
                          std::uint64_t max_position_count, std::uint64_t memory_bytes) {
-  // With less memory, most tables are built again at every depth.
-  constexpr double kMinBytesPerLine = 4;
-  constexpr double kScratchBytes = 64 << 20;
   const double max_count =
       std::min(plan.graph.count_words(), static_cast<double>(max_position_count));
-  return static_cast<double>(memory_bytes) >=
-             kScratchBytes + (kMinBytesPerLine * plan.estimate_size()) &&
+  return can_cache_tables(plan, memory_bytes) &&
          estimate_saved_expansions(histogram, max_count) >= compute_break_even_count(plan);
 }
 

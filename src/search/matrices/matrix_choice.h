@@ -31,6 +31,11 @@ std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
                                                       std::uint64_t memory_bytes,
                                                       std::uint64_t failed_position_count = 0);
 
+// Returns a plan only if its matrices are likely to be faster than even weighted positions.
+std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle,
+                                                            std::uint64_t max_position_count,
+                                                            std::uint64_t memory_bytes);
+
 // Returns true if the rest of the search is likely to repay the plan's tables. The search is
 // assumed to end at `max_position_count` positions, at the latest.
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,

@@ -33,13 +33,14 @@ std::optional<std::uint64_t> find_conversion_count(const std::string& name,
 }
 
 TEST(MatrixChoiceTest, ConvertsDenseDesignsEarly) {
-  for (const std::string name : {"sliding-step-2g", "sliding-step-100m", "tiles-2x7-44g"}) {
-    EXPECT_LT(find_conversion_count(name).value_or(UINT64_MAX), 20'000'000) << name;
+  for (const std::string name : {"sliding-step-2g", "tiles-2x7-44g"}) {
+    EXPECT_LT(find_conversion_count(name).value_or(UINT64_MAX), 100'000'000) << name;
   }
 }
 
 TEST(MatrixChoiceTest, KeepsPositionsForSmallSparseAndMostlyUnreachableDesigns) {
-  for (const std::string name : {"small-axes", "sliding-slide-30m", "untuned-sliding-wide-key"}) {
+  for (const std::string name : {"small-axes", "sliding-slide-30m", "sliding-skewed",
+                                 "untuned-sliding-7x6", "untuned-sliding-wide-key"}) {
     EXPECT_EQ(find_conversion_count(name), std::nullopt) << name;
   }
 }
@@ -52,7 +53,7 @@ TEST(MatrixChoiceTest, NoPlanBreaksEvenWithANarrowFrontierOrALowPositionLimit) {
   EXPECT_FALSE(can_any_plan_break_even(std::vector<std::uint64_t>(10'000, 20'000), UINT64_MAX));
   const std::vector<std::uint64_t> growing_histogram{1, 1000, 1'000'000};
   EXPECT_TRUE(can_any_plan_break_even(growing_histogram, UINT64_MAX));
-  EXPECT_FALSE(can_any_plan_break_even(growing_histogram, 20'000'000));
+  EXPECT_FALSE(can_any_plan_break_even(growing_histogram, 100'000'000));
 }
 
 TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
@@ -61,6 +62,17 @@ TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
   constexpr std::uint64_t kPositionCount = 1U << 31;
   EXPECT_NE(propose_matrix_plan(puzzle, kPositionCount, 1U << 30, 1U << 17), nullptr);
   EXPECT_EQ(propose_matrix_plan(puzzle, kPositionCount, 1U << 30, kPositionCount / 2), nullptr);
+}
+
+TEST(MatrixChoiceTest, OnlyLargeDensePlansReplaceWeightedPositions) {
+  const auto has_dense_plan = [](const std::string& name, std::uint64_t max_position_count) {
+    const Puzzle puzzle =
+        read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
+    return propose_dense_matrix_plan(puzzle, max_position_count, 1U << 30) != nullptr;
+  };
+  EXPECT_TRUE(has_dense_plan("sliding-step-2g", UINT64_MAX));
+  EXPECT_FALSE(has_dense_plan("sliding-step-2g", 200'000'000));
+  EXPECT_FALSE(has_dense_plan("sliding-gate-step", UINT64_MAX));
 }
 
 TEST(MatrixChoiceTest, KeepsPositionsIfTheTablesExceedTheMemory) {

@@ -1,0 +1,58 @@
+# When to convert to bit matrices
+
+Matrices are up to 14 times as fast as single positions on some designs, and half as fast on others. The number of
+reachable positions decides, and it is unknown until the search ends. So a search starts with positions, and
+reconsiders whenever its count has doubled.
+
+## The break-even
+
+44 random trays of 30 to 700 million legal positions were forced into each representation, on one core of a loaded
+machine. The gain follows the **density**, the legal positions per line:
+
+| density | 10 to 26 | 39 to 66 | 78 to 140 | 174 to 551 |
+| --- | --- | --- | --- | --- |
+| gain, if at least a sixth is reachable | 0.45 to 0.87 | 1.4 to 3.7 | 2.9 to 5.8 | 4.0 to 13.9 |
+
+A line costs as much as 10 to 30 positions, more in a deeper search.
+
+## The forecast
+
+After `P` positions, `w` of them in the last depth, `P × (exp(e × w / P) − 1)` are assumed to remain, but no more than
+are legal or than `max_positions` allows. They must exceed `b` per line, and 30 million, plus `25 w` for the conversion:
+a key costs about 1 µs, and two depths and their candidates are converted.
+
+Rules were replayed on the histograms of 78 designs. Both representations' times were measured for about 50 of them,
+and modeled for the others. The score is the geometric mean of the time over that of the better representation. The
+same designs chose the constants, so it is optimistic.
+
+| rule | score | fault |
+| --- | --: | --- |
+| From 2^21 positions, `e` = 28, `b` = 45, at least 150 million | 1.35 | Late. `distinct-two-empty` took 9.2 s, and 1.5 s when forced. |
+| From 2^17, `e` = 48, `b` = 30, at least 30 million | 1.05 | A tray of 4 million took 0.76 s instead of 0.45. With 32 threads, `sliding-step-100m`, `sliding-skewed` and `untuned-sliding-7x6` took 1.5 to 2 times as long as in 0.3.0, although none lost on one core. |
+| **From 2^17, `e` = 28, `b` = 45, at least 30 million** | 1.10 | None of the 78 loses in the replay. Seven miss a gain of 1.3 to 1.8, and `distinct-mixed` and `sliding-step-2g` convert late. |
+
+The wrong guess was that waiting makes the forecast safer. The growth at 2^17 positions predicts as well as at 2^21.
+
+## Searches that stop early
+
+The first rule ignored `max_positions`. Early depths touch many blocks with few positions each, so they pay for most
+tables. With the second rule, `sliding-step-40g` took 10.7 s to 40 million positions instead of 2.4 s, and the 3×5
+tiles took 49 s to 5 million instead of 0.3 s. The limit now bounds the forecast.
+
+A `solution_only` search is assumed to end at twice its count, so it converts only if it is long and thin. A whole
+search of a huge design still builds its tables early, which delays its `proven_solution`, and `max_seconds` is ignored.
+
+## Gates
+
+[Weighted positions](weighted-positions.md) cannot be converted, and matrices beat them on large trays: 8.1 s against
+27 s at 669 million positions, and 23 s against 35 s on `solomon`. A search therefore starts unweighted if its legal
+positions are three times the break-even. If it then never converts, it has lost the gain of the weights.
+
+## The cost of asking
+
+A plan takes 2 to 130 ms, and 1.8 s for `henderson-7x7`, while the search waits. It can therefore visit one graph node
+per 16 positions found so far.
+
+A larger loss looked like the plan's, but remained with positions forced: with 32 threads, `sliding-slide-30m` took
+0.67 s instead of 0.32 s. Each pool thread that took a task woke another one while it held the lock, which doubled the
+context switches. Without that, it takes 0.36 s, and 0.39 s with the plan.
