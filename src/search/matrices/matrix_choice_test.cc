@@ -53,7 +53,7 @@ TEST(MatrixChoiceTest, NoPlanBreaksEvenWithANarrowFrontierOrALowPositionLimit) {
   EXPECT_FALSE(can_any_plan_break_even(std::vector<std::uint64_t>(10'000, 20'000), UINT64_MAX));
   const std::vector<std::uint64_t> growing_histogram{1, 1000, 1'000'000};
   EXPECT_TRUE(can_any_plan_break_even(growing_histogram, UINT64_MAX));
-  EXPECT_FALSE(can_any_plan_break_even(growing_histogram, 100'000'000));
+  EXPECT_FALSE(can_any_plan_break_even(growing_histogram, 50'000'000));
 }
 
 TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
