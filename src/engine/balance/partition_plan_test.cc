@@ -10,7 +10,7 @@ namespace {
 
 using ::testing::ElementsAre;
 
-constexpr SearchTuning kLayoutTuning = [] {
+constexpr SearchTuning kPartitionTuning = [] {
   SearchTuning tuning;
   tuning.positions_per_thread = 100;
   tuning.max_speed_percent = 200;
@@ -26,10 +26,10 @@ class PartitionPlanTest : public ::testing::Test {
   }
 
   [[nodiscard]] PartitionPlan compute_next_partition_plan() const {
-    return advance_partition_plan(partition_plan, summary, input, kLayoutTuning);
+    return advance_partition_plan(partition_plan, summary, input, kPartitionTuning);
   }
 
-  PartitionPlan partition_plan = create_even_partition_plan(3, 0, 3, kLayoutTuning);
+  PartitionPlan partition_plan = create_even_partition_plan(3, 0, 3, kPartitionTuning);
   wire::RoundSummary summary;
   PartitionPlanInput input{.frontier_size = 300, .member_count = 3, .node_count = 3};
 };

@@ -1,4 +1,5 @@
 #include "engine/round/round_task.h"
+
 #include <numeric>
 
 #include <algorithm>
@@ -120,7 +121,7 @@ std::vector<OwnedRun> subtract_from_accepted(const RoundInput& input,
   return input.get_representation().subtract_runs(visit_runs, removed_runs, *input.output_map);
 }
 
-void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
+void run_task(const RoundInput& input, StepTask& task, TaskResult& result) {
   StepOutput output = run_step(input, task, kAcceptedRole, result);
   task.runs = {};
   task.shared_candidates = nullptr;
@@ -128,7 +129,7 @@ void execute(const RoundInput& input, StepTask& task, TaskResult& result) {
   result.admitted_runs = result.local_runs[kPreviousRole];
 }
 
-void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) {
+void run_task(const RoundInput& input, CompletionTask& task, TaskResult& result) {
   result.summary = std::move(task.lookahead.summary);
   if (!task.step.runs[kCandidateRole].empty() || !task.step.shared_candidates->empty()) {
     record_probe("engine.complete_lookahead");
@@ -157,12 +158,12 @@ void execute(const RoundInput& input, CompletionTask& task, TaskResult& result) 
   result.admitted_runs = result.local_runs[kPreviousRole];
 }
 
-void execute(const RoundInput& input, const MigrationTask& task, TaskResult& result) {
+void run_task(const RoundInput& input, const MigrationTask& task, TaskResult& result) {
   record_probe("engine.migrate_runs");
   route_to_owners(input, task.runs, task.role, result);
 }
 
-void execute(const RoundInput& input, const SelectionTask& task, TaskResult& result) {
+void run_task(const RoundInput& input, const SelectionTask& task, TaskResult& result) {
   add_digest(*result.summary.mutable_read_digests(), kOlderRole, task.run->get_digest());
   const Key smallest =
       input.get_representation().find_smallest_key(*task.run->load_run(), input.depth - 1);
@@ -178,7 +179,7 @@ std::uint64_t estimate_position_limit(const RoundInput& input,
   return std::min(limit, 2 * std::reduce(histogram.begin(), histogram.end()));
 }
 
-void execute(const RoundInput& input, const StartTask& task, TaskResult& result) {
+void run_task(const RoundInput& input, const StartTask& task, TaskResult& result) {
   PreparedPuzzle& puzzle = *input.context->prepared;
   const RepresentationChoice choice = puzzle.catalog.choose_first(
       task.kind, estimate_position_limit(input, {}), task.machine_count);
@@ -193,7 +194,7 @@ LoadProfile sample_table_loads(const Representation& representation) {
   return LoadProfile::sample_prefix_loads(representation.list_table_loads(), kSampleCount);
 }
 
-void execute(const RoundInput& input, const ChoiceTask& task, TaskResult& result) {
+void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& result) {
   RepresentationCatalog& catalog = input.context->prepared->catalog;
   const RepresentationChoice choice =
       input.context->node.tuning.conversion_depth
@@ -208,7 +209,7 @@ void execute(const RoundInput& input, const ChoiceTask& task, TaskResult& result
     result.summary.add_table_quantiles(samples[index * samples.size() / task.range_count]);
 }
 
-void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) {
+void run_task(const RoundInput& input, ConversionTask& task, TaskResult& result) {
   const std::shared_ptr<StoredRun> run = std::move(task.run);
   std::vector<KeyWord> keys;
   decode_slice(run->load_slice({}).slice, input.context->space->get_key_word_count(), keys);
@@ -220,13 +221,13 @@ void execute(const RoundInput& input, ConversionTask& task, TaskResult& result) 
              result);
 }
 
-void execute(const RoundInput& input, const TableLoadTask& /*task*/, TaskResult& result) {
+void run_task(const RoundInput& input, const TableLoadTask& /*task*/, TaskResult& result) {
   result.table_loads =
       std::make_shared<LoadProfile>(sample_table_loads(input.get_representation()));
   result.summary.set_table_load(result.table_loads->get_load({}));
 }
 
-void execute(const RoundInput& input, const PreparationTask& task, TaskResult& /*result*/) {
+void run_task(const RoundInput& input, const PreparationTask& task, TaskResult& /*result*/) {
   input.steppers->run_step({.intervals = task.intervals,
                             .partition_map = input.output_map.get(),
                             .prepares_tables = true,
@@ -249,7 +250,7 @@ void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskRes
   result.transferred_runs.emplace_back(transfer.tag, std::exchange(result.local_runs, {}));
 }
 
-void execute(const RoundInput& input, TransferTask& task, TaskResult& result) {
+void run_task(const RoundInput& input, TransferTask& task, TaskResult& result) {
   for (; !task.transfers.empty(); task.transfers.pop_back()) {
     execute_transfer(input, task.transfers.back(), result);
   }
@@ -320,7 +321,7 @@ TaskResult execute_task(const RoundInput& input, RoundTask& task) {
   if (input.context->stopper.get_token().stop_requested()) throw TaskStoppedError();
   TaskResult result;
   try {
-    std::visit([&](auto& alternative) { execute(input, alternative, result); }, task);
+    std::visit([&](auto& alternative) { run_task(input, alternative, result); }, task);
   } catch (const RepresentationError& error) {
     result.summary.set_representation_error(error.what());
   } catch (const PositionLimitError&) {

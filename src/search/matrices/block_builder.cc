@@ -1,9 +1,12 @@
 #include "search/matrices/block_builder.h"
+
 #include <algorithm>
 #include <bit>
 #include <iterator>
 #include <numeric>
 #include <utility>
+
+#include "base/bits.h"
 #include "search/matrices/goal_masks.h"
 #include "search/matrices/matrix_kernel.h"
 #include "search/matrices/product_writer.h"

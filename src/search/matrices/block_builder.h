@@ -2,6 +2,7 @@
 
 #include <array>
 #include <span>
+
 #include "search/matrices/block_tables.h"
 #include "search/matrices/crossing_list.h"
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <vector>
+
 #include "search/matrices/matrix_plan.h"
 
 namespace neroli {

@@ -1,4 +1,5 @@
 #include "search/matrices/crossing_list.h"
+
 #include <algorithm>
 #include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>

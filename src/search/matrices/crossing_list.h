@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <vector>
+
 #include "search/matrices/line_mapper.h"
 
 namespace neroli {

@@ -1,8 +1,11 @@
 #include "search/matrices/goal_masks.h"
+
 #include <algorithm>
 #include <functional>
 #include <map>
 #include <vector>
+
+#include "base/bits.h"
 #include "search/matrices/table_writer.h"
 
 namespace neroli {

@@ -1,11 +1,14 @@
 #include "search/matrices/item_board.h"
+
 #include <fmt/core.h>
+
 #include <algorithm>
 #include <numeric>
 #include <optional>
 #include <set>
 #include <tuple>
 #include <utility>
+
 #include "base/errors.h"
 #include "puzzle/position.h"
 

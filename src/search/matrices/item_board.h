@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <vector>
+
 #include "puzzle/puzzle.h"
 
 namespace neroli {

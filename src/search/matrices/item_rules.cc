@@ -1,9 +1,12 @@
 #include "search/matrices/item_rules.h"
+
 #include <fmt/core.h>
+
 #include <algorithm>
 #include <bit>
 #include <map>
 #include <utility>
+
 #include "base/errors.h"
 
 namespace neroli {

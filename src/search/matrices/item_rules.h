@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <vector>
+
 #include "search/matrices/item_board.h"
 
 namespace neroli {

@@ -1,4 +1,5 @@
 #include "search/matrices/line_mapper.h"
+
 #include <algorithm>
 #include <bit>
 #include <boost/container/static_vector.hpp>

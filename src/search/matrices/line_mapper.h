@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <vector>
+
 #include "search/matrices/line_set.h"
 #include "search/matrices/matrix_plan.h"
 

@@ -1,5 +1,7 @@
 #include "search/matrices/line_set.h"
+
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace neroli {

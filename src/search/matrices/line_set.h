@@ -1,22 +1,13 @@
 #pragma once
 
-#include <bit>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
+
 #include "search/matrices/item_rules.h"
 #include "search/matrices/word_graph.h"
 
 namespace neroli {
-
-// Calls visit(index) for each set bit of `words`, in ascending order.
-void visit_bits(std::span<const std::uint64_t> words, const auto& visit) {
-  for (std::uint32_t index = 0; index < words.size(); ++index) {
-    for (std::uint64_t word = words[index]; word != 0; word &= word - 1)
-      visit((64 * index) + std::countr_zero(word));
-  }
-}
 
 // The items that one end of a move has on one side of a cut.
 struct ItemPattern {

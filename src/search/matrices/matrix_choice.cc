@@ -1,10 +1,12 @@
 #include "search/matrices/matrix_choice.h"
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <numeric>
 #include <utility>
 #include <vector>
+
 #include "base/errors.h"
 
 namespace neroli {

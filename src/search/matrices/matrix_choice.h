@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+
 #include "search/matrices/matrix_plan.h"
 
 namespace neroli {

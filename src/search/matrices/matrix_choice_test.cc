@@ -1,10 +1,13 @@
 #include "search/matrices/matrix_choice.h"
+
 #include <gtest/gtest.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 #include <vector>
+
 #include "puzzle/formats/puzzle_file.h"
 
 namespace neroli {

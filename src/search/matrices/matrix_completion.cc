@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+
 #include "base/errors.h"
 
 #undef HWY_TARGET_INCLUDE

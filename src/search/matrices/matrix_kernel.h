@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 #include <vector>
+
 #include "search/matrices/matrix_record.h"
 #include "search/matrices/prefetch_queue.h"
 #include "search/matrices/successor_buffer.h"

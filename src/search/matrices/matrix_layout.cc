@@ -1,4 +1,5 @@
 #include "search/matrices/matrix_layout.h"
+
 #include <algorithm>
 #include <bit>
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+
 #include "search/matrices/word_graph.h"
 
 namespace neroli {

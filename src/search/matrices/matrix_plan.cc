@@ -1,10 +1,13 @@
 #include "search/matrices/matrix_plan.h"
+
 #include <fmt/core.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <numeric>
 #include <ranges>
+
 #include "base/errors.h"
 
 namespace neroli {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <vector>
+
 #include "search/matrices/item_rules.h"
 #include "search/matrices/matrix_layout.h"
 

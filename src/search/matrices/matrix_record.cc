@@ -1,6 +1,9 @@
 #include "search/matrices/matrix_record.h"
+
 #include <fmt/core.h>
+
 #include <algorithm>
+
 #include "base/errors.h"
 
 namespace neroli {

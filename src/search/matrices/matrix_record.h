@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 #include <vector>
+
 #include "search/matrices/block_tables.h"
 #include "search/runs/record_run.h"
 

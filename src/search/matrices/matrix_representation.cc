@@ -1,9 +1,11 @@
 #include "search/matrices/matrix_representation.h"
+
 #include <algorithm>
 #include <bit>
 #include <iterator>
 #include <optional>
 #include <utility>
+
 #include "search/matrices/matrix_kernel.h"
 #include "search/matrices/matrix_record.h"
 #include "search/matrices/matrix_stepper.h"

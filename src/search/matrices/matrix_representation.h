@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+
 #include "base/memory_accountant.h"
 #include "search/matrices/matrix_plan.h"
 #include "search/moves/position_space.h"

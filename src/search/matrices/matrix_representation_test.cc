@@ -1,12 +1,15 @@
 #define HWY_WANT_AVX3_DL
 
 #include "search/matrices/matrix_representation.h"
+
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
-#include <algorithm>
+
 #include <utility>
+
 #include "base/errors.h"
 #include "puzzle/formats/native_format.h"
+#include "search/local/role_runs.h"
 #include "search/matrices/matrix_choice.h"
 #include "search/positions/position_representation.h"
 
@@ -22,7 +25,7 @@ std::vector<std::uint64_t> count_first_depths(const Representation& representati
                                               const PositionSpace& space, std::size_t depth_count) {
   const PartitionMap partition_map;
   const std::unique_ptr<DepthStepper> stepper = representation.create_stepper(2 << 20);
-  RoleArray<std::vector<OwnedRun>> runs;
+  RoleRuns runs;
   runs[kCandidateRole] =
       representation.encode_keys(kCandidateRole, space.get_start_key(), partition_map);
   std::vector<std::uint64_t> histogram;
@@ -30,17 +33,10 @@ std::vector<std::uint64_t> count_first_depths(const Representation& representati
     StepInput input{.depth = histogram.size(),
                     .intervals = {PrefixInterval{}},
                     .partition_map = &partition_map};
-    for (const RunRole role : kRunRoles) {
-      for (const auto& [owner, run] : runs[role])
-        input.slices[role].push_back({run.chunks, run.payload});
-    }
+    assign_input_slices(runs, input);
     StepOutput output = stepper->run_step(input);
     histogram.push_back(output.position_counts.at(0));
-    for (const RunRole role : kRunRoles) {
-      if (const auto next_role = get_next_role(role))
-        std::ranges::move(runs[role], std::back_inserter(output.runs[*next_role]));
-    }
-    runs = std::move(output.runs);
+    advance_roles(runs, std::move(output.runs));
   }
   return histogram;
 }

@@ -1,8 +1,10 @@
 #include "search/matrices/matrix_stepper.h"
+
 #include <algorithm>
 #include <bit>
 #include <optional>
 #include <utility>
+
 #include "search/matrices/matrix_kernel.h"
 #include "search/runs/record_run.h"
 

@@ -1,10 +1,12 @@
 #include "search/matrices/product_writer.h"
+
 #include <algorithm>
 #include <array>
 #include <span>
 #include <tuple>
 #include <utility>
 #include <vector>
+
 #include "search/matrices/shuffle_writer.h"
 #include "search/matrices/table_writer.h"
 

@@ -1,4 +1,5 @@
 #include "search/matrices/shuffle_writer.h"
+
 #include <algorithm>
 #include <cstring>
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <vector>
+
 #include "search/matrices/block_tables.h"
 #include "search/matrices/line_mapper.h"
 

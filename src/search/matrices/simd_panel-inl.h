@@ -11,9 +11,9 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <utility>
 
+#include "base/bytes.h"
 #include "search/matrices/successor_buffer.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -143,13 +143,6 @@ HWY_INLINE Part read_part(std::uint32_t header, std::uint32_t offset, const std:
 
 HWY_INLINE std::uint8_t* get_bytes(WordArray& array) {
   return reinterpret_cast<std::uint8_t*>(array.get_words());
-}
-
-template <typename Value>
-HWY_INLINE Value load_unaligned(const void* bytes) {
-  Value value = 0;
-  std::memcpy(&value, bytes, sizeof(value));
-  return value;
 }
 
 HWY_INLINE Part load_half_words(const std::uint16_t* values) {

@@ -1,8 +1,10 @@
 #include "search/matrices/successor_buffer.h"
+
 #include <algorithm>
 #include <cstring>
 #include <utility>
-#include "search/matrices/line_set.h"
+
+#include "base/bits.h"
 
 namespace neroli {
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <vector>
+
 #include "search/matrices/matrix_record.h"
 #include "search/matrices/word_array.h"
 #include "search/runs/record_run.h"

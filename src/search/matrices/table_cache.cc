@@ -1,4 +1,5 @@
 #include "search/matrices/table_cache.h"
+
 #include <algorithm>
 #include <utility>
 

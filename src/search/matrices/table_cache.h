@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <vector>
+
 #include "base/memory_accountant.h"
 #include "search/matrices/block_builder.h"
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 #include <vector>
+
 #include "search/matrices/block_tables.h"
 
 namespace neroli {

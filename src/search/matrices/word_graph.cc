@@ -1,8 +1,11 @@
 #include "search/matrices/word_graph.h"
+
 #include <fmt/core.h>
+
 #include <algorithm>
 #include <bit>
 #include <ranges>
+
 #include "base/errors.h"
 
 namespace neroli {

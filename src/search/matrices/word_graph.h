@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 #include <vector>
+
 #include "search/matrices/item_board.h"
 
 namespace neroli {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+
 #include "search/moves/position_space.h"
 #include "search/step/depth_stepper.h"
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+
 #include "search/moves/position_space.h"
 #include "search/step/representation.h"
 
