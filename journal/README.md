@@ -25,6 +25,7 @@ describes the current release.
 | entry | question |
 | --- | --- |
 | [Ownership and balancing](ownership-and-balancing.md) | Who owns a position, and how does the load stay even? |
+| [Distributed matrices](distributed-matrices.md) | Why do bit matrices lose their gain on many machines? |
 | [Depth exchange](depth-exchange.md), [lookahead](lookahead.md) | How does a depth end, and what runs during the wait? |
 | [Transport](transport.md), [hedged frames](hedged-frames.md) | What does a message cost, and what if one link stalls? |
 | [Machine shares](machine-shares.md) | How do jobs share nodes and workers? |
