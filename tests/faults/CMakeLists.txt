@@ -68,7 +68,7 @@ endforeach()
 foreach(scenario IN ITEMS damage-trace kill-trace hung-worker-disk hung-driver-disk)
   add_large_scenario(${scenario} parking-slide-2g positions --memory 256)
 endforeach()
-add_large_scenario(convert-worker sliding-step-2g auto --memory 256)
+add_large_scenario(convert-worker sliding-step-2g auto --memory 512)
 add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large
