@@ -42,3 +42,8 @@ detectors of stragglers and of deadlocks, which judge live nodes.
   bytes in transit.
 - The deadlock detector then ended every attempt, because members that only transfer looked idle.
 - A node whose disk hangs answers every ping, so it must detect that itself.
+- So does a node that runs for 10 ms in every 710 ms, since the timeout grows with the wait. The straggler detector needs
+  three whole rounds, which took 60 to 90 s each: `sliding-step-2g` on 9 local nodes took over 300 s instead of 35. Fewer
+  rounds would still cost a whole one, and two more for the handover. The node now leaves when all its ticks have been
+  overdue for 5 s, and the job takes 37 to 53 s (four runs on a loaded machine). It first tries to hand its snapshot
+  over, which wastes about 6 s.

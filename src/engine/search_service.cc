@@ -32,6 +32,7 @@ class NodeMemberService : public MemberService {
     sweep_timer_ = node_.get_environment().clock->start_timer(kSweepInterval, [this] {
       node_.remove_jobs(is_job_removable_);
       node_.check_disk();
+      node_.check_processor();
       if (++sweep_count_ % kSweepsPerFileListing == 0) {
         node_.remove_orphaned_files(is_job_removable_);
       }

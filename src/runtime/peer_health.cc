@@ -22,6 +22,9 @@ constexpr Duration kDisconnectSuspicion = std::chrono::milliseconds(300);
 // The peak round trip is at most this, and falls to a third within this many ticks.
 constexpr Duration kMaxPeakRoundTrip = std::chrono::seconds(2);
 constexpr int kPeakDecayTickCount = 200;
+constexpr Duration kOverdueTickInterval = 5 * kHealthTickInterval;
+constexpr int kMinStarvationTickCount = 6;
+constexpr Duration kMinStarvationDuration = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -105,13 +108,30 @@ void PeerHealth::send_relayed_ping(NodeId peer_id) {
 
 void PeerHealth::schedule_tick() {
   if (tick_timer_) return;
-  tick_timer_ = environment_.clock->start_timer(kHealthTickInterval, [this] {
+  const TimePoint start_time = environment_.clock->get_time();
+  tick_timer_ = environment_.clock->start_timer(kHealthTickInterval, [this, start_time] {
     tick_timer_ = nullptr;
+    record_tick_interval(environment_.clock->get_time() - start_time);
     tick_time_ += kHealthTickInterval;
     peak_round_trip_ -= peak_round_trip_ / kPeakDecayTickCount;
     visit_watches([this](PeerWatch& watch) { check_watch(watch); });
     advance_link_checks();
   });
+}
+
+void PeerHealth::record_tick_interval(Duration interval) {
+  const bool is_overdue = interval >= kOverdueTickInterval;
+  overdue_tick_count_ = is_overdue ? overdue_tick_count_ + 1 : 0;
+  overdue_duration_ = is_overdue ? overdue_duration_ + interval : Duration();
+  if (is_overdue) schedule_tick();
+}
+
+bool PeerHealth::check_starvation() {
+  schedule_tick();
+  if (overdue_tick_count_ < kMinStarvationTickCount || overdue_duration_ < kMinStarvationDuration)
+    return false;
+  record_tick_interval({});
+  return true;
 }
 
 void PeerHealth::check_watch(PeerWatch& watch) {

@@ -17,6 +17,8 @@ class PeerWatch;
 // The reasons that a PeerWatch reports.
 inline constexpr const char* kSilenceReason = "no answer to a ping";
 inline constexpr const char* kRefusalReason = "the connection failed";
+// The reason that a node gives after check_starvation.
+inline constexpr const char* kStarvationReason = "the process gets almost no processor time";
 
 // What a node knows about the liveness of its peers. Any received byte shows that its sender is
 // alive, and pings overtake search data, so a busy link never looks silent. Silence is counted in
@@ -38,6 +40,10 @@ class PeerHealth {
   void suspect_peer(NodeId peer_id);
   void clear_suspicion(NodeId peer_id) { peers_[peer_id].suspected_until = TimePoint::min(); }
   [[nodiscard]] bool is_suspected(NodeId peer_id) const;
+
+  // Returns true once per period of several seconds in which every tick of this node was far
+  // overdue. Such a process gets almost no processor time, but can still answer its pings.
+  bool check_starvation();
 
  private:
   friend class PeerWatch;
@@ -61,6 +67,7 @@ class PeerHealth {
   void send_ping(NodeId peer_id, NodeId first_hop_id);
   void send_relayed_ping(NodeId peer_id);
   void schedule_tick();
+  void record_tick_interval(Duration interval);
   void check_watch(PeerWatch& watch);
   void advance_link_checks();
   // A visitor may destroy any watch.
@@ -74,6 +81,9 @@ class PeerHealth {
   std::unique_ptr<Timer> tick_timer_;
   Duration tick_time_{};
   Duration peak_round_trip_{};  // Of recent pings; it decays.
+  // The consecutive overdue ticks up to the last one.
+  int overdue_tick_count_ = 0;
+  Duration overdue_duration_{};
 };
 
 // The peers that one protocol instance waits for. It must not outlive its PeerHealth.

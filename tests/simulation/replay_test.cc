@@ -206,6 +206,24 @@ TEST(ReplayTest, PausedHolderDelaysTheTraceOnlyOnce) {
   EXPECT_LT((simulator.get_time() - start_time) / 1s, 6);
 }
 
+TEST(ReplayTest, StarvedNodeLeavesWithinARound) {
+  for (const NodeId node_id : {0, 3}) {
+    RunningJob job(create_long_job_scenario(9, 1), kLateDepth);
+    // Its round would last for an hour, while it answers every ping.
+    job.simulator.block_executor(node_id, ExecutorKind::kCompute, 1h);
+    const Duration end_time = job.simulator.get_time() + 5min;
+    while (job.simulator.get_time() < end_time) {
+      job.simulator.pause_node(node_id);
+      job.simulator.run_for(400ms);
+      job.simulator.resume_node(node_id);
+      job.simulator.run_for(10ms);
+    }
+    ASSERT_TRUE(job.wait_for_depth(1, 0).has_ended()) << "node_id=" << node_id;
+    job.verify_result(1);
+    EXPECT_GT(job.count_probes("engine.starved_node"), 0);
+  }
+}
+
 TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
   Scenario scenario = create_large_job_scenario(5, 1);
   scenario.tuning.run_memory_bytes = 1;

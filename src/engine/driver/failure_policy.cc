@@ -39,6 +39,8 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
   if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id) {
     response.resigns = std::exchange(has_read_corrupt_data_, true);
   }
+  response.resigns |=
+      failure.detail() == kStarvationReason && failure.suspect_id() == node_.node_id;
   std::set<NodeId> link_ends{failure.reporter_id(), failure.suspect_id()};
   // A refusal mostly shows a crash. Otherwise, the link check finds the driver cut off.
   if (failure.cause() == wire::FAILURE_CAUSE_LINK && failure.detail() != kRefusalReason &&

@@ -96,6 +96,14 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
   }
 }
 
+void AttemptMember::leave_starved_attempt() {
+  const std::shared_ptr<RoundTable> table = get_table();
+  if (phase_ == Phase::kFailed || !table || table->get_grid().get_width() == 1) return;
+  counters_.retired_until = environment_.clock->get_time() + node_.tuning.retirement_duration;
+  fail_attempt(
+      create_failure(wire::FAILURE_CAUSE_STOPPED, node_.node_id, node_.node_id, kStarvationReason));
+}
+
 bool AttemptMember::is_active() const {
   return phase_ != Phase::kFailed &&
          (running_work_count_ > 0 || unspilled_bytes_ > 0 || phase_ == Phase::kPaused ||

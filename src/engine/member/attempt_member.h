@@ -62,6 +62,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
 
   // Stops the tasks and tells the other members. Only the first call has an effect.
   void fail_attempt(const wire::Failure& failure);
+  // Fails the attempt and retires this node from its job, unless it is idle or the only member.
+  void leave_starved_attempt();
 
   // Returns true if this member has background work or frames in transit, or is paused, or has
   // finished a task or received a round's frame within stall_timeout.

@@ -205,6 +205,12 @@ void SearchNode::check_disk() {
   }
 }
 
+void SearchNode::check_processor() {
+  if (members_.empty() || !environment_.peer_health->check_starvation()) return;
+  record_probe("engine.starved_node");
+  for (const auto& [attempt_id, member] : std::map(members_)) member->leave_starved_attempt();
+}
+
 void SearchNode::remove_orphaned_files(std::function<bool(const std::string&)> is_ended) {
   const auto names = std::make_shared<std::vector<std::string>>();
   FileSystem* file_system = environment_.file_system;

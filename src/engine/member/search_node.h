@@ -51,6 +51,9 @@ class SearchNode {
 
   // Ends this node's attempts if its disk hangs. Call it about once a second.
   void check_disk();
+  // Retires this node from its distributed searches if its process is starved, because one round
+  // could then take minutes. Call it as often.
+  void check_processor();
 
   // From now on, the node tells every driver that it only hands its entries over.
   void begin_stop() { is_stopping_ = true; }
