@@ -30,3 +30,27 @@ tuned afterwards.
 `simulate_cluster 0 20000 --matrices` found no difference from the reference at 80fa10e; its seeds rotate through the
 instruction sets. Seven designs of 53 to 300 million positions that convert in mid-search equaled 0.3.0 in every field:
 on 1, 3 and 9 nodes, with `hardest_start`, with spilling, and with `max_positions` at the count. One less failed the job.
+
+## Gains
+
+Against 0.3.0, with the automatic choice, on otherwise idle machines with 32 vCPUs. One-thread searches ran up to 32 side
+by side. 0.3.0 ran once per design unless noted, so these are not three alternations.
+
+| measure | commit | gain |
+| --- | --- | --- |
+| 30 random trays, 20 of them in `workloads/trays/`; median of one thread | d353864 | 5.0 and 5.1 in two runs (0.8 to 11.2). 0.3.0 ran an hour earlier on another machine. |
+| The same before the kernel's tuning and the early conversion | 80fa10e | About 3.4 |
+| 19 of them with AVX2 on both sides; most slow ones are omitted | a0bb377 | 5.4 (1.0 to 8.2) |
+| `sliding-piece-2g` | a0bb377, d353864 | 2.0, 1.7 |
+| `climb-15-winter`; `greyhound-bus` | a0bb377 | 1.2; 7.3 |
+| `sliding-step-40g`, 32 threads | a0bb377 | 3.2, with 2.0 times the memory |
+| `random-28-piece`, 32 threads | d353864 | 7.1, with 1.5 times the memory |
+| 3×4 tiles; `distinct-block`; `distinct-wall-domino`, medians of 3 | d353864 | 4.7; 4.4; 1.9 |
+| `distinct-two-empty`; `distinct-mixed` | d353864 | 9.0; 1.2 |
+
+d353864 has the more conservative [choice](matrix-choice.md), which converts slowly growing designs late. On a loaded
+machine, `sliding-step-2g` with four threads took 8.8 s before it and 14 s after, more than the replay predicted.
+
+Five medium designs that keep positions took 8 to 36% longer than in 0.3.0 with 32 threads, at most 0.2 s, mostly for
+the plan. With one thread, eight took 20 to 31% longer in one run. That did not recur with both releases pinned to one
+core at the same time, where two of them took 1 to 4% more CPU time.
