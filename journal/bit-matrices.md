@@ -48,6 +48,13 @@ by side. 0.3.0 ran once per design unless noted, so these are not three alternat
 | 3×4 tiles; `distinct-block`; `distinct-wall-domino`, medians of 3 | d353864 | 4.7; 4.4; 1.9 |
 | `distinct-two-empty`; `distinct-mixed` | d353864 | 9.0; 1.2 |
 
+| workload | positions | threads | seconds | in 0.3.0 | peak MiB | in 0.3.0 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `trays/random-32-piece` | 1.4 billion | 1 | 21 | 121 | 710 | 356 |
+| `sliding-piece-2g` | 2.1 billion | 1 | 98 | 170 | 1,648 | 535 |
+| `sliding-step-40g` | 39 billion | 32 | 31 | 99 | 11,342 | 5,763 |
+| `trays/random-28-piece` | 38 billion | 32 | 27 | 190 | 27,106 | 18,682 |
+
 d353864 has the more conservative [choice](matrix-choice.md), which converts slowly growing designs late. On a loaded
 machine, `sliding-step-2g` with four threads took 8.8 s before it and 14 s after, more than the replay predicted.
 
