@@ -18,6 +18,9 @@ using std::chrono::milliseconds;
 // must grow with the cluster.
 constexpr std::size_t kMinJobsPerDriver = 16;
 constexpr std::size_t kNodesPerJobOfDriver = 2;
+// A driver takes part in every round of its large jobs, so one cannot keep many nodes busy.
+constexpr std::size_t kNodesPerDriver = 12;
+constexpr std::size_t kMinLargeJobsPerDriver = 2;
 constexpr Duration kDriverChoiceTimeout = milliseconds(200);
 constexpr Duration kOrphanCheckTimeout = milliseconds(500);
 
@@ -76,7 +79,10 @@ void Assignments::choose_drivers(std::size_t job_count,
   if (context_.replica.is_ready()) drivers.push_back(self);
   const std::size_t jobs_per_driver =
       std::max(kMinJobsPerDriver, environment.get_node_count() / kNodesPerJobOfDriver);
-  const std::size_t driver_count = std::max<std::size_t>(job_count / jobs_per_driver, 1);
+  const std::size_t driver_count = std::max(
+      {job_count / jobs_per_driver,
+       std::min(job_count / kMinLargeJobsPerDriver, environment.get_node_count() / kNodesPerDriver),
+       std::size_t{1}});
   const std::vector<NodeId> neighbors =
       list_grid_neighbors(self.node_id, environment.get_node_count());
   std::vector<NodeId> candidates;
