@@ -68,4 +68,5 @@ describes the current release.
 
 | entry | content |
 | --- | --- |
+| 0.4.0 on [a cluster](figures-0.4.0-cluster.md) | Targets, predictions and misses |
 | 0.3.0 on [one machine](figures-0.3.0-one-machine.md) and on [a cluster](figures-0.3.0-cluster.md) | Times, targets, misses, and comparisons with other solvers |
