@@ -79,4 +79,4 @@ foreach(scenario IN ITEMS stall-worker stall-driver wipe-minorities)
   set_tests_properties(faults_large_${scenario}_positions PROPERTIES COST 300)
 endforeach()
 # Its faults have a fixed interval, so the work between two of them depends on the idle cores.
-set_tests_properties(faults_large_wipe-periodically_positions PROPERTIES RUN_SERIAL ON)
+set_tests_properties(faults_large_wipe-periodically_positions PROPERTIES LABELS ci_wipes)
