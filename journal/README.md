@@ -40,7 +40,7 @@ describes the current release.
 | [Checkpoints and trace](checkpoints-and-trace.md), [checkpoint cost](checkpoint-cost.md) | What is saved during a search, and at what cost? |
 | [Stragglers](stragglers-and-recovery.md), [repeated failures](repeated-failures.md) | How does a search advance despite slow and failing nodes? |
 | [Peer health](peer-health.md) | When is a silent node dead? |
-| [Promise check](promise-check.md) | Do recorded histories under faults keep the promises? |
+| [Promise check](promise-check-0.4.0.md) | Do recorded histories under faults keep the promises? |
 | [Replay](replay.md) | How does a failure cost only what it lost? |
 | [Job records](job-records.md), [proven solution](proven-solution.md) | How is a job stored on hundreds of nodes? |
 | [Catch-up](catch-up.md), [damaged and foreign data](damaged-and-foreign-data.md) | When can a node trust its disk, or an import? |
