@@ -13,7 +13,7 @@
 namespace neroli {
 
 // Also covers the run format.
-inline constexpr std::uint32_t kLogFormatVersion = 3;
+inline constexpr std::uint32_t kLogFormatVersion = 4;
 
 // The location of consecutive parcels in a segment file.
 struct LogBlock {
