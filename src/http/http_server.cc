@@ -22,6 +22,9 @@ namespace ssl = boost::asio::ssl;
 using boost::system::error_code;
 
 constexpr std::uint32_t kMaxHeaderSize = 16U << 10;
+// A parsed field takes about 80 bytes, however short it is.
+constexpr std::ptrdiff_t kMaxHeaderFieldCount = 256;
+constexpr std::size_t kHeaderReadSize = 1024;
 // Also bounds chunk extensions and trailers, which Beast's own limits do not cover.
 constexpr std::size_t kMaxBufferSize = std::size_t{64} << 10;
 constexpr std::chrono::seconds kDrainTimeout{2};
@@ -106,7 +109,30 @@ class Session : public std::enable_shared_from_this<Session> {
     parser_ = std::make_unique<http::request_parser<http::string_body>>();
     parser_->header_limit(kMaxHeaderSize);
     parser_->body_limit(std::numeric_limits<std::uint64_t>::max());  // Until admit_request.
-    http::async_read_header(stream_, buffer_, *parser_, bind_step(&Session::admit_request));
+    header_size_ = 0;
+    parse_header();
+  }
+
+  // Beast's header_limit bounds only the bytes that its parser has not consumed yet.
+  void parse_header() {
+    error_code error;
+    const std::size_t parsed_size = parser_->put(buffer_.data(), error);
+    buffer_.consume(parsed_size);
+    header_size_ += parsed_size;
+    if (header_size_ > kMaxHeaderSize ||
+        std::distance(parser_->get().begin(), parser_->get().end()) > kMaxHeaderFieldCount) {
+      error = http::error::header_limit;
+    }
+    if (error != http::error::need_more) {
+      error ? handle_error(error) : admit_request();
+      return;
+    }
+    stream_.async_read_some(
+        buffer_.prepare(kHeaderReadSize),
+        [step = bind_step(&Session::parse_header)](error_code read_error, std::size_t size) {
+          step.session->buffer_.commit(size);
+          step(read_error);
+        });
   }
 
   void copy_header() {
@@ -180,7 +206,8 @@ class Session : public std::enable_shared_from_this<Session> {
       return send_error(error);
     }
     set_evictable(false);
-    if (parser_->is_done()) {
+    // Waiting for a body that must be empty would let a client without a token hold a connection.
+    if (parser_->is_done() || max_body_size_ == 0) {
       dispatch_request();
       return;
     }
@@ -217,7 +244,8 @@ class Session : public std::enable_shared_from_this<Session> {
     } else if (error == http::error::body_limit) {
       send_error(create_body_size_error());
     } else if (error == http::error::header_limit) {
-      send_error({413, fmt::format("the header exceeds {} bytes", kMaxHeaderSize)});
+      send_error({413, fmt::format("the header exceeds {} bytes or {} fields", kMaxHeaderSize,
+                                   kMaxHeaderFieldCount)});
     } else {
       send_error({400, "malformed HTTP request: " + error.message()});
     }
@@ -311,6 +339,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<std::list<Session*>::iterator> eviction_position_;
   boost::beast::flat_buffer buffer_{kMaxBufferSize};
   std::unique_ptr<http::request_parser<http::string_body>> parser_;
+  std::size_t header_size_ = 0;  // The bytes that parser_ has consumed.
   HttpRequest request_;
   std::size_t max_body_size_ = 0;
   MemoryReservation body_reservation_;
@@ -323,13 +352,15 @@ ssl::context load_tls_context(const HttpServerOptions& options) {
   ssl::context context(ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
   SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
+  // OpenSSL's default callback reads the passphrase of an encrypted key from the terminal.
+  context.set_password_callback([](std::size_t, ssl::context::password_purpose) { return ""; });
   try {
     context.use_certificate_chain_file(options.certificate_file);
     context.use_private_key_file(options.private_key_file, ssl::context::pem);
   } catch (const boost::system::system_error& error) {
     throw InputError(
         fmt::format("{} is not a loopback address and needs the certificate {} and "
-                    "its key {}: {}",
+                    "its unencrypted key {}: {}",
                     format_network_address(options.address), options.certificate_file.string(),
                     options.private_key_file.string(), error.code().message()));
   }

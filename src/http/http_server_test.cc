@@ -38,7 +38,8 @@ class HttpServerTest : public ::testing::Test, public HttpHandler {
   AdmissionResult admit_request(const HttpRequest& request) override {
     if (request.path == "/refused") return HttpResponse{.status = 401};
     ++admitted_count_;
-    return RequestAdmission{kBodyLimit, /*is_monitoring=*/request.path == "/health"};
+    if (request.path == "/health") return RequestAdmission{.is_monitoring = true};
+    return RequestAdmission{kBodyLimit};
   }
 
   [[nodiscard]] HttpResponse create_error_response(const HttpError& error) const override {
@@ -138,6 +139,45 @@ TEST_F(HttpServerTest, RejectsOversizedRequests) {
   EXPECT_THAT(exchange_bytes(chunked + "0\r\nTrailer: " + filler), StartsWith("HTTP/1.1 400"));
 }
 
+TEST_F(HttpServerTest, LimitsTheWholeHeaderHoweverItIsSplit) {
+  start_server();
+  RawClient client(port_);
+  client.send_bytes("GET / HTTP/1.0\r\nA");
+  ASSERT_TRUE(wait_until([&] { return server_->get_counters().open_connection_count == 1; }));
+  // Each part ends one byte after a field, so the parser consumes that field at once.
+  for (int index = 0; index < 50; ++index) {
+    run_handlers(io_context_);
+    client.send_bytes(": " + std::string(400, 'a') + "\r\nA");
+  }
+  client.send_bytes(": a\r\n\r\n");
+  ASSERT_TRUE(wait_until([&] { return client.is_closed(); }));
+  EXPECT_THAT(client.receive_bytes(), StartsWith("HTTP/1.1 413"));
+
+  const auto create_request = [](std::size_t target_size, std::size_t field_size) {
+    return fmt::format("GET /{} HTTP/1.0\r\nA: {}\r\n\r\n", std::string(target_size, 'a'),
+                       std::string(field_size, 'a'));
+  };
+  EXPECT_THAT(exchange_bytes(create_request(8000, 8000)), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(exchange_bytes(create_request(9000, 9000)), StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, LimitsTheNumberOfHeaderFields) {
+  start_server();
+  std::string request = "GET / HTTP/1.0\r\n";
+  for (int index = 0; index < 256; ++index) request += "A:\r\n";
+  EXPECT_THAT(exchange_bytes(request + "\r\n"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(exchange_bytes(request + "A:\r\n\r\n"), StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, AnswersAndClosesWithoutWaitingForABodyThatMustBeEmpty) {
+  start_server();
+  const std::string header = "GET /health HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  for (const std::string& request : {header, header + std::string(kLastRequest)}) {
+    EXPECT_THAT(exchange_bytes(request),
+                AllOf(StartsWith("HTTP/1.1 200"), EndsWith("</health|||>")));
+  }
+}
+
 TEST_F(HttpServerTest, RejectsMalformedRequests) {
   start_server();
   for (const char* request :
@@ -218,6 +258,25 @@ TEST_F(HttpServerTest, BoundsTheTotalSizeOfBodiesUntilTheirConnectionsClose) {
   }
   ASSERT_TRUE(wait_until([&] { return server_->get_counters().open_connection_count == 0; }));
   EXPECT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, RejectsAnEncryptedKeyWithoutReadingAPassphrase) {
+  const TestDirectory directory;
+  const CertificateFiles files = create_self_signed_certificate({"127.0.0.1"});
+  options_.certificate_file = directory.get_path() / "certificate";
+  options_.private_key_file = directory.get_path() / "key";
+  directory.write_file("certificate", files.certificate_pem);
+  using Bio = OpenSslPointer<BIO, BIO_free>;
+  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(PEM_read_bio_PrivateKey(
+      Bio(BIO_new_mem_buf(files.private_key_pem.c_str(), -1)).get(), nullptr, nullptr, nullptr));
+  std::string passphrase = "example";
+  PEM_write_bio_PrivateKey(Bio(BIO_new_file(options_.private_key_file.c_str(), "w")).get(),
+                           key.get(), EVP_aes_256_cbc(), nullptr, 0, nullptr, passphrase.data());
+  directory.write_file("input", passphrase + "\n");
+  // NOLINTNEXTLINE(cppcoreguidelines-owning-memory): the result is stdin.
+  ASSERT_NE(std::freopen((directory.get_path() / "input").c_str(), "r", stdin), nullptr);
+  EXPECT_THROW(start_server(), InputError);
+  EXPECT_EQ(std::ftell(stdin), 0);
 }
 
 TEST_F(HttpServerTest, ServesTlsWithTheGeneratedCertificate) {
