@@ -109,7 +109,10 @@ class PackPipeline {
       if (entries.size() == kChunkSize) submit_chunk(std::exchange(entries, {}));
       entries.push_back(std::move(entry));
     });
-    if (submitted_count_ == 0 && !has_valid_entry(entries)) return ExitStatus::kBadInput;
+    if (submitted_count_ == 0 && !has_valid_entry(entries)) {
+      if (entries.size() > 1) print_invalid_pack(entries);
+      return ExitStatus::kBadInput;
+    }
     submit_chunk(std::move(entries));
     while (!chunks_.empty()) print_first_chunk();
     return printer_->get_exit_status();
@@ -124,6 +127,13 @@ class PackPipeline {
     std::vector<PuzzleEntry> entries;
     std::vector<JobReply> replies;
   };
+
+  // Needs no cluster.
+  void print_invalid_pack(const std::vector<PuzzleEntry>& entries) const {
+    OutcomePrinter printer(entries, options_, /*shows_id=*/!awaits_results_);
+    JobReply no_reply;
+    for (const PuzzleEntry& entry : entries) printer.print_outcome(entry, no_reply);
+  }
 
   void submit_chunk(std::vector<PuzzleEntry> entries) {
     if (!session_) session_ = std::make_unique<SolverSession>(options_);

@@ -104,12 +104,40 @@ std::string choose_drawn_target(const CellGrid& grid, const GridDrawing& drawing
   throw make_target_error(grid, exit, "the marked exit does not identify the target");
 }
 
+// Returns the error for a grid whose literal reading is unlikely, but which --format confirms.
+PuzzleError make_literal_grid_error(Diagnostic diagnostic) {
+  diagnostic.message += ", or pass --format grid";
+  diagnostic.option = "format";
+  diagnostic.candidates = {"grid"};
+  return PuzzleError(std::move(diagnostic));
+}
+
+// A wall in the exit is more likely a part of an irregular frame than a lot without a solution.
+void check_open_exit(const CellGrid& grid, Edge edge, const std::string& target) {
+  const auto target_cell = std::ranges::find(grid.cells, target);
+  if (target_cell == grid.cells.end()) return;
+  const auto cell = static_cast<int>(target_cell - grid.cells.begin());
+  int row = cell / grid.column_count;
+  int column = cell % grid.column_count;
+  if (is_side_edge(edge)) {
+    column = edge == Edge::kLeft ? 0 : grid.column_count - 1;
+  } else {
+    row = edge == Edge::kTop ? 0 : grid.row_count - 1;
+  }
+  const int exit_cell = (row * grid.column_count) + column;
+  if (grid.cells[exit_cell] != "#") return;
+  throw make_literal_grid_error(locate_diagnostic(
+      grid, exit_cell, "a wall closes the exit; if it belongs to a frame, delete the frame"));
+}
+
 // Reads `drawing` as a parking lot. Returns nullopt if it has other pieces than vehicles, unless
 // `options` or an exit marker require a lot.
 std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOptions& options,
                                                std::vector<TextLine>& start_rows) {
   const bool is_lot_required = options.kind || options.target || drawing.exit;
-  remove_wall_frame(read_drawing_cells(drawing), drawing);
+  CellGrid framed = read_drawing_cells(drawing);
+  if (!has_lower_case_labels(framed)) replace_cells(framed, "x", "#");
+  remove_wall_frame(framed, drawing);
   CellGrid grid = read_drawing_cells(drawing);
   const LotExit exit = drawing.exit.value_or(get_default_exit(grid.row_count));
   ImportedPuzzle imported;
@@ -126,7 +154,9 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
   }
   start_rows = drawing.rows;
   imported.definition = {.kind = PuzzleKind::kParking, .start = format_grid_text(grid)};
-  imported.definition.target = choose_drawn_target(grid, drawing, options);
+  const std::string target = choose_drawn_target(grid, drawing, options);
+  if (options.format != PuzzleFormat::kGrid) check_open_exit(grid, exit.edge, target);
+  imported.definition.target = target;
   if (exit.edge != Edge::kRight) imported.definition.exit = exit.edge;
   if (drawing.has_wall_frame) {
     imported.warnings.push_back(
@@ -135,14 +165,6 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
              "the outer walls are a frame, so they and any gap in them are not cells of the lot"});
   }
   return imported;
-}
-
-// Returns the error for a grid whose literal reading is unlikely, but which --format confirms.
-PuzzleError make_literal_grid_error(Diagnostic diagnostic) {
-  diagnostic.message += ", or pass --format grid";
-  diagnostic.option = "format";
-  diagnostic.candidates = {"grid"};
-  return PuzzleError(std::move(diagnostic));
 }
 
 // A label that recurs more often means several pieces, or several boards, than one rigid piece.
@@ -157,13 +179,11 @@ void check_connected_pieces(const CellGrid& grid) {
   }
 }
 
-ImportedPuzzle import_drawn_tray(const CellGrid& grid, const GridDrawing& drawing,
-                                 const ReadOptions& options) {
+ImportedPuzzle import_drawn_tray(const CellGrid& grid, const ReadOptions& options) {
   ImportedPuzzle imported{.definition = {.start = format_grid_text(grid)}};
   if (const std::optional<CellGrid> ordered = make_ordered_tiles(grid)) {
     imported.definition.metric = Metric::kStep;
     imported.definition.goals.push_back(format_grid_text(*ordered));
-    if (drawing.has_size_line) return imported;
     imported.warnings.push_back(
         {.key = "goal",
          .message = "the goal is the tiles in ascending order, with the empty cell last; for "
@@ -240,7 +260,7 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   std::optional<ImportedPuzzle> imported;
   if (options.kind != PuzzleKind::kSliding)
     imported = import_drawn_lot(drawing, options, start_rows);
-  if (!imported) imported = import_drawn_tray(grid, drawing, options);
+  if (!imported) imported = import_drawn_tray(grid, options);
   imported->definition.name = drawing.title;
   return std::move(*imported);
 }

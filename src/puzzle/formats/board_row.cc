@@ -72,6 +72,20 @@ void check_characters(const CellGrid& grid, std::string_view symbols) {
   }
 }
 
+// True if `label`, which is "o" or "x", is the target, or a vehicle in an exit row without A and X.
+bool can_be_line_target(const CellGrid& grid, const std::string& label,
+                        const ReadOptions& options) {
+  if (options.target) return options.target == label;
+  if (options.format == PuzzleFormat::kFogleman || options.format == PuzzleFormat::kThinkFun)
+    return false;
+  const std::vector<std::string> lane = list_lane_vehicles(grid, get_default_exit(grid.row_count));
+  const auto is_in_lane = [&](const std::string& name) {
+    return std::ranges::count(lane, name) > 0;
+  };
+  return is_in_lane(label) && !is_in_lane("A") && !is_in_lane("X") &&
+         is_vehicle(collect_labeled_cells(grid, ".#").at(label), grid.column_count);
+}
+
 CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
                             std::vector<TextLine>& start_rows) {
   const std::string_view board = line.text;
@@ -88,8 +102,9 @@ CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
   CellGrid grid = split_board(line, static_cast<int>(side), start_rows);
   translate_foreign_empty_symbols(grid);
   if (!has_lower_case_labels(grid)) {
-    if (options.target != "o") replace_cells(grid, "o", ".");
-    if (options.target != "x") replace_cells(grid, "x", "#");
+    for (const auto& [label, symbol] : {std::pair("o", "."), std::pair("x", "#")}) {
+      if (!can_be_line_target(grid, label, options)) replace_cells(grid, label, symbol);
+    }
   }
   check_cell_symbols(grid, ".#");
   return grid;
@@ -159,17 +174,19 @@ bool is_board_row(std::string_view line) {
 }
 
 std::vector<TextLine> select_board_rows(std::span<const TextLine> lines) {
-  const auto find_marker = [&lines](std::string_view marker) {
-    return std::ranges::find(lines, marker,
-                             [](const TextLine& line) { return trim_whitespace(line.text); });
-  };
-  if (const auto begin = find_marker("--- RH-input ---"); begin != lines.end()) {
-    lines = {begin + 1, lines.end()};
-    lines = {lines.begin(), find_marker("--- end RH-input ---")};
-  }
+  constexpr std::string_view kSectionBegin = "--- RH-input ---";
+  constexpr std::string_view kSectionEnd = "--- end RH-input ---";
+  const bool has_sections = std::ranges::any_of(
+      lines, [&](const TextLine& line) { return trim_whitespace(line.text) == kSectionBegin; });
+  bool is_selected = !has_sections;
   std::vector<TextLine> rows;
   for (const TextLine& line : lines) {
     const std::string_view text = trim_whitespace(line.text);
+    if (has_sections && (text == kSectionBegin || text == kSectionEnd)) {
+      is_selected = text == kSectionBegin;
+      continue;
+    }
+    if (!is_selected) continue;
     const std::vector<std::string_view> fields = split_fields(text, " \t,;\"");
     const bool is_header =
         rows.empty() &&

@@ -1,6 +1,12 @@
 #include "puzzle/formats/board_table.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+
+#include "puzzle/cell_grid.h"
+#include "puzzle/formats/grid_drawing.h"
 
 namespace neroli {
 namespace {
@@ -13,14 +19,39 @@ std::optional<std::uint64_t> parse_stated_count(std::string_view text) {
   return count;
 }
 
+// Tells a board, even a mistyped one, from prose, a number and a date.
+bool can_be_board(std::string_view text) {
+  constexpr std::size_t kMinCellCount = 9;
+  if (has_joined_rows(text)) {
+    return has_only_drawing_characters(text) &&
+           (text.find_first_not_of("0123456789/") != std::string_view::npos ||
+            text.size() >= kMinCellCount + 2);
+  }
+  const auto is_cell_pair = [](char left, char right) {
+    return left == right && ((left >= 'A' && left <= 'Z') || left == '.' || left == '@');
+  };
+  return is_board_row(text) || (text.size() >= kMinCellCount && !has_inner_whitespace(text) &&
+                                (std::ranges::adjacent_find(text, is_cell_pair) != text.end() ||
+                                 text.find("ooo") != std::string_view::npos));
+}
+
+// A column of that name can also hold a category, such as "easy".
+std::optional<PuzzleKind> find_stated_kind(const std::string& text) {
+  for (const PuzzleKind kind : {PuzzleKind::kSliding, PuzzleKind::kParking}) {
+    if (boost::to_lower_copy(text) == get_kind_name(kind)) return kind;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool is_board_table_header(std::string_view line) {
   return !trim_whitespace(line).starts_with("# ") && is_csv_header(line, kBoardColumn);
 }
 
-BoardTable::BoardTable(std::span<const TextLine> lines)
-    : table_(lines, kBoardColumn),
+BoardTable::BoardTable(std::span<const TextLine> lines, std::size_t header_index)
+    : table_(lines, header_index, kBoardColumn),
+      header_line_number_(lines[header_index].number),
       board_column_(table_.get_column(kBoardColumn)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),
@@ -28,26 +59,37 @@ BoardTable::BoardTable(std::span<const TextLine> lines)
           table_.find_column({"positions", "reachablepositions", "clustersize", "size"})),
       target_column_(table_.find_column({"target"})),
       exit_column_(table_.find_column({"exit"})),
-      metric_column_(table_.find_column({"metric"})) {
-  if (table_.find_column({"goal"})) {
+      metric_column_(table_.find_column({"metric"})),
+      kind_column_(table_.find_column({"kind"})) {
+  if (table_.find_column({"goal", "goals"})) {
     throw add_text_position(
         {"", "a goal column is not supported; use the TOML keys start and goal"},
-        {.line = lines.front().number});
+        {.line = header_line_number_});
   }
+}
+
+bool BoardTable::has_board(const CsvRecord& record) const {
+  if (board_column_ == 0 && is_comment_line(record[0].text) && !has_joined_rows(record[0].text))
+    return false;
+  // An unquoted separator in a name shifts the board to a later column.
+  return std::ranges::any_of(std::span(record).subspan(std::min(board_column_, record.size())),
+                             can_be_board, &CsvField::text);
 }
 
 std::vector<const CsvRecord*> BoardTable::list_records() const {
   std::vector<const CsvRecord*> records;
+  for (const CsvRecord& record : table_.get_leading_records()) {
+    if (has_board(record)) records.push_back(&record);
+  }
   for (const CsvRecord& record : table_.get_records()) {
-    const bool has_board = board_column_ > 0 && board_column_ < record.size() &&
-                           is_board_row(record[board_column_].text);
-    if (has_board || !is_comment_line(record[0].text)) records.push_back(&record);
+    if (!is_comment_line(record[0].text) || has_board(record)) records.push_back(&record);
   }
   return records;
 }
 
 ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions options,
                                          std::vector<TextLine>& start_rows) const {
+  if (record.front().position.line < header_line_number_) throw make_leading_record_error(record);
   const CsvRecord fields = table_.align_record(record, board_column_);
   if (fields[board_column_].text.empty()) throw PuzzleError("", "the row has no board");
   const auto get_text = [&](std::optional<std::size_t> column) {
@@ -55,12 +97,18 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
   };
   if (!options.target && !get_text(target_column_).empty())
     options.target = get_text(target_column_);
+  if (!options.kind) options.kind = find_stated_kind(get_text(kind_column_));
   const CsvField& board = record[board_column_];  // Unlike `fields`, it outlives `start_rows`.
   const TextLine line{
       .number = board.position.line, .text = board.text, .column = board.position.column};
   ImportedPuzzle imported = has_joined_rows(board.text)
                                 ? import_grid({&line, 1}, options, start_rows)
                                 : import_board(line, options, start_rows);
+  if (options.kind && options.kind != imported.definition.kind) {
+    throw PuzzleError("kind",
+                      fmt::format("a board in this form is {}; write \"/\" between its rows",
+                                  get_kind_name(imported.definition.kind)));
+  }
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
   imported.stated_moves = parse_stated_count(get_text(moves_column_));
   imported.stated_positions = parse_stated_count(get_text(positions_column_));

@@ -15,17 +15,20 @@ bool is_board_table_header(std::string_view line);
 // A CSV pack with a header, in which one column has the board. All members throw PuzzleError.
 class BoardTable {
  public:
-  // Precondition: is_board_table_header(lines.front().text).
-  explicit BoardTable(std::span<const TextLine> lines);
+  // Precondition: is_board_table_header(lines[header_index].text).
+  BoardTable(std::span<const TextLine> lines, std::size_t header_index);
 
-  // Returns the records that are not comments. They live as long as the table.
+  // Returns the records that are not titles or comments. They live as long as the table.
   [[nodiscard]] std::vector<const CsvRecord*> list_records() const;
 
   ImportedPuzzle import_record(const CsvRecord& record, ReadOptions options,
                                std::vector<TextLine>& start_rows) const;
 
  private:
+  [[nodiscard]] bool has_board(const CsvRecord& record) const;
+
   CsvTable table_;
+  int header_line_number_;
   std::size_t board_column_;
   std::optional<std::size_t> name_column_;
   std::optional<std::size_t> moves_column_;
@@ -33,6 +36,7 @@ class BoardTable {
   std::optional<std::size_t> target_column_;
   std::optional<std::size_t> exit_column_;
   std::optional<std::size_t> metric_column_;
+  std::optional<std::size_t> kind_column_;
 };
 
 }  // namespace neroli

@@ -17,6 +17,27 @@ bool is_car_line(std::string_view line) {
          fields[2].find_first_of("hvHV") == 0 && parse_integer(fields[3]);
 }
 
+// True also for a mistyped car line, such as "3 1 v2", "3,1,v,2", "3 1 2" or "B 3 1 v 2".
+bool resembles_car_line(std::string_view line) {
+  std::ptrdiff_t number_count = 0;
+  bool has_orientation = false;
+  bool has_word = false;
+  constexpr std::string_view kDigits = "0123456789";
+  for (std::size_t begin = line.find_first_of(kDigits); begin != std::string_view::npos;) {
+    const std::size_t end = std::min(line.find_first_not_of(kDigits, begin), line.size());
+    if (end - begin <= 3) ++number_count;
+    begin = line.find_first_of(kDigits, end);
+  }
+  for (const std::string_view field : split_fields(line, " \t,;.-()0123456789")) {
+    const bool is_orientation = find_is_horizontal(std::string(field)).has_value();
+    has_orientation |= is_orientation;
+    has_word |= !is_orientation && field.size() > 1;
+  }
+  const bool begins_with_digit = trim_whitespace(line).find_first_of(kDigits) == 0;
+  return number_count >= (has_orientation ? 2 : 3) &&
+         (begins_with_digit || has_orientation || !has_word);
+}
+
 // The target is X, and the other vehicles get the other letters in order.
 std::string make_vehicle_label(std::size_t index) {
   constexpr std::string_view kLabels = "XABCDEFGHIJKLMNOPQRSTUVWYZ";
@@ -52,9 +73,30 @@ std::optional<std::int64_t> parse_board_size_line(const TextLine& line) {
 
 // Returns the number of lines, 0 to 2, with which `lines` state a name and a board size.
 std::size_t count_heading_lines(std::span<const TextLine> lines) {
-  const bool can_be_name = !is_car_line(lines[0].text) && trim_whitespace(lines[0].text) != ".";
+  const bool can_be_name =
+      !resembles_car_line(lines[0].text) && trim_whitespace(lines[0].text) != ".";
   if (can_be_name && lines.size() > 1 && parse_board_size_line(lines[1])) return 2;
   return parse_board_size_line(lines[0]) ? 1 : 0;
+}
+
+// The line that states list.board_size can also state the number of vehicles, if the name or
+// --board-size gives `other_size`.
+void check_size_is_no_count(VehicleList list, std::optional<std::int64_t> other_size,
+                            const TextLine& size_line) {
+  if (std::ssize(list.vehicles) != list.board_size || !other_size ||
+      *other_size == list.board_size || *other_size < 2 || *other_size > kMaxBoardSide) {
+    return;
+  }
+  list.board_size = static_cast<int>(*other_size);
+  for (list.origin = 0; list.origin <= 1; ++list.origin) {
+    if (!can_draw_vehicles(list)) continue;
+    throw add_text_position(
+        PuzzleError({.message = "the number can be the board size or the count of vehicles; delete "
+                                "it if it is the count, or pass --format car-lines",
+                     .option = "format",
+                     .candidates = {"car-lines"}}),
+        {.line = size_line.number});
+  }
 }
 
 }  // namespace
@@ -94,6 +136,9 @@ PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const ReadOpt
     list.vehicles.push_back(parse_car_line(line, list.vehicles.size()));
   }
   if (options.format == PuzzleFormat::kAuto) {
+    if (heading_count == 2) check_size_is_no_count(list, parse_board_size_line(lines[0]), lines[1]);
+    if (heading_count > 0)
+      check_size_is_no_count(list, options.board_size, lines[heading_count - 1]);
     infer_origin(list, PuzzleFormat::kCarLines);
     check_axis_order(list, PuzzleFormat::kCarLines);
   }

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <regex>
 
+#include "puzzle/formats/board_table.h"
 #include "puzzle/formats/csv_table.h"
 #include "puzzle/formats/importers.h"
 #include "puzzle/formats/parking_lot.h"
@@ -15,6 +16,7 @@ namespace neroli {
 namespace {
 
 const ColumnNames kOrientationColumn{"orientation", "direction"};
+const ColumnNames kLengthColumn{"length", "len", "size"};
 
 int find_board_size(const std::string& file_stem, const ReadOptions& options) {
   static const std::regex size_pattern(R"((?:^|\D)(\d{1,2})[xX]\1(?!\d))");
@@ -51,7 +53,7 @@ struct CarColumns {
 CarColumns find_car_columns(const CsvTable& table) {
   CarColumns columns{.orientation = table.get_column(kOrientationColumn),
                      .label = table.get_column({"car", "vehicle", "label", "id", "name"}),
-                     .length = table.get_column({"length", "len", "size"})};
+                     .length = table.get_column(kLengthColumn)};
   if (!table.find_column({"row"})) {
     if (const auto pair = table.find_column({"x,y", "x;y"})) {
       columns.coordinates = CoordinateColumns::kXyPair;
@@ -95,8 +97,10 @@ ListedVehicle read_vehicle(const CsvRecord& record, const CarColumns& columns, i
 
 // Returns the label of the one car whose field in a `target` column is neither empty nor false.
 std::optional<std::string> find_flagged_target(const CsvTable& table, const CarColumns& columns) {
-  const std::optional<std::size_t> column =
-      table.find_column({"target", "istarget", "primary", "isprimary", "red", "isred"});
+  std::optional<std::size_t> column =
+      table.find_column({"target", "istarget", "primary", "isprimary", "isred"});
+  // Beside green or blue, red is a component of the car's color.
+  if (!column && !table.find_column({"green", "blue"})) column = table.find_column({"red"});
   if (!column) return std::nullopt;
   std::vector<std::string> labels;
   for (const CsvRecord& record : table.get_records()) {
@@ -123,7 +127,6 @@ bool has_zero_coordinate(const VehicleList& list) {
 // A y axis can point either way, and the two readings are mirror images with equal counts. It
 // points the way that puts the target in the exit row; if both or neither do, up for an x,y pair.
 void orient_y_axis(VehicleList& list, CoordinateColumns coordinates) {
-  if (has_zero_coordinate(list)) list.origin = 0;
   VehicleList mirrored = list;
   for (ListedVehicle& vehicle : mirrored.vehicles) {
     const int height = vehicle.is_horizontal ? 1 : vehicle.length;
@@ -134,19 +137,86 @@ void orient_y_axis(VehicleList& list, CoordinateColumns coordinates) {
   if (is_undecided ? coordinates == CoordinateColumns::kXyPair : can_point_up) list = mirrored;
 }
 
+// Describes a second reading of x and y that gives another valid lot than `list`. `written` has the
+// coordinates of the file.
+std::optional<std::string> find_second_reading(const VehicleList& written,
+                                               const VehicleList& list) {
+  VehicleList by_top_cell = written;
+  by_top_cell.origin = list.origin;
+  bool has_tall_vehicle = false;
+  for (ListedVehicle& vehicle : by_top_cell.vehicles) {
+    vehicle.row = list.board_size + (2 * list.origin) - vehicle.row - 1;
+    has_tall_vehicle |= !vehicle.is_horizontal && vehicle.length > 1;
+  }
+  const bool is_less_plausible =
+      is_standard_lot(list, list.origin) && !is_standard_lot(by_top_cell, list.origin);
+  if (has_tall_vehicle && !is_less_plausible && can_draw_vehicles(by_top_cell)) {
+    return "y can run upward and locate the top cell of a vertical car";
+  }
+  VehicleList from_zero = written;
+  from_zero.origin = 0;
+  if (list.origin == 1 && can_draw_vehicles(from_zero)) return "x and y can count from 0 or from 1";
+  return std::nullopt;
+}
+
+// Converts x and y to columns and rows. Unless --format confirms the documented reading, a second
+// one is an error; for an x,y pair, whose source defines its meaning, it is a warning.
+void convert_xy_coordinates(VehicleList& list, CoordinateColumns coordinates,
+                            const ReadOptions& options, std::vector<Diagnostic>& warnings) {
+  if (has_zero_coordinate(list)) list.origin = 0;
+  const VehicleList written = list;
+  orient_y_axis(list, coordinates);
+  if (options.format != PuzzleFormat::kAuto) return;
+  if (!is_standard_lot(list, list.origin)) {
+    check_axis_order(list, PuzzleFormat::kCarCsv);
+    check_axis_order(written, PuzzleFormat::kCarCsv);
+  }
+  infer_origin(list, PuzzleFormat::kCarCsv);
+  const std::optional<std::string> reading = find_second_reading(written, list);
+  if (!reading || !can_draw_vehicles(list)) return;
+  const std::string usual = fmt::format(
+      "x and y count from {} and locate the cell with the least coordinates", list.origin);
+  if (coordinates == CoordinateColumns::kXyPair) {
+    warnings.push_back({.key = "start", .message = usual});
+    return;
+  }
+  throw PuzzleError(
+      {.message = fmt::format("{}; use the columns col and row, or pass --format csv if {}",
+                              *reading, usual),
+       .position = list.vehicles.front().position,
+       .option = "format",
+       .candidates = {"csv"}});
+}
+
+// True for a row with numbers and an orientation, unlike a title.
+bool can_be_vehicle(const CsvRecord& record, const CarColumns& columns) {
+  const auto has_number = [&](std::size_t column) {
+    return column < record.size() && parse_csv_integer(record[column].text);
+  };
+  const std::array indices{columns.column, columns.row, columns.length};
+  const bool has_orientation = columns.orientation < record.size() &&
+                               find_is_horizontal(record[columns.orientation].text).has_value();
+  return std::ranges::count_if(indices, has_number) >= (has_orientation ? 1 : 3);
+}
+
 }  // namespace
 
 bool is_car_list_header(std::string_view line) {
+  // A pack of boards can have a column with the orientation of the printed card.
   return line.find_first_of(",;\t") != std::string_view::npos &&
-         is_csv_header(line, kOrientationColumn);
+         is_csv_header(line, kOrientationColumn) &&
+         (!is_board_table_header(line) || is_csv_header(line, kLengthColumn));
 }
 
 ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::string& file_stem,
                                const ReadOptions& options) {
   const auto header = std::ranges::find_if(lines, is_car_list_header, &TextLine::text);
-  const CsvTable table(header == lines.end() ? lines : std::span(header, lines.end()),
+  const CsvTable table(lines, header == lines.end() ? 0 : header - lines.begin(),
                        kOrientationColumn);
   const CarColumns columns = find_car_columns(table);
+  for (const CsvRecord& record : table.get_leading_records()) {
+    if (can_be_vehicle(record, columns)) throw make_leading_record_error(record);
+  }
   VehicleList list{.board_size = find_board_size(file_stem, options), .origin = 1};
   if (table.find_column({"exit", "goal"})) {
     throw PuzzleError("", "an exit or goal column is not supported; use those TOML keys");
@@ -160,16 +230,15 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
   const std::optional<std::string> stated_target =
       options.target ? options.target : find_flagged_target(table, columns);
   list.target = stated_target.value_or("X");
-  // The format defines col and row to count from 1, so only a 0 contradicts that.
-  const bool has_xy = columns.coordinates != CoordinateColumns::kColAndRow;
-  if (has_xy) orient_y_axis(list, columns.coordinates);
-  if (has_xy && options.format == PuzzleFormat::kAuto)
-    check_axis_order(list, PuzzleFormat::kCarCsv);
-  if (has_zero_coordinate(list) || (has_xy && options.format == PuzzleFormat::kAuto)) {
+  ImportedPuzzle imported;
+  if (columns.coordinates != CoordinateColumns::kColAndRow) {
+    convert_xy_coordinates(list, columns.coordinates, options, imported.warnings);
+  } else if (has_zero_coordinate(list)) {
+    // The format defines col and row to count from 1, so only a 0 contradicts that.
     infer_origin(list, PuzzleFormat::kCarCsv);
   }
   if (!stated_target) check_conventional_target(draw_vehicles(list), list.target);
-  ImportedPuzzle imported{.definition = define_listed_lot(list)};
+  imported.definition = define_listed_lot(list);
   if (list.origin == 1 && is_standard_lot(list, 0) && options.format == PuzzleFormat::kAuto) {
     imported.warnings.push_back(
         {.key = "start",

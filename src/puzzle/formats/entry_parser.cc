@@ -115,8 +115,7 @@ class EntryParser {
   }
 
   void add_csv_file() {
-    if (std::ranges::none_of(lines_, is_car_list_header, &TextLine::text) && add_board_table())
-      return;
+    if (add_board_table()) return;
     check_puzzle_size(text_);
     add_entry(file_entry_, [&] { return import_car_list(lines_, file_entry_.name, options_); });
   }
@@ -136,13 +135,12 @@ class EntryParser {
     return entry;
   }
 
-  // Returns false if no CSV header with a board column precedes the boards.
+  // Returns false unless the first CSV header is that of a pack of boards.
   bool add_board_table() {
-    const auto header = std::ranges::find_if(lines_, [](const TextLine& line) {
-      return is_board_table_header(line.text) || is_board_row(line.text);
-    });
-    if (header == lines_.end() || is_board_row(header->text)) return false;
-    const BoardTable table({header, lines_.end()});
+    const std::size_t header_index = find_csv_header(lines_);
+    if (header_index == lines_.size() || is_car_list_header(lines_[header_index].text))
+      return false;
+    const BoardTable table(lines_, header_index);
     const std::vector<const CsvRecord*> records = table.list_records();
     for (const CsvRecord* record : records) {
       add_entry(make_pack_entry(record->front().position.line, records.size()),
@@ -193,11 +191,12 @@ class EntryParser {
 
   void add_json_objects() {
     const auto is_object_line = [](const TextLine& line) {
-      return line.text.starts_with('{') && line.text.ends_with('}');
+      return trim_whitespace(line.text).starts_with('{') && line.text.ends_with('}');
     };
     if (trim_whitespace(text_).starts_with('[')) {
       add_json_array();
-    } else if (lines_.size() > 1 && std::ranges::any_of(lines_, is_object_line)) {
+    } else if (lines_.size() > 1 && std::ranges::any_of(lines_, is_object_line) &&
+               !nlohmann::json::accept(text_)) {
       for (const TextLine& line : lines_) {
         add_json_object(make_pack_entry(line.number, lines_.size()), line.text,
                         {.line = line.number});
@@ -214,7 +213,7 @@ class EntryParser {
   }
 
   void add_json_array() {
-    check_json_pack(parse_json_text(text_));
+    check_json_pack(parse_json_text(text_, /*allows_duplicate_keys=*/true));
     TextPosition position;
     std::string_view rest = text_;
     for (const JsonChild& element : list_json_children(text_)) {

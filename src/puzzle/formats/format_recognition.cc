@@ -37,6 +37,15 @@ bool is_short_parking_board(std::string_view line) {
 
 }  // namespace
 
+std::size_t find_csv_header(std::span<const TextLine> lines) {
+  const auto is_header = [](std::string_view line) {
+    const std::string_view text = trim_whitespace(line);
+    const bool is_comment = is_comment_line(text) || text.starts_with('!');
+    return !is_comment && (is_car_list_header(line) || is_board_table_header(line));
+  };
+  return std::ranges::find_if(lines, is_header, &TextLine::text) - lines.begin();
+}
+
 PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesystem::path& path) {
   const auto has_line = [lines](const auto& predicate) {
     return std::ranges::any_of(lines, predicate, &TextLine::text);
@@ -45,11 +54,18 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
   const std::string_view first_line = trim_whitespace(lines.front().text);
   if (extension == ".toml") return PuzzleFormat::kToml;
   if (extension == ".json" || first_line.starts_with('{')) return PuzzleFormat::kJson;
-  if (has_line(is_native_assignment)) return PuzzleFormat::kToml;
-  if (has_line(is_jimslide_command)) return PuzzleFormat::kJimSlide;
+  const bool has_csv_extension = extension == ".csv" || extension == ".tsv";
+  const std::size_t header_index = find_csv_header(lines);
+  const bool has_header = header_index < lines.size();
+  // A row of a table, or its title, can begin like a key or a command.
+  const auto keyed_lines = lines.first(has_header && has_csv_extension ? 0 : header_index);
+  if (std::ranges::any_of(keyed_lines, is_native_assignment, &TextLine::text))
+    return PuzzleFormat::kToml;
+  if (std::ranges::any_of(keyed_lines, is_jimslide_command, &TextLine::text))
+    return PuzzleFormat::kJimSlide;
   if (begins_with_car_lines(lines)) return PuzzleFormat::kCarLines;
-  if (has_line(is_car_list_header)) return PuzzleFormat::kCarCsv;
-  if (has_line(is_board_row) || has_line(is_board_table_header)) return PuzzleFormat::kAuto;
+  if (has_header && is_car_list_header(lines[header_index].text)) return PuzzleFormat::kCarCsv;
+  if (has_header || has_line(is_board_row)) return PuzzleFormat::kAuto;
   if (first_line.starts_with('[')) return PuzzleFormat::kJson;
   if (has_line(is_short_parking_board)) {
     if (lines.size() == 1 || lines.size() > kMaxBoardSide) return PuzzleFormat::kAuto;
@@ -58,7 +74,7 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
                        .option = "format",
                        .candidates = {"fogleman", "grid"}});
   }
-  if (extension == ".csv" || extension == ".tsv") return PuzzleFormat::kCarCsv;
+  if (has_csv_extension) return PuzzleFormat::kCarCsv;
   // The first line of a grid can be a title.
   if (has_only_drawing_characters(first_line) ||
       (lines.size() > 2 && has_only_drawing_characters(lines[1].text))) {

@@ -1,5 +1,7 @@
 #include "puzzle/formats/grid_drawing.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -12,6 +14,7 @@ using RowCells = std::vector<std::string_view>;
 // Sets of UTF-8 characters.
 constexpr std::string_view kFrameSides = "|│┃║";
 constexpr std::string_view kFrameRules = "-=_+─━═┌┐└┘┏┓┗┛╔╗╚╝╭╮╰╯ \t";
+constexpr const char* kSeveralExitsMessage = "the drawing marks more than one exit";
 // Indexed by Edge.
 constexpr std::array<std::string_view, 4> kExitMarkers{"K>→", "K<←", "K^↑", "KvV↓"};
 
@@ -25,7 +28,7 @@ bool is_exit_marker(std::string_view cell, Edge edge) {
 }
 
 void set_exit(GridDrawing& drawing, Edge edge, std::size_t lane, std::string_view marker) {
-  if (drawing.exit) throw PuzzleError("", "the drawing marks more than one exit");
+  if (drawing.exit) throw PuzzleError("", kSeveralExitsMessage);
   drawing.exit = {.edge = edge, .lane = static_cast<int>(lane)};
   drawing.is_exit_marked_by_k = marker == "K";
 }
@@ -66,17 +69,55 @@ bool has_word(std::string_view line) {
   });
 }
 
+bool is_frame_rule(const TextLine& line, Edge edge) {
+  return std::ranges::all_of(split_characters(line.text), [&](std::string_view character) {
+    return is_in_set(character, kFrameRules) || is_exit_marker(character, edge);
+  });
+}
+
+// Returns the last of `rows` that is neither a frame nor an exit marker, or else the first.
+std::string_view find_last_cell_row(std::span<const TextLine> rows) {
+  while (rows.size() > 1 && is_frame_rule(rows.back(), Edge::kBottom))
+    rows = rows.first(rows.size() - 1);
+  return trim_whitespace(rows.back().text);
+}
+
+bool has_lower_case_label(std::string_view row) {
+  return row.find_first_of("abcdefghijklmnpqrstuvwyz") != std::string_view::npos;
+}
+
+// True if `line` is as wide as the `rows` below it, but is made of words that share no cell with
+// them.
+bool can_be_title_or_row(std::string_view line, std::span<const TextLine> rows) {
+  if (rows.size() < 2 || !has_word(line)) return false;
+  const std::string_view last_row = find_last_cell_row(rows);
+  const bool has_tokens = has_inner_whitespace(last_row);
+  const RowCells cells = split_row_cells(line, has_tokens);
+  if (cells.size() != split_row_cells(last_row, has_tokens).size() ||
+      !std::ranges::all_of(cells, is_piece_label)) {
+    return false;
+  }
+  const auto has_repeated_cell = std::ranges::adjacent_find(cells) != cells.end();
+  if (has_tokens) {
+    return !has_repeated_cell && std::ranges::none_of(rows, has_word, &TextLine::text);
+  }
+  const bool is_capitalized = line[0] >= 'A' && line[0] <= 'Z';
+  if (std::ranges::none_of(rows, has_lower_case_label, &TextLine::text)) {
+    return is_capitalized || !has_repeated_cell;
+  }
+  return is_capitalized && rows.front().text.find(line[0]) == std::string_view::npos &&
+         !has_repeated_cell;
+}
+
 // A title has a word, and cannot be a row like the `rows` below it, or a mistyped one.
 bool is_title(std::string_view line, std::span<const TextLine> rows) {
   if (rows.size() < 2 || !has_word(line)) return false;
-  const std::string_view last_row = trim_whitespace(rows.back().text);
+  const std::string_view last_row = find_last_cell_row(rows);
   if (has_inner_whitespace(last_row)) {
-    return split_fields(line).size() != split_fields(last_row).size() &&
+    const RowCells fields = split_fields(line);
+    return fields.size() != split_fields(last_row).size() && std::ranges::count(fields, ".") == 0 &&
            std::ranges::none_of(rows, has_word, &TextLine::text);
   }
-  const auto has_lower_case_label = [](std::string_view row) {
-    return row.find_first_of("abcdefghijklmnpqrstuvwyz") != std::string_view::npos;
-  };
   const bool has_other_width = line.size() != last_row.size();
   if (std::ranges::any_of(rows, has_lower_case_label, &TextLine::text)) {
     return has_inner_whitespace(line) && has_other_width;
@@ -85,9 +126,21 @@ bool is_title(std::string_view line, std::span<const TextLine> rows) {
   return has_inner_whitespace(line) || (has_other_width && is_capitalized);
 }
 
-void remove_title(GridDrawing& drawing) {
+PuzzleError make_first_line_error(std::string_view role) {
+  return PuzzleError({.message = fmt::format("the first line can be the {0} or a row of the grid; "
+                                             "delete it if it is the {0}, or pass --format grid",
+                                             role),
+                      .option = "format",
+                      .candidates = {"grid"}});
+}
+
+void remove_title(GridDrawing& drawing, const ReadOptions& options) {
   const std::string_view line = trim_whitespace(drawing.rows.front().text);
-  if (!is_title(line, std::span(drawing.rows).subspan(1))) return;
+  const std::span<const TextLine> rows = std::span(drawing.rows).subspan(1);
+  if (!is_title(line, rows)) {
+    if (options.format == PuzzleFormat::kGrid || !can_be_title_or_row(line, rows)) return;
+    throw make_first_line_error("title");
+  }
   const RowCells words = split_fields(line, " \t#/:");
   drawing.title = replace_invalid_utf8({words.front().begin(), words.back().end()});
   drawing.rows.erase(drawing.rows.begin());
@@ -100,15 +153,22 @@ std::optional<std::size_t> find_rule_opening(const TextLine& rule, Edge edge) {
       characters, [&](std::string_view cell) { return is_exit_marker(cell, edge); });
   if (marker != characters.end()) return marker - characters.begin();
   const RowCells segments = split_fields(rule.text);
-  if (segments.size() != 2) return std::nullopt;
-  const std::size_t gap_width = segments[1].begin() - segments[0].end();
-  return locate_part(rule, segments[1]).column - 2 - (gap_width / 2);
-}
-
-bool is_frame_rule(const TextLine& line, Edge edge) {
-  return std::ranges::all_of(split_characters(line.text), [&](std::string_view character) {
-    return is_in_set(character, kFrameRules) || is_exit_marker(character, edge);
-  });
+  const auto get_gap_width = [&](std::size_t index) -> std::size_t {
+    return segments[index].begin() - segments[index - 1].end();
+  };
+  std::size_t min_gap_width = rule.text.size();
+  for (std::size_t index = 1; index < segments.size(); ++index) {
+    min_gap_width = std::min(min_gap_width, get_gap_width(index));
+  }
+  std::optional<std::size_t> opening;
+  for (std::size_t index = 1; index < segments.size(); ++index) {
+    const std::size_t gap_width = get_gap_width(index);
+    // In a rule such as "+ -   - +", the narrowest gaps only separate the cells.
+    if (segments.size() > 2 && gap_width == min_gap_width) continue;
+    if (opening) throw PuzzleError("", kSeveralExitsMessage);
+    opening = locate_part(rule, segments[index]).column - 2 - (gap_width / 2);
+  }
+  return opening;
 }
 
 // Sets the exit if `rule` has an opening. Precondition: the sides of the frame are removed.
@@ -221,10 +281,10 @@ std::optional<GridDrawing> parse_sized_drawing(GridDrawing drawing) {
     GridDrawing board = drawing;
     remove_frame_and_marker(board);
     const std::array size{std::ssize(board.rows), std::ssize(split_drawing_cells(board.rows)[0])};
-    board.has_size_line =
+    const bool has_stated_size =
         (!is_size_on_one_line && std::ranges::count(size, numbers[0]) == 2) ||
         (numbers.size() > 1 && std::ranges::is_permutation(size, std::span(numbers).first(2)));
-    if (board.has_size_line) return board;
+    if (has_stated_size) return board;
     break;
   }
   return std::nullopt;
@@ -260,7 +320,7 @@ GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& op
     }
     return drawing;
   }
-  remove_title(drawing);
+  remove_title(drawing, options);
   std::optional<GridDrawing> sized = parse_sized_drawing(drawing);
   if (!sized) {
     remove_frame_and_marker(drawing);
@@ -269,14 +329,11 @@ GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& op
   const std::vector<RowCells> cells = split_drawing_cells(drawing.rows);
   if (cells.front().size() != cells.back().size() || sized->exit) return std::move(*sized);
   if (options.format == PuzzleFormat::kGrid) return drawing;
-  throw PuzzleError({.message = "the first line can be the size or a row of the grid; delete it if "
-                                "it is the size, or pass --format grid",
-                     .option = "format",
-                     .candidates = {"grid"}});
+  throw make_first_line_error("size");
 }
 
 void remove_wall_frame(const CellGrid& grid, GridDrawing& drawing) {
-  if (drawing.exit || grid.row_count < 3 || grid.column_count < 3) return;
+  if (grid.row_count < 3 || grid.column_count < 3) return;
   std::optional<LotExit> gap;
   for (int cell = 0; cell < std::ssize(grid.cells); ++cell) {
     const int row = cell / grid.column_count;
@@ -287,6 +344,15 @@ void remove_wall_frame(const CellGrid& grid, GridDrawing& drawing) {
                            std::ranges::count(grid.cells, grid.cells[cell]) == 1;
     if (gap || is_corner || (grid.cells[cell] != "." && !is_marker)) return;
     gap = exit;
+  }
+  if (drawing.exit) {
+    const LotExit marked{.edge = drawing.exit->edge, .lane = drawing.exit->lane - 1};
+    const int lane_count = (is_side_edge(marked.edge) ? grid.row_count : grid.column_count) - 2;
+    if (marked.lane < 0 || marked.lane >= lane_count)
+      throw PuzzleError("", "the exit is at a corner of the frame");
+    if (gap && (gap->edge != marked.edge || gap->lane != marked.lane))
+      throw PuzzleError("", kSeveralExitsMessage);
+    gap = marked;
   }
   const std::vector<RowCells> cells = split_drawing_cells(drawing.rows);
   std::vector<TextLine> rows;

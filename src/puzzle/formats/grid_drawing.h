@@ -16,7 +16,6 @@ namespace neroli {
 struct GridDrawing {
   std::vector<TextLine> rows{};
   std::string title{};
-  bool has_size_line = false;
   bool has_wall_frame = false;
   std::optional<LotExit> exit{};
   bool is_exit_marked_by_k = false;
@@ -26,11 +25,12 @@ struct GridDrawing {
 bool has_only_drawing_characters(std::string_view line);
 
 // Precondition: `lines` is not empty. Throws PuzzleError for several exits, and for a first line
-// that can be a size or a row. Leaves the validation of the rows to parse_cell_grid.
+// that can be a row, or a size or title. Leaves the validation of the rows to parse_cell_grid.
 GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& options);
 
 // Removes a border of "#" that has at most one gap, the exit. Around a sliding puzzle such a border
-// is part of the board, so parse_drawing keeps it. `grid` has the cells of drawing.rows.
+// is part of the board, so parse_drawing keeps it. `grid` has the cells of drawing.rows. Throws
+// PuzzleError if the gap and a marker disagree.
 void remove_wall_frame(const CellGrid& grid, GridDrawing& drawing);
 
 }  // namespace neroli

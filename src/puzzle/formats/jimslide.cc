@@ -52,14 +52,27 @@ std::string parse_keyword(std::string_view line) {
   return boost::to_lower_copy(std::string(trim_whitespace(line.substr(0, colon))));
 }
 
+// ";" and a label end the arguments, so a command behind them would be lost.
+void check_single_command(std::string_view text) {
+  text.remove_prefix(text.find(':') + 1);
+  if (const std::size_t quote = text.find('\''); quote < text.find_first_of("!#")) {
+    text.remove_prefix(std::min(quote + 3, text.size()));
+  }
+  const std::string rest =
+      boost::to_lower_copy(std::string(text.substr(0, text.find_first_of("!#"))));
+  for (const Syntax& syntax : kSyntaxes) {
+    if (rest.find(fmt::format("{}:", syntax.keyword)) == std::string::npos) continue;
+    throw PuzzleError("", "the line has a second command; write one command per line");
+  }
+}
+
 // Returns nullopt for a comment or an ignored setting.
 std::optional<Command> parse_command(const TextLine& line) {
   std::string_view text = trim_whitespace(line.text);
   const std::string keyword = parse_keyword(text);
-  if (text.starts_with('!') || text.starts_with('#') ||
-      std::ranges::find(kIgnoredKeywords, keyword) != kIgnoredKeywords.end()) {
-    return std::nullopt;
-  }
+  if (text.starts_with('!') || text.starts_with('#')) return std::nullopt;
+  if (!keyword.empty()) check_single_command(text);
+  if (std::ranges::find(kIgnoredKeywords, keyword) != kIgnoredKeywords.end()) return std::nullopt;
   const auto* const syntax = std::ranges::find(kSyntaxes, keyword, &Syntax::keyword);
   if (syntax == kSyntaxes.end()) {
     throw PuzzleError("", fmt::format("{} is not a JimSlide command", quote_text(text)));

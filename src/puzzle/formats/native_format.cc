@@ -66,12 +66,15 @@ void read_key(const std::string& key, const json& value, PuzzleDefinition& defin
 // prints a value recursively, so deep nesting would overflow the stack.
 class StructureChecker : public nlohmann::detail::json_sax_acceptor<json> {
  public:
+  explicit StructureChecker(bool allows_duplicate_keys)
+      : allows_duplicate_keys_(allows_duplicate_keys) {}
+
   bool start_object(std::size_t /*size*/) { return enter_container(); }
   bool start_array(std::size_t /*size*/) { return enter_container(); }
   bool end_object() { return leave_container(); }
   bool end_array() { return leave_container(); }
   bool key(std::string& name) {
-    if (keys_by_depth_.back().insert(name).second) return true;
+    if (allows_duplicate_keys_ || keys_by_depth_.back().insert(name).second) return true;
     throw PuzzleError("", "duplicate key " + quote_text(name));
   }
   static bool parse_error(std::size_t /*offset*/, const std::string& /*token*/,
@@ -96,6 +99,7 @@ class StructureChecker : public nlohmann::detail::json_sax_acceptor<json> {
     return true;
   }
 
+  bool allows_duplicate_keys_;
   std::vector<std::set<std::string>> keys_by_depth_;
 };
 
@@ -111,11 +115,11 @@ PuzzleDefinition read_json_definition(const json& object) {
   return definition;
 }
 
-json parse_json_text(std::string_view text) {
+json parse_json_text(std::string_view text, bool allows_duplicate_keys) {
   text = remove_byte_order_mark(text);
   boost::interprocess::ibufferstream stream(text.data(), text.size());
   try {
-    StructureChecker checker;
+    StructureChecker checker(allows_duplicate_keys);
     json::sax_parse(static_cast<std::istream&>(stream), &checker);
   } catch (const PuzzleError& error) {
     const std::size_t read_count = text.size() - stream.rdbuf()->in_avail();

@@ -16,7 +16,7 @@ PuzzleDefinition parse_json_definition(std::string_view text);
 PuzzleDefinition read_json_definition(const nlohmann::json& object);
 
 // Parses any JSON value. Throws PuzzleError for invalid syntax, a duplicate key or deep nesting.
-nlohmann::json parse_json_text(std::string_view text);
+nlohmann::json parse_json_text(std::string_view text, bool allows_duplicate_keys = false);
 
 // Shorthands for resolve_puzzle(parse_toml_definition(text)) and its JSON counterpart.
 ParsedPuzzle parse_toml_puzzle(std::string_view text);

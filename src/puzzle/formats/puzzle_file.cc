@@ -46,13 +46,27 @@ bool is_puzzle_file(const fs::path& path) {
          path.stem() != "LICENSE";
 }
 
+// Follows symbolic links, except to a directory that is being listed. A broken link is listed, so
+// that reading it reports the cause.
 std::vector<fs::path> list_puzzle_files(const fs::path& directory) {
   std::vector<fs::path> paths;
   try {
-    for (fs::recursive_directory_iterator iterator(directory), end; iterator != end; ++iterator) {
+    std::vector<fs::path> ancestors{fs::canonical(directory)};
+    for (fs::recursive_directory_iterator
+             iterator(directory, fs::directory_options::follow_directory_symlink),
+         end;
+         iterator != end; ++iterator) {
+      std::error_code status_error;
+      const fs::file_status status = iterator->status(status_error);
       if (iterator->path().filename().string().starts_with('.')) {
         iterator.disable_recursion_pending();
-      } else if (iterator->is_regular_file() && is_puzzle_file(iterator->path())) {
+      } else if (fs::is_directory(status)) {
+        ancestors.resize(iterator.depth() + 1);
+        fs::path target = fs::canonical(iterator->path());
+        if (std::ranges::count(ancestors, target) > 0) iterator.disable_recursion_pending();
+        ancestors.push_back(std::move(target));
+      } else if (!fs::is_other(status) && is_puzzle_file(iterator->path())) {
+        iterator.disable_recursion_pending();
         paths.push_back(iterator->path());
       }
     }

@@ -45,6 +45,22 @@ TEST_F(PuzzleFileTest, ReadsADirectoryInPathOrderAndSkipsOtherFiles) {
                                    testing::Pair("nested", true)));
 }
 
+TEST_F(PuzzleFileTest, FollowsLinksExceptInACycleAndReportsBrokenOnes) {
+  write_file("expert/a.toml", "start = 'A.'");
+  write_file("pack/z.toml", "start = 'A.'");
+  fs::create_directory_symlink("../expert", directory / "pack/expert");
+  fs::create_directory_symlink("../pack", directory / "expert/cycle");
+  fs::create_symlink("absent", directory / "pack/missing.toml");
+  fs::create_symlink("self", directory / "pack/self");
+  std::vector<std::pair<std::string, bool>> summaries;
+  for (const PuzzleEntry& entry : read_puzzle_entries(directory / "pack")) {
+    summaries.emplace_back(entry.name, entry.parsed.has_value());
+  }
+  EXPECT_THAT(summaries,
+              testing::ElementsAre(testing::Pair("a", true), testing::Pair("missing", false),
+                                   testing::Pair("self", false), testing::Pair("z", true)));
+}
+
 TEST_F(PuzzleFileTest, ReplacesInvalidUtf8InTheDefaultName) {
   EXPECT_EQ(read_single_puzzle(write_file("caf\xE9.toml", "start = 'A.'")).puzzle.name,
             "caf\uFFFD");

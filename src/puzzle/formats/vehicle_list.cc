@@ -37,10 +37,15 @@ int check_board_size(std::int64_t size) {
   throw PuzzleError("", fmt::format("the board size is {}; expected 2 to {}", size, kMaxBoardSide));
 }
 
-bool parse_is_horizontal(const std::string& text, TextPosition position) {
+std::optional<bool> find_is_horizontal(const std::string& text) {
   const std::string orientation = boost::to_lower_copy(text);
   if (orientation == "h" || orientation == "horizontal") return true;
   if (orientation == "v" || orientation == "vertical") return false;
+  return std::nullopt;
+}
+
+bool parse_is_horizontal(const std::string& text, TextPosition position) {
+  if (const std::optional<bool> is_horizontal = find_is_horizontal(text)) return *is_horizontal;
   throw add_text_position({"", fmt::format("orientation is {}; expected H or V", quote_text(text))},
                           position);
 }
@@ -100,6 +105,15 @@ CellGrid draw_vehicles(const VehicleList& list) {
     }
   }
   return grid;
+}
+
+bool can_draw_vehicles(const VehicleList& list) {
+  try {
+    draw_vehicles(list);
+    return true;
+  } catch (const PuzzleError&) {
+    return false;
+  }
 }
 
 PuzzleDefinition define_listed_lot(const VehicleList& list) {

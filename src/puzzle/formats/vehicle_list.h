@@ -2,6 +2,7 @@
 
 // Builds a square parking lot from the coordinates of its vehicles.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,8 @@ struct VehicleList {
 
 int check_board_size(std::int64_t size);
 
-// Parses H, V, horizontal or vertical, in any case.
+// Both parse H, V, horizontal or vertical, in any case.
+std::optional<bool> find_is_horizontal(const std::string& text);
 bool parse_is_horizontal(const std::string& text, TextPosition position);
 
 // Returns nullptr if no vehicle has the label list.target.
@@ -47,6 +49,9 @@ void infer_origin(VehicleList& list, PuzzleFormat format);
 void check_axis_order(const VehicleList& list, PuzzleFormat format);
 
 CellGrid draw_vehicles(const VehicleList& list);
+
+// True if all vehicles are on the board and none overlap.
+bool can_draw_vehicles(const VehicleList& list);
 
 PuzzleDefinition define_listed_lot(const VehicleList& list);
 

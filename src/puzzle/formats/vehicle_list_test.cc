@@ -49,9 +49,14 @@ TEST(CarListTest, ReadsOneSeparatorQuotedFieldsAndOtherCoordinates) {
         "car,orientation,col,row,length,note\nB,V,4,2,2,\nX,H,1,3,2,\"\"\"red\"\"\n\nC,H,1,1,2\"",
         "car,orientation,col,row,length\nB,V,3,1,2\nX,H,0,2,2",
         "car, orientation, \"x,y\", length\nB, V, \"4,4\", 2\nX, H, \"1,4\", 2",
-        "id,direction,x,y,size\nB,vertical,4,2,2\nX,horizontal,1,3,2",
-        "id,direction,x,y,size\nB,vertical,3,3,2\nX,horizontal,0,3,2"}) {
+        "id,direction,x,y,size\nB,vertical,3,1,2\nX,horizontal,0,2,2"}) {
     EXPECT_EQ(parse_puzzle(text, {.board_size = 6}), make_two_car_lot('X')) << text;
+  }
+  for (const char* text : {"id,direction,x,y,size\nB,vertical,4,2,2\nX,horizontal,1,3,2",
+                           "id,direction,x,y,size\nB,vertical,3,3,2\nX,horizontal,0,3,2"}) {
+    EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kCarCsv, .board_size = 6}),
+              make_two_car_lot('X'))
+        << text;
   }
 }
 

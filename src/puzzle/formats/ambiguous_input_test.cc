@@ -1,0 +1,191 @@
+// No line that can be a car or a puzzle is ignored, and no file with two readings gets one of them.
+
+#include "puzzle/formats/test_helpers.h"
+
+namespace neroli {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr const char* kLotLine = "oooooooooBooAAoBoooooooooooooooooooo";
+constexpr const char* kJoinedLot = "....../...B../AA.B../....../....../......";
+
+// Returns the name of each valid entry, and the message of each other one.
+std::vector<std::string> summarize_entries(const std::string& text, const ReadOptions& options = {},
+                                           const char* path = "pack.csv") {
+  std::vector<std::string> summaries;
+  for (const PuzzleEntry& entry : parse_puzzle_entries(text, path, options)) {
+    summaries.push_back(entry.error ? entry.error->message : entry.name);
+  }
+  return summaries;
+}
+
+std::string draw_walled_lot(const std::string& exit_row) {
+  return "########\n#......#\n#...B..#\n" + exit_row + "\n#......#\n#......#\n#......#\n########\n";
+}
+
+TEST(AmbiguousCsvTest, ReadsARowWhoseNameLooksLikeAComment) {
+  EXPECT_THAT(summarize_entries(std::string("card,board\n# 1,") + kJoinedLot + "\n# 2," + kLotLine +
+                                "\n# 3,oooooooBooAABoooooooooooo\n# 4,ooooooBooAABoooooooooooo\n"
+                                "# A comment, which has a comma\n"),
+              ElementsAre("# 1", "# 2", "# 3", HasSubstr("has 24 characters")));
+}
+
+TEST(AmbiguousCsvTest, ReportsRowsAboveTheHeader) {
+  for (const std::string board : {kLotLine, kJoinedLot}) {
+    EXPECT_THAT(
+        summarize_entries("Exported,01/02/2027\nAlley," + board + "\nname,board\nYard," + board),
+        ElementsAre(HasSubstr("line 2: the row is above the header"), "Yard"));
+  }
+  const std::string header = "car,orientation,col,row,length\n";
+  EXPECT_THAT(parse_error("A,V,4,2,2\n" + header + "X,H,1,3,2", {.board_size = 6}),
+              HasSubstr("line 1: the row is above the header"));
+  EXPECT_EQ(parse_puzzle("Lot \"7,,2027,1\n" + header + "B,V,4,2,2\nX,H,1,3,2", {.board_size = 6}),
+            make_two_car_lot('X'));
+}
+
+TEST(AmbiguousCsvTest, ReadsNamesThatLookLikeOtherFormats) {
+  for (const std::string name : {"Orientation", "Wall: part 1", "start = here"}) {
+    const std::string text = "name,board\n" + name + "," + kLotLine;
+    EXPECT_THAT(summarize_entries(text, {}, "pack.txt"), ElementsAre(name));
+    EXPECT_THAT(summarize_entries(text, {.format = PuzzleFormat::kCarCsv}), ElementsAre(name));
+  }
+  EXPECT_THAT(summarize_entries(std::string("name,orientation,board\nYard,portrait,") + kLotLine),
+              ElementsAre("Yard"));
+}
+
+TEST(AmbiguousCsvTest, AppliesTheKindColumn) {
+  const std::string header = "kind,board\n";
+  EXPECT_EQ(parse_puzzle(header + "Sliding," + kJoinedLot).kind, PuzzleKind::kSliding);
+  EXPECT_EQ(parse_puzzle(header + "easy," + kJoinedLot), make_two_car_lot('A'));
+  EXPECT_THAT(parse_error(header + "sliding," + kLotLine), HasSubstr("is parking"));
+}
+
+TEST(AmbiguousCarListTest, TakesNoColorComponentForTheTarget) {
+  EXPECT_EQ(parse_puzzle("car,orientation,col,row,length,red,green,blue\n"
+                         "B,V,4,2,2,255,0,0\nX,H,1,3,2,0,0,255",
+                         {.board_size = 6}),
+            make_two_car_lot('X'));
+}
+
+TEST(AmbiguousCarListTest, RequiresTheFormatIfCoordinatesHaveASecondReading) {
+  const std::string header = "car,orientation,x,y,length\n";
+  for (const auto& [text, expected] : std::map<std::string, std::string>{
+           {header + "X,H,1,4,2\nA,V,4,3,3\nB,H,5,1,2", "locate the top cell"},
+           {header + "X,H,1,1,2\nA,V,6,3,3", "locate the top cell"},
+           {header + "X,H,1,3,2\nA,V,4,2,3", "count from 0 or from 1"},
+           {"car,orientation,\"x,y\",length\nX,H,\"3,1\",2\nA,V,\"2,4\",2", "x is the row"}}) {
+    const Diagnostic error = parse_diagnostic(text, {.board_size = 6});
+    EXPECT_THAT(error.message, HasSubstr(expected)) << text;
+    EXPECT_THAT(error.candidates, ElementsAre("csv")) << text;
+  }
+  EXPECT_EQ(parse_puzzle(header + "B,V,4,2,2\nX,H,1,3,2",
+                         {.format = PuzzleFormat::kCarCsv, .board_size = 6}),
+            make_two_car_lot('X'));
+  EXPECT_EQ(parse_puzzle(header + "A,V,6,1,3\nX,H,1,3,2", {.board_size = 6}),
+            make_lot(".....A\n.....A\nXX...A\n......\n......\n......", "X"));
+}
+
+TEST(AmbiguousCarLinesTest, TakesNoMistypedVehicleForAName) {
+  for (const std::string line :
+       {"3 1 v2", "3,1,v,2", "3 1 2", "B 3 1 v 2", "3 1 v 2 truck", "3 1 v"}) {
+    EXPECT_THAT(summarize_entries("6\n0 2 h 2\n" + line + "\n\n6\n0 2 h 2", {}, "lots.txt"),
+                ElementsAre(HasSubstr("line 3: "), "lots:5"))
+        << line;
+  }
+  for (const std::string name : {"Level 1-2-3", "1-2", "2027-01-08", "V2"}) {
+    EXPECT_THAT(summarize_entries("6\n0 2 h 2\n" + name + "\n6\n0 2 h 2", {}, "lots.txt"),
+                ElementsAre("lots:1", name));
+  }
+}
+
+TEST(AmbiguousCarLinesTest, RequiresTheFormatIfTheSizeCanBeTheVehicleCount) {
+  const std::string vehicles = "0 1 h 2\n2 0 v 2\n0 0 h 2\n0 2 h 2\n";
+  EXPECT_THAT(parse_error("3\n4\n" + vehicles), HasSubstr("line 2: the number can be"));
+  EXPECT_EQ(parse_diagnostic("4\n" + vehicles, {.board_size = 3}).option, "format");
+  EXPECT_EQ(parse_puzzle("3\n4\n" + vehicles, {.format = PuzzleFormat::kCarLines}).row_count, 4);
+  EXPECT_EQ(parse_puzzle("2\n4\n" + vehicles).row_count, 4);
+}
+
+TEST(AmbiguousLineTest, RequiresTheTargetIfOnlyALowerCaseVehicleIsInTheExitRow) {
+  EXPECT_THAT(parse_diagnostic("AA.......B..xx.B....................").candidates,
+              ElementsAre("x", "A"));
+  EXPECT_EQ(parse_puzzle("ooooooooooooxxAAoooooooooooooooooooo"),
+            make_lot("......\n......\n##AA..\n......\n......\n......", "A"));
+}
+
+TEST(AmbiguousLineTest, ReadsEverySection) {
+  const std::string section =
+      std::string("Text\n--- RH-input ---\n") + kLotLine + "\n--- end RH-input ---\n";
+  EXPECT_THAT(summarize_entries(section + section, {}, "lots.txt"),
+              ElementsAre("lots:3", "lots:7"));
+}
+
+TEST(AmbiguousGridTest, RemovesAWallFrameBesideAMarker) {
+  for (const char* exit_row : {"#XX.B..#>", "#XX.B...>", "#XX.B..# >", "#XX.B..#"}) {
+    std::string text = draw_walled_lot(exit_row);
+    EXPECT_EQ(parse_puzzle(text), make_two_car_lot('X')) << text;
+    std::ranges::replace(text, '#', 'x');
+    EXPECT_EQ(parse_puzzle(text), make_two_car_lot('X')) << text;
+  }
+  EXPECT_THAT(parse_error(draw_walled_lot(".XX.B..#>")), HasSubstr("more than one exit"));
+}
+
+TEST(AmbiguousGridTest, RequiresTheFormatIfAWallClosesTheExit) {
+  const std::string text = "#...#\n#...#\n#XX.#\n#...#\n#...#";
+  EXPECT_THAT(parse_error(text), HasSubstr("row 3, column 5: a wall closes the exit"));
+  EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).column_count, 5);
+}
+
+TEST(AmbiguousGridTest, FindsTheGapOfASpacedFrame) {
+  EXPECT_EQ(parse_puzzle("+ - - - +\n| . P . |\n| . P . |\n| X X . |\n+ -   - +"),
+            parse_puzzle("+---+\n|.P.|\n|.P.|\n|XX.|\n+- -+"));
+}
+
+TEST(AmbiguousGridTest, RequiresTheFormatIfTheTitleCanBeARow) {
+  for (const char* text : {"Easy\nAABC\nAAD.\nFGD.", "easy\nAABC\nAAD.\nFGD.",
+                           "Kids\naabc\naae.\nfge.", "Level one easy\nA A B\nC . .\nD . ."}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
+    EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).row_count, 4) << text;
+  }
+  EXPECT_EQ(parse_puzzle("aabc\naade\nfg..").row_count, 3);
+}
+
+TEST(AmbiguousGridTest, TakesNoRowOfWordsForATitle) {
+  EXPECT_EQ(parse_puzzle("taxi taxi .\n.    red  .\n.    red  .\n     v").row_count, 3);
+}
+
+TEST(AmbiguousGridTest, WarnsOfTheAssumedGoalBelowASizeLine) {
+  EXPECT_THAT(
+      parse_puzzle_entries("3\n1 2 3\n0 8 4\n7 6 5", "tiles.txt")[0].parsed.value().warnings,
+      SizeIs(1));
+}
+
+TEST(AmbiguousJimSlideTest, RejectsASecondCommandOnALine) {
+  const std::string prefix = "xsize: 3\nysize: 1\npiece: 1 (0,0)\n";
+  for (const char* line : {"put: 1 (0,0) 'A' put: 1 (1,0)", "put: 1 (0,0); PUT: 1 (1,0)",
+                           "put: 1 (0,0) '#' wall: (1,0)", "useletters: put: 1 (0,0)"}) {
+    EXPECT_THAT(parse_error(prefix + line), HasSubstr("line 4: the line has a second")) << line;
+  }
+  EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ! put: 1 (1,0)"), IsEmpty());
+}
+
+TEST(JsonPackTest, ReadsIndentedLinesButNotTheLinesOfOneObject) {
+  EXPECT_THAT(summarize_entries("  {\"start\": \"A.\"}\n  {\"start\": \"A..\"}", {}, "pack.jsonl"),
+              ElementsAre("pack:1", "pack:2"));
+  EXPECT_THAT(
+      summarize_entries("{\"start\": \"A.\", \"allowed\":\n{\"A\": \"++\"}\n}", {}, "one.json"),
+      ElementsAre("one"));
+}
+
+TEST(JsonPackTest, ReportsADuplicateKeyForItsElementOnly) {
+  EXPECT_THAT(
+      summarize_entries(R"([{"start": "A."}, {"start": "A.", "start": "B."}])", {}, "pack.json"),
+      ElementsAre("pack[1]", HasSubstr("duplicate key")));
+}
+
+}  // namespace
+}  // namespace neroli
