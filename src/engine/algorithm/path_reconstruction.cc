@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/probe.h"
 #include "search/keys/key_set.h"
+#include "search/local/local_search.h"
 
 namespace neroli {
 namespace {
@@ -18,6 +20,11 @@ namespace {
 constexpr std::uint64_t kScratchDistanceLayerCount = 6;
 // A batch of keys is small enough that its neighbors overfill a distance layer only a little.
 constexpr std::size_t kDistanceLayerWordsPerBatchWord = 256;
+// A typical outward search has fewer successors.
+constexpr std::uint64_t kTypicalSuccessorCount = 1 << 20;
+// The cost of a query to other nodes, and of one position of a local depth, in successors.
+constexpr std::uint64_t kQueryCost = 1 << 15;
+constexpr std::uint64_t kLocalPositionCost = 4;
 
 void append_keys(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys) {
   keys.insert(keys.end(), added_keys.begin(), added_keys.end());
@@ -26,13 +33,15 @@ void append_keys(std::vector<KeyWord>& keys, std::span<const KeyWord> added_keys
 }  // namespace
 
 PathReconstruction::PathReconstruction(std::shared_ptr<const PositionSpace> space,
-                                       const wire::SearchState& state, std::uint64_t max_bytes,
+                                       const wire::SearchState& state, TraceLimits limits,
                                        const Reduction* reduction)
     : space_(std::move(space)),
       generator_(space_->create_move_generator()),
       key_word_count_(space_->get_key_word_count()),
       sorter_(key_word_count_),
-      max_bytes_(max_bytes),
+      limits_(std::move(limits)),
+      memory_(limits_.memory_accountant.charge_bytes(0)),
+      depth_histogram_(state.depth_histogram().begin(), state.depth_histogram().end()),
       layers_(state.trace_layers().begin(), state.trace_layers().end()),
       path_{Key(state.goal_key().begin(), state.goal_key().end())},
       origin_(path_.back()),
@@ -53,12 +62,17 @@ void PathReconstruction::remove_duplicates(std::vector<KeyWord>& keys) {
 }
 
 std::uint64_t PathReconstruction::get_radius() const {
+  if (!local_depths_.empty()) return 1;
   return depth_ - (layers_.empty() ? 0 : layers_.back().depth());
 }
 
 // Each distance has its keys and their marks.
 std::size_t PathReconstruction::get_max_distance_layer_word_count() const {
-  return max_bytes_ / sizeof(KeyWord) / (2 * get_radius() + kScratchDistanceLayerCount);
+  return limits_.max_bytes / sizeof(KeyWord) / (2 * get_radius() + kScratchDistanceLayerCount);
+}
+
+std::uint64_t PathReconstruction::get_max_local_position_count() const {
+  return limits_.max_bytes / 2 / sizeof(KeyWord) / key_word_count_;
 }
 
 std::vector<KeyWord> PathReconstruction::take_neighbors(std::span<const KeyWord>& keys) {
@@ -74,7 +88,11 @@ std::vector<KeyWord> PathReconstruction::take_neighbors(std::span<const KeyWord>
         std::min(max_word_count, 2 * neighbors.size() + kMinUnsortedWordCount);
     do {
       const std::size_t size = std::min(keys.size(), batch_size * key_word_count_);
-      append_keys(neighbors, generator_->expand_keys(keys.first(size)).successors);
+      if (limits_.stop_token.stop_requested()) throw TaskStoppedError();
+      const std::span<const KeyWord> successors =
+          generator_->expand_keys(keys.first(size)).successors;
+      successor_count_ += successors.size() / key_word_count_;
+      append_keys(neighbors, successors);
       keys = keys.subspan(size);
     } while (!keys.empty() && neighbors.size() < sort_size);
     remove_duplicates(neighbors);
@@ -93,6 +111,48 @@ std::vector<KeyWord> PathReconstruction::select_neighbors(std::span<const KeyWor
   return selected;
 }
 
+// The MemoryPlan covers one trace, but a node can run many.
+void PathReconstruction::update_reservation() {
+  std::size_t word_count = 0;
+  for (const DistanceLayer& layer : distance_layers_) word_count += layer.keys.size();
+  // The marks, or the unsorted neighbors, take about as much again.
+  memory_.set_byte_count((2 * word_count * sizeof(KeyWord)) + local_depth_bytes_);
+  limits_.memory_accountant.restore_headroom();
+}
+
+void PathReconstruction::compute_local_depths() {
+  LocalSearch search(space_, {.max_positions = get_max_local_position_count(),
+                              .memory_accountant = limits_.memory_accountant,
+                              .stop_token = limits_.stop_token});
+  std::vector<std::vector<KeyWord>> depths;
+  while (depths.size() < depth_ && search.complete_next_depth()) {
+    remove_duplicates(depths.emplace_back(search.list_keys()));
+    depths.back().shrink_to_fit();
+  }
+  if (depths.size() < depth_) return;
+  record_probe("engine.trace_from_local_depths");
+  local_depths_ = std::move(depths);
+  local_depth_bytes_ = search.get_position_count() * key_word_count_ * sizeof(KeyWord);
+  layers_.clear();
+  distance_layers_.clear();
+  whole_marks_.clear();
+}
+
+void PathReconstruction::enforce_successor_limit() {
+  if (get_radius() <= limits_.max_unlimited_radius) return;
+  const bool exceeds_limit = successor_count_ > limits_.max_successor_count;
+  if (!has_tried_local_depths_ && (exceeds_limit || successor_count_ > kTypicalSuccessorCount)) {
+    const auto counts =
+        std::span(depth_histogram_).first(std::min(depth_, depth_histogram_.size()));
+    const std::uint64_t position_count = std::reduce(counts.begin(), counts.end());
+    if (exceeds_limit || successor_count_ / kLocalPositionCost > position_count) {
+      has_tried_local_depths_ = true;
+      if (position_count <= get_max_local_position_count()) compute_local_depths();
+    }
+  }
+  if (exceeds_limit && local_depths_.empty()) throw TraceLimitError();
+}
+
 // A part can hold positions that are nearer than its distance. Their depth is then too great for a
 // path to the retained depth, so they cost time but get no mark.
 void PathReconstruction::push_distance_layer() {
@@ -109,6 +169,7 @@ void PathReconstruction::push_distance_layer() {
   if (!outer.is_whole) record_probe("engine.trace_in_parts");
   inner.expanded_word_count = inner.keys.size() - unexpanded_keys.size();
   distance_layers_.push_back(std::move(outer));
+  update_reservation();
 }
 
 void PathReconstruction::pop_distance_layer() {
@@ -163,20 +224,27 @@ void PathReconstruction::extend_path() {
     }
   }
   whole_marks_.clear();
+  successor_count_ = 0;
+  has_tried_local_depths_ = false;
   if (!layers_.empty() && get_radius() == 0) layers_.pop_back();
 }
 
 std::span<const KeyWord> PathReconstruction::prepare_query() {
   while (depth_ > 0) {
+    enforce_successor_limit();
     if (distance_layers_.empty()) distance_layers_.push_back({origin_});
     const DistanceLayer& distance_layer = distance_layers_.back();
     if (distance_layer.expanded_word_count == distance_layer.keys.size()) {
       distance_layers_.size() > 1 ? pop_distance_layer() : extend_path();
     } else if (distance_layers_.size() <= get_radius()) {
       push_distance_layer();
+    } else if (!local_depths_.empty()) {
+      apply_query_result(
+          intersect_keys(distance_layer.keys, local_depths_[depth_ - 1], key_word_count_));
     } else if (layers_.empty()) {
       apply_query_result(space_->get_start_key());
     } else {
+      successor_count_ += kQueryCost;
       return distance_layer.keys;
     }
   }

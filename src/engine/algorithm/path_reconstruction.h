@@ -3,13 +3,31 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <stdexcept>
+#include <stop_token>
 #include <vector>
 
+#include "base/memory_accountant.h"
 #include "engine/protocol/engine.pb.h"
 #include "search/keys/key_sorter.h"
 #include "search/moves/position_space.h"
 
 namespace neroli {
+
+struct TraceLimits {
+  std::uint64_t max_bytes = 0;  // Approximate, and without one move generator.
+  // Of one outward search whose radius exceeds max_unlimited_radius.
+  std::uint64_t max_successor_count = UINT64_MAX;
+  std::uint64_t max_unlimited_radius = 1;
+  MemoryAccountant memory_accountant = MemoryAccountant();
+  std::stop_token stop_token = {};
+};
+
+// An outward search has exceeded TraceLimits::max_successor_count.
+class TraceLimitError : public std::runtime_error {
+ public:
+  TraceLimitError() : std::runtime_error("the retained depths are too far apart for the trace") {}
+};
 
 // Finds the canonical solution from the retained depths, which can be several depths apart.
 //
@@ -21,17 +39,21 @@ namespace neroli {
 // A distance whose positions exceed their share of the memory is searched in parts, depth first,
 // with one query per part. The path then advances only as far as the marks are complete.
 //
+// Behind a bottleneck, far more positions can surround x than the search has visited. If the depths
+// below d fit in memory, the trace then computes them again, and continues with k = 1.
+//
 // The retained depths of a weighted search lack the positions that have a delay. While the path is
 // on those, x is the position on the entrance.
 class PathReconstruction {
  public:
-  // Uses about `max_bytes`, plus one move generator. Precondition: state.goal_key is set.
+  // Precondition: state.goal_key is set.
   // A goal that has a delay needs its `reduction`, which must outlive this object.
   PathReconstruction(std::shared_ptr<const PositionSpace> space, const wire::SearchState& state,
-                     std::uint64_t max_bytes, const Reduction* reduction = nullptr);
+                     TraceLimits limits, const Reduction* reduction = nullptr);
 
   // Returns the ascending keys to look up in get_query_layer(), or none if the trace has ended.
-  // They are valid until the next call. Throws CorruptDataError if the results admit no path.
+  // They are valid until the next call. Throws CorruptDataError if the results admit no path,
+  // TraceLimitError, and TaskStoppedError.
   std::span<const KeyWord> prepare_query();
   [[nodiscard]] const wire::TraceLayer& get_query_layer() const { return layers_.back(); }
   // Takes those of the keys that the layer contains, in any order.
@@ -53,11 +75,16 @@ class PathReconstruction {
   // Returns the distance from origin_ to the next retained depth, or to the start.
   [[nodiscard]] std::uint64_t get_radius() const;
   [[nodiscard]] std::size_t get_max_distance_layer_word_count() const;
+  [[nodiscard]] std::uint64_t get_max_local_position_count() const;
   // Removes keys from the front of `keys` until their neighbors fill a distance layer, and returns
   // those.
   std::vector<KeyWord> take_neighbors(std::span<const KeyWord>& keys);
   std::vector<KeyWord> select_neighbors(std::span<const KeyWord> keys,
                                         std::span<const KeyWord> candidates);
+  void update_reservation();
+  // Fills local_depths_ unless they exceed the memory.
+  void compute_local_depths();
+  void enforce_successor_limit();
   void push_distance_layer();
   void pop_distance_layer();
   // Appends the moves of the reduced piece that precede every move of another piece to one of the
@@ -69,7 +96,9 @@ class PathReconstruction {
   std::unique_ptr<MoveGenerator> generator_;
   std::size_t key_word_count_;
   KeySorter sorter_;
-  std::uint64_t max_bytes_;
+  TraceLimits limits_;
+  MemoryReservation memory_;
+  std::vector<std::uint64_t> depth_histogram_;  // Its last counts can be incomplete.
   std::vector<wire::TraceLayer> layers_;        // Those below depth_, ascending by depth.
   std::vector<Key> path_;                       // From the goal on.
   const Reduction* reduction_ = nullptr;        // Null unless path_.back() has a delay.
@@ -78,6 +107,11 @@ class PathReconstruction {
   std::vector<DistanceLayer> distance_layers_;  // By distance.
   // The marks of the whole distance layers that have been popped, the farthest first.
   std::vector<std::vector<KeyWord>> whole_marks_;
+  std::vector<std::vector<KeyWord>> local_depths_;  // If not empty, they replace layers_.
+  std::uint64_t local_depth_bytes_ = 0;
+  // Of the current outward search.
+  std::uint64_t successor_count_ = 0;
+  bool has_tried_local_depths_ = false;
 };
 
 }  // namespace neroli

@@ -11,6 +11,7 @@
 #include "search/moves/solution_moves.h"
 #include "search/runs/run.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/support/bottleneck_puzzle.h"
 #include "tests/support/workloads.h"
 
 namespace neroli {
@@ -26,6 +27,7 @@ struct SearchedPuzzle {
     const std::size_t word_count = space->get_key_word_count();
     depths = {space->get_start_key()};
     for (std::size_t depth = 0; !depths[depth].empty(); ++depth) {
+      state.add_depth_histogram(depths[depth].size() / word_count);
       std::vector<KeyWord> successors;
       std::vector<KeyWord> goals;
       for (std::size_t index = 0; index < depths[depth].size(); index += word_count) {
@@ -58,10 +60,10 @@ struct SearchedPuzzle {
 constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 30;
 
 // Returns the solution's positions, and raises `max_query_bytes` to the size of each query.
-std::vector<Position> trace_positions(const SearchedPuzzle& searched, std::uint64_t max_bytes,
+std::vector<Position> trace_positions(const SearchedPuzzle& searched, const TraceLimits& limits,
                                       std::size_t& max_query_bytes) {
   const std::size_t word_count = searched.space->get_key_word_count();
-  PathReconstruction trace(searched.space, searched.state, max_bytes);
+  PathReconstruction trace(searched.space, searched.state, limits);
   for (auto query = trace.prepare_query(); !query.empty(); query = trace.prepare_query()) {
     max_query_bytes = std::max(max_query_bytes, query.size_bytes());
     trace.apply_query_result(
@@ -84,7 +86,7 @@ TEST(PathReconstructionTest, FindsReferenceSolutionForAnyRetentionInterval) {
       if (!searched.is_solvable()) break;
       traced_layer_count += searched.state.trace_layers_size();
       EXPECT_EQ(derive_solution_moves(searched.puzzle,
-                                      trace_positions(searched, kAmpleBytes, max_query_bytes)),
+                                      trace_positions(searched, {kAmpleBytes}, max_query_bytes)),
                 solve_reference(searched.puzzle).solution)
           << "seed=" << seed << " interval=" << interval;
     }
@@ -100,8 +102,8 @@ TEST(PathReconstructionTest, FindsTheSameSolutionInPartsThatFitItsMemory) {
     const Puzzle puzzle = read_workload(name);
     for (const std::uint64_t interval : {2, 5, 7}) {
       const SearchedPuzzle searched(puzzle, interval);
-      EXPECT_EQ(trace_positions(searched, kMaxBytes, max_part_bytes),
-                trace_positions(searched, kAmpleBytes, max_whole_bytes))
+      EXPECT_EQ(trace_positions(searched, {kMaxBytes}, max_part_bytes),
+                trace_positions(searched, {kAmpleBytes}, max_whole_bytes))
           << name << " interval=" << interval;
     }
   }
@@ -109,11 +111,42 @@ TEST(PathReconstructionTest, FindsTheSameSolutionInPartsThatFitItsMemory) {
   EXPECT_LT(max_part_bytes, kMaxBytes / 8);
 }
 
+TEST(PathReconstructionTest, FindsReferenceSolutionFromLocalDepths) {
+  std::size_t max_query_bytes = 0;
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    const SearchedPuzzle searched(seed, 3);
+    if (!searched.is_solvable()) continue;
+    const TraceLimits limits{.max_bytes = kAmpleBytes, .max_successor_count = 0};
+    EXPECT_EQ(
+        derive_solution_moves(searched.puzzle, trace_positions(searched, limits, max_query_bytes)),
+        solve_reference(searched.puzzle).solution)
+        << "seed=" << seed;
+  }
+}
+
+TEST(PathReconstructionTest, TracesAGoalBehindABottleneck) {
+  const SearchedPuzzle searched(create_bottleneck_puzzle(), 8);
+  std::size_t max_query_bytes = 0;
+  EXPECT_EQ(trace_positions(searched, {kAmpleBytes}, max_query_bytes).size(),
+            kBottleneckMoveCount + 1);
+}
+
+TEST(PathReconstructionTest, ThrowsAtItsSuccessorLimitAndOnAStopRequest) {
+  const SearchedPuzzle searched(create_bottleneck_puzzle(), 8);
+  const std::stop_source stop_source;
+  const TraceLimits limits{
+      .max_bytes = 64, .max_successor_count = 10'000, .stop_token = stop_source.get_token()};
+  std::size_t max_query_bytes = 0;
+  EXPECT_THROW(trace_positions(searched, limits, max_query_bytes), TraceLimitError);
+  stop_source.request_stop();
+  EXPECT_THROW(trace_positions(searched, limits, max_query_bytes), TaskStoppedError);
+}
+
 TEST(PathReconstructionTest, ThrowsIfTheRetainedDepthHasNoneOfTheQueriedKeys) {
   std::uint64_t seed = 0;
   while (SearchedPuzzle(seed, 1).state.goal_depth() < 2) ++seed;
   const SearchedPuzzle searched(seed, 1);
-  PathReconstruction trace(searched.space, searched.state, kAmpleBytes);
+  PathReconstruction trace(searched.space, searched.state, {kAmpleBytes});
   ASSERT_FALSE(trace.prepare_query().empty());
   trace.apply_query_result({});
   EXPECT_THROW(trace.prepare_query(), CorruptDataError);

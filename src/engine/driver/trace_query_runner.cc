@@ -24,7 +24,11 @@ constexpr int kMaxWatchedCount = 16;
 struct TraceQueryRunner::Work {
   Work(const AttemptContext& context, const wire::SearchState& state)
       : puzzle(context.prepared),
-        trace(context.space, state, context.node.memory.trace_bytes,
+        stopper(context.node.shutdown_token),
+        trace(context.space, state,
+              {.max_bytes = context.node.memory.trace_bytes,
+               .memory_accountant = context.node.memory_accountant,
+               .stop_token = stopper.get_token()},
               state.has_delayed_goal() ? puzzle->catalog.get_weighted_space()->get_reduction()
                                        : nullptr) {
     query.set_canonical_puzzle(context.invite.canonical_puzzle());
@@ -52,6 +56,7 @@ struct TraceQueryRunner::Work {
   }
 
   std::shared_ptr<PreparedPuzzle> puzzle;
+  TaskStopper stopper;
   PathReconstruction trace;
   std::map<std::uint64_t, EntryList> whole_layers;  // This node's entries of all prefixes, by step.
   wire::FindKeys query;
@@ -79,6 +84,8 @@ TraceQueryRunner::TraceQueryRunner(SearchNode& node, std::shared_ptr<const Attem
   }
 }
 
+TraceQueryRunner::~TraceQueryRunner() { work_->stopper.stop_tasks(); }
+
 void TraceQueryRunner::advance_trace() {
   node_.get_environment().compute_executor->submit_short_work(
       [work = work_] {
@@ -86,7 +93,7 @@ void TraceQueryRunner::advance_trace() {
       },
       [this, weak_self = weak_from_this()] {
         const std::shared_ptr<TraceQueryRunner> self = weak_self.lock();
-        if (!self) return;
+        if (!self || work_->stopper.get_token().stop_requested()) return;
         if (work_->has_failed) {
           report_failure(wire::FAILURE_CAUSE_MISMATCH, context_->node.node_id,
                          "the trace layers admit no path");

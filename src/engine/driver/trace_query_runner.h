@@ -22,6 +22,9 @@ class TraceQueryRunner : public std::enable_shared_from_this<TraceQueryRunner> {
   TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
                    const wire::SearchState& state, std::size_t holder_count, Completion completion,
                    FailureHandler handle_failure);
+  TraceQueryRunner(const TraceQueryRunner&) = delete;
+  TraceQueryRunner& operator=(const TraceQueryRunner&) = delete;
+  ~TraceQueryRunner();
 
   // The owner calls it once, to start the trace.
   void advance_trace();
