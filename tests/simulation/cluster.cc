@@ -6,9 +6,11 @@ Cluster::Cluster(const Scenario& scenario)
     : stores(scenario.options.node_count - scenario.options.worker_count),
       record_executors(scenario.options.node_count),
       simulator(
-          scenario.options,
-          [this, tuning = scenario.tuning, capacities = scenario.memory_capacities](
-              Environment& environment) -> std::shared_ptr<void> {
+          scenario.options, [this, scenario](Environment& environment) -> std::shared_ptr<void> {
+            SearchTuning tuning = scenario.tuning;
+            if (scenario.conversion_depths.contains(environment.node_id))
+              tuning.conversion_depth = scenario.conversion_depths.at(environment.node_id);
+            const auto& capacities = scenario.memory_capacities;
             if (capacities.contains(environment.node_id))
               environment.memory_accountant = MemoryAccountant(capacities.at(environment.node_id));
             if (environment.is_worker()) {

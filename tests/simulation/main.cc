@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "testing/puzzle_generator/random_puzzle.h"
+#include "tests/simulation/diverged_attempts.h"
 #include "tests/simulation/representation_check.h"
 #include "tests/simulation/seed_run.h"
 #include "tests/support/run_main.h"
@@ -30,6 +31,10 @@ RepresentationCheck check_random_yards(std::uint64_t seed) {
 
 RepresentationCheck check_random_wide_keys(std::uint64_t seed) {
   return check_representation(generate_wide_puzzle(seed), RepresentationKind::kPositions, seed);
+}
+
+RepresentationCheck check_random_divergence(std::uint64_t seed) {
+  return check_divergence(draw_divergence(seed));
 }
 
 // Prints the failures, and returns their number.
@@ -69,6 +74,9 @@ int run_program(int argument_count, char** arguments) {
         flag, [&run_check, check] { run_check = check; },
         fmt::format("Compares {} with the reference on random puzzles instead", subject));
   }
+  app.add_flag_callback(
+      "--diverged", [&run_check] { run_check = &check_random_divergence; },
+      "Lets both sides of a partition search, with unequal representations, instead");
   CLI11_PARSE(app, argument_count, arguments);
   if (run_check != nullptr) return count_failures(run_check, first_seed, seed_count) == 0 ? 0 : 1;
 

@@ -60,6 +60,8 @@ struct Scenario {
   SearchTuning tuning;
   // The capacity of a node's MemoryAccountant, in bytes. That of other nodes is unlimited.
   std::map<NodeId, std::uint64_t> memory_capacities;
+  // Replaces tuning.conversion_depth on some nodes, as unequal memory changes a driver's choice.
+  std::map<NodeId, std::optional<std::uint64_t>> conversion_depths;
   std::size_t client_count = 1;
   std::size_t max_job_count = 1;
   Duration workload_duration{};

@@ -22,6 +22,7 @@ constexpr Duration kFileRemovalTimeout = 2min;
 constexpr std::uint64_t kMaxEventsPerNode = 3'000'000;
 
 std::uint64_t count_stalled_attempts() { return get_probe_counts()["engine.stalled_attempt"]; }
+std::uint64_t count_rejected_steps() { return get_probe_counts()["engine.rejected_step"]; }
 
 class SimulatedTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
@@ -51,6 +52,7 @@ class SeedRun {
 
   SeedReport run_phases() {
     const std::uint64_t earlier_stall_count = count_stalled_attempts();
+    const std::uint64_t earlier_rejection_count = count_rejected_steps();
     // With faults, the first start of the cluster is sometimes exposed to them too.
     if (scenario_.fault_kinds.empty() || simulator_.get_random().draw_boolean(0.9)) {
       wait_until_healthy();
@@ -93,6 +95,9 @@ class SeedRun {
     cluster_.expect_true(
         cluster_.has_lost_parcel || count_stalled_attempts() == earlier_stall_count,
         "liveness: an attempt has stalled without a lost parcel");
+    // Checksums and byte counts reveal each injected fault before a step reads its input.
+    cluster_.expect_true(count_rejected_steps() == earlier_rejection_count,
+                         "history: an attempt has read an input with a wrong digest");
     return {cluster_.violation,         clients.get_jobs().size(),
             injector.get_fault_count(), simulator_.get_event_count(),
             simulator_.get_time(),      simulator_.get_network().get_trace_checksum()};

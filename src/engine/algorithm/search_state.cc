@@ -4,12 +4,15 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/probe.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/protocol/round_summary.h"
+#include "engine/protocol/search_history.h"
+#include "search/runs/record_run.h"
 
 namespace neroli {
 namespace {
@@ -79,17 +82,36 @@ void end_exhausted_search(wire::SearchState& state, const AttemptContext& contex
   }
 }
 
-// Verifies the round's input, and returns its digests. The round's output replaces them.
-SumList exchange_digests(wire::SearchState& state, const wire::RoundSummary& summary) {
-  for (const RunRole role : kRunRoles) verify_digest(state, summary.read_digests(), role);
-  return std::exchange(*state.mutable_expected_digests(), summary.written_digests());
+void compare_digests(const wire::SearchState& state, RunRole role, const KeyDigest& read,
+                     const KeyDigest& expected) {
+  if (read == expected) return;
+  record_probe("engine.digest_mismatch");
+  throw CorruptDataError(fmt::format(
+      "depth={} role={}: read {} keys with checksum={:x}, expected {} with {:x}", state.depth(),
+      static_cast<int>(role), read.count, read.checksum, expected.count, expected.checksum));
 }
 
-void start_at_goals(wire::SearchState& state, const wire::RoundSummary& summary) {
-  verify_digest(state, summary.read_digests(), kGoalRole);
-  state.clear_expected_digests();
-  add_digest(*state.mutable_expected_digests(), kCandidateRole,
-             get_digest(summary.read_digests(), kGoalRole));
+bool reads_role(wire::RoundAction action, RunRole role) {
+  if (action == wire::ROUND_ACTION_START_AT_GOALS) return role == kGoalRole;
+  return action != wire::ROUND_ACTION_SELECT_HARDEST || role == kOlderRole;
+}
+
+// Returns true if every execution of the history gives state.step the same records in `role`.
+bool is_role_reproducible(const wire::SearchState& state, RunRole role, bool has_labels) {
+  // The records of a conversion depend on how its keys were divided into runs.
+  std::optional<std::uint64_t> conversion_age;
+  for (const wire::StepSpan& span : state.step_spans()) {
+    if (span.action() == wire::ROUND_ACTION_CONVERT && span.first_step() < state.step())
+      conversion_age = state.step() - span.first_step();
+  }
+  if (role == kPreviousRole || role == kOlderRole)
+    return !conversion_age || *conversion_age > (role == kPreviousRole ? 1 : 2);
+  const bool starts_at_goals =
+      find_step_span(state, state.step() - 1).action() == wire::ROUND_ACTION_START_AT_GOALS;
+  return role == (starts_at_goals ? kCandidateRole : kGoalRole) && !conversion_age && !has_labels;
+}
+
+void start_at_goals(wire::SearchState& state) {
   state.set_is_measuring_distance(true);
   if (state.representation_id() == kWeightedPositions.encode_id()) state.clear_representation_id();
   state.set_depth(0);
@@ -99,12 +121,6 @@ void start_at_goals(wire::SearchState& state, const wire::RoundSummary& summary)
 // Returns false if the step has found nothing left to do.
 bool complete_depth(wire::SearchState& state, const wire::RoundSummary& summary,
                     const AttemptContext& context) {
-  const SumList read_digests = exchange_digests(state, summary);
-  for (const RunRole role : kRunRoles) {
-    if (const std::optional<RunRole> next_role = get_next_role(role)) {
-      add_digest(*state.mutable_expected_digests(), *next_role, get_digest(read_digests, role));
-    }
-  }
   count_positions(state, summary, *context.space);
   const auto get_counter = [&](Counter counter) { return get_sum(summary.counters(), counter); };
   if (get_counter(kExpandedRecordCounter) + get_counter(kPendingRecordCounter) == 0) return false;
@@ -146,22 +162,6 @@ void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summa
     state.set_pending_checkpoint_step(state.step());
 }
 
-void record_step(wire::SearchState& state) {
-  const auto& spans = state.step_spans();
-  if (!spans.empty() && spans.rbegin()->action() == state.action()) return;
-  wire::StepSpan& span = *state.add_step_spans();
-  span.set_first_step(state.step());
-  span.set_first_depth(state.depth());
-  span.set_action(state.action());
-  span.set_representation_id(state.representation_id());
-  span.set_is_measuring_distance(state.is_measuring_distance());
-}
-
-const wire::StepSpan& find_step_span(const wire::SearchState& state, std::uint64_t step) {
-  return *std::prev(
-      std::ranges::upper_bound(state.step_spans(), step, {}, &wire::StepSpan::first_step));
-}
-
 void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
                  const AttemptContext& context) {
   const bool has_next_depth = complete_depth(state, summary, context);
@@ -187,10 +187,12 @@ std::uint64_t get_position_limit(std::uint64_t max_positions) {
   return max_positions == 0 ? kMaxPositionCount : std::min(max_positions, kMaxPositionCount);
 }
 
-wire::SearchState create_initial_state() {
+wire::SearchState create_initial_state(const wire::Invite& invite) {
   wire::SearchState state;
+  state.set_job_digest(compute_job_digest(invite));
+  state.set_attempt_id(invite.attempt_id());
   state.set_action(wire::ROUND_ACTION_START);
-  record_step(state);
+  branch_history(state, invite.attempt_id());
   return state;
 }
 
@@ -201,11 +203,13 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
   earlier.set_step(step);
   earlier.set_depth(span.first_depth() + step - span.first_step());
   earlier.set_action(span.action());
-  earlier.set_representation_id(span.representation_id());
+  // Another node could choose another first representation.
+  earlier.set_representation_id(
+      find_step_span(state, std::max<std::uint64_t>(step, 1)).representation_id());
   earlier.set_is_measuring_distance(span.is_measuring_distance());
   *earlier.mutable_goal_key() = state.goal_key();
   earlier.set_goal_depth(state.goal_depth());
-  earlier.set_search_id(state.search_id());
+  *earlier.add_step_spans() = span;
   earlier.set_epoch(state.epoch());
   earlier.set_table_load(state.table_load());
   earlier.set_representation_kind(state.representation_kind());
@@ -223,20 +227,39 @@ std::uint64_t get_input_representation_id(const wire::SearchState& state, std::u
       .representation_id();
 }
 
-// The records of a conversion depend on how its keys were divided into runs.
-bool follows_completed_depth(const wire::SearchState& state) {
-  const wire::StepSpan& span = find_step_span(state, state.step() - 1);
-  return span.action() == wire::ROUND_ACTION_STEP && span.first_step() < state.step() - 1;
+SumList verify_step_input(const wire::SearchState& state, const SumList& expected_digests,
+                          const wire::RoundSummary& summary) {
+  SumList next_digests = summary.written_digests();
+  for (const RunRole role : kRunRoles) {
+    if (!reads_role(state.action(), role)) continue;
+    const KeyDigest read = get_digest(summary.read_digests(), role);
+    compare_digests(state, role, read, get_digest(expected_digests, role));
+    if (state.action() == wire::ROUND_ACTION_START_AT_GOALS) {
+      add_digest(next_digests, kCandidateRole, read);
+    } else if (const std::optional<RunRole> next_role = get_next_role(role);
+               next_role && state.action() == wire::ROUND_ACTION_STEP) {
+      add_digest(next_digests, *next_role, read);
+    }
+  }
+  return next_digests;
 }
 
-void verify_digest(const wire::SearchState& state, const SumList& digests, RunRole role) {
-  const KeyDigest expected = get_digest(state.expected_digests(), role);
-  const KeyDigest read = get_digest(digests, role);
-  if (read == expected) return;
-  record_probe("engine.digest_mismatch");
-  throw CorruptDataError(fmt::format(
-      "depth={} role={}: read {} keys with checksum={:x}, expected {} with {:x}", state.depth(),
-      static_cast<int>(role), read.count, read.checksum, expected.count, expected.checksum));
+void verify_restored_input(const wire::SearchState& state, const wire::RoundSummary& summary,
+                           bool is_original) {
+  const bool has_labels = RepresentationChoice::decode_id(state.representation_id()).kind ==
+                          RepresentationKind::kLabels;
+  for (const RunRole role : kRunRoles) {
+    KeyDigest restored = get_digest(summary.read_digests(), role);
+    compare_digests(state, role, restored, get_digest(summary.expected_digests(), role));
+    if (!is_original && !is_role_reproducible(state, role, has_labels)) continue;
+    KeyDigest expected = get_digest(state.expected_digests(), role);
+    // A payload of labels has the state IDs of the process that wrote it.
+    if (!is_original && has_labels) {
+      restored.checksum &= kRecordSizeChecksumMask;
+      expected.checksum &= kRecordSizeChecksumMask;
+    }
+    compare_digests(state, role, restored, expected);
+  }
 }
 
 void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
@@ -256,15 +279,17 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   state.set_table_load(std::max(state.table_load(), summary.table_load()));
   schedule_snapshot(state, summary);
 
+  if (!summary.exceeds_position_limit() && summary.representation_error().empty())
+    *state.mutable_expected_digests() = verify_step_input(state, state.expected_digests(), summary);
+
   if (summary.exceeds_position_limit()) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
   } else if (!summary.representation_error().empty()) {
     state.set_representation_error(summary.representation_error());
     state.set_action(wire::ROUND_ACTION_UNREPRESENTABLE);
   } else if (state.action() == wire::ROUND_ACTION_START_AT_GOALS) {
-    start_at_goals(state, summary);
+    start_at_goals(state);
   } else if (state.action() == wire::ROUND_ACTION_SELECT_HARDEST) {
-    verify_digest(state, summary.read_digests(), kOlderRole);
     select_smallest_key(summary, *context.space, *state.mutable_hardest_key());
     state.set_action(wire::ROUND_ACTION_COMPLETE);
   } else if (state.action() == wire::ROUND_ACTION_STEP) {
@@ -273,7 +298,6 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
     if (state.action() == wire::ROUND_ACTION_START) {
       state.set_representation_id(summary.representation_id());
     }
-    exchange_digests(state, summary);
     state.set_action(wire::ROUND_ACTION_STEP);
   }
   record_step(state);

@@ -12,8 +12,8 @@ namespace neroli {
 // Returns the count beyond which a job with the option `max_positions` fails.
 std::uint64_t get_position_limit(std::uint64_t max_positions);
 
-// Returns the state before depth 0, without members.
-wire::SearchState create_initial_state();
+// Returns the state before depth 0, with a new history and without members.
+wire::SearchState create_initial_state(const wire::Invite& invite);
 
 // Returns as much of the state of the earlier `step` as its tasks need.
 wire::SearchState create_replay_state(const wire::SearchState& state, std::uint64_t step);
@@ -21,11 +21,16 @@ wire::SearchState create_replay_state(const wire::SearchState& state, std::uint6
 // Returns the representation of the runs that `step` reads. Precondition: step <= state.step.
 std::uint64_t get_input_representation_id(const wire::SearchState& state, std::uint64_t step);
 
-// Returns true if the input of state.step in kPreviousRole has the same digest in every execution.
-bool follows_completed_depth(const wire::SearchState& state);
+// Returns the digests of the runs that the step of `state` has left for the next one. Throws
+// CorruptDataError unless it has read `expected_digests`.
+SumList verify_step_input(const wire::SearchState& state, const SumList& expected_digests,
+                          const wire::RoundSummary& summary);
 
-// Throws CorruptDataError unless `digests` has the expected digest of `role`.
-void verify_digest(const wire::SearchState& state, const SumList& digests, RunRole role);
+// `summary` is that of a replay's last round. Throws CorruptDataError unless the members hold what
+// the replay has loaded and written, and that matches state.expected_digests in each role that all
+// executions have in common. With `is_original`, no run was recomputed, and every role must match.
+void verify_restored_input(const wire::SearchState& state, const wire::RoundSummary& summary,
+                           bool is_original);
 
 // Applies the merged reports of all members of a round. `next_width` is the number of members that
 // hold runs at the start of the next round. Performs no I/O.

@@ -34,6 +34,8 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
   if (failure.cause() == wire::FAILURE_CAUSE_DISK) record_probe("engine.disk_failure");
   if (failure.cause() == wire::FAILURE_CAUSE_MISMATCH) {
     recent_.first_rejected_step = std::min(recent_.first_rejected_step, step);
+    recent_.has_mismatch = true;
+    record_probe("engine.rejected_step");
   }
   FailureResponse response;
   if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id) {

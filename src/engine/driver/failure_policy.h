@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "engine/driver/recovery_plan.h"
@@ -48,11 +49,15 @@ class FailurePolicy {
   [[nodiscard]] std::uint64_t get_first_rejected_step() const {
     return recent_.first_rejected_step;
   }
+  // Returns true once after digests have differed. The entries from the next resumed step on can
+  // be the cause, so they must not be used again.
+  bool take_mismatch() { return std::exchange(recent_.has_mismatch, false); }
 
  private:
   // The failures since the search last passed max_progress_.
   struct RecentFailures {
     std::uint32_t attempt_count = 0;
+    bool has_mismatch = false;
     std::set<NodeId> lost_peer_ids;  // Links between these and the driver have failed.
     std::uint64_t first_rejected_step = ~std::uint64_t{0};
   };

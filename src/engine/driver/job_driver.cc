@@ -96,7 +96,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
     invite_first_members();
   } else {
     // A log keeps the snapshot of the highest epoch, which must not be an abandoned search's.
-    start_at_depth_zero(has_search_failed(state_) ? state_.epoch() + 1 : 0);
+    start_at_depth_zero(state_.step() > 0 ? state_.epoch() + 1 : 0);
   }
 }
 
@@ -221,7 +221,8 @@ void JobDriver::start_trace() {
   attempt_->tracer = std::make_shared<TraceQueryRunner>(
       node_, attempt_->member->get_context(), state_, attempt_->holder_count,
       bind_to_attempt(finish_trace),
-      bind_to_attempt(std::bind_front(&JobDriver::recover_from_failure, this)));
+      bind_to_attempt(std::bind_front(&JobDriver::recover_from_failure, this)),
+      bind_to_attempt(std::bind_front(&JobDriver::handle_representation_error, this)));
   attempt_->tracer->advance_trace();
 }
 

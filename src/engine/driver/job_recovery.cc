@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/driver/job_driver.h"
+#include "engine/protocol/search_history.h"
 
 namespace neroli {
 namespace {
@@ -124,6 +125,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .leaver_count = selection.leavers.size(),
                       .known_counters = state_.counters(),
                       .earlier_driver_count = request_.earlier_driver_count,
+                      .job_digest = compute_job_digest(attempt_->member->get_invite()),
                       .representation_kind = static_cast<std::uint32_t>(representation_),
                       .is_solution_known = !solution_keys_.empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step()};
@@ -160,6 +162,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   state.set_thread_count(node_.get_resources().memory.worker_count);
   if (!solution_keys_.empty())
     state.mutable_solution_keys()->Assign(solution_keys_.begin(), solution_keys_.end());
+  if (failure_policy_.take_mismatch()) branch_history(state, attempt_->id);
   state_ = state;
   representation_ = static_cast<RepresentationKind>(state.representation_kind());
   attempt_->is_replaying = true;
@@ -175,8 +178,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
 }
 
 void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
-  wire::SearchState state = create_initial_state();
-  state.set_search_id(attempt_->id);
+  wire::SearchState state = create_initial_state(attempt_->member->get_invite());
   state.set_epoch(epoch);
   state.set_representation_kind(static_cast<std::uint32_t>(representation_));
   *state.mutable_counters() = state_.counters();

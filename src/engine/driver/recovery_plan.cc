@@ -9,6 +9,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/balance/round_width.h"
+#include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
 
 namespace neroli {
@@ -28,10 +29,11 @@ std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
     for (const wire::EntryHeader& entry : reply.entries()) {
       const wire::SearchState& state = entry.state();
       const bool is_fallback = state.representation_kind() == kFallbackKind;
-      if (entry.has_state() && state.step() < input.first_rejected_step &&
+      if (entry.has_state() && state.job_digest() == input.job_digest &&
+          state.step() < input.first_rejected_step &&
           (is_fallback || state.representation_kind() == input.representation_kind)) {
-        ranked_states[{is_fallback, state.step(), state.epoch(), state.search_id(),
-                       state.suspension()}] = &state;
+        ranked_states[{is_fallback, state.step(), state.epoch(),
+                       get_history_id(state, state.step()), state.suspension()}] = &state;
       }
     }
   }

@@ -18,6 +18,7 @@ struct RecoveryInput {
   std::size_t leaver_count = 0;         // The last members only hand their entries over.
   SumList known_counters = {};
   std::uint32_t earlier_driver_count = 0;
+  std::uint64_t job_digest = 0;  // An imported job can have the ID of one with another puzzle.
   std::uint32_t representation_kind = 0;
   bool is_solution_known = false;
   // The input of this step and of later ones can be wrong.

@@ -9,6 +9,7 @@
 #include "engine/algorithm/path_reconstruction.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/log/trace_lookup.h"
+#include "engine/protocol/search_history.h"
 
 namespace neroli {
 namespace {
@@ -32,7 +33,8 @@ struct TraceQueryRunner::Work {
               state.has_delayed_goal() ? puzzle->catalog.get_weighted_space()->get_reduction()
                                        : nullptr) {
     query.set_canonical_puzzle(context.invite.canonical_puzzle());
-    query.set_search_id(state.search_id());
+    for (const wire::TraceLayer& layer : state.trace_layers())
+      history_ids[layer.step()] = get_history_id(state, layer.step());
     query.set_attempt_id(context.invite.attempt_id());
   }
 
@@ -49,6 +51,7 @@ struct TraceQueryRunner::Work {
       }
       query.clear_run();
       *query.mutable_layer() = layer;
+      query.set_history_id(history_ids.at(layer.step()));
       serialize_run(encode_run(keys, puzzle->space->get_key_word_count()), *query.mutable_run());
       return;
     }
@@ -59,6 +62,7 @@ struct TraceQueryRunner::Work {
   TaskStopper stopper;
   PathReconstruction trace;
   std::map<std::uint64_t, EntryList> whole_layers;  // This node's entries of all prefixes, by step.
+  std::map<std::uint64_t, std::uint64_t> history_ids;  // Of the layers, by step.
   wire::FindKeys query;
   std::optional<std::vector<KeyWord>> found_keys;
   std::vector<KeyWord> solution_keys;
@@ -67,19 +71,21 @@ struct TraceQueryRunner::Work {
 
 TraceQueryRunner::TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
                                    const wire::SearchState& state, std::size_t holder_count,
-                                   Completion completion, FailureHandler handle_failure)
+                                   Completion completion, FailureHandler handle_failure,
+                                   ErrorHandler handle_representation_error)
     : node_(node),
       context_(std::move(context)),
       holder_ids_(list_member_node_ids(state)),
       completion_(std::move(completion)),
       handle_failure_(std::move(handle_failure)),
+      handle_representation_error_(std::move(handle_representation_error)),
       work_(std::make_shared<Work>(*context_, state)) {
   holder_ids_.resize(std::min(holder_ids_.size(), holder_count));
   const SearchLog& log = *node.get_job(context_->job_id)->log;
-  for (const wire::TraceLayer& layer : state.trace_layers()) {
-    for (const EntryPointer& entry : log.list_trace_entries(state.search_id(), layer.step())) {
+  for (const auto& [step, history_id] : work_->history_ids) {
+    for (const EntryPointer& entry : log.list_trace_entries(history_id, step)) {
       if (decode_intervals(entry->header.covered()) == IntervalSet(1))
-        work_->whole_layers[layer.step()] = {entry};
+        work_->whole_layers[step] = {entry};
     }
   }
 }
@@ -157,6 +163,8 @@ void TraceQueryRunner::finish_query(const GatherReplies& replies, int retry_coun
   } else if (answer_.is_behind()) {
     timer_ =
         node_.get_environment().clock->start_timer(kBehindRetryDelay, [this] { query_layer(0); });
+  } else if (!answer_.representation_error().empty()) {
+    handle_representation_error_(answer_.representation_error());
   } else if (silent_ids_.empty()) {
     report_failure(wire::FAILURE_CAUSE_STOPPED, context_->node.node_id, "a trace entry is lost");
   } else if (retry_count < kMaxRetryCount) {

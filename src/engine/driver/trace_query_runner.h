@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "engine/member/search_node.h"
@@ -16,12 +17,14 @@ class TraceQueryRunner : public std::enable_shared_from_this<TraceQueryRunner> {
  public:
   using Completion = std::function<void(std::vector<KeyWord> solution_keys)>;
   using FailureHandler = std::function<void(const wire::Failure&)>;
+  using ErrorHandler = std::function<void(const std::string&)>;
 
-  // Runs `handle_failure` instead of `completion` if a part of a trace layer is out of reach.
+  // Runs `handle_failure` instead of `completion` if a part of a trace layer is out of reach, and
+  // `handle_representation_error` if its lookup exceeds a limit of the representation.
   // Precondition: the first `holder_count` members of `state` hold all trace layers.
   TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
                    const wire::SearchState& state, std::size_t holder_count, Completion completion,
-                   FailureHandler handle_failure);
+                   FailureHandler handle_failure, ErrorHandler handle_representation_error);
   TraceQueryRunner(const TraceQueryRunner&) = delete;
   TraceQueryRunner& operator=(const TraceQueryRunner&) = delete;
   ~TraceQueryRunner();
@@ -43,6 +46,7 @@ class TraceQueryRunner : public std::enable_shared_from_this<TraceQueryRunner> {
   std::vector<NodeId> holder_ids_;
   Completion completion_;
   FailureHandler handle_failure_;
+  ErrorHandler handle_representation_error_;
   std::shared_ptr<Work> work_;
 
   // Of the current query.

@@ -6,13 +6,13 @@
 namespace neroli {
 
 void encode_listing(const EntryList& entries, wire::InviteReply& reply) {
-  std::uint64_t search_id = 0;
+  std::uint64_t history_id = 0;
   std::uint64_t attempt_id = 0;
   IntervalDeltaCoder coder;
   for (const EntryPointer& entry : entries) {
     const wire::EntryHeader& header = entry->header;
     wire::EntryHeader& listed = *reply.add_entries() = header;
-    listed.set_search_id(header.search_id() ^ std::exchange(search_id, header.search_id()));
+    listed.set_history_id(header.history_id() ^ std::exchange(history_id, header.history_id()));
     listed.set_attempt_id(header.attempt_id() ^ std::exchange(attempt_id, header.attempt_id()));
     if (header.kind() == wire::ENTRY_KIND_OUTPUT) {
       *listed.mutable_kept() = coder.encode_next(decode_intervals(header.kept()));
@@ -24,16 +24,16 @@ void encode_listing(const EntryList& entries, wire::InviteReply& reply) {
   }
 }
 
-void ListingReader::read_step(std::uint64_t search_id, std::uint64_t step,
+void ListingReader::read_step(std::uint64_t history_id, std::uint64_t step,
                               std::vector<ListedEntry>& entries) {
   for (; index_ < reply_.entries_size() && reply_.entries(index_).step() >= step; ++index_) {
     const wire::EntryHeader& header = reply_.entries(index_);
-    search_id_ ^= header.search_id();
+    history_id_ ^= header.history_id();
     attempt_id_ ^= header.attempt_id();
     IntervalSet kept;
     if (header.kind() == wire::ENTRY_KIND_OUTPUT) kept = coder_.decode_next(header.kept());
     IntervalSet covered = coder_.decode_next(header.covered());
-    if (search_id_ == search_id && header.step() == step) {
+    if (history_id_ == history_id && header.step() == step) {
       entries.push_back({&header, holder_, attempt_id_, std::move(covered), std::move(kept)});
     }
   }

@@ -27,15 +27,15 @@ class ListingReader {
   // `reply` must outlive the reader and its results.
   ListingReader(const wire::InviteReply& reply, Slot holder) : reply_(reply), holder_(holder) {}
 
-  // Appends the entries of one step of one search. Precondition: `step` is less than in the last
+  // Appends the entries of one step of one history. Precondition: `step` is less than in the last
   // call.
-  void read_step(std::uint64_t search_id, std::uint64_t step, std::vector<ListedEntry>& entries);
+  void read_step(std::uint64_t history_id, std::uint64_t step, std::vector<ListedEntry>& entries);
 
  private:
   const wire::InviteReply& reply_;
   Slot holder_;
   int index_ = 0;
-  std::uint64_t search_id_ = 0;
+  std::uint64_t history_id_ = 0;
   std::uint64_t attempt_id_ = 0;
   IntervalDeltaCoder coder_;
 };

@@ -1,6 +1,7 @@
 #include "engine/log/log_entry.h"
 
 #include "engine/protocol/routed_run.h"
+#include "engine/protocol/search_history.h"
 
 namespace neroli {
 
@@ -9,7 +10,7 @@ wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchSt
                                       const IntervalSet& covered) {
   wire::EntryHeader header;
   header.set_kind(kind);
-  header.set_search_id(state.search_id());
+  header.set_history_id(get_history_id(state, state.step()));
   header.set_attempt_id(attempt_id);
   header.set_epoch(state.epoch());
   header.set_step(state.step());

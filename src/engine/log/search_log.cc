@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/protocol/search_history.h"
 
 namespace neroli {
 namespace {
@@ -118,7 +119,10 @@ void SearchLog::write_entry(const EntryPointer& entry) {
   // A snapshot replaces its predecessor only once it and all earlier entries are durable.
   create_writer(create_file())
       ->finish_entry(entry, [this, finish_snapshot](const std::optional<LogEntry>& written) {
-        sync_files(std::bind_front(finish_snapshot, written));
+        sync_files([=] {
+          const bool is_durable = written && !written->content.file->has_sync_failed();
+          finish_snapshot(is_durable ? written : std::nullopt);
+        });
       });
 }
 
@@ -204,9 +208,10 @@ void SearchLog::remove_obsolete_entries(const wire::SearchState& state) {
   const auto get_age = [](const LogEntry& entry) {
     return Age(entry.header.epoch(), entry.header.step());
   };
-  Age durable_age;  // Of this node's newest own snapshot on the disk.
+  Age durable_age;  // Of this node's newest own snapshot of this history on the disk.
   for (const auto& [key, entry] : entries_) {
-    if (is_snapshot(*entry) && entry->content.file && !entry->header.is_copy()) {
+    if (is_snapshot(*entry) && entry->content.file && !entry->header.is_copy() &&
+        is_in_history(entry->header, state)) {
       durable_age = std::max(durable_age, get_age(*entry));
     }
   }
@@ -285,12 +290,12 @@ EntryList SearchLog::list_entries() const {
   return entries;
 }
 
-EntryList SearchLog::list_trace_entries(std::uint64_t search_id, std::uint64_t step) const {
+EntryList SearchLog::list_trace_entries(std::uint64_t history_id, std::uint64_t step) const {
   EntryList entries;
   const auto last = entries_.lower_bound({step, wire::ENTRY_KIND_TRACE + 1, 0, 0});
   for (auto entry = entries_.lower_bound({step, wire::ENTRY_KIND_TRACE, 0, 0}); entry != last;
        ++entry) {
-    if (entry->second->header.search_id() == search_id) entries.push_back(entry->second);
+    if (entry->second->header.history_id() == history_id) entries.push_back(entry->second);
   }
   return entries;
 }

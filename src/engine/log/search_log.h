@@ -50,7 +50,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   [[nodiscard]] EntryList list_entries() const;
   // Omits the kept snapshots.
   [[nodiscard]] EntryList list_saved_entries() const;
-  [[nodiscard]] EntryList list_trace_entries(std::uint64_t search_id, std::uint64_t step) const;
+  [[nodiscard]] EntryList list_trace_entries(std::uint64_t history_id, std::uint64_t step) const;
 
   // Returns true if a checkpoint should replace the output entries.
   [[nodiscard]] bool is_full() const { return is_full_; }

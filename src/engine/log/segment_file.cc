@@ -94,7 +94,12 @@ std::uint64_t SegmentFile::append_record(std::string& buffer, std::uint32_t type
 }
 
 void SegmentFile::sync_file() {
-  if (!std::exchange(is_synced_, true)) file_->sync_file();
+  try {
+    if (!std::exchange(is_synced_, true)) file_->sync_file();
+  } catch (const StorageError&) {
+    has_sync_failed_ = true;
+    throw;
+  }
 }
 
 void SegmentFile::remove_file() {

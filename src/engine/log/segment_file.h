@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -53,6 +54,8 @@ class SegmentFile {
   void append_blocks(std::string buffer, std::span<LogBlock> blocks);
   void append_footer(const wire::EntryHeader& header, std::span<const LogBlock> blocks);
   void sync_file();
+  // Returns true if any sync_file has failed. A later one does not write the lost bytes again.
+  [[nodiscard]] bool has_sync_failed() const { return has_sync_failed_; }
   // Existing blocks stay readable.
   void remove_file();
 
@@ -67,6 +70,7 @@ class SegmentFile {
   std::uint64_t cached_bytes_ = 0;
   bool is_synced_ = true;
   bool has_failed_ = false;
+  std::atomic<bool> has_sync_failed_ = false;
 };
 
 }  // namespace neroli

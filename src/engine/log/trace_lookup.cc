@@ -15,14 +15,18 @@ EntryList find_trace_keys(const EntryList& entries, const wire::TraceLayer& laye
       visit_content(entry->content, filter,
                     [&](RunRole /*role*/, const Run& run) { visitor(run); });
     };
-    const auto failure = capture_failure([&] {
-      const std::vector<KeyWord> found_keys = puzzle.get_representation(layer.representation_id())
-                                                  .find_keys(keys, layer.depth(), visit_runs);
-      reply.mutable_keys()->Add(found_keys.begin(), found_keys.end());
-      *reply.add_searched()->mutable_boundaries() =
-          IntervalDeltaCoder().encode_next(decode_intervals(entry->header.covered()));
-    });
-    if (failure) unreadable_entries.push_back(entry);
+    const auto search_entry = [&] {
+      try {
+        const std::vector<KeyWord> found_keys = puzzle.get_representation(layer.representation_id())
+                                                    .find_keys(keys, layer.depth(), visit_runs);
+        reply.mutable_keys()->Add(found_keys.begin(), found_keys.end());
+        *reply.add_searched()->mutable_boundaries() =
+            IntervalDeltaCoder().encode_next(decode_intervals(entry->header.covered()));
+      } catch (const RepresentationError& error) {
+        reply.set_representation_error(error.what());
+      }
+    };
+    if (capture_failure(search_entry)) unreadable_entries.push_back(entry);
   }
   return unreadable_entries;
 }

@@ -52,6 +52,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Throws InputError if the invitation's puzzle is invalid.
   std::shared_ptr<const AttemptContext> get_context();
 
+  [[nodiscard]] const wire::Invite& get_invite() const { return invite_; }
   void set_observer(AttemptObserver* observer) { observer_ = observer; }
 
   // Starts at depth 0 as the only member. `state` comes from create_initial_state.

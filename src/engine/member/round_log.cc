@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/protocol/search_history.h"
 #include "runtime/grid.h"
 #include "runtime/roster.h"
 
@@ -55,8 +56,7 @@ std::string RoundLog::copy_unreplicated_entries(const wire::SearchState& state, 
   std::string parcels;
   for (const EntryPointer& entry : log_.list_saved_entries()) {
     const wire::EntryHeader& header = entry->header;
-    if (header.kind() == wire::ENTRY_KIND_OUTPUT || header.search_id() != state.search_id())
-      continue;
+    if (header.kind() == wire::ENTRY_KIND_OUTPUT || !is_in_history(header, state)) continue;
     const BootId holder_id = log_.get_copy_holder(header);
     const bool needs_copy = header.kind() == wire::ENTRY_KIND_TRACE
                                 ? state.solution_keys().empty() && (holder_id != 0 || !only_repairs)

@@ -323,9 +323,8 @@ void SearchNode::check_links(const wire::Invite& invite,
 void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
   const wire::FindKeys& query = call.find_keys();
   const std::shared_ptr<MemberJob> job = get_job(call.job_id());
-  if (!job->prepared)
-    job->prepared =
-        resources_.puzzles->prepare_puzzle(query.canonical_puzzle(), resources_.memory_accountant);
+  job->prepared =
+      resources_.puzzles->prepare_puzzle(query.canonical_puzzle(), resources_.memory_accountant);
   const auto answer = std::make_shared<wire::FindKeysReply>();
   const auto member = members_.find(query.attempt_id());
   answer->set_is_behind(member != members_.end() &&
@@ -334,7 +333,7 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
   // On the file thread, the lookup would wait behind every queued write of a slow disk.
   environment_.compute_executor->submit_short_work(
       [=, puzzle = job->prepared,
-       entries = job->log->list_trace_entries(query.search_id(), query.layer().step())] {
+       entries = job->log->list_trace_entries(query.history_id(), query.layer().step())] {
         capture_failure([&] {
           std::string_view input = query.run();
           const Run run = parse_run(input);

@@ -68,6 +68,9 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   add_sums(*summary.mutable_counters(), later.counters());
   add_sums(*summary.mutable_read_digests(), later.read_digests());
   add_sums(*summary.mutable_written_digests(), later.written_digests());
+  add_sums(*summary.mutable_dropped_digests(), later.dropped_digests());
+  add_sums(*summary.mutable_loaded_digests(), later.loaded_digests());
+  add_sums(*summary.mutable_expected_digests(), later.expected_digests());
   summary.set_peak_memory_bytes(std::max(summary.peak_memory_bytes(), later.peak_memory_bytes()));
   for (const wire::DepthCount& count : later.depth_counts()) {
     add_depth_count(summary, count.depth(), count.position_count());

@@ -9,6 +9,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/log/entry_listing.h"
+#include "engine/protocol/search_history.h"
 
 namespace neroli {
 namespace {
@@ -87,7 +88,8 @@ class ReplayPlanner {
  private:
   void read_entries(std::uint64_t step) {
     entries_.clear();
-    for (ListingReader& reader : readers_) reader.read_step(state_.search_id(), step, entries_);
+    const std::uint64_t history_id = get_history_id(state_, step);
+    for (ListingReader& reader : readers_) reader.read_step(history_id, step, entries_);
     std::uint64_t load = 0;
     for (const ListedEntry& entry : entries_) load = std::max(load, entry.header->total_load());
     // The steps without any entry are mostly the first ones, in which the frontier grows.

@@ -20,6 +20,7 @@ class ReplayPlanTest : public ::testing::Test {
  protected:
   ReplayPlanTest() {
     state.set_step(kOpenStep);
+    state.add_step_spans();
     state.add_trace_layers()->set_step(1);
     for (Slot slot = 0; slot < logs.size(); ++slot) {
       for (std::uint64_t step = 0; step < kOpenStep; ++step)

@@ -20,6 +20,25 @@ void move_runs(RunTable source, RunTable& destination) {
     std::ranges::move(source[role], std::back_inserter(destination[role]));
 }
 
+constexpr int kSumsPerStep = 2 * kRunRoles.size();
+
+SumList sum_run_digests(const RunTable& runs) {
+  SumList digests;
+  for (const RunRole role : kRunRoles) {
+    for (const auto& run : runs[role]) add_digest(digests, role, run->get_digest());
+  }
+  return digests;
+}
+
+// Adds the digests of `tables`, which are by step, to report.loaded_digests.
+void report_loaded_digests(const std::vector<RunTable>& tables, wire::RoundSummary& report) {
+  for (int index = 0; index < std::ssize(tables); ++index) {
+    const SumList digests = sum_run_digests(tables[index]);
+    for (int offset = 0; offset < digests.size(); ++offset)
+      add_sum(*report.mutable_loaded_digests(), index * kSumsPerStep + offset, digests[offset]);
+  }
+}
+
 IntervalSet list_source_intervals(const wire::SnapshotSource& source) {
   return IntervalDeltaCoder().decode_next(source.intervals());
 }
@@ -217,12 +236,18 @@ void ReplayTable::add_result(TaskResult& result) {
 
 void ReplayTable::complete_report(Duration /*busy_time*/, Duration /*lookahead_time*/,
                                   SpeedEstimate& /*speed*/) {
-  if (phase_ == Phase::kLoad) sample_load(loaded_runs_, report_);
-  if (phase_ != Phase::kResume) return;
-  for (const RunRole role : kRunRoles) {
-    for (const auto& run : input_runs_.back()[role])
-      add_digest(*report_.mutable_written_digests(), role, run->get_digest());
+  if (phase_ == Phase::kLoad) {
+    sample_load(loaded_runs_, report_);
+    report_loaded_digests(loaded_runs_, report_);
+    report_loaded_digests(input_runs_, report_);
   }
+  if (phase_ == Phase::kLoad || phase_ == Phase::kCollect) return;
+  for (int offset = 0; slot_ == 0 && offset < kSumsPerStep; ++offset) {
+    get_report().add_expected_digests(
+        get_sum(input_digests_, static_cast<int>(step_index_) * kSumsPerStep + offset));
+  }
+  if (phase_ != Phase::kResume) return;
+  *report_.mutable_read_digests() = sum_run_digests(input_runs_.back());
   // Only the driver has the counters of all rounds.
   if (slot_ == 0) *report_.mutable_total_counters() = state_.counters();
 }
@@ -239,15 +264,30 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
   state_.set_round(state_.round() + 1);
   if (phase_ == Phase::kLoad) {
     if (summary.source_count() != plan_.source_count()) throw TaskStoppedError();
+    input_digests_ = summary.loaded_digests();
     pieces_ = distribute_pieces(summary, plan_.replay_width(), context_->node.tuning);
     open_pieces_ = choose_open_pieces();
     phase_ = Phase::kCollect;
   } else if (phase_ == Phase::kResume) {
-    verify_restored_input(summary);
+    if (!is_search_ended(state_)) {
+      verify_restored_input(state_, summary, has_original_input());
+      *state_.mutable_expected_digests() = summary.read_digests();
+    }
+    state_.set_attempt_id(context_->invite.attempt_id());
     phase_ = Phase::kFinished;
   } else {
-    if (phase_ == Phase::kReplay) move_runs(step_table_->take_runs(), input_runs_[++step_index_]);
+    if (phase_ == Phase::kReplay) end_replayed_step(summary);
     begin_next_step();
+  }
+}
+
+void ReplayTable::end_replayed_step(const wire::RoundSummary& summary) {
+  const SumList output_digests =
+      verify_step_input(step_table_->get_state(), summary.expected_digests(), summary);
+  move_runs(step_table_->take_runs(), input_runs_[++step_index_]);
+  for (int offset = 0; offset < kSumsPerStep; ++offset) {
+    add_sum(input_digests_, static_cast<int>(step_index_) * kSumsPerStep + offset,
+            get_sum(output_digests, offset) - get_sum(summary.dropped_digests(), offset));
   }
 }
 
@@ -298,12 +338,12 @@ void ReplayTable::begin_next_step() {
     grid_ = choose_exchange_grid(state_.members_size(), 0, node.node_count, node.tuning);
 }
 
-void ReplayTable::verify_restored_input(const wire::RoundSummary& summary) {
-  if (is_search_ended(state_)) return;
-  // Only a completed depth is the same in every execution.
-  if (follows_completed_depth(state_))
-    verify_digest(state_, summary.written_digests(), kPreviousRole);
-  *state_.mutable_expected_digests() = summary.written_digests();
+bool ReplayTable::has_original_input() const {
+  const auto is_original = [this](const wire::SnapshotSource& source) {
+    return source.attempt_id() == state_.attempt_id();
+  };
+  return list_missing_input(get_open_index()).empty() &&
+         std::ranges::all_of(get_step(get_open_index()).snapshots(), is_original);
 }
 
 std::shared_ptr<MemberTable> ReplayTable::take_resumed_table() {

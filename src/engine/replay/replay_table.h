@@ -67,7 +67,9 @@ class ReplayTable final : public RoundTable {
   [[nodiscard]] IntervalSet list_missing_input(std::size_t index) const;
   [[nodiscard]] PartitionMap choose_open_pieces() const;
   void begin_next_step();
-  void verify_restored_input(const wire::RoundSummary& summary);
+  void end_replayed_step(const wire::RoundSummary& summary);
+  // Returns true if the open step's input is the runs that state_.expected_digests describe.
+  [[nodiscard]] bool has_original_input() const;
 
   std::shared_ptr<const AttemptContext> context_;
   Slot slot_;
@@ -83,6 +85,8 @@ class ReplayTable final : public RoundTable {
   PartitionMap open_pieces_;           // Their owners from the open step on.
   std::vector<RunTable> loaded_runs_;  // By step: from this node's sources.
   std::vector<RunTable> input_runs_;   // By step: for this member's intervals.
+  // By step and role: of all members' input. Only the driver, which skips no round, has them all.
+  SumList input_digests_;
   std::size_t step_index_ = 0;
   std::shared_ptr<MemberTable> step_table_;
 };

@@ -151,8 +151,9 @@ RoundPlan MemberTable::plan_round() {
     for (const auto& run : runs[kOlderRole]) plan.tasks.emplace_back(SelectionTask{run});
   } else if (state_.action() == wire::ROUND_ACTION_START) {
     if (partition_plan_.input_map->owners.front() == slot_) {
-      plan.tasks.emplace_back(StartTask{
-          static_cast<RepresentationKind>(state_.representation_kind()), get_machine_count()});
+      plan.tasks.emplace_back(
+          StartTask{static_cast<RepresentationKind>(state_.representation_kind()),
+                    get_machine_count(), state_.is_replay()});
     }
   } else if (state_.action() == wire::ROUND_ACTION_CONVERT) {
     kept_intervals_ = list_owned_intervals(*partition_plan_.output_map, slot_);

@@ -37,7 +37,9 @@ void route_run(OwnedRun owned, RunRole role, const RoundInput& input, TaskResult
     return;
   }
   append_parcel(owned.run, role, owned.owner, result.tag, result.parcels[owned.owner]);
-  if (role == kCandidateRole && result.tag == kNextRoundTag && owned.owner != kNoOwner) {
+  if (owned.owner == kNoOwner) {
+    add_digest(*result.summary.mutable_dropped_digests(), role, owned.run.digest);
+  } else if (role == kCandidateRole && result.tag == kNextRoundTag) {
     add_sum(*result.summary.mutable_counters(), kSentSuccessorCounter, owned.run.digest.count);
   }
 }
@@ -181,8 +183,10 @@ std::uint64_t estimate_position_limit(const RoundInput& input,
 
 void run_task(const RoundInput& input, const StartTask& task, TaskResult& result) {
   PreparedPuzzle& puzzle = *input.context->prepared;
-  const RepresentationChoice choice = puzzle.catalog.choose_first(
-      task.kind, estimate_position_limit(input, {}), task.machine_count);
+  const RepresentationChoice choice =
+      task.is_replay ? RepresentationChoice::decode_id(input.representation_id)
+                     : puzzle.catalog.choose_first(task.kind, estimate_position_limit(input, {}),
+                                                   task.machine_count);
   result.summary.set_representation_id(choice.encode_id());
   write_runs(puzzle.catalog.get_representation(choice).encode_keys(
                  kCandidateRole, puzzle.space->get_start_key(), *input.output_map),

@@ -96,6 +96,7 @@ struct TransferTask {
 struct StartTask {
   RepresentationKind kind = RepresentationKind::kAuto;
   std::size_t machine_count = 1;
+  bool is_replay = false;  // The first execution has chosen RoundInput::representation_id.
 };
 // Chooses the representation that follows single positions.
 struct ChoiceTask {

@@ -1,9 +1,14 @@
 #include "search/runs/record_run.h"
 
+#include <fmt/core.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
 
+#include "base/errors.h"
 #include "search/keys/key_array.h"
 #include "search/runs/run_writer.h"
 
@@ -15,9 +20,13 @@ constexpr std::size_t kInitialChunkCount = 128;
 constexpr std::size_t kCacheLineSize = 64;
 constexpr std::size_t kPrefetchDistance = 2048;
 
-KeyDigest compute_record_digest(KeyWord prefix, std::size_t payload_size) {
-  const std::uint64_t hash = ((prefix * kHashMultiplier) + payload_size + 1) * kHashMultiplier;
-  return {1 + (payload_size / kRecordBytesPerKey), hash ^ (hash >> 32)};
+KeyDigest compute_record_digest(KeyWord prefix, std::string_view payload) {
+  const std::uint64_t size_hash =
+      ((prefix * kHashMultiplier) + payload.size() + 1) * kHashMultiplier;
+  const std::uint64_t content_hash =
+      (XXH3_64bits(payload.data(), payload.size()) ^ size_hash) * kHashMultiplier;
+  return {1 + (payload.size() / kRecordBytesPerKey),
+          (content_hash & ~kRecordSizeChecksumMask) | (size_hash >> 32)};
 }
 
 }  // namespace
@@ -33,7 +42,7 @@ KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixI
       if (interval == intervals.end()) break;
       if (chunk.first_prefix < interval->first) continue;
       records.push_back({chunk.first_prefix, slice.get_payload(chunk)});
-      digest += compute_record_digest(chunk.first_prefix, chunk.payload_size);
+      digest += compute_record_digest(chunk.first_prefix, records.back().payload);
     }
   }
   if (!std::ranges::is_sorted(records, {}, &RecordView::prefix)) {
@@ -49,6 +58,13 @@ std::vector<OwnedRun> split_record_run(const Run& run, const PartitionMap& parti
     writer.append_record(chunk.first_prefix, get_chunk_slice(run, chunk).payload);
   }
   writer.finish_runs();
+  // The parts have new digests, which must not hide a corrupt payload.
+  KeyDigest digest;
+  for (const OwnedRun& part : runs) digest += part.run.digest;
+  if (digest != run.digest) {
+    throw CorruptDataError(fmt::format("records have checksum={:#x}, expected {:#x}",
+                                       digest.checksum, run.digest.checksum));
+  }
   return runs;
 }
 
@@ -68,9 +84,13 @@ void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
     run.payload.reserve(kRunPayloadSizeLimit / 16);
     run.chunks.reserve(kInitialChunkCount);
   }
-  run.append_chunk({prefix, prefix}, payload, compute_record_digest(prefix, record_size));
+  run.append_chunk({prefix, prefix}, payload, {});
   run.payload += payload_tail;
+  const KeyDigest digest = compute_record_digest(
+      prefix, std::string_view(run.payload).substr(run.payload.size() - record_size));
   run.chunks.back().payload_size = record_size;
+  run.chunks.back().key_count = digest.count;
+  run.digest += digest;
   // A new payload is rarely in the cache.
   for (std::size_t offset = std::min(record_size, kPrefetchDistance) & -kCacheLineSize; offset != 0;
        offset -= kCacheLineSize)

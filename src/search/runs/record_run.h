@@ -14,10 +14,12 @@ namespace neroli {
 // and a payload that only its representation can decode. Several records can have one prefix.
 //
 // A record's `key_count` is its weight, which the engine takes for as many keys when it sizes
-// tasks, chooses the width and balances the members. A digest covers each record's prefix and size;
-// the files and connections that carry a payload have their own checksums.
+// tasks, chooses the width and balances the members.
 
 inline constexpr std::size_t kRecordBytesPerKey = 16;
+// These bits of a checksum depend only on the records' prefixes and sizes, and the others also on
+// their payloads.
+inline constexpr std::uint64_t kRecordSizeChecksumMask = 0xffff'ffff;
 
 struct RecordView {
   KeyWord prefix = 0;
@@ -29,7 +31,7 @@ struct RecordView {
 KeyDigest list_records(std::span<const RunSlice> slices, std::span<const PrefixInterval> intervals,
                        std::vector<RecordView>& records);
 
-// Returns the records of `run` as runs that each have one owner.
+// Returns the records of `run` as runs that each have one owner. Throws CorruptDataError.
 std::vector<OwnedRun> split_record_run(const Run& run, const PartitionMap& partition_map);
 
 // Collects an ascending stream of records in runs that each have one owner and little spare

@@ -1,0 +1,62 @@
+#include "engine/protocol/search_history.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <iterator>
+
+namespace neroli {
+namespace {
+
+void begin_step_span(wire::SearchState& state, std::uint64_t branch_id) {
+  auto& spans = *state.mutable_step_spans();
+  const std::array<std::uint64_t, 5> fields{
+      spans.empty() ? 0 : spans.rbegin()->history_id(), branch_id, state.step(),
+      static_cast<std::uint64_t>(state.action()), state.representation_id()};
+  if (spans.empty() || spans.rbegin()->first_step() < state.step()) spans.Add();
+  wire::StepSpan& span = *spans.rbegin();
+  span.set_first_step(state.step());
+  span.set_first_depth(state.depth());
+  span.set_action(state.action());
+  span.set_representation_id(state.representation_id());
+  span.set_is_measuring_distance(state.is_measuring_distance());
+  span.set_history_id(XXH3_64bits(fields.data(), sizeof(fields)));
+}
+
+}  // namespace
+
+const wire::StepSpan& find_step_span(const wire::SearchState& state, std::uint64_t step) {
+  return *std::prev(
+      std::ranges::upper_bound(state.step_spans(), step, {}, &wire::StepSpan::first_step));
+}
+
+std::uint64_t get_history_id(const wire::SearchState& state, std::uint64_t step) {
+  return find_step_span(state, step).history_id();
+}
+
+bool is_in_history(const wire::EntryHeader& header, const wire::SearchState& state) {
+  return header.history_id() == get_history_id(state, header.step());
+}
+
+// Only a change of the action can change the representation.
+void record_step(wire::SearchState& state) {
+  const auto& spans = state.step_spans();
+  if (spans.empty() || spans.rbegin()->action() != state.action()) begin_step_span(state, 0);
+}
+
+void branch_history(wire::SearchState& state, std::uint64_t branch_id) {
+  begin_step_span(state, branch_id);
+}
+
+std::uint64_t compute_job_digest(const wire::Invite& invite) {
+  const stored::JobOptions& options = invite.options();
+  const std::array<std::uint64_t, 5> fields{
+      XXH3_64bits(invite.canonical_puzzle().data(), invite.canonical_puzzle().size()),
+      options.max_positions(), options.representation(), options.find_hardest_start() ? 1U : 0U,
+      options.solution_only() ? 1U : 0U};
+  return XXH3_64bits(fields.data(), sizeof(fields));
+}
+
+}  // namespace neroli

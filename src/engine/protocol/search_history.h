@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "engine/protocol/engine.pb.h"
+
+// Attempts of one search can run at the same time and choose different representations, so a step
+// number does not identify its runs. The history of a step is the start of its search, and the
+// action and the representation of every step up to it. Steps with one history ID have
+// interchangeable log entries, and no others do.
+namespace neroli {
+
+// Precondition: `state` comes from create_initial_state.
+const wire::StepSpan& find_step_span(const wire::SearchState& state, std::uint64_t step);
+
+// A step after state.step counts as a continuation of the last span.
+std::uint64_t get_history_id(const wire::SearchState& state, std::uint64_t step);
+
+// Returns true if a search in `state` may use the entry.
+bool is_in_history(const wire::EntryHeader& header, const wire::SearchState& state);
+
+// Adds state.step to the history.
+void record_step(wire::SearchState& state);
+
+// Gives state.step and all later steps a history that no existing entry has. `branch_id` is unique.
+void branch_history(wire::SearchState& state, std::uint64_t branch_id);
+
+// Returns a hash of the invitation's puzzle and of the options that its runs depend on.
+std::uint64_t compute_job_digest(const wire::Invite& invite);
+
+}  // namespace neroli
