@@ -40,7 +40,10 @@ constexpr std::array kMigrations = {R"sql(
                                     R"sql(
   CREATE TABLE replica_state (id INTEGER PRIMARY KEY CHECK (id = 1), state BLOB NOT NULL) STRICT;
   DROP INDEX jobs_by_time;
-)sql"};
+)sql",
+                                    // Version 2 would take the puzzle_hash of a reusable result for
+                                    // corrupt. It refuses a store only if the schema is unknown.
+                                    "CREATE VIEW format_version AS SELECT 3;"};
 static_assert(static_cast<int>(RecordState::kComplete) == 4);
 constexpr std::int64_t kFormatVersion = std::ssize(kMigrations);
 
