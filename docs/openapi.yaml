@@ -5,7 +5,9 @@ info:
   description: >-
     Every node serves the same API. A loopback address uses plain HTTP, and any other address uses
     TLS. The page (`/` and its static files) needs no token and holds no data. A request with the
-    header `Neroli-Cluster-Id` gets 421 from a node whose `cluster_id` differs.
+    header `Neroli-Cluster-Id` gets 421 from a node whose `cluster_id` differs. Beside the statuses
+    that an operation lists, any request can get an `ErrorReply` with 400 (malformed, an unknown
+    query parameter or an ambiguous ID prefix), 405, 413, 421, 500 or 503 (overload).
 security:
   - token: []
 paths:
@@ -133,6 +135,7 @@ paths:
         - $ref: "#/components/parameters/id"
       responses:
         "200": {$ref: "#/components/responses/Job"}
+        "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -147,6 +150,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/ResolvedPuzzle"}
+        "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Retry"}
@@ -166,6 +170,7 @@ paths:
           content:
             image/svg+xml:
               schema: {type: string}
+        "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "404": {$ref: "#/components/responses/Error"}
         "409": {$ref: "#/components/responses/Error"}
@@ -194,6 +199,7 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/batch/get:
     post:
       summary: Read up to 1,000 jobs
@@ -206,6 +212,7 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/batch/cancel:
     post:
       summary: Cancel up to 1,000 jobs
@@ -256,6 +263,7 @@ paths:
         "400": {$ref: "#/components/responses/Error"}
         "401": {$ref: "#/components/responses/Error"}
         "413": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Retry"}
   /v1/records:
     get:
       summary: Export job records
@@ -278,7 +286,10 @@ paths:
         "503": {$ref: "#/components/responses/Retry"}
     post:
       summary: Import job records
-      description: The body is at most 4 MiB. Importing a record twice changes nothing.
+      description: >-
+        The body is at most 124 MiB, or 4 MiB without `Content-Length`. Importing a record twice
+        changes nothing, no complete job changes, and new jobs reuse no imported result. If a
+        record is invalid or contradicts a stored job, the status is 400 and none is imported.
       requestBody:
         required: true
         content:
@@ -316,11 +327,14 @@ paths:
         "401": {$ref: "#/components/responses/Error"}
   /healthz:
     get:
-      summary: Tell whether this node has caught up and reaches a majority
+      summary: Tell whether this node can serve requests
+      description: >-
+        It has caught up, has a working job store and an unexpired certificate, and reaches a
+        majority.
       security: []
       responses:
         "200":
-          description: It has and it does.
+          description: It can.
           content:
             application/json:
               schema:
@@ -657,7 +671,7 @@ components:
         result: {$ref: "#/components/schemas/Result"}
         from_stored_result:
           type: boolean
-          description: An earlier job solved this puzzle, and this job ran no search.
+          description: An earlier job of this cluster searched this puzzle, and this job ran no search.
         source_job_id: {type: string, description: That earlier job. `statistics` repeats its counters.}
         unmoved_pieces:
           type: array

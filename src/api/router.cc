@@ -55,7 +55,7 @@ std::vector<Route> list_job_routes() {
       {"POST", "/v1/check", serve_puzzle_check, list_check_parameters(), kMaxPuzzleBytes, false},
       {"POST", "/v1/batch/cancel", serve_batch_cancellation, {}, kMaxBatchBodySize},
       {"GET", "/v1/records", serve_record_export, {"cursor"}},
-      {"POST", "/v1/records", serve_record_import, {}, kMaxBatchBodySize},
+      {"POST", "/v1/records", serve_record_import, {}, kMaxImportBodySize},
   };
 }
 
@@ -108,7 +108,7 @@ class Router final : public HttpHandler {
     }
     std::string job_id = extract_job_id(request.path).second;
     const bool is_large_batch =
-        route->max_body_size == kMaxBatchBodySize && request.body.size() > kMaxSmallBodySize;
+        route->max_body_size >= kMaxBatchBodySize && request.body.size() > kMaxSmallBodySize;
     Executor& executor = is_large_batch ? context_.bulk_executor : context_.executor;
     const auto call = std::make_shared<ApiCall>(
         ApiCall{context_.service, executor, context_.bulk_executor, reply_budget_,

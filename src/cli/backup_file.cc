@@ -13,7 +13,9 @@
 namespace neroli::cli {
 namespace {
 
-constexpr std::int64_t kBackupVersion = 1;
+// Version 2 has the layout of version 1. Its records can have options and solution records, which a
+// reader of only version 1 may misread.
+constexpr std::int64_t kBackupVersion = 2;
 constexpr std::size_t kBackupBlockSize = std::size_t{1} << 20;
 
 // The handler of boost::json::basic_parser. A method returns false for an event that a backup does
@@ -54,7 +56,7 @@ class BackupHandler {
     return true;
   }
   bool on_int64(std::int64_t value, Text /*text*/, Error& error) {
-    has_version_ = key_ == "neroli_backup" && value == kBackupVersion;
+    has_version_ = key_ == "neroli_backup" && value >= 1 && value <= kBackupVersion;
     return require_condition(has_version_, error);
   }
 
@@ -136,8 +138,9 @@ void BackupReader::visit_records(const std::function<void(std::string)>& on_reco
   const auto parse_block = [&](bool has_more, std::string_view block) {
     boost::json::error_code error;
     if (parser.write_some(has_more, block.data(), block.size(), error) < block.size() || error) {
-      throw InputError(fmt::format("{} is not a complete version {} backup from `neroli export`",
-                                   path_, kBackupVersion));
+      throw InputError(
+          fmt::format("{} is not a complete backup of version 1 to {} from `neroli export`", path_,
+                      kBackupVersion));
     }
   };
   read_blocks(std::bind_front(parse_block, true));

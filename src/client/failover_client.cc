@@ -8,8 +8,6 @@
 #include <thread>
 #include <utility>
 
-#include "base/errors.h"
-
 namespace neroli::client {
 namespace {
 
@@ -56,6 +54,7 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
         const Response response =
             connection_->send_request(request, extra_timeout + response_timeout);
         if (response.status / 100 == 2) return Json::parse(response.body);
+        if (response.status == 400) throw BadRequestError(get_error_message(response));
         const bool has_new_token = response.status == 401 && refresh_token();
         if (!has_new_token && !is_retryable_status(response.status))
           throw InputError(get_error_message(response));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include <functional>
+#include "base/errors.h"
 #include "http/http_connection.h"
 
 namespace neroli::client {
@@ -18,6 +19,12 @@ using Json = nlohmann::ordered_json;
 class UnavailableError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+// A node has answered with status 400: the content of the request is at fault.
+class BadRequestError : public InputError {
+ public:
+  using InputError::InputError;
 };
 
 struct ClusterAccess {

@@ -21,6 +21,7 @@ constexpr std::size_t kMaxBatchBytes = std::size_t{3} << 20;  // The server acce
 constexpr std::chrono::minutes kWaitRetryTimeout{2};
 // Added to the response timeout, so that a large request to a slow node is not abandoned.
 constexpr milliseconds kTimeoutPerItem{10};
+constexpr milliseconds kTimeoutPerMebibyte{1'000};
 constexpr milliseconds kPageTimeout{2'000};
 constexpr int kStatusNotFound = 404;
 constexpr int kStatusUnavailable = 503;
@@ -192,11 +193,23 @@ void JobClient::export_records(const std::function<bool(const Json&)>& on_item) 
   read_pages("/v1/records", {}, "records", on_item);
 }
 
-void JobClient::import_records(std::span<const Json> records) {
+void JobClient::import_records(std::span<const Json> records, const RefusalHandler& on_refusal) {
   while (!records.empty()) {
     const std::span<const Json> batch = select_batch(records);
-    cluster_.send_request({Method::kPost, "/v1/records", serialize_batch("records", batch)},
-                          std::ssize(batch) * kTimeoutPerItem);
+    try {
+      std::string body = serialize_batch("records", batch);
+      const milliseconds extra_timeout =
+          (std::ssize(batch) * kTimeoutPerItem) + ((std::ssize(body) >> 20) * kTimeoutPerMebibyte);
+      cluster_.send_request({Method::kPost, "/v1/records", std::move(body)}, extra_timeout);
+    } catch (const BadRequestError& error) {
+      // One record makes a node refuse the whole request.
+      if (batch.size() == 1) {
+        on_refusal(batch.front(), error.what());
+      } else {
+        import_records(batch.first(batch.size() / 2), on_refusal);
+        import_records(batch.subspan(batch.size() / 2), on_refusal);
+      }
+    }
     records = records.subspan(batch.size());
   }
 }

@@ -59,8 +59,10 @@ class JobClient {
                  const std::function<bool(const Json&)>& on_item);
   void export_records(const std::function<bool(const Json&)>& on_item);
 
-  // `records` are strings from export_records.
-  void import_records(std::span<const Json> records);
+  // `records` are strings from export_records. Calls `on_refusal` for each that the cluster
+  // refuses, with the cause, and imports the others.
+  using RefusalHandler = std::function<void(const Json& record, const std::string& cause)>;
+  void import_records(std::span<const Json> records, const RefusalHandler& on_refusal);
 
  private:
   // Posts {list_key: items} and returns one reply per item.

@@ -151,7 +151,7 @@ void JobListing::export_records(const PageQuery& page, std::size_t max_bytes,
   read_page(page, max_bytes, forward_errors<Page>(callback, [callback](const Page& result) {
               RecordPage exported{{}, format_next_cursor(result.last_key)};
               for (const Record& record : result.records)
-                exported.records.push_back(format_exported_record(*record));
+                exported.records.push_back(format_exported_record(*clear_reusable_flag(record)));
               callback(std::move(exported));
             }));
 }

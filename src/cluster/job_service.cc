@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
+#include "base/errors.h"
 #include "cluster/job_listing.h"
 #include "cluster/job_waiters.h"
 #include "cluster/replication/anti_entropy.h"
@@ -12,6 +14,7 @@
 #include "cluster/replication/record_server.h"
 #include "cluster/scheduling/admission.h"
 #include "jobs/outcome_codec.h"
+#include "jobs/record_import.h"
 
 namespace neroli {
 namespace {
@@ -22,6 +25,25 @@ std::vector<JobId> parse_job_ids(std::span<const std::string> job_ids) {
   ids.reserve(job_ids.size());
   for (const std::string& job_id : job_ids) ids.push_back(parse_job_id(job_id).value_or(JobId{}));
   return ids;
+}
+
+// Returns the records that an import of `records` writes. `stored_records` has this cluster's
+// records of their jobs, and nulls. Throws InputError.
+std::vector<Record> plan_import(const std::vector<Record>& records,
+                                const std::vector<Record>& stored_records) {
+  std::map<JobId, Record> records_by_id;
+  for (const Record& record : stored_records) {
+    if (record) records_by_id[record->id] = record;
+  }
+  std::vector<Record> new_records;
+  for (const Record& record : records) {
+    Record& current = records_by_id[record->id];
+    const Record& solution = records_by_id[compute_solution_record_id(record->id)];
+    if (Record merged = merge_imported_record(record, current, solution)) {
+      current = new_records.emplace_back(std::move(merged));
+    }
+  }
+  return new_records;
 }
 
 class ReplicatedJobService final : public JobService {
@@ -44,8 +66,8 @@ class ReplicatedJobService final : public JobService {
         anti_entropy_(context_, membership_),
         replicator_(context_),
         assignments_(context_, membership_, replicator_),
-        scheduler_(context_, membership_, replicator_, assignments_, create_search),
-        admission_(context_, membership_, replicator_, assignments_, scheduler_, validator),
+        scheduler_(context_, membership_, replicator_, assignments_, create_search, validator),
+        admission_(context_, membership_, replicator_, assignments_, scheduler_),
         reader_(context_, replicator_, scheduler_),
         listing_(context_, replicator_, reader_) {}
 
@@ -156,30 +178,33 @@ class ReplicatedJobService final : public JobService {
   }
 
   void import_records(std::vector<Record> records, ServiceCallback<std::size_t> callback) override {
-    std::vector<Record> changed_records;
-    std::vector<JobId> changed_ids;
+    std::vector<JobId> ids;
+    std::size_t job_count = 0;
     for (const Record& record : records) {
-      const RecordVersion version = replica_.get_stored_version(record->id);
-      if (version.state == RecordState::kAbsent || version == record->version) continue;
-      changed_records.push_back(record);
-      changed_ids.push_back(record->id);
-    }
-    const auto write_records = [=, this](const std::vector<Record>& stored) {
-      for (std::size_t index = 0; index < stored.size(); ++index) {
-        if (!stored[index] || have_same_submission(*stored[index], *changed_records[index]))
-          continue;
-        return reject_argument(callback, fmt::format("job {} exists with another puzzle or options",
-                                                     format_job_id(stored[index]->id)));
+      ids.push_back(record->id);
+      if (record->summary.is_solution_record) continue;
+      ++job_count;
+      if (record->version.state == RecordState::kComplete &&
+          replica_.get_stored_version(record->id).state < RecordState::kComplete) {
+        ids.push_back(compute_solution_record_id(record->id));
       }
-      replicator_.write_records(
-          records, {}, require_majority(callback, [callback](const std::vector<Record>& committed) {
-            callback(
-                static_cast<std::size_t>(std::ranges::count_if(committed, [](const Record& record) {
-                  return record && !record->summary.is_solution_record;
-                })));
-          }));
+    }
+    const auto write_changes = [=, this](const std::vector<Record>& stored_records) {
+      try {
+        write_records(
+            plan_import(records, stored_records),
+            forward_errors<std::monostate>(callback, [=](std::monostate) { callback(job_count); }));
+      } catch (const InputError& error) {
+        reject_argument(callback, error.what());
+      }
     };
-    replicator_.read_records(changed_ids, require_majority(callback, write_records));
+    replicator_.read_records(ids, require_majority(callback, write_changes));
+  }
+
+  void write_records(std::vector<Record> records,
+                     ServiceCallback<std::monostate> callback) override {
+    replicator_.write_records(
+        records, {}, require_majority(callback, [=](const auto&) { callback(std::monostate()); }));
   }
 
   void hand_over_searches(std::function<void()> completion) override {

@@ -9,7 +9,7 @@
 namespace neroli {
 
 // Starts the protocols of one node; call it on the event thread. `environment` and `store` must
-// outlive the service. A stored result is reused only if `validator` accepts its record.
+// outlive the service. A result is committed only if `validator` accepts its record.
 std::unique_ptr<JobService> create_job_service(Environment& environment, RecordStore& store,
                                                const SearchServiceFactory& create_search,
                                                RecordValidator validator = validate_record);

@@ -46,14 +46,15 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
 }
 
 Record index_record(const stored::JobRecord& fields, std::string bytes) {
-  return std::make_shared<const StoredRecord>(StoredRecord{
-      .id = decode_job_id(fields.id()),
-      .version = {static_cast<RecordState>(fields.state()), fields.generation(),
-                  compute_record_digest(bytes)},
-      .submitted_at_us = fields.submitted_at_us(),
-      .puzzle_hash = compute_puzzle_hash(fields.canonical_puzzle(), decode_options(fields)),
-      .bytes = std::move(bytes),
-      .summary = summarize_job(fields)});
+  return std::make_shared<const StoredRecord>(
+      StoredRecord{.id = decode_job_id(fields.id()),
+                   .version = {static_cast<RecordState>(fields.state()), fields.generation(),
+                               compute_record_digest(bytes)},
+                   .submitted_at_us = fields.submitted_at_us(),
+                   .puzzle_hash = compute_puzzle_hash(fields.canonical_puzzle(),
+                                                      decode_options(fields), fields.is_reusable()),
+                   .bytes = std::move(bytes),
+                   .summary = summarize_job(fields)});
 }
 
 }  // namespace
@@ -76,9 +77,10 @@ JobId compute_job_id(const JobSubmission& submission) {
                                     submission.idempotency_key, submission.canonical_puzzle));
 }
 
-std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options) {
+std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options,
+                                  bool is_reusable) {
   return compute_record_digest(canonical_puzzle) ^ (options.find_hardest_start ? 1U : 0U) ^
-         (options.analyze ? 2U : 0U) ^ (options.solution_only ? 4U : 0U);
+         (options.analyze ? 2U : 0U) ^ (options.solution_only ? 4U : 0U) ^ (is_reusable ? 8U : 0U);
 }
 
 std::uint64_t compute_record_digest(std::string_view bytes) {
@@ -148,6 +150,21 @@ stored::JobRecord parse_fields(const StoredRecord& record) {
   return fields;
 }
 
+Record clear_reusable_flag(const Record& record) {
+  stored::JobRecord fields = parse_fields(*record);
+  if (!fields.is_reusable()) return record;
+  fields.clear_is_reusable();
+  return encode_record(std::move(fields), record->version.state);
+}
+
+bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second) {
+  const SearchOutcome first_outcome = decode_outcome(first);
+  const SearchOutcome second_outcome = decode_outcome(second);
+  return first_outcome.result == second_outcome.result &&
+         first_outcome.hardest_start == second_outcome.hardest_start &&
+         first_outcome.analysis == second_outcome.analysis;
+}
+
 Record merge_record_pair(const Record& first, const Record& second) {
   const bool is_ascending = get_version(first) < get_version(second);
   const Record& lower = is_ascending ? first : second;
@@ -158,39 +175,24 @@ Record merge_record_pair(const Record& first, const Record& second) {
   }
   stored::JobRecord fields = parse_fields(*higher);
   const stored::Outcome other_outcome = parse_fields(*lower).outcome();
-  const SearchOutcome kept = decode_outcome(fields.outcome());
-  const SearchOutcome other = decode_outcome(other_outcome);
-  if (kept.result == other.result && kept.hardest_start == other.hardest_start &&
-      kept.analysis == other.analysis) {
+  if (have_equal_results(fields.outcome(), other_outcome)) {
     record_probe("records_equal_results_merged");
     return higher;
   }
   record_probe("records_quarantined");
-  *fields.mutable_conflicting_outcome() = other_outcome;
+  if (higher->bytes.size() + lower->bytes.size() < kMaxRecordBytes) {
+    *fields.mutable_conflicting_outcome() = other_outcome;
+  }
   fields.set_error(fmt::format(
       "quarantined: two searches returned different results (node {}: {} positions, node {}: {} "
       "positions); check those machines, then submit the puzzle with another key and force",
-      fields.driver_id(), kept.result.reachable_positions, parse_fields(*lower).driver_id(),
-      other.result.reachable_positions));
+      fields.driver_id(), fields.outcome().result().reachable_positions(),
+      parse_fields(*lower).driver_id(), other_outcome.result().reachable_positions()));
   return encode_record(std::move(fields), RecordState::kQuarantined);
 }
 
 JobId compute_solution_record_id(const JobId& job_id) {
   return compute_sha256("proven_solution:" + encode_job_id(job_id));
-}
-
-Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution) {
-  stored::JobRecord fields;
-  fields.set_id(encode_job_id(compute_solution_record_id(job_record.id)));
-  fields.set_solved_job_id(encode_job_id(job_record.id));
-  fields.set_canonical_puzzle(parse_fields(job_record).canonical_puzzle());
-  fields.set_solution_only(true);
-  encode_result({.depth_histogram = {},
-                 .solvable = true,
-                 .optimal_moves = solution.size(),
-                 .solution = solution},
-                *fields.mutable_outcome()->mutable_result());
-  return encode_record(std::move(fields), RecordState::kComplete);
 }
 
 Job convert_to_job(const StoredRecord& record) {

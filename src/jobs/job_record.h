@@ -13,6 +13,11 @@
 
 namespace neroli {
 
+// A larger result fails its job.
+inline constexpr std::size_t kMaxOutcomeBytes = std::size_t{16} << 20;
+// A larger record is not imported, because it might not fit into a message between nodes.
+inline constexpr std::size_t kMaxRecordBytes = kMaxMessageSize - (std::size_t{2} << 20);
+
 // A null Record stands for a job of which there is no record.
 using Record = std::shared_ptr<const StoredRecord>;
 
@@ -22,8 +27,9 @@ inline RecordVersion get_version(const Record& record) {
 
 // Returns the SHA-256 of the key, the puzzle and the options.
 JobId compute_job_id(const JobSubmission& submission);
-// Returns the hash under which the store finds a result that can answer such a submission.
-std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options);
+// Returns the hash under which the store finds the results of such a submission.
+std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options,
+                                  bool is_reusable);
 std::uint64_t compute_record_digest(std::string_view bytes);
 
 std::optional<std::string> decode_hexadecimal(std::string_view text);
@@ -39,6 +45,11 @@ Record encode_record(stored::JobRecord fields, RecordState state);
 // Validates bytes from a peer or an export. Throws CorruptDataError.
 Record decode_record(std::string bytes);
 stored::JobRecord parse_fields(const StoredRecord& record);
+// Returns `record` without is_reusable.
+Record clear_reusable_flag(const Record& record);
+
+// Compares everything but the statistics.
+bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second);
 
 // Returns the higher of two records of one job, or a quarantined record if both are complete and
 // their results differ. Commutative; either record may be null.
@@ -47,7 +58,6 @@ Record merge_record_pair(const Record& first, const Record& second);
 // A solution record holds the proven solution of one job. It is complete from its creation and has
 // an ID of its own, so no change of the job's record can replace it.
 JobId compute_solution_record_id(const JobId& job_id);
-Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution);
 
 // A submitted record becomes a queued job: only its driver knows whether it runs.
 Job convert_to_job(const StoredRecord& record);

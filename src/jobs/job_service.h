@@ -149,11 +149,14 @@ class JobService {
   // The pages together hold every job that was accepted before the first call.
   virtual void export_records(std::string cursor, std::size_t max_bytes,
                               ServiceCallback<RecordPage> callback) = 0;
-  // Merges the records of any cluster and returns their count. Idempotent. Unfinished jobs are
-  // searched again. Refuses all if one has the ID of a stored job with another puzzle or options.
+  // Adds the records of any cluster by merge_imported_record, and returns the count of their jobs.
+  // Idempotent. Unfinished jobs are searched again. Refuses all if one contradicts a stored job.
   // Precondition: validate_record accepts each record.
   virtual void import_records(std::vector<Record> records,
                               ServiceCallback<std::size_t> callback) = 0;
+  // The last step of an import: merges `records` on a majority as a driver's, without any check.
+  virtual void write_records(std::vector<Record> records,
+                             ServiceCallback<std::monostate> callback) = 0;
 
   // Returns true if this node has caught up and follows a coordinator that has a ready majority.
   [[nodiscard]] virtual bool is_healthy() const = 0;

@@ -80,6 +80,10 @@ bool is_valid_solution_record(const JobId& id, const stored::JobRecord& fields) 
 }
 
 void validate_metadata(const StoredRecord& record) {
+  if (record.bytes.size() > kMaxRecordBytes) {
+    throw InputError(fmt::format("the record has {} bytes, the limit is {}", record.bytes.size(),
+                                 kMaxRecordBytes));
+  }
   const stored::JobRecord fields = parse_fields(record);
   if (fields.generation() > kMaxValidGeneration &&
       record.version.state == RecordState::kSubmitted) {
@@ -143,13 +147,6 @@ Record parse_valid_record(std::string_view line) {
                                  record ? "of job " + format_job_id(record->id) : quote_text(line),
                                  error.what()));
   }
-}
-
-bool have_same_submission(const StoredRecord& first, const StoredRecord& second) {
-  const Job first_job = convert_to_job(first);
-  const Job second_job = convert_to_job(second);
-  return first_job.canonical_puzzle == second_job.canonical_puzzle &&
-         first_job.options == second_job.options;
 }
 
 }  // namespace neroli

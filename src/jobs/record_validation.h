@@ -4,8 +4,8 @@
 #include "jobs/job_record.h"
 #include "puzzle/puzzle.h"
 
-// Checks of records that this cluster may not have written. A checksum only shows that a record
-// is unchanged, not that it is valid.
+// Checks of imported records and of new outcomes. A checksum only shows that a record is unchanged,
+// not that it is valid.
 namespace neroli {
 
 // Returns the job's puzzle under the job's name. Throws InputError unless the puzzle is valid and
@@ -19,8 +19,5 @@ using RecordValidator = void (*)(const StoredRecord&);
 
 // Applies parse_exported_record and validate_record. An InputError identifies the record.
 Record parse_valid_record(std::string_view line);
-
-// Returns true if the puzzles and options of two records are equal, as their IDs imply.
-bool have_same_submission(const StoredRecord& first, const StoredRecord& second);
 
 }  // namespace neroli

@@ -12,6 +12,9 @@
 namespace neroli {
 namespace {
 
+// Each move of a result repeats a label. A stored puzzle can have longer ones.
+constexpr std::size_t kMaxLabelLength = 64;
+
 std::size_t measure_indentation(const TextLine& line) { return line.text.find_first_not_of(" \t"); }
 
 // Returns the index of the first row of the most frequent width; the greater width wins a tie.
@@ -129,6 +132,12 @@ bool is_piece_label(std::string_view text) {
 void check_cell_symbols(const CellGrid& grid, std::string_view symbols) {
   for (std::size_t cell = 0; cell < grid.cells.size(); ++cell) {
     const std::string& text = grid.cells[cell];
+    if (is_piece_label(text) && text.size() > kMaxLabelLength) {
+      throw PuzzleError(
+          locate_diagnostic(grid, cell,
+                            fmt::format("the label {} has {} characters, the limit is {}",
+                                        quote_text(text), text.size(), kMaxLabelLength)));
+    }
     if (is_piece_label(text) || (text.size() == 1 && symbols.find(text) != std::string::npos))
       continue;
     throw PuzzleError(locate_diagnostic(

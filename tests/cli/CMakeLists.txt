@@ -4,3 +4,5 @@ foreach(name IN ITEMS bench cluster credentials failover limits offline pack_des
 endforeach()
 # A stopped node does not hold its ports, so another test's cluster could select them.
 set_tests_properties(cli_bench cli_cluster cli_credentials cli_limits cli_solution cli_worker cli_ssh PROPERTIES RESOURCE_LOCK loopback_ports)
+neroli_add_python_test(cli_backup backup_test.py)
+set_tests_properties(cli_backup PROPERTIES RESOURCE_LOCK loopback_ports)

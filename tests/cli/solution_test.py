@@ -99,12 +99,16 @@ class SolutionTest(CommandTest):
         self.assertEqual(self.run_json("jobs"), [job])
         self.assertEqual(self.run_json(*submission, expected_status=1), [job])
         self.assertIn("Exported 1 jobs", self.run_neroli("export", "backup").stderr)
+        [reused] = self.run_json("submit", self.puzzle, "--solution-only")
+        self.assertEqual((reused["state"], reused["source_job_id"]), ("complete", job_id))
 
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("second", 1))
         self.assertIn("Imported 1 jobs", self.run_neroli("import", "backup").stderr)
         self.assertEqual(self.run_json("status", job_id), [job])
-        [reused] = self.run_json("submit", self.puzzle, "--solution-only")
-        self.assertEqual((reused["state"], reused["source_job_id"]), ("complete", job_id))
+        config = self.environment["NEROLI_CONFIG"]
+        [searched] = self.run_json("solve", self.puzzle, "--solution-only", "--config", config)
+        self.assertFalse(searched["from_stored_result"])
+        self.assertEqual(searched["result"], reused["result"])
 
     def test_stored_result_is_reused_only_with_every_requested_field(self):
         config = self.start_cluster("cluster", 1)

@@ -264,8 +264,8 @@ TEST(JobServiceTest, ListsAJobOnceWhileANodeHoldsAnotherSubmissionTime) {
       stored::JobRecord fields;
       fields.set_id(encode_job_id({1}));
       fields.set_submitted_at_us((newer.submitted_at.time_since_epoch() / 1us) - 1 + shift_us);
-      get_value(cluster.call_service<std::size_t>(0, &JobService::import_records,
-                                                  std::vector{encode_record(fields, state)}));
+      get_value(cluster.call_service<std::monostate>(0, &JobService::write_records,
+                                                     std::vector{encode_record(fields, state)}));
     };
     import_older_job(RecordState::kFailed, offset_us);
     cluster.simulator.run_for(2s);
@@ -305,7 +305,7 @@ TEST(JobServiceTest, ExportsEachJobOnceAlthoughSubmissionTimesChangeBetweenPages
     fields.set_submitted_at_us(fields.submitted_at_us() + 1'000'000);
     changed_records.push_back(encode_record(fields, RecordState::kCancelled));
   }
-  get_value(cluster.call_service<std::size_t>(0, &JobService::import_records, changed_records));
+  get_value(cluster.call_service<std::monostate>(0, &JobService::write_records, changed_records));
 
   const RecordPage last_page = export_page(first_page.next_cursor);
   std::set<JobId> ids;

@@ -63,7 +63,8 @@ std::shared_ptr<JobService> TestCluster::start_service(Environment& environment)
       },
       /*validator=*/
       [](const StoredRecord& record) {
-        if (parse_fields(record).canonical_puzzle() == "invalid") throw InputError("scripted");
+        if (parse_fields(record).canonical_puzzle().ends_with("invalid"))
+          throw InputError("scripted");
       });
 }
 

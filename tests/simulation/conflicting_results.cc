@@ -27,10 +27,11 @@ void ConflictingResults::import_result(std::uint64_t position_count) {
   fields.mutable_outcome()->mutable_result()->set_reachable_positions(position_count);
   fields.set_elapsed_seconds(std::chrono::duration<double>(cluster_.simulator.get_time()).count());
   requested_results_.insert(position_count);
-  cluster_.get_service(node_id).import_records(
+  cluster_.get_service(node_id).write_records(
       {encode_record(fields, RecordState::kComplete)},
-      [this, position_count](const ServiceResult<std::size_t>& result) {
-        if (std::holds_alternative<std::size_t>(result)) imported_results_.insert(position_count);
+      [this, position_count](const ServiceResult<std::monostate>& result) {
+        if (std::holds_alternative<std::monostate>(result))
+          imported_results_.insert(position_count);
       });
 }
 

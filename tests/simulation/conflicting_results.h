@@ -8,8 +8,9 @@
 
 namespace neroli::simulation {
 
-// Imports two different results of one job, as two searches on faulty hardware would write them,
-// and one of them again with another duration. No other client knows the job.
+// Writes two different results of one job, as two searches on faulty hardware would write them,
+// and one of them again with another duration. It bypasses the checks of an import, which would
+// refuse the second result. No other client knows the job.
 class ConflictingResults {
  public:
   // Schedules the imports, through random nodes, if the scenario has them.

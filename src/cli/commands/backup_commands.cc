@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <filesystem>
 #include <future>
 #include <thread>
 #include <utility>
@@ -13,7 +14,7 @@
 #include "cli/commands/job_support.h"
 #include "cli/files.h"
 #include "cli/terminal.h"
-#include "jobs/record_validation.h"
+#include "jobs/job_record.h"
 
 namespace neroli::cli {
 namespace {
@@ -29,7 +30,7 @@ constexpr unsigned kMaxValidationThreadCount = 16;
 // first exception.
 void process_record_batches(BackupReader& backup, std::size_t thread_count,
                             const char* progress_verb,
-                            const std::function<void(const std::vector<Json>&)>& process_batch) {
+                            const std::function<void(std::vector<Json>)>& process_batch) {
   std::deque<std::future<void>> tasks;
   std::vector<Json> batch;
   std::size_t batch_bytes = 0;
@@ -51,14 +52,63 @@ void process_record_batches(BackupReader& backup, std::size_t thread_count,
   clear_progress();
 }
 
-bool has_backup_records(const std::string& path) {
-  bool has_record = false;
+// Throws InputError unless an empty backup can replace `path` without the loss of a job.
+void require_no_backup_records(const std::string& path) {
+  std::error_code size_error;
+  if (std::filesystem::file_size(path, size_error) == 0 || size_error) return;
   try {
-    BackupReader(path).visit_records([&](const std::string&) { has_record = true; });
-  } catch (const InputError&) {
-    return has_record;
+    BackupReader(path).visit_records(
+        [&](const std::string&) { throw InputError(fmt::format("the backup {} has some", path)); });
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("the cluster has no job, but {}; remove that file to replace it",
+                                 error.what()));
   }
-  return has_record;
+}
+
+// Counts the jobs of a backup, and names those that are not imported. Thread-safe.
+class ImportTally {
+ public:
+  // Throws InputError if `line` does not match its checksum.
+  void count_record(const Json& line) {
+    if (!parse_line(line)->summary.is_solution_record) ++job_count_;
+  }
+
+  void report_refusal(const Json& line, const std::string& cause) {
+    const Record record = parse_line(line);
+    const bool is_job = !record->summary.is_solution_record;
+    print_error(fmt::format("{} {} is not imported: {}", is_job ? "job" : "solution record",
+                            format_job_id(record->id), cause));
+    if (is_job) --job_count_;
+    ++refusal_count_;
+  }
+
+  [[nodiscard]] ExitStatus print_summary() const {
+    fmt::print(stderr, "Imported {} jobs.\n", job_count_.load());
+    if (refusal_count_ == 0) return ExitStatus::kSuccess;
+    print_error(fmt::format("{} records are not imported", refusal_count_.load()));
+    return ExitStatus::kFailure;
+  }
+
+ private:
+  static Record parse_line(const Json& line) {
+    return parse_exported_record(line.get_ref<const std::string&>());
+  }
+
+  std::atomic<std::size_t> job_count_ = 0;
+  std::atomic<std::size_t> refusal_count_ = 0;
+};
+
+// A node can lack the memory for a large record, which must not keep back the other records.
+void import_large_record(const Options& options, const Json& line, ImportTally& tally) {
+  const auto report_refusal = std::bind_front(&ImportTally::report_refusal, &tally);
+  if (line.get_ref<const std::string&>().size() > 2 * kMaxRecordBytes) {
+    return report_refusal(line, fmt::format("it exceeds {} MiB", kMaxRecordBytes >> 20));
+  }
+  try {
+    connect_to_cluster(options).import_records({&line, 1}, report_refusal);
+  } catch (const client::UnavailableError& error) {
+    report_refusal(line, error.what());
+  }
 }
 
 }  // namespace
@@ -75,11 +125,7 @@ ExitStatus run_export(const Options& options) {
       return true;
     });
     // A cluster deletes no job, so it is another one, or it has lost its data.
-    if (record_count == 0 && has_backup_records(options.path)) {
-      throw InputError(fmt::format(
-          "the cluster has no job, but the backup {} has some; remove that file to replace it",
-          options.path));
-    }
+    if (record_count == 0) require_no_backup_records(options.path);
     backup.finish_backup();
   };
   if (options.path.empty()) {
@@ -94,22 +140,30 @@ ExitStatus run_export(const Options& options) {
 ExitStatus run_import(const Options& options) {
   require_config_file(options);
   BackupReader backup(options.path);
-  std::atomic<std::size_t> job_count = 0;
-  // No part of a truncated or invalid backup is imported.
+  ImportTally tally;
+  // No part of a truncated or damaged file is imported.
   process_record_batches(
       backup, std::clamp(std::thread::hardware_concurrency(), 1U, kMaxValidationThreadCount),
-      "checked", [&job_count](const std::vector<Json>& records) {
-        for (const Json& line : records) {
-          const Record record = parse_valid_record(line.get_ref<const std::string&>());
-          if (!record->summary.is_solution_record) ++job_count;
-        }
+      "checked", [&](const std::vector<Json>& records) {
+        for (const Json& line : records) tally.count_record(line);
       });
+  const auto is_large = [](const Json& line) {
+    return line.get_ref<const std::string&>().size() > kMaxBatchRecordBytes;
+  };
+  std::atomic<bool> has_large_record = false;
   process_record_batches(backup, kImportConnectionCount, "imported",
-                         [&](const std::vector<Json>& records) {
-                           connect_to_cluster(options).import_records(records);
+                         [&](std::vector<Json> records) {
+                           if (std::erase_if(records, is_large) > 0) has_large_record = true;
+                           connect_to_cluster(options).import_records(
+                               records, std::bind_front(&ImportTally::report_refusal, &tally));
                          });
-  fmt::print(stderr, "Imported {} jobs.\n", job_count.load());
-  return ExitStatus::kSuccess;
+  if (has_large_record) {
+    backup.visit_records([&](std::string record) {
+      if (const Json line = std::move(record); is_large(line))
+        import_large_record(options, line, tally);
+    });
+  }
+  return tally.print_summary();
 }
 
 }  // namespace neroli::cli

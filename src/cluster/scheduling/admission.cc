@@ -2,15 +2,11 @@
 
 #include <fmt/core.h>
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <functional>
 #include <map>
 #include <set>
 #include <utility>
-
-#include "base/errors.h"
 
 namespace neroli {
 namespace {
@@ -27,18 +23,21 @@ constexpr std::size_t kMaxSingleBatchSize = 8;
 
 // Returns the hashes of the stored results that can answer `submission`, the most useful first.
 std::vector<std::uint64_t> list_puzzle_hashes(const JobSubmission& submission) {
+  if (submission.options.needs_search()) return {};
   JobOptions counting_options = submission.options;
   counting_options.solution_only = false;
-  std::vector hashes{compute_puzzle_hash(submission.canonical_puzzle, counting_options)};
+  std::vector hashes{
+      compute_puzzle_hash(submission.canonical_puzzle, counting_options, /*is_reusable=*/true)};
   if (submission.options.solution_only) {
-    hashes.push_back(compute_puzzle_hash(submission.canonical_puzzle, submission.options));
+    hashes.push_back(
+        compute_puzzle_hash(submission.canonical_puzzle, submission.options, /*is_reusable=*/true));
   }
   return hashes;
 }
 
 bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& submission) {
   const JobOptions& options = submission.options;
-  return source.canonical_puzzle() == submission.canonical_puzzle &&
+  return source.is_reusable() && source.canonical_puzzle() == submission.canonical_puzzle &&
          source.find_hardest_start() == options.find_hardest_start &&
          source.analyze() == options.analyze &&
          (!source.solution_only() || (options.solution_only && options.max_positions == 0)) &&
@@ -55,23 +54,14 @@ void copy_stored_result(const stored::JobRecord& source, stored::JobRecord& fiel
     outcome.mutable_result()->clear_goal_positions();
     outcome.mutable_result()->clear_depth_histogram();
   }
-  const std::string& job_id = source.solved_job_id().empty() ? source.id() : source.solved_job_id();
-  fields.set_reused_job_id(source.reused_job_id().empty() ? job_id : source.reused_job_id());
+  fields.set_reused_job_id(source.solved_job_id().empty() ? source.id() : source.solved_job_id());
 }
 
-void clear_invalid_records(RecordValidator validator, std::vector<Record>& records) {
-  std::set<JobId> valid_ids;
-  for (Record& record : records) {
-    if (!record || valid_ids.contains(record->id)) continue;
-    try {
-      validator(*record);
-      valid_ids.insert(record->id);
-    } catch (const InputError& error) {
-      spdlog::error("the result of job {} is invalid and is not reused: {}",
-                    format_job_id(record->id), error.what());
-      record = nullptr;
-    }
-  }
+// A solution record stays complete when its job is quarantined.
+bool is_solution_of_quarantined_job(const Replica& replica, const stored::JobRecord& source) {
+  return !source.solved_job_id().empty() &&
+         replica.get_stored_version(decode_job_id(source.solved_job_id())).state ==
+             RecordState::kQuarantined;
 }
 
 }  // namespace
@@ -115,29 +105,14 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
                                                    has_client_key,
                                                    {},
                                                    {}});
-  context_.replica.find_complete_records(std::move(puzzle_hashes), max_result_bytes,
-                                         [this, batch](std::vector<Record> stored_results) {
-                                           batch->submissions.resize(stored_results.size());
-                                           for (std::size_t index = 0;
-                                                index < stored_results.size(); ++index) {
-                                             if (batch->submissions[index].options.needs_search())
-                                               stored_results[index] = nullptr;
-                                           }
-                                           batch->stored_results = std::move(stored_results);
-                                           validate_stored_results(batch);
-                                         });
-}
-
-// An import by an earlier release can have stored any result.
-void Admission::validate_stored_results(const std::shared_ptr<Batch>& batch) {
-  const auto choose_drivers = [this, batch] {
-    assignments_.choose_drivers(batch->submissions.size(),
-                                std::bind_front(&Admission::propose_batch, this, batch));
-  };
-  if (std::ranges::all_of(batch->stored_results, std::logical_not())) return choose_drivers();
-  context_.environment.compute_executor->submit_short_work(
-      [validator = validator_, batch] { clear_invalid_records(validator, batch->stored_results); },
-      choose_drivers);
+  context_.replica.find_complete_records(
+      std::move(puzzle_hashes), max_result_bytes,
+      [this, batch](std::vector<Record> stored_results) {
+        batch->submissions.resize(stored_results.size());
+        batch->stored_results = std::move(stored_results);
+        assignments_.choose_drivers(batch->submissions.size(),
+                                    std::bind_front(&Admission::propose_batch, this, batch));
+      });
 }
 
 Record Admission::create_record(const Batch& batch, std::size_t index, const JobId& id,
@@ -158,7 +133,8 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   if (!batch.stored_results[index])
     return encode_record(std::move(fields), RecordState::kSubmitted);
   const stored::JobRecord source = parse_fields(*batch.stored_results[index]);
-  if (!can_reuse_result(source, submission)) {
+  if (!can_reuse_result(source, submission) ||
+      is_solution_of_quarantined_job(context_.replica, source)) {
     return encode_record(std::move(fields), RecordState::kSubmitted);
   }
   copy_stored_result(source, fields);

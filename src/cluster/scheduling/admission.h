@@ -6,7 +6,6 @@
 
 #include "cluster/scheduling/claims.h"
 #include "cluster/scheduling/scheduler.h"
-#include "jobs/record_validation.h"
 
 namespace neroli {
 
@@ -15,12 +14,11 @@ namespace neroli {
 class Admission {
  public:
   Admission(RecordContext context, const Membership& membership, Replicator& replicator,
-            Assignments& assignments, Scheduler& scheduler, RecordValidator validator)
+            Assignments& assignments, Scheduler& scheduler)
       : context_(context),
         replicator_(replicator),
         assignments_(assignments),
         scheduler_(scheduler),
-        validator_(validator),
         claims_(context, membership, replicator, assignments) {}
 
   // Passes one record per submission, followed by the solution records of repeated ones, or nulls.
@@ -40,7 +38,6 @@ class Admission {
     std::vector<Proposal> proposals;     // One per submission.
   };
 
-  void validate_stored_results(const std::shared_ptr<Batch>& batch);
   void propose_batch(const std::shared_ptr<Batch>& batch, const std::vector<ProcessId>& drivers);
   // Each of `selected_records` is the same element of `new_records`, or an earlier record.
   void commit_batch(Batch& batch, const std::vector<Record>& new_records,
@@ -52,7 +49,6 @@ class Admission {
   Replicator& replicator_;
   Assignments& assignments_;
   Scheduler& scheduler_;
-  RecordValidator validator_;
   Claims claims_;
   // The jobs that count toward the queue limits while they wait for their claims.
   std::size_t claiming_job_count_ = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/scheduling/outcome_record.h"
 #include "jobs/outcome_codec.h"
 
 namespace neroli {
@@ -31,11 +32,13 @@ constexpr Duration kSolutionDelay = milliseconds(50);
 }  // namespace
 
 Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& replicator,
-                     Assignments& assignments, const SearchServiceFactory& create_search)
+                     Assignments& assignments, const SearchServiceFactory& create_search,
+                     RecordValidator validator)
     : context_(context),
       membership_(membership),
       replicator_(replicator),
       assignments_(assignments),
+      validator_(validator),
       share_client_(context.environment, context.gatherer, membership),
       share_server_(context.environment, context.gatherer, membership),
       handover_(context, membership, replicator, assignments,
@@ -194,34 +197,52 @@ void Scheduler::report_solution(const std::string& job_id, std::vector<Move> sol
 void Scheduler::commit_solution(DrivenJob& job, const std::function<void()>& on_committed) {
   if (!job.solution) return;
   record_probe("scheduler_solution_written");
-  commit_record(create_solution_record(*job.record, *job.solution), {}, on_committed);
+  const auto record = std::make_shared<Record>();
+  context_.environment.compute_executor->submit_short_work(
+      [record, job_record = job.record, solution = *job.solution, validator = validator_] {
+        *record = create_solution_record(*job_record, solution, validator);
+      },
+      [this, record, on_committed] {
+        if (*record) return commit_record(*record, {}, on_committed);
+        if (on_committed) on_committed();
+      });
   job.solution_timer.reset();
 }
 
 void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome) {
   ++context_.metrics.searches_completed;
-  finish_search(job_id, RecordState::kComplete, [&](stored::JobRecord& fields) {
-    *fields.mutable_outcome() = encode_outcome(outcome);
-  });
+  std::optional<stored::JobRecord> fields = finish_search(job_id);
+  if (!fields) return;
+  // A valid outcome includes the solution, and an invalid one casts doubt on it.
+  if (DrivenJob& job = jobs_.at(decode_job_id(fields->id())); job.solution_timer) {
+    job.solution_timer.reset();
+    job.solution.reset();
+  }
+  const auto record = std::make_shared<Record>();
+  context_.environment.compute_executor->submit_short_work(
+      [record, fields = std::move(*fields), outcome = std::move(outcome),
+       validator = validator_]() mutable {
+        *record = create_outcome_record(std::move(fields), outcome, validator);
+      },
+      [this, record] { publish_outcome(*record); });
 }
 
 void Scheduler::fail_search(const std::string& job_id, std::string error,
                             const SearchProgress& progress) {
   ++context_.metrics.searches_failed;
-  finish_search(job_id, RecordState::kFailed, [&](stored::JobRecord& fields) {
-    fields.set_error(error);
-    set_last_progress(progress, fields);
-  });
+  std::optional<stored::JobRecord> fields = finish_search(job_id);
+  if (!fields) return;
+  fields->set_error(std::move(error));
+  set_last_progress(progress, *fields);
+  publish_outcome(encode_record(std::move(*fields), RecordState::kFailed));
 }
 
-void Scheduler::finish_search(const std::string& job_id, RecordState state,
-                              const std::function<void(stored::JobRecord&)>& set_outcome) {
+std::optional<stored::JobRecord> Scheduler::finish_search(const std::string& job_id) {
   const std::optional<JobId> id = parse_job_id(job_id);
-  if (!id || running_ids_.erase(*id) == 0) return;
+  if (!id || running_ids_.erase(*id) == 0) return std::nullopt;
   share_client_.release_share(*id);
-  DrivenJob& job = jobs_.at(*id);
+  const DrivenJob& job = jobs_.at(*id);
   stored::JobRecord fields = parse_fields(*job.record);
-  set_outcome(fields);
   const Clock& clock = *context_.environment.clock;
   const std::chrono::duration<double> elapsed =
       job.submission_time ? clock.get_time() - *job.submission_time
@@ -232,15 +253,19 @@ void Scheduler::finish_search(const std::string& job_id, RecordState state,
                                                                           &share_client_))) {
     has_backlog_ = false;
   }
-  const Record outcome = encode_record(std::move(fields), state);
-  if (state == RecordState::kFailed && job.solution) {
+  schedule_starts();
+  return fields;
+}
+
+void Scheduler::publish_outcome(const Record& outcome) {
+  const auto found = jobs_.find(outcome->id);
+  if (found != jobs_.end() && outcome->version.state == RecordState::kFailed &&
+      found->second.solution) {
     // A client that stops polling at the failure must have seen the solution.
-    commit_solution(job, [this, outcome] { store_outcome(outcome); });
+    commit_solution(found->second, [this, outcome] { store_outcome(outcome); });
   } else {
-    job.solution_timer.reset();
     store_outcome(outcome);
   }
-  schedule_starts();
 }
 
 void Scheduler::store_outcome(const Record& outcome) {

@@ -15,16 +15,18 @@
 #include "cluster/scheduling/share_client.h"
 #include "cluster/scheduling/share_server.h"
 #include "jobs/job_service.h"
+#include "jobs/record_validation.h"
 #include "jobs/search_service.h"
 
 namespace neroli {
 
 // Runs the searches of the jobs whose records name this process as their driver, by JobRank and
-// a bounded number at a time, and commits their outcomes.
+// a bounded number at a time, and commits those of their outcomes that `validator` accepts.
 class Scheduler final : public SearchHost {
  public:
   Scheduler(RecordContext context, Membership& membership, Replicator& replicator,
-            Assignments& assignments, const SearchServiceFactory& create_search);
+            Assignments& assignments, const SearchServiceFactory& create_search,
+            RecordValidator validator);
 
   // Starts or stops the job's search as its highest known record demands. `submission_time` is set
   // on the node that accepts the job.
@@ -70,8 +72,10 @@ class Scheduler final : public SearchHost {
   [[nodiscard]] bool can_start_search(SchedulingClass scheduling_class) const;
   void start_searches();
 
-  void finish_search(const std::string& job_id, RecordState state,
-                     const std::function<void(stored::JobRecord&)>& set_outcome);
+  // Frees the slot of the job's search, and returns the job's fields with its elapsed_seconds.
+  // Returns std::nullopt if the search was stopped.
+  std::optional<stored::JobRecord> finish_search(const std::string& job_id);
+  void publish_outcome(const Record& outcome);
   void store_outcome(const Record& outcome);
   void commit_solution(DrivenJob& job, const std::function<void()>& on_committed = nullptr);
   void commit_submission(const Record& record);
@@ -83,6 +87,7 @@ class Scheduler final : public SearchHost {
   Membership& membership_;
   Replicator& replicator_;
   Assignments& assignments_;
+  RecordValidator validator_;
   ShareClient share_client_;
   ShareServer share_server_;
   DriverHandover handover_;

@@ -1,0 +1,15 @@
+# ANS-11: an edited backup gave new jobs a false result
+
+**Found by** a model that tested 0.4.0, from a limit that the docs named.
+
+**Symptom.** After the import of a record with false counts, a false "unsolvable" or a longer solution, new jobs reused it. Imported into the cluster that had the true result, it turned that job into `failed`.
+
+**Cause.** Reuse did not ask where a result came from, and an import merged records as if a driver had written them.
+
+**Fix.** Only a driver of this cluster marks a record reusable; export and import clear the mark. An import reads its jobs from a majority first, changes nothing in a complete job, and refuses another result or one that contradicts a `proven_solution`.
+
+An import that runs in the few milliseconds in which the same job completes with another result still quarantines it, because both results may have been reported.
+
+**Cost.** After an upgrade or a restore, the first job of each puzzle searches again. An import takes one more round.
+
+**Tests.** `ResultReuseTest` and `cli_backup`. Two tests asserted the old behavior: `solution_test.py` now expects reuse before the export and a search after the import, and the simulator writes its conflicting results below the import.

@@ -1,0 +1,15 @@
+# ANS-3: a quarantined result lived on in its copies
+
+**Found by** a model that tested 0.4.0. The same change fixes the scheduler's part of ANS-2.
+
+**Symptom.** Two searches of one job disagreed and the job was quarantined, but a job that had reused the wrong result passed it on to further jobs. In ANS-2, a driver committed a `hardest_start` that contradicted its own result.
+
+**Cause.** Any complete record could be reused, a copy included. Records were validated at import and at reuse, but not when a search wrote them.
+
+**Fix.** A driver validates each outcome and proven solution before it writes them, and fails the job if the outcome is invalid. Only such a record is marked reusable, so every copy comes straight from a search, and a quarantine ends its reuse. The solution record of a quarantined job is skipped. The validation at reuse is deleted.
+
+Copies from before a quarantine stay `complete`: a reported result does not change, and either of the two results can be the right one.
+
+**Cost.** One replay of the solution per search. The mark enters the `puzzle_hash` column, which 0.4.0 would take for corruption, so the job store has version 3 and 0.4.0 refuses it.
+
+**Tests.** `ResultReuseTest.InvalidOutcomeFailsItsJobAndInvalidSolutionIsNotShown` and `ReusesNeitherAQuarantinedResultNorItsCopyNorItsSolution`.

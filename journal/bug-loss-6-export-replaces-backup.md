@@ -1,0 +1,13 @@
+# LOSS-6: `export` emptied a backup that it could not read
+
+**Found by** a model that tested 0.4.0.
+
+**Symptom.** `export` from an empty cluster replaced another user's backup by an empty one, with exit status 0.
+
+**Cause.** The check for jobs in the old file took every error for "no jobs".
+
+**Fix.** An empty backup replaces only a file that is empty, or a complete backup without records. That also protects a backup of a later version, and one whose start is damaged.
+
+**Cost.** None.
+
+**Test.** `cli_backup`: `test_empty_backup_replaces_no_file_that_may_hold_jobs`.

@@ -1,0 +1,70 @@
+#include "cluster/scheduling/outcome_record.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/errors.h"
+#include "jobs/outcome_codec.h"
+
+namespace neroli {
+namespace {
+
+// Throws InputError with the job's `error` unless the outcome of `fields` may be committed.
+Record encode_reusable_record(stored::JobRecord fields, RecordValidator validator) {
+  if (const std::size_t size = fields.outcome().ByteSizeLong(); size > kMaxOutcomeBytes) {
+    throw InputError(
+        fmt::format("the result is too large to store: it has {} bytes, and the limit is {} MiB; "
+                    "use shorter piece labels, or a metric with fewer moves",
+                    size, kMaxOutcomeBytes >> 20));
+  }
+  fields.set_is_reusable(true);
+  Record record = encode_record(std::move(fields), RecordState::kComplete);
+  try {
+    validator(*record);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format(
+        "the search returned an invalid result ({}); check the machines, then submit the puzzle "
+        "with another key",
+        error.what()));
+  }
+  return record;
+}
+
+}  // namespace
+
+Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outcome,
+                             RecordValidator validator) {
+  try {
+    stored::JobRecord complete_fields = fields;
+    *complete_fields.mutable_outcome() = encode_outcome(outcome);
+    return encode_reusable_record(std::move(complete_fields), validator);
+  } catch (const InputError& error) {
+    spdlog::error("job {} fails: {}", format_job_id(decode_job_id(fields.id())), error.what());
+    fields.set_error(error.what());
+    return encode_record(std::move(fields), RecordState::kFailed);
+  }
+}
+
+Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution,
+                              RecordValidator validator) {
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(compute_solution_record_id(job_record.id)));
+  fields.set_solved_job_id(encode_job_id(job_record.id));
+  fields.set_canonical_puzzle(parse_fields(job_record).canonical_puzzle());
+  fields.set_solution_only(true);
+  encode_result({.depth_histogram = {},
+                 .solvable = true,
+                 .optimal_moves = solution.size(),
+                 .solution = solution},
+                *fields.mutable_outcome()->mutable_result());
+  try {
+    return encode_reusable_record(std::move(fields), validator);
+  } catch (const InputError& error) {
+    spdlog::error("job {} gets no proven_solution: {}", format_job_id(job_record.id), error.what());
+    return nullptr;
+  }
+}
+
+}  // namespace neroli

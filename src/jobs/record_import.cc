@@ -1,0 +1,50 @@
+#include "jobs/record_import.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "base/errors.h"
+#include "jobs/outcome_codec.h"
+
+namespace neroli {
+
+Record merge_imported_record(const Record& imported, const Record& stored,
+                             const Record& stored_solution) {
+  if (!stored) return clear_reusable_flag(imported);
+  if (stored->version == imported->version) return nullptr;
+  stored::JobRecord fields = parse_fields(*imported);
+  const stored::JobRecord stored_fields = parse_fields(*stored);
+  const auto require_agreement = [&](bool is_equal, std::string_view subject) {
+    if (is_equal) return;
+    const std::string& job_id = fields.solved_job_id();
+    throw InputError(
+        fmt::format("job {} exists with another {}",
+                    format_job_id(job_id.empty() ? imported->id : decode_job_id(job_id)), subject));
+  };
+  require_agreement(fields.canonical_puzzle() == stored_fields.canonical_puzzle() &&
+                        decode_options(fields) == decode_options(stored_fields) &&
+                        fields.solved_job_id() == stored_fields.solved_job_id(),
+                    "puzzle or options");
+  const RecordState state = imported->version.state;
+  if (stored->version.state == RecordState::kComplete && state >= RecordState::kComplete) {
+    require_agreement(state == RecordState::kComplete &&
+                          have_equal_results(fields.outcome(), stored_fields.outcome()),
+                      fields.solved_job_id().empty() ? "result" : "proven solution");
+  }
+  if (state <= stored->version.state) return nullptr;
+  if (state == RecordState::kComplete &&
+      get_version(stored_solution).state == RecordState::kComplete) {
+    require_agreement(decode_result(fields.outcome().result()).solution ==
+                          decode_result(parse_fields(*stored_solution).outcome().result()).solution,
+                      "proven solution");
+  }
+  fields.set_submitted_at_us(stored_fields.submitted_at_us());
+  fields.set_name(stored_fields.name());
+  fields.set_tag(stored_fields.tag());
+  fields.set_priority(stored_fields.priority());
+  fields.clear_is_reusable();
+  return encode_record(std::move(fields), state);
+}
+
+}  // namespace neroli

@@ -1,0 +1,136 @@
+// Which results are committed, which are reused, and what an import may change.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "jobs/job_record.h"
+#include "tests/cluster/test_cluster.h"
+
+namespace neroli {
+namespace {
+
+using testing::HasSubstr;
+
+stored::JobRecord read_job_fields(TestCluster& cluster, const Job& job) {
+  return parse_fields(cluster.get_store(0).read_record(parse_job_id(job.id).value()).value());
+}
+
+ServiceResult<std::size_t> import_fields(TestCluster& cluster, NodeId node,
+                                         const stored::JobRecord& fields, RecordState state) {
+  return cluster.call_service<std::size_t>(node, &JobService::import_records,
+                                           std::vector{encode_record(fields, state)});
+}
+
+void publish_scripted_solution(TestCluster& cluster, const Job& job) {
+  cluster.get_host(0).report_solution(job.id, {{"A", "L"}});
+  cluster.simulator.run_for(1s);
+}
+
+TEST(ResultReuseTest, InvalidOutcomeFailsItsJobAndInvalidSolutionIsNotShown) {
+  TestCluster cluster(3);
+  const Job job = cluster.submit_job(0, "held invalid");
+  publish_scripted_solution(cluster, job);
+  cluster.get_search(0).complete_search(job.id);
+  const Job ended = get_value(cluster.get_job(1, job.id, 5s));
+  EXPECT_EQ(ended.state, JobState::kFailed);
+  EXPECT_THAT(ended.error, HasSubstr("invalid result (scripted)"));
+  EXPECT_FALSE(ended.proven_solution);
+}
+
+TEST(ResultReuseTest, ResultThatIsTooLargeFailsItsJob) {
+  TestCluster cluster(3);
+  const Job job = cluster.submit_job(0, "held");
+  SearchOutcome outcome;
+  outcome.result.solution = {{std::string(kMaxOutcomeBytes, 'A'), "L"}};
+  cluster.get_host(0).report_solution(job.id, *outcome.result.solution);
+  cluster.simulator.run_for(1s);
+  cluster.get_host(0).complete_search(job.id, outcome);
+  const Job ended = get_value(cluster.get_job(1, job.id, 5s));
+  EXPECT_THAT(ended.error, HasSubstr("too large"));
+  EXPECT_FALSE(ended.proven_solution);
+}
+
+TEST(ResultReuseTest, ReusesNeitherAQuarantinedResultNorItsCopyNorItsSolution) {
+  TestCluster cluster(3);
+  const Job job = cluster.submit_job(0, "held");
+  publish_scripted_solution(cluster, job);
+  cluster.get_search(0).complete_search(job.id);
+  cluster.simulator.run_for(1s);
+  ASSERT_EQ(cluster.submit_job(1, "held").reused_job_id, job.id);
+
+  stored::JobRecord fields = read_job_fields(cluster, job);
+  fields.mutable_outcome()->mutable_result()->set_goal_positions(1);
+  get_value(cluster.call_service<std::monostate>(
+      0, &JobService::write_records, std::vector{encode_record(fields, RecordState::kComplete)}));
+  cluster.simulator.run_for(3s);
+  ASSERT_EQ(cluster.count_holders(job.id, RecordState::kQuarantined), 3);
+  for (const JobOptions options : {JobOptions{}, JobOptions{.solution_only = true}}) {
+    EXPECT_FALSE(get_value(cluster.submit_jobs(1, {{"", "held", "", options}})).at(0).outcome);
+  }
+}
+
+TEST(ResultReuseTest, ReusesItsOwnSearchButNoImportedResult) {
+  TestCluster source(1);
+  const Job imported = source.solve_job(0, "small");
+  const stored::JobRecord fields = read_job_fields(source, imported);
+  ASSERT_TRUE(fields.is_reusable());
+
+  TestCluster cluster(1, 2);
+  get_value(import_fields(cluster, 0, fields, RecordState::kComplete));
+  EXPECT_EQ(get_value(cluster.get_job(0, imported.id)).state, JobState::kComplete);
+  const Job searched = cluster.solve_job(0, "small");
+  EXPECT_EQ(searched.reused_job_id, "");
+  EXPECT_EQ(cluster.submit_job(0, "small").reused_job_id, searched.id);
+}
+
+TEST(ResultReuseTest, ImportChangesNoCompleteJobEvenThroughANodeThatLacksIt) {
+  for (const RecordState state : {RecordState::kComplete, RecordState::kQuarantined}) {
+    TestCluster cluster(3);
+    cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
+    const Job job = cluster.solve_job(0, "small");
+    const stored::JobRecord original = read_job_fields(cluster, job);
+    cluster.simulator.run_for(50ms);
+    cluster.simulator.get_network().heal_links();
+    cluster.simulator.run_for(50ms);
+    ASSERT_EQ(cluster.get_stored_state(2, job.id), RecordState::kAbsent);
+
+    stored::JobRecord fields = original;
+    fields.mutable_outcome()->mutable_result()->set_goal_positions(1);
+    EXPECT_THAT(std::get<ServiceError>(import_fields(cluster, 2, fields, state)).message,
+                HasSubstr("another result"));
+    fields = original;
+    fields.set_generation(5);
+    fields.set_submitted_at_us(1);
+    EXPECT_EQ(get_value(import_fields(cluster, 2, fields, RecordState::kComplete)), 1);
+    cluster.simulator.run_for(3s);
+    EXPECT_EQ(read_job_fields(cluster, job).SerializeAsString(), original.SerializeAsString());
+  }
+}
+
+TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinishedJob) {
+  TestCluster cluster(3);
+  const Job job = cluster.submit_job(0, "held");
+  publish_scripted_solution(cluster, job);
+  stored::JobRecord fields = read_job_fields(cluster, job);
+  fields.set_generation(5);
+  fields.set_submitted_at_us(1);
+  fields.set_name("another");
+  get_value(import_fields(cluster, 1, fields, RecordState::kSubmitted));
+  EXPECT_EQ(read_job_fields(cluster, job).generation(), 0);
+
+  stored::Move& move = *fields.mutable_outcome()->mutable_result()->mutable_solution()->add_moves();
+  move.set_piece("A");
+  move.set_path("R");
+  EXPECT_THAT(
+      std::get<ServiceError>(import_fields(cluster, 1, fields, RecordState::kComplete)).message,
+      HasSubstr("another proven solution"));
+  move.set_path("L");
+  get_value(import_fields(cluster, 1, fields, RecordState::kComplete));
+  const Job complete = get_value(cluster.get_job(2, job.id));
+  EXPECT_EQ(complete.state, JobState::kComplete);
+  EXPECT_EQ(complete.submitted_at, job.submitted_at);
+  EXPECT_EQ(complete.name, job.name);
+}
+
+}  // namespace
+}  // namespace neroli
