@@ -151,6 +151,9 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void reserve_body() {
+    const std::size_t max_total_size = server_.options.max_total_body_size;
+    // A body of unknown size reserves its limit, which must leave room for other bodies.
+    if (parser_->chunked() && max_body_size_ > max_total_size) max_body_size_ = max_total_size / 2;
     const std::uint64_t size =
         parser_->is_done() ? 0 : parser_->content_length().value_or(max_body_size_);
     if (size > max_body_size_) throw create_body_size_error();
@@ -158,7 +161,8 @@ class Session : public std::enable_shared_from_this<Session> {
         size == 0
             ? MemoryReservation()
             : server_.options.memory_accountant.try_reserve_bytes(size, MemoryClass::kTransient);
-    if (!reservation || server_.reserved_body_size + size > server_.options.max_total_body_size) {
+    if (!reservation || (size > 0 && server_.reserved_body_size > 0 &&
+                         server_.reserved_body_size + size > max_total_size)) {
       throw HttpError(503, "this node has no memory for another request body");
     }
     body_reservation_ = std::move(*reservation);
