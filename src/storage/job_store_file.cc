@@ -43,7 +43,7 @@ constexpr std::array kMigrations = {R"sql(
 )sql",
                                     // Version 2 would take the puzzle_hash of a reusable result for
                                     // corrupt. It refuses a store only if the schema is unknown.
-                                    "CREATE VIEW format_version AS SELECT 3;"};
+                                    "CREATE TABLE format_version_3 (unused ANY) STRICT;"};
 static_assert(static_cast<int>(RecordState::kComplete) == 4);
 constexpr std::int64_t kFormatVersion = std::ssize(kMigrations);
 
