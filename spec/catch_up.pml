@@ -5,6 +5,10 @@
  * later gets it. Those nodes then hold it whenever they are ready, so no read misses it.
  * Liveness, with CHECK_RECOVERY: from every state, any undamaged majority becomes ready by itself.
  *
+ * CHECK_DISTINGUISHABLE asserts that, once the record is reported, no majority has the stores of
+ * the initial state. From that state the majority must become ready by itself, and it can act only
+ * on its stores. A fault that violates this assertion therefore defeats every catch-up rule.
+ *
  * Faults repeat without limit, but only a minority is faulty at a time. Any timeout may expire at
  * any time, so a node that is down, late or cut off is one that takes no step. One catch-up at a
  * time interleaves with other steps, and any number of atomic ones run meanwhile.
@@ -12,7 +16,10 @@
  * Faults and assumptions:
  *   FIRST_START   All stores start empty. Otherwise all nodes start ready.
  *   RESTARTS      Any nodes restart, even all, or their stores hang.
- *   WIPES         A node restarts with an empty store, or rebuilds a corrupt one.
+ *   WIPES         A node restarts with an empty store.
+ *   SALVAGES      A node sets its store aside, and salvages the record or not.
+ *   TOTAL_DAMAGE  All nodes do so at once. If none salvages the record, none may become ready.
+ *   COPIED_DISKS  A node restarts with an earlier copy of its files, and clears its mark.
  *   DROPS         A running node drops its corrupt record.
  *   OLD_DISKS     A node restarts with an earlier, marked store. Requires TIMELY_LINKS.
  *   GOSSIP        Records arrive by anti-entropy and in late offers.
@@ -31,6 +38,7 @@
 byte job_holders;
 byte boot_record_holders = INITIAL_NODES;
 byte marked_nodes = INITIAL_NODES;
+byte set_aside_nodes; /* They keep a damaged store beside the current one. */
 
 byte ready_nodes = INITIAL_NODES;
 byte absent_nodes;
@@ -157,6 +165,19 @@ inline answer_second_survey(catch_up, source) {
 #define FOUNDER_COUNT MAJORITY
 #endif
 
+#ifdef OMIT_SET_ASIDE_IN_FOUNDING
+#define MAY_FOUND(catch_up) true
+#else
+#define MAY_FOUND(catch_up) !(set_aside_nodes & catch_up.owner)
+#endif
+
+#ifdef OMIT_SET_ASIDE_IN_ALL_NODES
+#define HAS_LOST_ALL_STORES(catch_up) false
+#else
+#define HAS_LOST_ALL_STORES(catch_up) \
+  ((set_aside_nodes & ~job_holders & catch_up.owner) && MARKED_COUNT(catch_up) == 0)
+#endif
+
 inline finish_catch_up(catch_up) {
 #ifndef OMIT_WAIT_OF_OWNER
   wait_for_silent_nodes(catch_up, catch_up.owner);
@@ -165,7 +186,7 @@ inline finish_catch_up(catch_up) {
   WHEN(catch_up.has_boot_record, ADD(boot_record_holders, catch_up.owner));
   if
   :: catch_up.offers_boot_record &&
-     (HAS_READY_QUORUM(catch_up) || HAS_ALL_NODES(catch_up) ||
+     (HAS_READY_QUORUM(catch_up) || (HAS_ALL_NODES(catch_up) && !HAS_LOST_ALL_STORES(catch_up)) ||
       (catch_up.waits_for_silent_nodes && HAS_MARKED_QUORUM(catch_up))) ->
 #ifndef CHECK_ONLY_PERMANENT_LOSS
      assert(!catch_up.must_get_job || (job_holders & catch_up.owner));
@@ -175,7 +196,7 @@ inline finish_catch_up(catch_up) {
   :: else ->
      if /* Founding. */
      :: catch_up.waits_for_silent_nodes && catch_up.source_count + 1 >= FOUNDER_COUNT &&
-        IS_EMPTY(catch_up.owner) ->
+        IS_EMPTY(catch_up.owner) && MAY_FOUND(catch_up) ->
 #ifndef OMIT_BOOT_RECORDS
         WHEN((marked_nodes & catch_up.owner) && MARKED_COUNT(catch_up) >= MAJORITY,
              ADD(boot_record_holders, catch_up.owner));
@@ -220,6 +241,14 @@ inline lose_job() {
   REMOVE(job_holders, BIT(node));
   REMOVE(joined_nodes, BIT(node));
   ADD(damaged_nodes, once_marked_nodes & BIT(node))
+}
+
+inline set_store_aside() {
+  restart_node();
+  lose_job();
+  erase_store();
+  ADD(set_aside_nodes, BIT(node));
+  ADD(damaged_nodes, BIT(node))
 }
 
 inline drop_corrupt_record() {
@@ -291,7 +320,33 @@ active proctype Cluster() {
       :: d_step { restart_node(); erase_store() }
 #endif
 #ifdef WIPES
-      :: d_step { MAY_FAIL -> restart_node(); lose_job(); erase_store() }
+      :: d_step {
+           MAY_FAIL -> restart_node(); lose_job(); erase_store(); REMOVE(set_aside_nodes, BIT(node))
+         }
+#endif
+#ifdef SALVAGES
+      :: d_step { MAY_FAIL -> set_store_aside() }
+      :: d_step { MAY_FAIL && HAS(job_holders, node) -> set_store_aside(); ADD(job_holders, BIT(node)) }
+#endif
+#ifdef TOTAL_DAMAGE
+      :: node == 0 && is_reported ->
+         select(node_set : 0 .. ALL_NODES);
+         node_set = node_set & job_holders;
+         d_step { for (node : 0 .. REPLICA_COUNT - 1) { set_store_aside() }; job_holders = node_set };
+         /* A running node keeps its boot records in memory. */
+         select(boot_record_holders : 0 .. ALL_NODES)
+#endif
+#ifdef COPIED_DISKS
+      :: d_step {
+           MAY_FAIL && HAS(once_marked_nodes, node) ->
+           restart_node();
+           lose_job();
+#ifdef OMIT_COPY_DETECTION
+           ADD(marked_nodes, BIT(node))
+#else
+           erase_store()
+#endif
+         }
 #endif
 #ifdef DROPS
       :: d_step { MAY_FAIL && is_offered -> drop_corrupt_record() }
@@ -319,7 +374,12 @@ active proctype Cluster() {
         ADD(joined_nodes, ready_nodes);
         REMOVE(damaged_nodes, ready_nodes);
         is_reported = is_reported || SIZE(job_holders & ready_nodes) >= MAJORITY;
+#ifndef TOTAL_DAMAGE
         assert(!is_reported || job_holders);
+#endif
+#ifdef CHECK_DISTINGUISHABLE
+        assert(!is_reported || SIZE(marked_nodes & boot_record_holders & ~job_holders) < MAJORITY);
+#endif
         node = 0;
         node_set = 0;
         waits = false

@@ -73,7 +73,7 @@ class RecordStore {
   virtual void erase_record(const JobId& id) = 0;
 
   // The replica state is one opaque value beside the records. Returns std::nullopt if none was ever
-  // written, as in a store of release 0.3.0.
+  // written, as in a store of release 0.3.0, and no bytes if the store may have lost data since.
   virtual std::optional<std::string> read_replica_state() = 0;
   // Replaces the replica state. `bytes` are synced when the call returns.
   virtual void write_replica_state(const std::string& bytes) = 0;
@@ -81,10 +81,15 @@ class RecordStore {
   // Throws CorruptDataError if another program has modified, replaced or deleted the store's files
   // since they were opened. Reads no data.
   virtual void verify_files() = 0;
+  // Reads a bounded part of the files, and all of them in the course of many calls. Throws
+  // CorruptDataError if it differs from what was written.
+  virtual void scrub_files() = 0;
   // Discards all cached data and opens the files again.
   virtual void reopen_files() = 0;
-  // Replaces the store by an empty one.
-  virtual void discard_files() = 0;
+  // Sets the files aside, and replaces the store by one with their intact records.
+  virtual void salvage_files() = 0;
+  // Returns true while files that were set aside exist, also those of an earlier process.
+  virtual bool has_set_aside_files() = 0;
 };
 
 }  // namespace neroli

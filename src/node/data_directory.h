@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
 
 #include "runtime/environment.h"
 #include "storage/file_descriptor.h"
+#include "storage/store_metadata.h"
 
 namespace neroli {
 
@@ -18,11 +20,19 @@ class DataDirectory {
   DataDirectory(std::filesystem::path path, std::uint64_t cluster_id,
                 std::optional<NodeId> node_id);
 
+  // Creates, locks and binds the directory again if another program has deleted it or its contents.
+  // Throws StorageError. Only one thread may call it.
+  void restore_directory();
+
   [[nodiscard]] std::filesystem::path get_record_store_path() const { return path_ / "jobs.db"; }
   [[nodiscard]] std::filesystem::path get_position_directory() const { return path_ / "positions"; }
 
  private:
+  void bind_directory();
+
   std::filesystem::path path_;
+  std::string expected_identity_;
+  FileIdentity locked_identity_;
   std::optional<FileDescriptor> lock_;
 };
 

@@ -26,5 +26,20 @@ TEST(DataDirectoryTest, IsLockedWhileInUseAndBoundToItsNode) {
   EXPECT_NO_THROW(open_directory(7, 1)());
 }
 
+TEST(DataDirectoryTest, IsLockedAndBoundAgainAfterItsDeletion) {
+  const TestDirectory parent;
+  const std::filesystem::path path = parent.get_path() / "data";
+  {
+    DataDirectory directory(path, 7, 1);
+    directory.restore_directory();
+    std::filesystem::remove_all(path);
+    directory.restore_directory();
+    EXPECT_THAT([&] { DataDirectory(path, 7, 1); },
+                ThrowsMessage<StorageError>(HasSubstr("in use")));
+  }
+  EXPECT_THAT([&] { DataDirectory(path, 7, 2); },
+              ThrowsMessage<InputError>(HasSubstr("belongs to")));
+}
+
 }  // namespace
 }  // namespace neroli

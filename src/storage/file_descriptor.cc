@@ -113,14 +113,42 @@ void write_file_durably(const std::filesystem::path& path,
       offset += bytes.size();
     });
     file.sync_file();
-    if (::rename(temporary_path.c_str(), path.c_str()) != 0) {
-      throw_storage_error("rename", temporary_path, errno);
-    }
+    rename_file_durably(temporary_path, path);
   } catch (...) {
     ::unlink(temporary_path.c_str());
     throw;
   }
-  sync_parent_directory(path);
+}
+
+bool has_file(const std::filesystem::path& path) {
+  if (::access(path.c_str(), F_OK) == 0) return true;
+  if (errno != ENOENT) throw_storage_error("access", path, errno);
+  return false;
+}
+
+void remove_existing_file(const std::filesystem::path& path) {
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_storage_error("remove", path, errno);
+}
+
+void rename_file_durably(const std::filesystem::path& source,
+                         const std::filesystem::path& destination) {
+  if (::rename(source.c_str(), destination.c_str()) != 0) {
+    throw_storage_error("rename", source, errno);
+  }
+  sync_parent_directory(destination);
+}
+
+std::vector<std::string> list_directory_names(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      names.push_back(entry.path().filename().string());
+    }
+  } catch (const std::filesystem::filesystem_error& error) {
+    const int error_number = error.code().value();
+    if (error_number != ENOENT) throw_storage_error("list", directory, error_number);
+  }
+  return names;
 }
 
 void create_private_directory(const std::filesystem::path& directory) {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <functional>
 #include "base/unique_descriptor.h"
@@ -48,6 +49,16 @@ void write_file_durably(const std::filesystem::path& path,
 // Creates `directory` with mode 0700 if it is absent, and its parents with the default mode, and
 // syncs the new directory entries.
 void create_private_directory(const std::filesystem::path& directory);
+
+// Returns false if `path` is absent. Throws StorageError if that cannot be determined.
+bool has_file(const std::filesystem::path& path);
+// Does nothing if `path` is absent.
+void remove_existing_file(const std::filesystem::path& path);
+// Both paths are in one directory, which is synced.
+void rename_file_durably(const std::filesystem::path& source,
+                         const std::filesystem::path& destination);
+// Returns no name if `directory` is absent.
+std::vector<std::string> list_directory_names(const std::filesystem::path& directory);
 
 // Throws StorageError if the file cannot be read or has more than `max_size` bytes.
 std::string read_small_file(const std::filesystem::path& path, std::size_t max_size);

@@ -1,13 +1,11 @@
 #include "storage/job_store_file.h"
 
 #include <fmt/core.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
-#include <cstdio>
 #include <string>
+#include <system_error>
 #include <vector>
 
 #include <boost/container_hash/hash.hpp>
@@ -16,6 +14,9 @@
 #include "base/errors.h"
 #include "jobs/record_store.h"
 #include "storage/file_descriptor.h"
+#include "storage/job_table.h"
+#include "storage/sqlite_log.h"
+#include "storage/store_metadata.h"
 
 namespace neroli {
 namespace {
@@ -64,8 +65,8 @@ std::vector<std::string> list_known_schemas() {
   return schemas;
 }
 
-// The header and the schema each identify the format, and damage makes them disagree. If neither
-// is known, the file is intact but not this program's, and it must stay.
+// The header and the schema each identify the format, and damage makes them disagree. A later
+// version can have the same schema, so its number alone decides.
 std::int64_t identify_format_version(sqlite3* database) {
   const std::int64_t application_id =
       std::stoll(sqlite::query_text(database, "PRAGMA application_id"));
@@ -80,11 +81,15 @@ std::int64_t identify_format_version(sqlite3* database) {
     return version;
   }
   if (!is_schema_known && application_id != kApplicationId) {
-    throw StorageError(fmt::format("application_id={} is not that of a job store", application_id));
+    throw UnknownStoreFormatError(
+        fmt::format("application_id={} is not that of a job store", application_id));
   }
-  if (!is_schema_known && version > kFormatVersion) {
-    throw StorageError(fmt::format("format version {} is later than the supported version {}",
-                                   version, kFormatVersion));
+  if (application_id == kApplicationId && version > kFormatVersion) {
+    throw UnknownStoreFormatError(fmt::format(
+        "format version {} is later than the supported version {}; run a later release or, if "
+        "none has written this store, move it away so that the node fetches the jobs from the "
+        "others",
+        version, kFormatVersion));
   }
   throw CorruptDataError(fmt::format(
       "application_id={} and user_version={} do not match the schema", application_id, version));
@@ -118,67 +123,63 @@ void verify_structure(sqlite3* database) {
   }
 }
 
-struct VerifiedStore {
-  sqlite::Database database{nullptr, sqlite3_close};
-  std::int64_t format_version = 0;
-};
-
-VerifiedStore open_verified_store(const std::filesystem::path& path) {
-  VerifiedStore store{sqlite::open_database(path)};
-  sqlite3* const database = store.database.get();
-  // SQLite has not read the header yet, so only the file's mode or its mount can cause this.
-  if (sqlite3_db_readonly(database, "main") != 0) throw StorageError("the file is not writable");
-  sqlite::execute_sql(database, "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL");
-  store.format_version = identify_format_version(database);
-  if (sqlite3_db_readonly(database, "main") != 0) {
-    throw CorruptDataError("the header has an unknown write version");
+// A store that has lost a suffix of its log, or the whole log, is still a valid database.
+void verify_last_write(sqlite3* database, const StoreMetadata& metadata) {
+  if (JobTable(database).read_version(metadata.last_written_id) < metadata.last_written_version) {
+    throw CorruptDataError("the last record that was written is missing");
   }
-  sqlite::execute_sql(database, "PRAGMA journal_mode = WAL; BEGIN EXCLUSIVE");
-  if (store.format_version > 0) verify_structure(database);
-  return store;
 }
 
-// Commits the transaction that open_verified_store has begun.
-void migrate_store(const VerifiedStore& store) {
-  sqlite3* const database = store.database.get();
-  for (std::int64_t version = store.format_version; version < kFormatVersion; ++version) {
-    sqlite::execute_sql(database,
-                        fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}",
-                                    kMigrations.at(version), kApplicationId, version + 1));
+// SQLite would take such a database for a new one, and delete its log.
+void verify_absent_database(const std::filesystem::path& path, bool had_records) {
+  const auto has_bytes = [](const std::filesystem::path& file_path) {
+    std::error_code error;
+    const std::uintmax_t size = std::filesystem::file_size(file_path, error);
+    if (!error) return size > 0;
+    if (error != std::errc::no_such_file_or_directory) {
+      throw_storage_error("stat", file_path, error.value());
+    }
+    return false;
+  };
+  if (!has_bytes(path) && (had_records || has_bytes(sqlite::get_log_path(path)))) {
+    throw CorruptDataError("the database is empty or missing");
   }
-  sqlite::execute_sql(database, "COMMIT");
-  // A crash can leave a transaction that is readable but not synced. A checkpoint syncs the log.
-  if (store.format_version > 0) sqlite::execute_sql(database, "PRAGMA wal_checkpoint");
 }
 
 }  // namespace
 
 sqlite::Database open_job_store_file(const std::filesystem::path& path) {
-  try {
-    VerifiedStore store;
-    try {
-      store = open_verified_store(path);
-    } catch (const CorruptDataError& error) {
-      spdlog::error("job store {} is corrupt and is renamed to *.corrupt: {}", path.string(),
-                    error.what());
-      set_aside_job_store_file(path);
-      store = open_verified_store(path);
-    }
-    migrate_store(store);
-    return std::move(store.database);
-  } catch (const std::runtime_error& error) {
-    throw StorageError(fmt::format("cannot open job store {}: {}", path.string(), error.what()));
+  const StoreMetadata metadata = read_store_metadata(path).value_or(StoreMetadata{});
+  const bool had_records = metadata.last_written_version.state != RecordState::kAbsent;
+  verify_absent_database(path, had_records);
+  sqlite::Database connection = sqlite::open_database(path);
+  sqlite3* const database = connection.get();
+  // A checkpoint would destroy the evidence in damaged files.
+  sqlite3_db_config(database, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  // SQLite has not read the header yet, so only the file's mode or its mount can cause this.
+  if (sqlite3_db_readonly(database, "main") != 0) throw StorageError("the file is not writable");
+  sqlite::execute_sql(database, "PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL");
+  const std::int64_t format_version = identify_format_version(database);
+  if (sqlite3_db_readonly(database, "main") != 0) {
+    throw CorruptDataError("the header has an unknown write version");
   }
-}
-
-void set_aside_job_store_file(const std::filesystem::path& path) {
-  for (const char* suffix : {"-wal", ""}) {
-    const std::string source = path.string() + suffix;
-    const std::string destination = path.string() + ".corrupt" + suffix;
-    if (std::rename(source.c_str(), destination.c_str()) != 0 && errno != ENOENT) {
-      throw_storage_error("rename", source, errno);
-    }
+  if (format_version == 0 && had_records) throw CorruptDataError("the database has no table");
+  sqlite::execute_sql(
+      database, fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = WAL; BEGIN EXCLUSIVE",
+                            sqlite::kPageSize));
+  if (sqlite::query_text(database, "PRAGMA page_size") != std::to_string(sqlite::kPageSize)) {
+    throw UnknownStoreFormatError(fmt::format("page_size is not {}", sqlite::kPageSize));
   }
+  if (format_version > 0) verify_structure(database);
+  if (had_records) verify_last_write(database, metadata);
+  for (std::int64_t version = format_version; version < kFormatVersion; ++version) {
+    sqlite::execute_sql(database,
+                        fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}",
+                                    kMigrations.at(version), kApplicationId, version + 1));
+  }
+  // A crash can leave a transaction that is readable but not synced. A checkpoint syncs it.
+  sqlite::execute_sql(database, "COMMIT; PRAGMA wal_checkpoint(TRUNCATE)");
+  return connection;
 }
 
 }  // namespace neroli

@@ -114,8 +114,13 @@ class PosixFile final : public File {
     const std::lock_guard lock(name_mutex_);
     return volume_->descriptors.get_descriptor(this, [&] {
       const std::filesystem::path path = volume_->directory / name_;
-      if (!first_flags && ::access(path.c_str(), F_OK) != 0 && errno == ENOENT) {
+      if (!first_flags && !has_file(path)) {
         throw CorruptDataError(fmt::format("{} no longer exists", path.string()));
+      }
+      // Another program may have deleted the directory, or the data directory with it.
+      if ((first_flags.value_or(0) & O_CREAT) != 0 && !has_file(volume_->directory)) {
+        create_private_directory(volume_->directory.parent_path());
+        create_private_directory(volume_->directory);
       }
       return std::make_shared<const FileDescriptor>(path, first_flags.value_or(O_RDWR));
     });
@@ -136,7 +141,7 @@ class PosixFile final : public File {
 class PosixFileSystem final : public FileSystem {
  public:
   explicit PosixFileSystem(std::shared_ptr<Volume> volume) : volume_(std::move(volume)) {
-    for (const std::string& name : list_directory()) {
+    for (const std::string& name : list_directory_names(volume_->directory)) {
       if (name.starts_with(kTemporaryPrefix)) remove_file(name);
     }
   }
@@ -163,13 +168,13 @@ class PosixFileSystem final : public FileSystem {
     // A referenced file needs a name, because its descriptor can be closed.
     if (const std::shared_ptr<PosixFile> file = entry ? entry.mapped().lock() : nullptr) {
       file->rename_file(create_temporary_name());
-    } else if (::unlink(path.c_str()) != 0 && errno != ENOENT) {
-      throw_storage_error("remove", path, errno);
+    } else {
+      remove_existing_file(path);
     }
   }
 
   std::vector<std::string> list_files() override {
-    std::vector<std::string> names = list_directory();
+    std::vector<std::string> names = list_directory_names(volume_->directory);
     std::erase_if(names,
                   [](const std::string& name) { return name.starts_with(kTemporaryPrefix); });
     std::ranges::sort(names);
@@ -199,18 +204,6 @@ class PosixFileSystem final : public FileSystem {
     auto file = std::make_shared<PosixFile>(volume_, name, flags);
     named_files_[name] = file;
     return file;
-  }
-
-  [[nodiscard]] std::vector<std::string> list_directory() const {
-    std::vector<std::string> names;
-    try {
-      for (const auto& entry : std::filesystem::directory_iterator(volume_->directory)) {
-        names.push_back(entry.path().filename().string());
-      }
-    } catch (const std::filesystem::filesystem_error& error) {
-      throw_storage_error("list", volume_->directory, error.code().value());
-    }
-    return names;
   }
 
   std::shared_ptr<Volume> volume_;

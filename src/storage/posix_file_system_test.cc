@@ -30,6 +30,15 @@ TEST_F(PosixFileSystemTest, AppendsReadsAndReopens) {
   EXPECT_THAT(file_system_->list_files(), ElementsAre("a", "b"));
 }
 
+TEST_F(PosixFileSystemTest, CreatesItsDirectoryAgainAfterADeletion) {
+  std::filesystem::remove_all(path_.parent_path());
+  EXPECT_EQ(file_system_->list_files().size(), 0);
+  file_system_->create_file("a");
+  EXPECT_THAT(file_system_->list_files(), ElementsAre("a"));
+  std::filesystem::remove_all(path_);
+  EXPECT_EQ(file_system_->create_temporary_file()->append_bytes("abc"), 0);
+}
+
 TEST_F(PosixFileSystemTest, RejectsARangeBeyondTheEndWithoutAllocatingIt) {
   const std::shared_ptr<File> file = file_system_->create_file("a");
   file->append_bytes("abc");

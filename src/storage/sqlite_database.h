@@ -11,8 +11,8 @@
 // Ownership and exceptions for SQLite's C interface. Everything here throws like check_result.
 namespace neroli::sqlite {
 
-// Returns `code` if it reports success. Otherwise throws CorruptDataError if the cause is the
-// file's contents, and DiskFullError or StorageError if it is the environment.
+// Returns `code` if it reports success and no read has failed. Otherwise throws CorruptDataError if
+// the cause is the file's contents, and DiskFullError or StorageError if it is the environment.
 int check_result(sqlite3* database, int code);
 
 // The current row of a statement.
@@ -36,8 +36,9 @@ class Statement {
  public:
   Statement(sqlite3* database, const std::string& sql) : database_(database) {
     sqlite3_stmt* statement = nullptr;
-    check_result(database, sqlite3_prepare_v2(database, sql.c_str(), -1, &statement, nullptr));
+    const int code = sqlite3_prepare_v2(database, sql.c_str(), -1, &statement, nullptr);
     statement_.reset(statement);
+    check_result(database, code);
   }
 
   // Calls `on_row` for each result row. SQLite reads the parameters only during this call.

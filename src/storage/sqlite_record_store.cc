@@ -1,145 +1,135 @@
 #include "storage/sqlite_record_store.h"
 
-#include <sys/stat.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
-#include <functional>
 #include <stdexcept>
 #include <string>
-#include <tuple>
+#include <utility>
 
 #include "base/errors.h"
-#include "jobs/job_record.h"
 #include "storage/job_store_file.h"
+#include "storage/job_store_repair.h"
+#include "storage/job_table.h"
+#include "storage/store_file_monitor.h"
+#include "storage/store_metadata.h"
 
 namespace neroli {
 namespace {
 
-using sqlite::Database;
-using sqlite::execute_sql;
-using sqlite::Row;
-using sqlite::Statement;
-
-StoredRecord read_row(const Row& row) {
-  return {.id = decode_job_id(row.get_bytes(0)),
-          .version = {static_cast<RecordState>(row.get_integer(1)),
-                      static_cast<std::uint32_t>(row.get_integer(2)),
-                      static_cast<std::uint64_t>(row.get_integer(3))},
-          .submitted_at_us = row.get_integer(4),
-          .puzzle_hash = static_cast<std::uint64_t>(row.get_integer(5)),
-          .bytes = std::string(row.get_bytes(6))};
-}
-
-// The inode, size and modification time of the database and its log; zeros for a missing file.
-using FileStamps = std::vector<std::tuple<ino_t, off_t, time_t, std::int64_t>>;
-
-FileStamps read_file_stamps(const std::filesystem::path& path) {
-  FileStamps stamps;
-  for (const char* suffix : {"", "-wal"}) {
-    struct stat status{};
-    if (stat((path.string() + suffix).c_str(), &status) != 0) status = {};
-    stamps.emplace_back(status.st_ino, status.st_size, status.st_mtim.tv_sec,
-                        status.st_mtim.tv_nsec);
-  }
-  return stamps;
-}
-
-// The open database and its prepared statements.
+// The open database. Its constructor throws like open_job_store_file.
 struct StoreConnection {
   explicit StoreConnection(const std::filesystem::path& path)
       : database(open_job_store_file(path)),
-        // An update keeps the rowid, and so leaves the pages of the ID index unchanged.
-        write(database.get(),
-              "INSERT INTO jobs VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT (id) DO UPDATE SET "
-              "state = ?2, generation = ?3, digest = ?4, submitted_at_us = ?5, puzzle_hash = ?6, "
-              "record = ?7"),
-        read(database.get(), "SELECT * FROM jobs WHERE id = ?"),
-        find(database.get(), "SELECT * FROM jobs WHERE puzzle_hash = ? AND state = 4 LIMIT 1") {}
+        table(database.get()),
+        monitor(database.get(), path),
+        identity(read_file_identity(path)) {
+    const std::optional<StoreMetadata> metadata = read_store_metadata(path);
+    if (metadata && metadata->database_identity == identity) return;
+    if (metadata) {
+      spdlog::warn("job store {} is a copy, so it may lack jobs until it has caught up",
+                   path.string());
+      monitor.run_transaction([&] { table.write_replica_state(""); });
+    }
+    write_store_metadata(path, {identity}, /*is_synced=*/true);
+  }
 
-  Database database;
-  Statement write;
-  Statement read;
-  Statement find;
+  sqlite::Database database;
+  JobTable table;
+  StoreFileMonitor monitor;
+  FileIdentity identity;
 };
 
 class SqliteRecordStore final : public RecordStore {
  public:
-  explicit SqliteRecordStore(std::filesystem::path path) : path_(std::move(path)) {
-    open_connection();
+  SqliteRecordStore(std::filesystem::path path, std::function<void()> restore_directory)
+      : path_(std::move(path)), restore_directory_(std::move(restore_directory)) {
+    open_connection(/*was_opened=*/false);
   }
 
-  void write_records(const std::vector<StoredRecord>& records) override {
-    run_transaction([&] {
-      for (const StoredRecord& record : records) {
-        get_connection().write.run_query([](const Row&) {}, record.id, record.version.state,
-                                         record.version.generation, record.version.digest,
-                                         record.submitted_at_us, record.puzzle_hash, record.bytes);
-      }
-    });
-  }
-
-  std::optional<StoredRecord> read_record(const JobId& id) override {
-    return query_record(get_connection().read, id);
-  }
-
-  std::optional<StoredRecord> find_complete_record(std::uint64_t puzzle_hash) override {
-    return query_record(get_connection().find, puzzle_hash);
-  }
-
-  void scan_records(const std::function<void(StoredRecord)>& on_record) override {
-    Statement(get_database(), "SELECT * FROM jobs").run_query([&](const Row& row) {
-      on_record(read_row(row));
-    });
-  }
-
-  void erase_record(const JobId& id) override {
-    run_transaction([&] {
-      Statement(get_database(), "DELETE FROM jobs WHERE id = ?").run_query([](const Row&) {}, id);
-    });
-  }
-
-  std::optional<std::string> read_replica_state() override {
-    std::optional<std::string> bytes;
-    Statement(get_database(), "SELECT state FROM replica_state").run_query([&](const Row& row) {
-      bytes = row.get_bytes(0);
-    });
-    return bytes;
-  }
-
-  void write_replica_state(const std::string& bytes) override {
-    run_transaction([&] {
-      Statement(get_database(), "REPLACE INTO replica_state VALUES (1, ?)")
-          .run_query([](const Row&) {}, bytes);
-    });
-  }
-
-  void verify_files() override {
-    if (read_file_stamps(path_) != file_stamps_) {
-      throw CorruptDataError("another program has modified or deleted " + path_.string());
+  ~SqliteRecordStore() override {
+    if (!connection_) return;
+    try {
+      connection_->monitor.prepare_close();
+    } catch (const std::runtime_error& error) {
+      spdlog::error("job store {} is closed without a checkpoint: {}", path_.string(),
+                    error.what());
     }
   }
 
-  void reopen_files() override {
-    close_connection();
-    open_connection();
+  void write_records(const std::vector<StoredRecord>& records) override {
+    if (records.empty()) return;
+    StoreConnection& connection = get_connection();
+    connection.monitor.run_transaction([&] {
+      for (const StoredRecord& record : records) connection.table.write_record(record);
+    });
+    write_store_metadata(path_, {connection.identity, records.back().id, records.back().version},
+                         /*is_synced=*/false);
   }
 
-  void discard_files() override {
-    close_connection();
-    set_aside_job_store_file(path_);
-    open_connection();
+  std::optional<StoredRecord> read_record(const JobId& id) override {
+    return get_connection().table.read_record(id);
   }
+
+  std::optional<StoredRecord> find_complete_record(std::uint64_t puzzle_hash) override {
+    return get_connection().table.find_complete_record(puzzle_hash);
+  }
+
+  void scan_records(const std::function<void(StoredRecord)>& on_record) override {
+    get_connection().table.scan_records(on_record);
+  }
+
+  void erase_record(const JobId& id) override {
+    StoreConnection& connection = get_connection();
+    write_store_metadata(path_, {connection.identity}, /*is_synced=*/false);
+    connection.monitor.run_transaction([&] { connection.table.erase_record(id); });
+  }
+
+  std::optional<std::string> read_replica_state() override {
+    return get_connection().table.read_replica_state();
+  }
+
+  void write_replica_state(const std::string& bytes) override {
+    StoreConnection& connection = get_connection();
+    connection.monitor.run_transaction([&] { connection.table.write_replica_state(bytes); });
+  }
+
+  void verify_files() override { get_connection().monitor.verify_stamps(); }
+  void scrub_files() override { get_connection().monitor.scrub_files(); }
+
+  void reopen_files() override {
+    connection_.reset();
+    restore_directory_();
+    open_connection(/*was_opened=*/true);
+  }
+
+  void salvage_files() override {
+    connection_.reset();
+    salvage_job_store(path_);
+    connection_.emplace(path_);
+  }
+
+  bool has_set_aside_files() override { return has_set_aside_job_store(path_); }
 
  private:
-  void open_connection() {
-    connection_.emplace(path_);
-    file_stamps_ = read_file_stamps(path_);
-  }
-
-  // The log's index in memory may not match the files, so closing must not write a checkpoint.
-  void close_connection() {
-    if (connection_)
-      sqlite3_db_config(get_database(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-    connection_.reset();
+  void open_connection(bool was_opened) {
+    const auto format_failure = [&](const std::exception& error) {
+      return fmt::format("cannot open job store {}: {}", path_.string(), error.what());
+    };
+    try {
+      finish_job_store_salvage(path_);
+      connection_.emplace(path_);
+      return;
+    } catch (const CorruptDataError& error) {
+      spdlog::error("job store {} is corrupt: {}", path_.string(), error.what());
+    } catch (const UnknownStoreFormatError& error) {
+      // The format was known when this process first opened the store.
+      if (!was_opened) throw StorageError(format_failure(error));
+      spdlog::error("job store {} is corrupt: {}", path_.string(), error.what());
+    } catch (const StorageError& error) {
+      throw StorageError(format_failure(error));
+    }
+    salvage_files();
   }
 
   StoreConnection& get_connection() {
@@ -147,39 +137,16 @@ class SqliteRecordStore final : public RecordStore {
     return *connection_;
   }
 
-  sqlite3* get_database() { return get_connection().database.get(); }
-
-  void run_transaction(const std::function<void()>& write_rows) {
-    try {
-      execute_sql(get_database(), "BEGIN");
-      write_rows();
-      execute_sql(get_database(), "COMMIT");
-    } catch (const std::runtime_error&) {
-      // Fails harmlessly if SQLite has rolled the transaction back by itself.
-      sqlite3_exec(get_database(), "ROLLBACK", nullptr, nullptr, nullptr);
-      file_stamps_ = read_file_stamps(path_);
-      throw;
-    }
-    file_stamps_ = read_file_stamps(path_);
-  }
-
-  template <typename Parameter>
-  static std::optional<StoredRecord> query_record(Statement& statement,
-                                                  const Parameter& parameter) {
-    std::optional<StoredRecord> record;
-    statement.run_query([&](const Row& row) { record = read_row(row); }, parameter);
-    return record;
-  }
-
   std::filesystem::path path_;
+  std::function<void()> restore_directory_;
   std::optional<StoreConnection> connection_;  // Absent after a failure to reopen the files.
-  FileStamps file_stamps_;                     // After this object's last write.
 };
 
 }  // namespace
 
-std::unique_ptr<RecordStore> open_sqlite_record_store(const std::filesystem::path& path) {
-  return std::make_unique<SqliteRecordStore>(path);
+std::unique_ptr<RecordStore> open_sqlite_record_store(const std::filesystem::path& path,
+                                                      std::function<void()> restore_directory) {
+  return std::make_unique<SqliteRecordStore>(path, std::move(restore_directory));
 }
 
 }  // namespace neroli

@@ -1,13 +1,17 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "jobs/record_store.h"
 
 namespace neroli {
 
-// Opens the SQLite job store at `path`, whose directory must exist, with open_job_store_file.
-std::unique_ptr<RecordStore> open_sqlite_record_store(const std::filesystem::path& path);
+// Opens or creates the SQLite job store at `path`, whose directory must exist, and salvages it if
+// it is damaged. A store that is a copy loses its replica state. `restore_directory` runs before
+// the files are opened again. Throws StorageError.
+std::unique_ptr<RecordStore> open_sqlite_record_store(
+    const std::filesystem::path& path, std::function<void()> restore_directory = [] {});
 
 }  // namespace neroli

@@ -1,8 +1,11 @@
 #include "storage/sqlite_record_store.h"
 
+#include <fcntl.h>
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <fstream>
@@ -22,6 +25,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::ThrowsMessage;
+using testing::UnorderedElementsAre;
+using testing::UnorderedElementsAreArray;
 
 std::vector<StoredRecord> list_rows(RecordStore& store) {
   std::vector<StoredRecord> rows;
@@ -32,6 +37,78 @@ std::vector<StoredRecord> list_rows(RecordStore& store) {
 StoredRecord create_row(std::uint8_t id, RecordState state, std::int64_t submitted_at_us = 0) {
   return {{id}, {state, 7, ~std::uint64_t{id}}, submitted_at_us, ~std::uint64_t{0}, {"a\0b", 3}};
 }
+
+// Returns a record that matches its digest, so that it can be salvaged.
+StoredRecord create_record(int number, std::size_t puzzle_size = 300,
+                           RecordState state = RecordState::kFailed) {
+  stored::JobRecord fields;
+  fields.set_id(fmt::format("{:032}", number));
+  fields.set_canonical_puzzle(fmt::format("puzzle-{}-{}", number, std::string(puzzle_size, 'p')));
+  return *encode_record(std::move(fields), state);
+}
+
+// Every tenth record has overflow pages.
+std::vector<StoredRecord> create_records(int first_number, int record_count) {
+  std::vector<StoredRecord> records;
+  records.reserve(record_count);
+  for (int number = first_number; number < first_number + record_count; ++number) {
+    records.push_back(create_record(number, number % 10 == 0 ? 4000 + (number % 100 * 130) : 300));
+  }
+  return records;
+}
+
+std::string read_file(const std::filesystem::path& path) { return read_small_file(path, 1 << 26); }
+
+// Keeps the modification time, as a fault of the disk does.
+void flip_bit(const std::filesystem::path& path, std::size_t offset) {
+  const auto time = std::filesystem::last_write_time(path);
+  const FileDescriptor file(path, O_RDWR);
+  file.write_bytes(offset, std::string(1, static_cast<char>(file.read_bytes(offset, 1)[0] ^ 0x10)));
+  std::filesystem::last_write_time(path, time);
+}
+
+// Covers a store of up to 16 MiB.
+void run_scrub_pass(RecordStore& store) {
+  for (int step = 0; step < 8; ++step) store.scrub_files();
+}
+
+// Intercepts SQLite's calls of pread64 and pwrite64 while it exists.
+class SqliteCallHook {
+ public:
+  // Returns an errno value that fails the call, or 0.
+  static inline std::function<int()> on_read;
+  static inline std::function<void()> on_write;
+
+  SqliteCallHook() {
+    set_call(
+        "pread64", +[](int descriptor, void* buffer, size_t size, off64_t offset) -> ssize_t {
+          errno = on_read ? on_read() : 0;
+          return errno != 0 ? -1 : pread64(descriptor, buffer, size, offset);
+        });
+    set_call(
+        "pwrite64", +[](int descriptor, const void* buffer, size_t size, off64_t offset) {
+          const ssize_t written_size = pwrite64(descriptor, buffer, size, offset);
+          if (on_write) on_write();
+          return written_size;
+        });
+  }
+  SqliteCallHook(const SqliteCallHook&) = delete;
+  SqliteCallHook& operator=(const SqliteCallHook&) = delete;
+  ~SqliteCallHook() {
+    vfs_->xSetSystemCall(vfs_, nullptr, nullptr);
+    on_read = nullptr;
+    on_write = nullptr;
+  }
+
+ private:
+  template <typename Function>
+  void set_call(const char* name, Function function) {
+    EXPECT_EQ(vfs_->xSetSystemCall(vfs_, name, reinterpret_cast<sqlite3_syscall_ptr>(function)),
+              SQLITE_OK);
+  }
+
+  sqlite3_vfs* vfs_ = sqlite3_vfs_find(nullptr);
+};
 
 class SqliteRecordStoreTest : public testing::Test {
  protected:
@@ -47,6 +124,22 @@ class SqliteRecordStoreTest : public testing::Test {
     sqlite3_open(path_.c_str(), &database);
     EXPECT_EQ(sqlite3_exec(database, sql, nullptr, nullptr, nullptr), SQLITE_OK);
     sqlite3_close(database);
+  }
+
+  [[nodiscard]] std::string get_path(const char* suffix) const { return path_.string() + suffix; }
+
+  // Closes `store` and leaves its files as a crash would.
+  void crash_store(std::unique_ptr<RecordStore> store) const {
+    const std::string database = read_file(path_);
+    const std::string log = read_file(get_path("-wal"));
+    store.reset();
+    std::ofstream(path_, std::ios::binary) << database;
+    std::ofstream(get_path("-wal"), std::ios::binary) << log;
+  }
+
+  void remove_all_files() const {
+    std::filesystem::remove_all(path_.parent_path());
+    std::filesystem::create_directory(path_.parent_path());
   }
 
   std::filesystem::path path_;
@@ -74,20 +167,22 @@ TEST_F(SqliteRecordStoreTest, RecoversWritesFromTheLogAfterACrash) {
   EXPECT_EQ(open_sqlite_record_store(copy_path)->read_record({1}), store->read_record({1}));
 }
 
-TEST_F(SqliteRecordStoreTest, KeepsTheReplicaStateAndErasuresUntilItIsDiscarded) {
+TEST_F(SqliteRecordStoreTest, KeepsTheReplicaStateAndErasuresUntilItIsSalvaged) {
   const auto store = open_sqlite_record_store(path_);
   EXPECT_EQ(store->read_replica_state(), std::nullopt);
   store->write_replica_state("first");
   store->write_replica_state("second");
-  store->write_records({create_row(1, RecordState::kFailed), create_row(2, RecordState::kFailed)});
+  store->write_records({create_row(2, RecordState::kFailed), create_row(1, RecordState::kFailed)});
   store->erase_record({1});
   store->reopen_files();
   EXPECT_EQ(store->read_replica_state(), "second");
   EXPECT_EQ(store->read_record({1}), std::nullopt);
   EXPECT_NE(store->read_record({2}), std::nullopt);
 
-  store->discard_files();
-  EXPECT_EQ(store->read_replica_state(), std::nullopt);
+  EXPECT_FALSE(store->has_set_aside_files());
+  store->salvage_files();
+  EXPECT_TRUE(store->has_set_aside_files());
+  EXPECT_EQ(store->read_replica_state(), "");
   EXPECT_EQ(store->read_record({2}), std::nullopt);
   EXPECT_TRUE(std::filesystem::exists(path_.string() + ".corrupt"));
 }
@@ -95,9 +190,9 @@ TEST_F(SqliteRecordStoreTest, KeepsTheReplicaStateAndErasuresUntilItIsDiscarded)
 TEST_F(SqliteRecordStoreTest, DetectsFilesThatAreRolledBackOrDeletedWhileOpen) {
   const auto store = open_sqlite_record_store(path_);
   const std::string log_path = path_.string() + "-wal";
-  store->write_records({create_row(1, RecordState::kFailed)});
+  store->write_records({create_record(1)});
   std::filesystem::copy_file(log_path, log_path + ".old");
-  store->write_records({create_row(2, RecordState::kFailed)});
+  store->write_records({create_record(2)});
   EXPECT_NO_THROW(store->verify_files());
 
   std::filesystem::copy_file(log_path + ".old", log_path,
@@ -105,8 +200,7 @@ TEST_F(SqliteRecordStoreTest, DetectsFilesThatAreRolledBackOrDeletedWhileOpen) {
   EXPECT_THROW(store->verify_files(), CorruptDataError);
   store->reopen_files();
   EXPECT_NO_THROW(store->verify_files());
-  EXPECT_NE(store->read_record({1}), std::nullopt);
-  EXPECT_EQ(store->read_record({2}), std::nullopt);
+  EXPECT_THAT(list_rows(*store), ElementsAre(create_record(1)));
 
   std::filesystem::remove(path_);
   EXPECT_THROW(store->verify_files(), CorruptDataError);
@@ -137,6 +231,23 @@ TEST_F(SqliteRecordStoreTest, RefusesALaterFormatVersion) {
               ThrowsMessage<StorageError>(HasSubstr("format version 99")));
 }
 
+TEST_F(SqliteRecordStoreTest, RefusesALaterFormatVersionWithTheSameSchema) {
+  open_sqlite_record_store(path_)->write_records({create_record(1)});
+  execute_sql("PRAGMA user_version = 99");
+  const std::string bytes = read_file(path_);
+  EXPECT_THAT([&] { open_sqlite_record_store(path_); },
+              ThrowsMessage<StorageError>(HasSubstr("format version 99")));
+  EXPECT_EQ(read_file(path_), bytes);
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesAStoreWhoseFormatVersionChangesWhileItIsOpen) {
+  open_sqlite_record_store(path_)->write_records({create_record(1)});
+  const auto store = open_sqlite_record_store(path_);
+  flip_bit(path_, 63);
+  store->reopen_files();
+  EXPECT_THAT(list_rows(*store), ElementsAre(create_record(1)));
+}
+
 TEST_F(SqliteRecordStoreTest, RefusesAnotherProgramsDatabase) {
   execute_sql("CREATE TABLE notes (text)");
   EXPECT_THAT([&] { open_sqlite_record_store(path_); },
@@ -152,8 +263,8 @@ TEST_F(SqliteRecordStoreTest, ReplacesACorruptDatabaseAndKeepsIt) {
   }
 }
 
-TEST_F(SqliteRecordStoreTest, IsWholeOrSetAsideAfterDamageToAnyByteOfTheHeaderOrSchema) {
-  const StoredRecord row = create_row(1, RecordState::kComplete);
+TEST_F(SqliteRecordStoreTest, KeepsItsRecordsAfterDamageToAnyByteOfTheHeaderOrSchema) {
+  const StoredRecord row = create_record(1);
   open_sqlite_record_store(path_)->write_records({row});
   const std::string intact_bytes = read_small_file(path_, 1 << 20);
   constexpr std::size_t kHeaderSize = 120;  // Of the file and of its first page.
@@ -164,10 +275,15 @@ TEST_F(SqliteRecordStoreTest, IsWholeOrSetAsideAfterDamageToAnyByteOfTheHeaderOr
     SCOPED_TRACE(testing::Message() << "offset=" << offset);
     std::string bytes = intact_bytes;
     bytes[offset] ^= 0x14;
+    remove_all_files();
     std::ofstream(path_, std::ios::binary) << bytes;
+    if (offset >= 60 && offset < 64) {  // The format version is a later one.
+      EXPECT_THROW(open_sqlite_record_store(path_), StorageError);
+      EXPECT_EQ(read_file(path_), bytes);
+      continue;
+    }
     const auto store = open_sqlite_record_store(path_);
-    const bool is_set_aside = std::filesystem::remove(path_.string() + ".corrupt");
-    EXPECT_EQ(store->read_record(row.id), is_set_aside ? std::nullopt : std::optional(row));
+    EXPECT_EQ(store->read_record(row.id), row);
     EXPECT_NO_THROW(store->write_records({create_row(2, RecordState::kSubmitted)}));
   }
 }
@@ -185,6 +301,226 @@ TEST_F(SqliteRecordStoreTest, IsSetAsideIfAnIndexDisagreesWithItsTable) {
       EXPECT_THAT(list_rows(*open_sqlite_record_store(path_)), IsEmpty()) << "offset=" << offset;
     }
   }
+}
+
+TEST_F(SqliteRecordStoreTest, FailsATransactionDuringWhichAFileIsDeletedReplacedOrTruncated) {
+  const std::vector<std::function<void(const std::string&)>> faults = {
+      [](const std::string& path) { std::filesystem::remove(path); },
+      [](const std::string& path) {
+        std::filesystem::copy_file(path, path + ".copy");
+        std::filesystem::rename(path + ".copy", path);
+      },
+      [](const std::string& path) { std::filesystem::resize_file(path, 0); }};
+  for (const char* suffix : {"", "-wal"}) {
+    for (const auto& inject_fault : faults) {
+      SCOPED_TRACE(testing::Message() << suffix << " fault=" << &inject_fault - faults.data());
+      remove_all_files();
+      const auto store = open_sqlite_record_store(path_);
+      store->write_records({create_record(1)});
+      const SqliteCallHook hook;
+      SqliteCallHook::on_write = [&] { inject_fault(get_path(suffix)); };
+      if (&inject_fault != &faults.back()) {
+        SqliteCallHook::on_write = [&, is_injected = false]() mutable {
+          if (!std::exchange(is_injected, true)) inject_fault(get_path(suffix));
+        };
+      }
+      EXPECT_THROW(store->write_records({create_record(2)}), CorruptDataError);
+    }
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubFindsAnOverwriteDuringAnyWriteAlsoOfACheckpoint) {
+  for (const char* suffix : {"", "-wal"}) {
+    remove_all_files();
+    open_sqlite_record_store(path_)->write_records(create_records(0, 100));
+    const auto store = open_sqlite_record_store(path_);
+    store->write_records({create_record(100, 5'000'000)});  // The next write runs a checkpoint.
+    const SqliteCallHook hook;
+    // The last 40 bytes of the third page of the database, or of the first frame of the log.
+    const std::size_t offset = *suffix == 0 ? (3 * 4096) - 40 : 32 + 24 + 4096 - 40;
+    SqliteCallHook::on_write = [&,
+                                file = std::make_shared<FileDescriptor>(get_path(suffix), O_RDWR)] {
+      file->write_bytes(offset, std::string(40, 'x'));
+    };
+    EXPECT_THROW((store->write_records({create_record(101)}), run_scrub_pass(*store)),
+                 CorruptDataError)
+        << "suffix=" << suffix;
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubAcceptsAnIntactStoreAcrossCheckpoints) {
+  const auto store = open_sqlite_record_store(path_);
+  for (int round = 0; round < 24; ++round) {
+    // Records shrink and grow, so that pages are freed and used again.
+    std::vector<StoredRecord> records = create_records(1000 + (round * 50), 50);
+    records.push_back(create_record(round % 3, round % 2 == 0 ? 900'000 : 10));
+    store->write_records(records);
+    store->verify_files();
+    run_scrub_pass(*store);
+  }
+  EXPECT_LT(std::filesystem::file_size(get_path("-wal")), 6 << 20);
+  EXPECT_GT(std::filesystem::file_size(path_), 1 << 20);
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubFindsAFlippedBitInEveryPageAndFrame) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 60));
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(60, 20));
+  for (const std::string& path : {get_path(""), get_path("-wal")}) {
+    for (std::size_t offset = 3; offset < std::filesystem::file_size(path); offset += 4001) {
+      flip_bit(path, offset);
+      store->verify_files();
+      EXPECT_THROW(run_scrub_pass(*store), CorruptDataError) << path << " offset=" << offset;
+      flip_bit(path, offset);
+      run_scrub_pass(*store);
+    }
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesEveryRecordAfterDamageToTheTypeOfAnyTreePage) {
+  const std::vector<StoredRecord> records = create_records(0, 100);
+  open_sqlite_record_store(path_)->write_records(records);
+  const std::string bytes = read_file(path_);
+  std::size_t damaged_page_count = 0;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += 4096) {
+    if (bytes[offset] == 0) continue;  // An overflow page.
+    remove_all_files();
+    std::ofstream(path_, std::ios::binary) << bytes;
+    flip_bit(path_, offset);
+    const auto store = open_sqlite_record_store(path_);
+    EXPECT_TRUE(store->has_set_aside_files()) << "offset=" << offset;
+    EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(records)) << "offset=" << offset;
+    EXPECT_EQ(store->read_replica_state(), "");
+    ++damaged_page_count;
+  }
+  EXPECT_GT(damaged_page_count, 10);
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesNoDamagedRecordAndTheHighestVersionOfTheOthers) {
+  open_sqlite_record_store(path_)->write_records(
+      {create_record(1, 9000), create_record(2, 300, RecordState::kSubmitted)});
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_record(2, 9000, RecordState::kFailed)});
+  store->write_records({create_record(2, 9000, RecordState::kCancelled), create_record(3)});
+  flip_bit(path_, read_file(path_).rfind("pppppppp"));
+  store->salvage_files();
+  EXPECT_THAT(
+      list_rows(*store),
+      UnorderedElementsAre(create_record(2, 9000, RecordState::kCancelled), create_record(3)));
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesTheTransactionsAfterDamageToTheLog) {
+  const std::vector<StoredRecord> records = create_records(0, 12);
+  // The log's header, and the header of its first frame.
+  for (const std::size_t offset : {17, 32 + 9}) {
+    remove_all_files();
+    auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    store->reopen_files();
+    for (const StoredRecord& record : records) store->write_records({record});
+    crash_store(std::move(store));
+    flip_bit(get_path("-wal"), offset);
+    store = open_sqlite_record_store(path_);
+    EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(records)) << "offset=" << offset;
+    EXPECT_EQ(store->read_replica_state(), "");
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, DetectsAtItsStartThatEitherFileIsDeletedOrEmpty) {
+  for (const char* suffix : {"", "-wal"}) {
+    for (const bool is_deleted : {false, true}) {
+      SCOPED_TRACE(testing::Message() << "suffix=" << suffix << " is_deleted=" << is_deleted);
+      remove_all_files();
+      auto store = open_sqlite_record_store(path_);
+      store->write_replica_state("marked");
+      store->reopen_files();
+      store->write_records({create_record(1)});
+      crash_store(std::move(store));
+      std::filesystem::resize_file(get_path(suffix), 0);
+      if (is_deleted) std::filesystem::remove(get_path(suffix));
+      store = open_sqlite_record_store(path_);
+      EXPECT_TRUE(store->has_set_aside_files());
+      EXPECT_EQ(store->read_replica_state(), "");
+      EXPECT_EQ(list_rows(*store).size(), *suffix == 0 ? 1 : 0);
+    }
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, NeverOverwritesAStoreThatItHasSetAside) {
+  std::vector<std::string> damaged_files;
+  for (int number = 0; number < 3; ++number) {
+    open_sqlite_record_store(path_)->write_records({create_record(number)});
+    flip_bit(path_, 0);
+    damaged_files.push_back(read_file(path_));
+  }
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 3);
+  EXPECT_TRUE(damaged_files ==
+              std::vector({read_file(get_path(".corrupt")), read_file(get_path(".2.corrupt")),
+                           read_file(get_path(".3.corrupt"))}));
+}
+
+TEST_F(SqliteRecordStoreTest, CompletesASalvageThatACrashHasInterrupted) {
+  open_sqlite_record_store(path_)->write_records({create_record(1)});
+  std::filesystem::rename(path_, get_path(".salvaged"));
+  std::ofstream(path_) << "damaged";
+  EXPECT_THAT(list_rows(*open_sqlite_record_store(path_)), ElementsAre(create_record(1)));
+  EXPECT_EQ(read_file(get_path(".corrupt")), "damaged");
+}
+
+TEST_F(SqliteRecordStoreTest, StaysWholeIfAnyOneReadFailsAtItsStart) {
+  const std::vector<StoredRecord> records = create_records(1, 29);
+  for (const int error_number : {EIO, ETIMEDOUT}) {
+    int failure_count = 0;
+    for (int failed_index = 0; failed_index == failure_count; ++failed_index) {
+      SCOPED_TRACE(testing::Message() << "errno=" << error_number << " index=" << failed_index);
+      remove_all_files();
+      open_sqlite_record_store(path_)->write_records({records.begin(), records.end() - 1});
+      auto store = open_sqlite_record_store(path_);
+      store->write_replica_state("marked");
+      store->write_records({records.back()});
+      crash_store(std::move(store));
+      {
+        const SqliteCallHook hook;
+        SqliteCallHook::on_read = [&, index = 0]() mutable {
+          return index++ == failed_index ? error_number : 0;
+        };
+        try {
+          store = open_sqlite_record_store(path_);
+          list_rows(*store);
+        } catch (const StorageError&) {
+          ++failure_count;
+        }
+      }
+      store.reset();
+      store = open_sqlite_record_store(path_);
+      ASSERT_FALSE(store->has_set_aside_files());
+      EXPECT_EQ(store->read_replica_state(), "marked");
+      EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(records));
+    }
+    EXPECT_GT(failure_count, 15);
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, CopyKeepsItsRecordsAndLosesItsReplicaState) {
+  {
+    const auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    store->write_records({create_record(1)});
+  }
+  std::filesystem::rename(path_, get_path(".original"));
+  std::filesystem::rename(get_path(".original"), path_);
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+
+  std::filesystem::copy_file(path_, get_path(".copy"));
+  std::filesystem::rename(get_path(".copy"), path_);
+  {
+    const auto store = open_sqlite_record_store(path_);
+    EXPECT_EQ(store->read_replica_state(), "");
+    EXPECT_THAT(list_rows(*store), ElementsAre(create_record(1)));
+    EXPECT_FALSE(store->has_set_aside_files());
+    store->write_replica_state("marked again");
+  }
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked again");
 }
 
 // Never regenerate the fixture: every later version must open it.

@@ -1,8 +1,8 @@
-"""The data directories and a backup of release 0.3.0 open whole.
+"""The data directories and a backup of each release open whole.
 
-Never regenerate the fixture. Release 0.3.0 wrote it, and its three nodes were killed during a
-search, so the records are in the write-ahead logs. ended-jobs.jsonl is that release's output of
-`status --json` for every other job.
+Never regenerate a fixture. Its release wrote it, and its three nodes were killed during a search,
+so records are in the write-ahead logs. ended-jobs.jsonl is that release's output of `status --json`
+for every other job.
 """
 
 import json
@@ -11,7 +11,7 @@ import shutil
 
 from support import NODE_RESOURCES, REPOSITORY, WORKLOADS, CommandTest, run_tests
 
-FIXTURE = REPOSITORY / "tests" / "fixtures" / "cluster-0.3.0.tar.xz"
+FIXTURES = REPOSITORY / "tests" / "fixtures"
 UNFINISHED_PUZZLE = WORKLOADS / "sliding-step-100m.toml"
 NONCE_PATTERN = re.compile(r"cluster_nonce = .*")
 
@@ -26,10 +26,12 @@ def select_fields(actual, expected):
 
 
 class UpgradeTest(CommandTest):
+    RELEASE = "0.3.0"
+
     def setUp(self):
         super().setUp()
         self.old_directory = self.directory / "old"
-        shutil.unpack_archive(FIXTURE, self.old_directory)
+        shutil.unpack_archive(FIXTURES / f"cluster-{self.RELEASE}.tar.xz", self.old_directory)
 
     def start_upgraded_cluster(self, node_ids):
         """Starts `node_ids` of the fixture's cluster, on free ports."""
@@ -66,6 +68,10 @@ class UpgradeTest(CommandTest):
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("new", 3))
         self.run_neroli("import", self.old_directory / "backup.json")
         self.assert_all_jobs_present()
+
+
+class UpgradeFrom040Test(UpgradeTest):
+    RELEASE = "0.4.0"
 
 
 if __name__ == "__main__":

@@ -74,6 +74,32 @@ TEST(CatchUpRuleTest, WritesTheFirstBootRecordOnlyWithAMarkedMajority) {
   EXPECT_EQ(choose_catch_up_action(evidence), kWriteFounderBootRecord);
 }
 
+TEST(CatchUpRuleTest, NodeThatHasSetAStoreAsideNeverFounds) {
+  CatchUpEvidence evidence{.node_count = 3,
+                           .source_count = 1,
+                           .has_tried_absent_nodes = true,
+                           .is_empty = true,
+                           .has_set_aside_store = true};
+  EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
+  evidence.source_count = 2;
+  EXPECT_EQ(choose_catch_up_action(evidence), kRefuseNewCluster);
+  evidence.marked_source_count = 2;
+  EXPECT_EQ(choose_catch_up_action(evidence), kRetry);
+}
+
+TEST(CatchUpRuleTest, NodeThatHasSetAStoreAsideNeedsAJobOrAMarkedStore) {
+  CatchUpEvidence evidence{.node_count = 3,
+                           .source_count = 2,
+                           .has_offered_boot_record = true,
+                           .has_set_aside_store = true};
+  EXPECT_EQ(choose_catch_up_action(evidence), kRefuseNewCluster);
+  evidence.marked_source_count = 1;
+  EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromAllNodes);
+  evidence.marked_source_count = 0;
+  evidence.has_job_records = true;
+  EXPECT_EQ(choose_catch_up_action(evidence), kFinishFromAllNodes);
+}
+
 TEST(BootRecordTest, NewStoreOutranksEveryLaterBootOfTheOldStoreWhateverTheClock) {
   const std::chrono::system_clock::time_point now{std::chrono::years(57)};
   const BootRecord known = create_boot_record({}, /*is_marked=*/false, now, UINT64_MAX);

@@ -16,7 +16,7 @@ class MemoryRecordStore final : public RecordStore {
   void set_faulty(bool is_faulty) { is_faulty_ = is_faulty; }
   // Every access by a node throws StorageError. The data stays intact.
   void set_unreadable(bool is_unreadable) { is_unreadable_ = is_unreadable; }
-  // Every access by a node throws CorruptDataError until discard_files.
+  // Every access by a node throws CorruptDataError until salvage_files, which saves no record.
   void corrupt_store() { is_corrupt_ = true; }
   // Leaves the store as release 0.3.0 would have written it.
   void erase_replica_state() { replica_state_.reset(); }
@@ -26,6 +26,9 @@ class MemoryRecordStore final : public RecordStore {
     *this = copy;
     is_overwritten_ = true;
   }
+
+  // scrub_files throws until reopen_files.
+  void fail_scrubs() { has_latent_damage_ = true; }
 
   // Flips one bit, which `selector` chooses, of the bytes of one record, if there is any.
   void corrupt_record(std::uint64_t selector) {
@@ -80,12 +83,18 @@ class MemoryRecordStore final : public RecordStore {
     if (is_overwritten_) throw CorruptDataError("the simulated job store is overwritten");
   }
 
-  void reopen_files() override { is_overwritten_ = false; }
+  void scrub_files() override {
+    if (has_latent_damage_) throw CorruptDataError("the simulated job store fails a checksum");
+  }
 
-  void discard_files() override {
+  void reopen_files() override { is_overwritten_ = has_latent_damage_ = false; }
+  bool has_set_aside_files() override { return has_set_aside_files_; }
+
+  void salvage_files() override {
+    has_set_aside_files_ = true;
     records_.clear();
     solved_ids_.clear();
-    replica_state_.reset();
+    replica_state_ = "";
     is_corrupt_ = false;
   }
 
@@ -101,6 +110,8 @@ class MemoryRecordStore final : public RecordStore {
   bool is_unreadable_ = false;
   bool is_corrupt_ = false;
   bool is_overwritten_ = false;
+  bool has_latent_damage_ = false;
+  bool has_set_aside_files_ = false;
 };
 
 }  // namespace neroli

@@ -52,6 +52,38 @@ TEST_F(StoreFaultTest, IdleNodesRebuildTheirCorruptStoresInTurn) {
   }
 }
 
+TEST_F(StoreFaultTest, NodeScrubsItsStore) {
+  cluster_.get_store(1).fail_scrubs();
+  EXPECT_TRUE(cluster_.wait_until([&] { return !cluster_.get_service(1).is_healthy(); }, 300ms));
+  cluster_.wait_until_healthy();
+}
+
+TEST_F(StoreFaultTest, NodesThatSalvageNoJobStartNoEmptyCluster) {
+  const std::string id = solve_on_all_nodes();
+  const MemoryRecordStore old_store = cluster_.get_store(2);
+  const auto is_any_node_healthy = [&] {
+    return std::ranges::any_of(cluster_.list_running_nodes(), [&](NodeId node) {
+      return cluster_.get_service(node).is_healthy();
+    });
+  };
+  for (NodeId node = 0; node < 3; ++node) cluster_.get_store(node).corrupt_store();
+  cluster_.simulator.run_for(300ms);
+  EXPECT_FALSE(cluster_.wait_until(is_any_node_healthy, 20s)) << "with boot records";
+
+  for (NodeId node = 0; node < 3; ++node) {
+    cluster_.simulator.crash_node(node);
+    cluster_.get_store(node).corrupt_store();
+  }
+  for (NodeId node = 0; node < 3; ++node) cluster_.simulator.start_node(node);
+  EXPECT_FALSE(cluster_.wait_until(is_any_node_healthy, 20s)) << "without boot records";
+
+  cluster_.simulator.crash_node(2);
+  cluster_.get_store(2) = old_store;
+  cluster_.simulator.start_node(2);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(get_value(cluster_.get_job(0, id)).state, JobState::kComplete);
+}
+
 TEST_F(StoreFaultTest, UnreadableStoresKeepTheirDataAndMarks) {
   const std::string id = solve_on_all_nodes();
   cluster_.simulator.crash_node(2);

@@ -151,7 +151,9 @@ void CatchUp::merge_survey(const SummaryResult& survey, bool has_tried_absent_no
                 .has_tried_absent_nodes = has_tried_absent_nodes && is_merge_complete,
                 .has_offered_boot_record = replica.has_boot_record(),
                 .is_marked = replica.is_marked(),
-                .is_empty = replica.is_empty()});
+                .is_empty = replica.is_empty(),
+                .has_job_records = replica.get_index().get_record_count() > 0,
+                .has_set_aside_store = replica.has_set_aside_store()});
   };
   merge_replicas(context_, survey, bind_attempt(count_sources));
 }
@@ -161,6 +163,14 @@ void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
   const auto start_next_attempt = bind_attempt([this](bool /*is_synced*/) { end_attempt(); });
   switch (choose_catch_up_action(evidence)) {
     case CatchUpAction::kRetry:
+      return schedule_retry();
+    case CatchUpAction::kRefuseNewCluster:
+      if (std::exchange(refused_boot_id_, replica.get_boot_id()) != replica.get_boot_id()) {
+        spdlog::error(
+            "this node has set a damaged job store aside and no node has a job, so it does not "
+            "start an empty cluster; restore a node's data directory, or move the files *.corrupt "
+            "out of every data directory, restart the nodes and import a backup");
+      }
       return schedule_retry();
     case CatchUpAction::kWriteFounderMark:
       return replica.write_mark(start_next_attempt);

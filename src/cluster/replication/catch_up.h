@@ -53,6 +53,7 @@ class CatchUp {
   std::optional<TimePoint> majority_time_;  // Since when a majority is live during the catch-up.
   std::unique_ptr<Timer> absent_node_timer_;
   std::optional<BootId> surveyed_boot_id_;  // Of the replica that last answered for this node ID.
+  std::optional<BootId> refused_boot_id_;   // Under which kRefuseNewCluster was last logged.
   TimePoint fence_end_time_;
   Duration retry_delay_{};
 };

@@ -9,6 +9,11 @@ CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
   const std::size_t marked_count = evidence.marked_source_count + (evidence.is_marked ? 1 : 0);
   const bool has_all_nodes = store_count == evidence.node_count;
 
+  if (evidence.has_set_aside_store && has_all_nodes && !evidence.has_job_records) {
+    // The marks of a minority without boot records are those of empty founders.
+    const std::size_t min_marked_count = evidence.is_empty ? majority_size : 1;
+    if (marked_count < min_marked_count) return CatchUpAction::kRefuseNewCluster;
+  }
   if (evidence.has_offered_boot_record) {
     if (evidence.ready_source_count >= quorum_size) return CatchUpAction::kFinishFromReadyNodes;
     if (has_all_nodes) return CatchUpAction::kFinishFromAllNodes;
@@ -16,7 +21,7 @@ CatchUpAction choose_catch_up_action(const CatchUpEvidence& evidence) {
       return CatchUpAction::kFinishFromMarkedStores;
     }
   }
-  if (!evidence.is_empty) return CatchUpAction::kRetry;
+  if (!evidence.is_empty || evidence.has_set_aside_store) return CatchUpAction::kRetry;
   const bool may_found =
       has_all_nodes || (evidence.has_tried_absent_nodes && store_count >= majority_size);
   if (!evidence.is_marked && !may_found) return CatchUpAction::kRetry;

@@ -22,10 +22,14 @@ struct CatchUpEvidence {
   bool has_offered_boot_record = false;
   bool is_marked = false;
   bool is_empty = false;  // The store has neither job records nor boot records.
+  bool has_job_records = false;
+  bool has_set_aside_store = false;
 };
 
 enum class CatchUpAction : std::uint8_t {
   kRetry,
+  // The node stays unready: it has set a store aside, and all that remains is a new cluster.
+  kRefuseNewCluster,
   // The node marks its store and becomes ready.
   kFinishFromReadyNodes,
   kFinishFromAllNodes,

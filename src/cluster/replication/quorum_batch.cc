@@ -54,8 +54,8 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     // Records beyond the limit are reported as lacking, and go into the next offer.
     std::size_t byte_count = 0;
     for (const Record& record : std::exchange(batch_.new_records, {})) {
-      if (byte_count > kMaxRecordBytesPerMessage) break;
       byte_count += record->bytes.size();
+      if (byte_count > kMaxRecordBytesPerMessage && !offer.records().empty()) break;
       offer.add_records(record->bytes);
     }
 

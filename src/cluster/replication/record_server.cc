@@ -41,8 +41,9 @@ void answer_fetch(Replica& replica, const wire::Fetch& fetch, const SendReply& s
     wire::RecordReply reply;
     std::size_t byte_count = 0;
     for (const Record& record : std::move(records).value_or(std::vector<Record>{})) {
-      if (!record || byte_count >= kMaxRecordBytesPerMessage) break;
+      if (!record) break;
       byte_count += record->bytes.size();
+      if (byte_count > kMaxRecordBytesPerMessage && !reply.records().empty()) break;
       reply.add_records(record->bytes);
     }
     send_reply(std::move(reply));

@@ -53,6 +53,7 @@ void Replica::finish_load(StoreContents contents) {
   state_.boot_table.merge_table(expected_table);
   set_synced_state(std::move(contents.state));
   is_state_stored_ = contents.is_state_stored;
+  has_set_aside_store_ = contents.has_set_aside_store;
   index_ = std::move(contents.index);
   corrupt_ids_ = std::move(contents.corrupt_ids);
   update_metrics();

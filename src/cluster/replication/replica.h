@@ -61,6 +61,8 @@ class Replica {
   [[nodiscard]] bool is_marked() const { return state_.is_marked && synced_state_.is_marked; }
   // True if the replica has neither job records nor boot records.
   [[nodiscard]] bool is_empty() const;
+  // True if the last load has found a damaged store that this node has set aside.
+  [[nodiscard]] bool has_set_aside_store() const { return has_set_aside_store_; }
   // True if a boot record was synced under the current boot ID.
   [[nodiscard]] bool has_boot_record() const { return recorded_boot_id_ == get_boot_id(); }
   // True if another process has outranked the last boot record of this one.
@@ -129,6 +131,7 @@ class Replica {
   ReplicaState state_;  // With the changes that are not synced yet.
   ReplicaState synced_state_;
   bool is_state_stored_ = false;
+  bool has_set_aside_store_ = false;
   std::uint64_t boot_digest_ = 0;
   RecordIndex index_;
   std::set<JobId> unsynced_ended_ids_;

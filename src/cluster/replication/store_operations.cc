@@ -26,23 +26,27 @@ std::string encode_replica_state(const ReplicaState& state) {
   return message.SerializeAsString();
 }
 
-// Returns an unmarked state without boot records if `bytes` are corrupt.
+// Returns an unmarked state without boot records if `bytes` are empty or corrupt.
 ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_count) {
   auto message = parse_message<wire::ReplicaState>(bytes);
-  if (message.checksum() != compute_state_checksum(message)) {
+  if (!bytes.empty() && message.checksum() != compute_state_checksum(message)) {
     spdlog::error("the stored replica state is corrupt and is ignored");
     message.Clear();
   }
   return {message.is_marked(), BootTable(node_count).overlay_records(message.boot_records())};
 }
 
-StoreContents read_contents(RecordStore& store, std::size_t node_count) {
-  StoreContents contents{.state = {false, BootTable(node_count)}};
-  store.scan_records([&](StoredRecord row) {
+StoreContents read_contents(RecordStore& store, std::size_t node_count, bool is_salvaged) {
+  StoreContents contents{.state = {false, BootTable(node_count)},
+                         .has_set_aside_store = store.has_set_aside_files()};
+  store.scan_records([&](const StoredRecord& row) {
     contents.state.is_marked = true;
     const JobId id = row.id;
-    const Record record = verify_row(std::move(row));
+    const Record record = verify_row(row);
     if (!record) {
+      if (!is_salvaged && compute_record_digest(row.bytes) == row.version.digest) {
+        throw CorruptDataError("a row does not match its intact record");
+      }
       record_probe("records_corrupt_row");
       spdlog::error("the stored record of job {} is corrupt and is dropped", format_job_id(id));
       contents.corrupt_ids.push_back(id);
@@ -63,11 +67,11 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count) {
 
 StoreContents load_store(RecordStore& store, std::size_t node_count) {
   try {
-    return read_contents(store, node_count);
+    return read_contents(store, node_count, /*is_salvaged=*/false);
   } catch (const CorruptDataError& error) {
-    spdlog::error("job store is corrupt and is rebuilt: {}", error.what());
-    store.discard_files();
-    return read_contents(store, node_count);
+    spdlog::error("job store is corrupt: {}", error.what());
+    store.salvage_files();
+    return read_contents(store, node_count, /*is_salvaged=*/true);
   }
 }
 

@@ -25,12 +25,13 @@ struct ReplicaState {
 struct StoreContents {
   ReplicaState state;
   bool is_state_stored = false;
+  bool has_set_aside_store = false;
   RecordIndex index{};  // Omits the corrupt records.
   std::vector<Record> unfinished_records{};
   std::vector<JobId> corrupt_ids{};
 };
 
-// Reads and verifies the whole store, and replaces it by an empty one if its structure is corrupt.
+// Reads and verifies the whole store, and salvages it if its structure is corrupt.
 // A store with records but no replica state was written by release 0.3.0, and is marked.
 StoreContents load_store(RecordStore& store, std::size_t node_count);
 

@@ -66,10 +66,14 @@ void StoreQueue::schedule_check() {
 }
 
 void StoreQueue::check_store() {
-  if (operations_.empty()) {
-    // Every operation verifies the files, so this one detects damage to an idle store.
-    return submit_operation(StoreAccess::kRead, [](RecordStore&) {}, [](bool) {});
+  const bool is_idle = operations_.empty();
+  // Every operation verifies the files, so this one also detects changes to an idle store.
+  if (!std::exchange(is_scrubbing_, true)) {
+    submit_operation(
+        StoreAccess::kRead, [](RecordStore& store) { store.scrub_files(); },
+        [this](bool /*has_succeeded*/) { is_scrubbing_ = false; });
   }
+  if (is_idle) return;
   if (++stalled_check_count_ != kMaxStalledCheckCount) return;
   if (operations_.begin()->second.access != StoreAccess::kLoad) {
     record_probe("records_store_hung");

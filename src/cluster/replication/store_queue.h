@@ -21,8 +21,8 @@ enum class StoreAccess : std::uint8_t {
   kWrite,  // Only a CorruptDataError is damage: a full disk has lost nothing.
 };
 
-// Runs operations on the job store in order, on the record executor, and detects a store that is
-// damaged or hung. Operations on such a store fail without waiting.
+// Runs operations on the job store in order, on the record executor, scrubs it, and detects a store
+// that is damaged or hung. Operations on such a store fail without waiting.
 class StoreQueue {
  public:
   // Each runs before the completions of the operations that fail.
@@ -70,6 +70,7 @@ class StoreQueue {
   std::uint64_t next_operation_id_ = 0;
   std::size_t stalled_check_count_ = 0;  // Checks since an operation has finished.
   bool is_damaged_ = false;
+  bool is_scrubbing_ = false;
 };
 
 }  // namespace neroli

@@ -1,0 +1,13 @@
+# A read error discarded an intact store
+
+**Found by** a model that tested 0.4.0.
+
+**Symptom.** One `pread` of each node's start failed with `EIO`. The nodes set their intact stores aside, became healthy and answered 404.
+
+**Cause.** `PRAGMA quick_check` reports a failed read as a row of its result, which the node took for corruption. A second damaged store also overwrote the first `*.corrupt`.
+
+**Fix.** The databases use a VFS that records every failed read, of the database or its log and with any `errno`. `check_result` then throws `StorageError`, whatever SQLite has returned. A store is set aside under an unused name, and a failed open writes no checkpoint. A later `user_version` is refused even if the schema is known.
+
+**Cost.** A node whose stored `user_version` is corrupted upward while it is stopped refuses to start.
+
+**Tests.** `SqliteRecordStoreTest.StaysWholeIfAnyOneReadFailsAtItsStart` fails each read in turn; `NeverOverwritesAStoreThatItHasSetAside`.

@@ -1,0 +1,15 @@
+# Old disks answered 404
+
+**Found by** a model that tested 0.4.0.
+
+**Symptom.** All three nodes stopped. One returned with an earlier copy of its data directory, together with a node that had missed a job. Both became healthy and answered 404 until the third node returned. So did two old disks.
+
+**Cause.** An old store still had its mark, so it counted toward the half of the stores that may start without the others.
+
+**Fix.** `jobs.db-meta` binds a store to the inode and birth time of its database, and names the last record written. A store that was restored by copying files, or whose database or log alone went back, loses its mark.
+
+**What remains.** A rollback of a whole volume, or of the contents of all three files in place, leaves a store that the node really had. `spec/catch_up.pml` shows that no rule can help: with `OMIT_COPY_DETECTION`, `CHECK_DISTINGUISHABLE` finds a reported job while a majority has exactly the stores of the initial state. From that state, the majority must become ready without the others, and `OMIT_MARKED_QUORUM` shows that a rule which waits breaks that promise. The job is not lost: it returns with its holder.
+
+**Cost.** After half or more of the data directories were copied, the first start needs all nodes.
+
+**Tests.** `SqliteRecordStoreTest.CopyKeepsItsRecordsAndLosesItsReplicaState`; `test_restored_copy_does_not_count_toward_a_majority` in `tests/cli/store_damage_test.py`; `COPIED_DISKS` in the model.

@@ -1,0 +1,168 @@
+#include "storage/store_file_monitor.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <string>
+#include <utility>
+
+#include "base/crc32c.h"
+#include "base/errors.h"
+#include "storage/sqlite_database.h"
+#include "storage/sqlite_log.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kCheckpointFrameCount = 1000;  // SQLite's default.
+constexpr std::size_t kScrubPageCount = 1024;
+// Both count calls of scrub_files. At 4 calls per second, they are 1 s and 10 min.
+constexpr std::size_t kMinPassInterval = 4;
+constexpr std::size_t kCacheReleaseInterval = 2400;
+
+[[noreturn]] void throw_external_change(const std::filesystem::path& path) {
+  throw CorruptDataError("another program has modified or deleted " + path.string());
+}
+
+// The part of a page that is beyond the end of `file` counts as zeros, like a hole in it.
+std::uint32_t compute_page_checksum(const FileDescriptor& file, std::uint64_t file_size,
+                                    std::size_t page_index) {
+  const std::uint64_t offset = std::min(page_index * sqlite::kPageSize, file_size);
+  std::string page = file.read_bytes(offset, std::min(sqlite::kPageSize, file_size - offset));
+  page.resize(sqlite::kPageSize);
+  return compute_crc32c(page);
+}
+
+}  // namespace
+
+StoreFileMonitor::StoreFileMonitor(sqlite3* database, std::filesystem::path path)
+    : database_(database),
+      path_(std::move(path)),
+      log_path_(sqlite::get_log_path(path_)),
+      database_stamp_(read_stamp(path_)),
+      log_stamp_(read_stamp(log_path_)),
+      database_file_(path_, O_RDONLY),
+      log_file_(log_path_, O_RDONLY) {
+  int has_moved = 0;
+  sqlite3_file_control(database_, "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);
+  if (has_moved != 0) throw StorageError("the file was replaced while it was opened");
+  const std::uint64_t size = database_stamp_.size;
+  for (std::size_t index = 0; index * sqlite::kPageSize < size; ++index) {
+    page_checksums_.push_back(compute_page_checksum(database_file_, size, index));
+  }
+  // The hook replaces SQLite's automatic checkpoints.
+  sqlite3_wal_hook(
+      database_,
+      [](void* monitor, sqlite3*, const char*, int frame_count) {
+        static_cast<StoreFileMonitor*>(monitor)->frame_count_ = frame_count;
+        return SQLITE_OK;
+      },
+      this);
+}
+
+StoreFileMonitor::FileStamp StoreFileMonitor::read_stamp(const std::filesystem::path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) {
+    if (errno == ENOENT || errno == ENOTDIR) return {};
+    throw_storage_error("stat", path, errno);
+  }
+  return {status.st_ino, status.st_size,
+          (status.st_mtim.tv_sec * 1'000'000'000) + status.st_mtim.tv_nsec};
+}
+
+void StoreFileMonitor::renew_stamp(const std::filesystem::path& path, FileStamp& stamp) {
+  const FileStamp new_stamp = read_stamp(path);
+  if (new_stamp.inode != stamp.inode) throw_external_change(path);
+  stamp = new_stamp;
+}
+
+void StoreFileMonitor::verify_stamps() const {
+  if (read_stamp(path_) != database_stamp_) throw_external_change(path_);
+  if (read_stamp(log_path_) != log_stamp_) throw_external_change(log_path_);
+}
+
+void StoreFileMonitor::run_transaction(const std::function<void()>& write_rows) {
+  if (frame_count_ >= kCheckpointFrameCount) run_checkpoint();
+  has_unverified_frames_ = true;
+  try {
+    sqlite::execute_sql(database_, "BEGIN");
+    write_rows();
+    sqlite::execute_sql(database_, "COMMIT");
+  } catch (const std::runtime_error&) {
+    // Fails harmlessly if SQLite has rolled the transaction back by itself.
+    sqlite3_exec(database_, "ROLLBACK", nullptr, nullptr, nullptr);
+    renew_stamp(log_path_, log_stamp_);
+    throw;
+  }
+  renew_stamp(log_path_, log_stamp_);
+  if (read_stamp(path_) != database_stamp_) throw_external_change(path_);
+  if (frame_count_ > 0 && std::cmp_less(log_stamp_.size, sqlite::get_frame_offset(frame_count_))) {
+    throw_external_change(log_path_);
+  }
+}
+
+void StoreFileMonitor::prepare_close() {
+  verify_stamps();
+  if (frame_count_ > 0) run_checkpoint();
+  sqlite3_db_config(database_, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0, nullptr);
+}
+
+void StoreFileMonitor::run_checkpoint() {
+  const std::map<std::size_t, std::uint32_t> logged_checksums = verify_log();
+  // The log's version of a page derives from the database's, so it would hide damage to that one.
+  for (const auto& [index, checksum] : logged_checksums) verify_page(index);
+  page_checksums_.resize(std::max(page_checksums_.size(), logged_checksums.rbegin()->first + 1),
+                         compute_page_checksum(database_file_, /*file_size=*/0, 0));
+  for (const auto& [index, checksum] : logged_checksums) {
+    page_checksums_[index] = checksum;
+    undefined_page_indexes_.insert(index);
+  }
+  const int code =
+      sqlite3_wal_checkpoint_v2(database_, "main", SQLITE_CHECKPOINT_PASSIVE, nullptr, nullptr);
+  renew_stamp(path_, database_stamp_);
+  sqlite::check_result(database_, code);
+  undefined_page_indexes_.clear();
+  // The transaction that follows starts the log again.
+  frame_count_ = 0;
+}
+
+std::map<std::size_t, std::uint32_t> StoreFileMonitor::verify_log() const {
+  std::map<std::size_t, std::uint32_t> checksums;
+  sqlite::read_log_frames(log_file_, frame_count_, [&](const sqlite::LogFrame& frame) {
+    if (!frame.is_valid) throw CorruptDataError(log_path_.string() + " fails its checksum");
+    checksums[frame.page_number - 1] = compute_crc32c(frame.page);
+  });
+  return checksums;
+}
+
+void StoreFileMonitor::verify_page(std::size_t page_index) const {
+  if (page_index >= page_checksums_.size() || undefined_page_indexes_.contains(page_index)) return;
+  if (compute_page_checksum(database_file_, database_stamp_.size, page_index) !=
+      page_checksums_[page_index]) {
+    throw CorruptDataError(
+        fmt::format("page {} of {} fails its checksum", page_index + 1, path_.string()));
+  }
+}
+
+void StoreFileMonitor::scrub_files() {
+  ++scrub_count_;
+  const bool is_log_due = scrub_count_ % kMinPassInterval == 0;
+  if (next_page_index_ >= page_checksums_.size() &&
+      scrub_count_ - pass_start_count_ >= kMinPassInterval) {
+    next_page_index_ = 0;
+    pass_start_count_ = scrub_count_;
+    if (scrub_count_ - cache_release_count_ >= kCacheReleaseInterval) {
+      cache_release_count_ = scrub_count_;
+      database_file_.release_cache();
+      log_file_.release_cache();
+    }
+  }
+  if (std::exchange(has_unverified_frames_, false) || is_log_due) std::ignore = verify_log();
+  const std::size_t end = std::min(next_page_index_ + kScrubPageCount, page_checksums_.size());
+  while (next_page_index_ < end) verify_page(next_page_index_++);
+}
+
+}  // namespace neroli

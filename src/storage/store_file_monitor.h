@@ -1,0 +1,74 @@
+#pragma once
+
+#include <sqlite3.h>
+#include <sys/types.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "storage/file_descriptor.h"
+
+namespace neroli {
+
+// Verifies that the files which a restart would open hold exactly what one connection has
+// committed. A method throws CorruptDataError if they do not, and StorageError if a call fails.
+//
+// It keeps a checksum of every page of the database file. That file changes only in a checkpoint,
+// so the monitor runs the checkpoints in place of SQLite.
+class StoreFileMonitor {
+ public:
+  // Precondition: `database` has locked `path`, and its log is empty. Closing any descriptor of a
+  // file releases SQLite's lock, so the monitor must live as long as the connection is used.
+  StoreFileMonitor(sqlite3* database, std::filesystem::path path);
+  StoreFileMonitor(const StoreFileMonitor&) = delete;
+  StoreFileMonitor& operator=(const StoreFileMonitor&) = delete;
+
+  // Runs the statements of `write_rows` as one synced transaction.
+  void run_transaction(const std::function<void()>& write_rows);
+  // Compares the inode, size and modification time of both files. Reads no data.
+  void verify_stamps() const;
+  // Verifies the log if it has changed, and the next 4 MiB of the database.
+  void scrub_files();
+  // Moves the log into the database, and lets the connection delete it when it closes.
+  void prepare_close();
+
+ private:
+  struct FileStamp {
+    ino_t inode = 0;  // All are 0 for a missing file.
+    off_t size = 0;
+    std::int64_t modification_time_ns = 0;
+    bool operator==(const FileStamp&) const = default;
+  };
+
+  static FileStamp read_stamp(const std::filesystem::path& path);
+  // Takes the stamp of a file that this connection has written. Its inode must be unchanged.
+  static void renew_stamp(const std::filesystem::path& path, FileStamp& stamp);
+  void run_checkpoint();
+  // Returns the checksum of the log's last version of each page, by page index.
+  [[nodiscard]] std::map<std::size_t, std::uint32_t> verify_log() const;
+  void verify_page(std::size_t page_index) const;
+
+  sqlite3* database_;
+  std::filesystem::path path_;
+  std::filesystem::path log_path_;
+  FileStamp database_stamp_;
+  FileStamp log_stamp_;
+  FileDescriptor database_file_;
+  FileDescriptor log_file_;
+
+  std::size_t frame_count_ = 0;  // Committed to the log since the last checkpoint.
+  bool has_unverified_frames_ = false;
+  std::vector<std::uint32_t> page_checksums_;
+  std::set<std::size_t> undefined_page_indexes_;  // A failed checkpoint may have written them.
+  std::size_t next_page_index_ = 0;
+  std::size_t scrub_count_ = 0;
+  std::size_t pass_start_count_ = 0;     // The value of scrub_count_ when the last pass began.
+  std::size_t cache_release_count_ = 0;  // And when the files last left the kernel's cache.
+};
+
+}  // namespace neroli

@@ -1,0 +1,85 @@
+#include "storage/store_metadata.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <boost/endian/arithmetic.hpp>
+#include <cerrno>
+#include <cstddef>
+#include <cstring>
+#include <string_view>
+
+#include "base/crc32c.h"
+#include "storage/file_descriptor.h"
+
+namespace neroli {
+namespace {
+
+// Part of the store format.
+struct EncodedMetadata {
+  [[nodiscard]] std::string_view get_bytes() const {
+    return {reinterpret_cast<const char*>(this), sizeof(*this)};
+  }
+  [[nodiscard]] std::uint32_t compute_checksum() const {
+    return compute_crc32c(get_bytes().substr(0, sizeof(*this) - sizeof(checksum)));
+  }
+
+  boost::endian::big_uint64_t inode;
+  boost::endian::big_int64_t birth_time_ns;
+  JobId id;
+  std::uint8_t state;
+  boost::endian::big_uint32_t generation;
+  boost::endian::big_uint64_t digest;
+  boost::endian::big_uint32_t checksum;
+};
+static_assert(sizeof(EncodedMetadata) == 65);
+
+std::filesystem::path get_metadata_path(const std::filesystem::path& path) {
+  return path.string() + "-meta";
+}
+
+}  // namespace
+
+FileIdentity read_file_identity(const std::filesystem::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw_storage_error("stat", path, errno);
+  }
+  return {status.stx_ino, (status.stx_btime.tv_sec * 1'000'000'000) + status.stx_btime.tv_nsec};
+}
+
+std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& path) {
+  if (!has_file(get_metadata_path(path))) return std::nullopt;
+  const FileDescriptor file(get_metadata_path(path), O_RDONLY);
+  EncodedMetadata encoded{};
+  if (file.get_size() < sizeof(encoded)) return std::nullopt;
+  std::memcpy(static_cast<void*>(&encoded), file.read_bytes(0, sizeof(encoded)).data(),
+              sizeof(encoded));
+  if (encoded.checksum != encoded.compute_checksum()) return std::nullopt;
+  return StoreMetadata{
+      {encoded.inode, encoded.birth_time_ns},
+      encoded.id,
+      {static_cast<RecordState>(encoded.state), encoded.generation, encoded.digest}};
+}
+
+void write_store_metadata(const std::filesystem::path& path, const StoreMetadata& metadata,
+                          bool is_synced) {
+  const RecordVersion& version = metadata.last_written_version;
+  EncodedMetadata encoded{metadata.database_identity.inode,
+                          metadata.database_identity.birth_time_ns,
+                          metadata.last_written_id,
+                          static_cast<std::uint8_t>(version.state),
+                          version.generation,
+                          version.digest,
+                          0};
+  encoded.checksum = encoded.compute_checksum();
+  const FileDescriptor file(get_metadata_path(path), O_WRONLY | O_CREAT, 0644);
+  file.write_bytes(0, encoded.get_bytes());
+  if (is_synced) file.sync_file();
+}
+
+void remove_store_metadata(const std::filesystem::path& path) {
+  remove_existing_file(get_metadata_path(path));
+}
+
+}  // namespace neroli

@@ -1,0 +1,151 @@
+"""Running nodes detect damage to their job stores, and no job is lost."""
+
+import os
+import shutil
+import signal
+import subprocess
+import tomllib
+import urllib.error
+import urllib.request
+
+from support import BINARY, HUARONG_DAO, NODE_RESOURCES, CommandTest, run_tests, wait_until
+
+PAGE_SIZE = 4096
+TABLE_LEAF_TYPE = 13
+NODE_IDS = (0, 1, 2)
+
+
+def flip_bit(path, offset):
+    """Keeps the modification time, as a fault of the disk does."""
+    status = path.stat()
+    with path.open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0x10]), offset)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+class StoreDamageTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.run_cluster("init", "--local", len(NODE_IDS))
+        self.config_path = self.directory / "main" / "cluster.toml"
+        self.environment["NEROLI_CONFIG"] = str(self.config_path)
+        self.processes = {}
+        self.addCleanup(lambda: self.stop_nodes(list(self.processes), signal.SIGKILL))
+        self.start_nodes(NODE_IDS)
+        self.wait_until_healthy()
+        self.job_ids = set()
+        for _ in range(8):
+            self.solve_job()
+
+    def solve_job(self):
+        [job] = self.run_json("solve", HUARONG_DAO, "--config", self.config_path)
+        self.job_ids.add(job["id"])
+
+    def get_store_path(self, node_id):
+        return self.directory / f"data-{node_id}" / "jobs.db"
+
+    def read_log(self, node_id):
+        return (self.directory / f"node-{node_id}.log").read_text()
+
+    def start_nodes(self, node_ids):
+        for node_id in node_ids:
+            command = [BINARY, "node", "--config", self.config_path, "--id", node_id]
+            command += ["--data-dir", self.get_store_path(node_id).parent, *NODE_RESOURCES]
+            with (self.directory / f"node-{node_id}.log").open("w") as log:
+                self.processes[node_id] = subprocess.Popen(list(map(str, command)), stderr=log)
+
+    def stop_nodes(self, node_ids, signal_number=signal.SIGTERM):
+        for node_id in node_ids:
+            self.processes[node_id].send_signal(signal_number)
+        for node_id in node_ids:
+            self.processes.pop(node_id).wait()
+
+    def is_healthy(self, node_id):
+        address = tomllib.loads(self.config_path.read_text())["nodes"][node_id]["http_address"]
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with opener.open(f"http://{address}/healthz", timeout=10):
+                return True
+        except urllib.error.HTTPError as error:
+            error.close()
+        except OSError:
+            pass
+        return False
+
+    def wait_until_healthy(self):
+        wait_until(lambda: all(map(self.is_healthy, self.processes)), "all nodes are healthy")
+
+    def wait_for_log(self, node_id, text):
+        wait_until(lambda: text in self.read_log(node_id), f"node {node_id} logs {text!r}")
+
+    def assert_all_jobs_listed(self):
+        self.wait_until_healthy()
+        self.assertEqual({job["id"] for job in self.run_json("jobs")}, self.job_ids)
+
+    def damage_table_page(self, node_id):
+        path = self.get_store_path(node_id)
+        contents = path.read_bytes()
+        offsets = range(PAGE_SIZE, len(contents), PAGE_SIZE)
+        flip_bit(path, [offset for offset in offsets if contents[offset] == TABLE_LEAF_TYPE][-1])
+
+    def test_idle_nodes_find_and_repair_a_flipped_bit(self):
+        self.stop_nodes(NODE_IDS)  # This moves the logs into the databases.
+        self.start_nodes(NODE_IDS)
+        self.wait_until_healthy()
+        for node_id in NODE_IDS:
+            self.damage_table_page(node_id)
+            self.wait_for_log(node_id, "salvaged")
+            self.wait_until_healthy()
+        self.assert_all_jobs_listed()
+
+    def test_stores_that_are_all_damaged_keep_their_jobs(self):
+        self.stop_nodes(NODE_IDS)
+        for node_id in NODE_IDS:
+            self.damage_table_page(node_id)
+        self.start_nodes(NODE_IDS)
+        self.assert_all_jobs_listed()
+
+    def test_destroyed_stores_start_no_empty_cluster_until_they_are_moved_away(self):
+        self.stop_nodes(NODE_IDS)
+        for path in map(self.get_store_path, NODE_IDS):
+            path.write_bytes(bytes(path.stat().st_size))
+        self.start_nodes(NODE_IDS)
+        for node_id in NODE_IDS:
+            self.wait_for_log(node_id, "does not start an empty cluster")
+        self.assertFalse(any(map(self.is_healthy, NODE_IDS)))
+
+        self.stop_nodes(NODE_IDS)
+        for path in map(self.get_store_path, NODE_IDS):
+            path.with_name("jobs.db.corrupt").unlink()
+        self.start_nodes(NODE_IDS)
+        self.wait_until_healthy()
+
+    def test_nodes_create_their_deleted_directories_again(self):
+        for node_id in NODE_IDS:
+            path = self.get_store_path(node_id)
+            shutil.rmtree(path.parent.rename(self.directory / "deleted"))
+            wait_until(path.exists, f"node {node_id} has a store")
+            self.wait_until_healthy()
+        self.stop_nodes(NODE_IDS, signal.SIGKILL)
+        self.start_nodes(NODE_IDS)
+        self.assert_all_jobs_listed()
+
+    def test_restored_copy_does_not_count_toward_a_majority(self):
+        self.stop_nodes([1, 2])
+        directory = self.get_store_path(1).parent
+        shutil.copytree(directory, self.directory / "copy")
+        self.start_nodes([1])
+        self.wait_until_healthy()
+        self.solve_job()
+        self.stop_nodes([0, 1], signal.SIGKILL)
+        shutil.rmtree(directory)
+        (self.directory / "copy").rename(directory)
+
+        self.start_nodes([1, 2])
+        self.run_neroli("jobs", "--timeout", 8, expected_status=3)
+        self.start_nodes([0])
+        self.assert_all_jobs_listed()
+
+
+if __name__ == "__main__":
+    run_tests()
