@@ -32,5 +32,35 @@ TEST(TraceLimitTest, FailsAtThePositionLimitBehindABottleneck) {
   EXPECT_THAT(job.wait_for_end(0).error, ::testing::HasSubstr("max_positions=1000"));
 }
 
+TEST(TraceLimitTest, RetainsEveryDepthIfTheTraceExceedsItsLimit) {
+  const SolvedPuzzle puzzle = create_bottleneck_job();
+  for (const std::size_t node_count : {1, 3}) {
+    Scenario scenario = create_large_job_scenario(node_count, 1);
+    scenario.tuning.trace_memory_bytes = 64;
+    scenario.tuning.min_trace_successor_limit = 100'000;
+    LargeJob job(scenario, puzzle);
+    job.submit_job(0, {.solution_only = true});
+    const Job ended = job.wait_for_end(0);
+    ASSERT_TRUE(ended.outcome) << ended.error;
+    EXPECT_EQ(ended.outcome->result.optimal_moves, kBottleneckMoveCount);
+    EXPECT_EQ(ended.outcome->statistics.recoveries, 1);
+  }
+}
+
+TEST(TraceLimitTest, ANewSearchOnManyNodesHasTheReferenceResult) {
+  for (const RepresentationKind kind : {RepresentationKind::kAuto, RepresentationKind::kMatrices}) {
+    Scenario scenario = create_large_job_scenario(5, 1);
+    scenario.tuning.trace_memory_bytes = 256;
+    scenario.tuning.min_trace_successor_limit = 0;
+    scenario.tuning.conversion_depth = kFaultDepth;
+    LargeJob job(scenario, get_large_job_puzzle());
+    job.submit_job(0, {.representation = kind});
+    const Job ended = job.wait_for_end(0);
+    ASSERT_TRUE(ended.outcome) << ended.error;
+    EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
+    EXPECT_EQ(ended.outcome->statistics.recoveries, 1);
+  }
+}
+
 }  // namespace
 }  // namespace neroli::simulation

@@ -142,6 +142,7 @@ void schedule_trace_layer(wire::SearchState& state, const wire::RoundSummary& su
   constexpr std::uint64_t kMaxWeightedInterval = 2;
   if (state.representation_id() == kWeightedPositions.encode_id())
     interval = std::min(interval, kMaxWeightedInterval);
+  if (state.retains_every_depth()) interval = 1;
   if (state.depth() <= retained_depth + interval) return;
   wire::TraceLayer& layer = *state.add_trace_layers();
   layer.set_step(state.step());

@@ -184,6 +184,12 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
 }
 
 void JobDriver::handle_representation_error(const std::string& error) {
+  if (error == kTraceLimitError) {
+    spdlog::warn("job {}: {}; starting again, and retaining every depth", request_.job_id, error);
+    record_probe("engine.retain_every_depth");
+    retains_every_depth_ = true;
+    return restart_search();
+  }
   if (request_.options.representation != RepresentationKind::kAuto) {
     fail_job(error + "; submit the puzzle with representation=auto");
     return;
@@ -191,6 +197,10 @@ void JobDriver::handle_representation_error(const std::string& error) {
   spdlog::warn("job {}: {}; starting again with single positions", request_.job_id, error);
   record_probe("engine.fall_back_to_positions");
   representation_ = RepresentationKind::kPositions;
+  restart_search();
+}
+
+void JobDriver::restart_search() {
   add_sum(*state_.mutable_counters(), kRecoveryCounter, 1);
   attempt_->has_failed = true;
   timer_ = environment_.clock->start_timer({}, [this] { begin_attempt(/*is_recovery=*/false); });

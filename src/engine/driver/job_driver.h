@@ -95,6 +95,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   [[nodiscard]] std::vector<NodeId> list_usable_nodes() const;
   void retire_straggler(const wire::RoundSummary& summary, Duration elapsed);
   void handle_representation_error(const std::string& error);
+  void restart_search();
   void start_trace();
   void apply_response(const FailureResponse& response);
   void resign_job(bool is_planned);
@@ -113,6 +114,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   ExclusionList& exclusions_;
   SearchRequest request_;
   RepresentationKind representation_ = request_.options.representation;  // Of the next attempt.
+  bool retains_every_depth_ = false;                                     // The same.
   EndHandler handle_end_;
 
   std::shared_ptr<Attempt> attempt_;

@@ -180,6 +180,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
 void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
   wire::SearchState state = create_initial_state(attempt_->member->get_invite());
   state.set_epoch(epoch);
+  state.set_retains_every_depth(retains_every_depth_ || state_.retains_every_depth());
   state.set_representation_kind(static_cast<std::uint32_t>(representation_));
   *state.mutable_counters() = state_.counters();
   state.set_peak_memory_bytes(state_.peak_memory_bytes());

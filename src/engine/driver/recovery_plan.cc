@@ -23,7 +23,7 @@ constexpr Duration kMaxMassLossDelay = std::chrono::seconds(5);
 // Returns the states of the snapshots, the best first.
 std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
   constexpr auto kFallbackKind = static_cast<std::uint32_t>(RepresentationKind::kPositions);
-  using Rank = std::tuple<bool, std::uint64_t, std::uint64_t, std::uint64_t, int>;
+  using Rank = std::tuple<bool, bool, std::uint64_t, std::uint64_t, std::uint64_t, int>;
   std::map<Rank, const wire::SearchState*, std::greater<>> ranked_states;
   for (const auto& [node_id, reply] : input.replies) {
     for (const wire::EntryHeader& entry : reply.entries()) {
@@ -32,7 +32,7 @@ std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
       if (entry.has_state() && state.job_digest() == input.job_digest &&
           state.step() < input.first_rejected_step &&
           (is_fallback || state.representation_kind() == input.representation_kind)) {
-        ranked_states[{is_fallback, state.step(), state.epoch(),
+        ranked_states[{state.retains_every_depth(), is_fallback, state.step(), state.epoch(),
                        get_history_id(state, state.step()), state.suspension()}] = &state;
       }
     }

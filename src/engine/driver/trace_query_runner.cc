@@ -1,5 +1,6 @@
 #include "engine/driver/trace_query_runner.h"
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <ranges>
@@ -19,6 +20,22 @@ constexpr Duration kBehindRetryDelay = std::chrono::milliseconds(20);
 // Watching a node opens a connection to it.
 constexpr int kMaxWatchedCount = 16;
 
+// An outward search may cost as much as the new search that replaces it.
+TraceLimits plan_trace_limits(const AttemptContext& context, const wire::SearchState& state,
+                              std::stop_token stop_token) {
+  const NodeResources& node = context.node;
+  const std::uint64_t successors_per_thread = get_sum(state.counters(), kSuccessorCounter) /
+                                              std::max(state.members_size(), 1) /
+                                              node.memory.worker_count;
+  return {
+      .max_bytes = node.memory.trace_bytes,
+      .max_successor_count = std::max(node.tuning.min_trace_successor_limit, successors_per_thread),
+      // No search retains the depth before a conversion.
+      .max_unlimited_radius = state.retains_every_depth() ? 2U : 1U,
+      .memory_accountant = node.memory_accountant,
+      .stop_token = std::move(stop_token)};
+}
+
 }  // namespace
 
 // Belongs to a worker while advance_trace runs, and otherwise to the event thread.
@@ -26,10 +43,7 @@ struct TraceQueryRunner::Work {
   Work(const AttemptContext& context, const wire::SearchState& state)
       : puzzle(context.prepared),
         stopper(context.node.shutdown_token),
-        trace(context.space, state,
-              {.max_bytes = context.node.memory.trace_bytes,
-               .memory_accountant = context.node.memory_accountant,
-               .stop_token = stopper.get_token()},
+        trace(context.space, state, plan_trace_limits(context, state, stopper.get_token()),
               state.has_delayed_goal() ? puzzle->catalog.get_weighted_space()->get_reduction()
                                        : nullptr) {
     query.set_canonical_puzzle(context.invite.canonical_puzzle());
@@ -67,6 +81,7 @@ struct TraceQueryRunner::Work {
   std::optional<std::vector<KeyWord>> found_keys;
   std::vector<KeyWord> solution_keys;
   bool has_failed = false;
+  bool exceeds_limit = false;
 };
 
 TraceQueryRunner::TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
@@ -95,12 +110,18 @@ TraceQueryRunner::~TraceQueryRunner() { work_->stopper.stop_tasks(); }
 void TraceQueryRunner::advance_trace() {
   node_.get_environment().compute_executor->submit_short_work(
       [work = work_] {
-        work->has_failed = capture_failure([&] { work->run_local_queries(); }).has_value();
+        try {
+          work->has_failed = capture_failure([&] { work->run_local_queries(); }).has_value();
+        } catch (const TraceLimitError&) {
+          work->exceeds_limit = true;
+        }
       },
       [this, weak_self = weak_from_this()] {
         const std::shared_ptr<TraceQueryRunner> self = weak_self.lock();
         if (!self || work_->stopper.get_token().stop_requested()) return;
-        if (work_->has_failed) {
+        if (work_->exceeds_limit) {
+          handle_representation_error_(kTraceLimitError);
+        } else if (work_->has_failed) {
           report_failure(wire::FAILURE_CAUSE_MISMATCH, context_->node.node_id,
                          "the trace layers admit no path");
         } else if (work_->solution_keys.empty()) {

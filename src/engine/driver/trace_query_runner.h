@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "engine/algorithm/path_reconstruction.h"
 #include "engine/member/search_node.h"
 #include "runtime/peer_health.h"
 
@@ -20,7 +21,8 @@ class TraceQueryRunner : public std::enable_shared_from_this<TraceQueryRunner> {
   using ErrorHandler = std::function<void(const std::string&)>;
 
   // Runs `handle_failure` instead of `completion` if a part of a trace layer is out of reach, and
-  // `handle_representation_error` if its lookup exceeds a limit of the representation.
+  // `handle_representation_error` if its lookup exceeds a limit of the representation, or with
+  // kTraceLimitError.
   // Precondition: the first `holder_count` members of `state` hold all trace layers.
   TraceQueryRunner(SearchNode& node, std::shared_ptr<const AttemptContext> context,
                    const wire::SearchState& state, std::size_t holder_count, Completion completion,

@@ -56,6 +56,8 @@ struct SearchTuning {
   Duration solo_snapshot_interval = std::chrono::seconds(20);
   // At most this many depths lie between two that are retained for the solution trace.
   std::uint32_t max_trace_interval = 8;
+  // The trace may always generate this many successors between two retained depths.
+  std::uint64_t min_trace_successor_limit = std::uint64_t{1} << 27;
 
   // A member acknowledges frames at this interval, unless its own frames have done so.
   Duration acknowledgement_interval = std::chrono::milliseconds(8);
