@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -7,6 +8,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include "base/memory_accountant.h"
 #include "puzzle/representation_kind.h"
 #include "search/moves/position_space.h"
@@ -35,18 +37,33 @@ struct RepresentationChoice {
 // of the default choice, but they can only search from the start.
 inline constexpr RepresentationChoice kWeightedPositions{RepresentationKind::kPositions, 1};
 
-// Chooses and creates the representations of one puzzle. A choice is a pure function of the puzzle,
-// the memory limit and the arguments: it does not depend on the processor. Only the
-// constructor is quick. Thread-safe.
+// The message of a RepresentationError that lasts only while other searches hold their plans.
+inline constexpr const char* kTableBudgetError =
+    "other jobs are using the memory for the plans of bit matrices";
+
+// Returns the budget that all catalogs of `accountant` share for matrix plans and label tables.
+MemoryAccountant create_table_budget(const MemoryAccountant& accountant);
+
+// Chooses and creates the representations of one puzzle. A choice depends on the puzzle, the
+// arguments and the available memory, but not on the processor. Thread-safe.
+//
+// The methods with a stop token can take long, and throw TaskStoppedError. Their caller must hold a
+// pin: without any, the representations are evicted when memory is short.
 class RepresentationCatalog {
  public:
+  using Pin = std::shared_ptr<void>;
+
   RepresentationCatalog(Puzzle puzzle, std::shared_ptr<const PositionSpace> space,
-                        MemoryAccountant accountant);
+                        MemoryAccountant accountant, MemoryAccountant table_budget);
+
+  // The result may outlive the catalog.
+  [[nodiscard]] Pin pin_representations();
 
   // Returns the representation of depth 0. Throws RepresentationError if `requested_kind` cannot
   // hold the puzzle.
   RepresentationChoice choose_first(RepresentationKind requested_kind,
-                                    std::uint64_t max_position_count, std::size_t machine_count);
+                                    std::uint64_t max_position_count, std::size_t machine_count,
+                                    const std::stop_token& stop_token);
 
   // Returns true if a search of single positions must call choose_next after these depths.
   [[nodiscard]] bool is_choice_due(std::span<const std::uint64_t> histogram,
@@ -54,35 +71,57 @@ class RepresentationCatalog {
   // Returns the representation that such a search continues with, which can be the same. The search
   // is assumed to end at `max_position_count` positions, at the latest.
   RepresentationChoice choose_next(std::span<const std::uint64_t> histogram,
-                                   std::uint64_t max_position_count, std::size_t machine_count);
+                                   std::uint64_t max_position_count, std::size_t machine_count,
+                                   const std::stop_token& stop_token);
 
   // Returns matrices if their plan is tiny, whether or not they are faster.
   RepresentationChoice choose_small_matrices();
 
-  // The result lives as long as the catalog. Throws RepresentationError.
-  const Representation& get_representation(RepresentationChoice choice);
+  // The result lives as long as any pin. Throws RepresentationError.
+  const Representation& get_representation(RepresentationChoice choice,
+                                           const std::stop_token& stop_token);
+
+  // Counts the tables that a step of `representation` has added toward the budget.
+  void charge_growing_tables(const Representation& representation);
+  // Returns true if the budget is exceeded, and this catalog holds a significant part. Never
+  // blocks.
+  [[nodiscard]] bool exceeds_table_budget();
 
   // Returns the result of create_weighted_space.
   const std::shared_ptr<const PositionSpace>& get_weighted_space();
 
  private:
+  class PlanMemory;
+  struct PinCount {
+    std::mutex mutex;
+    std::size_t count = 0;
+  };
+
   // Returns true if a search must stay unweighted, so that it can convert to matrices.
-  bool expects_matrices(std::uint64_t max_position_count, std::size_t machine_count);
-  RepresentationChoice keep_matrix_plan(const std::shared_ptr<const MatrixPlan>& plan);
+  bool expects_matrices(std::uint64_t max_position_count, std::size_t machine_count,
+                        const std::stop_token& stop_token);
+  RepresentationChoice keep_matrix_plan(const std::shared_ptr<const MatrixPlan>& plan,
+                                        const std::shared_ptr<PlanMemory>& memory);
   std::shared_ptr<const MatrixPlan> get_kept_plan();
-  std::shared_ptr<const Representation> create_matrices(std::uint32_t orientation);
+  std::shared_ptr<const Representation> create_matrices(std::uint32_t orientation,
+                                                        const std::stop_token& stop_token);
+  void evict_representations();
 
   Puzzle puzzle_;
   std::shared_ptr<const PositionSpace> space_;
   MemoryAccountant accountant_;  // For tables.
+  MemoryAccountant table_budget_;
+  std::shared_ptr<PinCount> pins_ = std::make_shared<PinCount>();
   std::once_flag weighted_space_flag_;
   std::shared_ptr<const PositionSpace> weighted_space_;
   std::mutex mutex_;
   std::map<RepresentationChoice, std::shared_ptr<const Representation>> representations_;
   std::mutex plan_mutex_;
   std::shared_ptr<const MatrixPlan> matrix_plan_;  // The last one that was built.
-  MemoryReservation plan_memory_;
+  std::shared_ptr<PlanMemory> plan_memory_;
+  MemoryReservation growing_table_memory_ = table_budget_.charge_bytes(0);
   std::atomic<std::uint64_t> failed_position_count_ = 0;  // For propose_matrix_plan.
+  std::array<MemoryAccountant::EvictorHandle, 2> evictors_;
 };
 
 }  // namespace neroli

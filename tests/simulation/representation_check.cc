@@ -82,12 +82,12 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
 }
 
 RepresentationCheck check_random_matrices(std::uint64_t seed) {
-  constexpr MatrixPlanLimits kLimits{.node_count = 30'000, .move_count = 30'000};
+  const MatrixPlanLimits limits{.node_count = 30'000, .move_count = 30'000};
   const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
   for (std::uint64_t puzzle_seed = seed;; puzzle_seed += std::uint64_t{1} << 32) {
     const Puzzle puzzle = generate_random_puzzle(puzzle_seed);
     try {
-      choose_matrix_plan(puzzle, kLimits);
+      choose_matrix_plan(puzzle, limits);
     } catch (const RepresentationError&) {
       continue;
     }

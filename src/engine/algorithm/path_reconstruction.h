@@ -23,7 +23,8 @@ struct TraceLimits {
   std::stop_token stop_token = {};
 };
 
-inline constexpr const char* kTraceLimitError = "the retained depths are too far apart for the trace";
+inline constexpr const char* kTraceLimitError =
+    "the retained depths are too far apart for the trace";
 
 // An outward search has exceeded TraceLimits::max_successor_count.
 class TraceLimitError : public std::runtime_error {

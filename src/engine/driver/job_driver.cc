@@ -15,6 +15,7 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxTimelineSize = 1000;
+constexpr Duration kPlanRetryDelay = std::chrono::seconds(1);
 
 std::string describe_position_limit(const SearchRequest& request) {
   const std::uint64_t max_positions = request.options.max_positions;
@@ -189,6 +190,13 @@ void JobDriver::handle_representation_error(const std::string& error) {
     record_probe("engine.retain_every_depth");
     retains_every_depth_ = true;
     return restart_search();
+  }
+  if (error == kTableBudgetError) {
+    waiting_reason_ = error;
+    attempt_->has_failed = true;
+    timer_ = environment_.clock->start_timer(kPlanRetryDelay,
+                                             [this] { begin_attempt(/*is_recovery=*/false); });
+    return;
   }
   if (request_.options.representation != RepresentationKind::kAuto) {
     fail_job(error + "; submit the puzzle with representation=auto");

@@ -33,7 +33,8 @@ std::vector<NodeId> JobDriver::list_usable_nodes() const {
 }
 
 void JobDriver::update_demand() {
-  const std::optional<ShareDemand> demand = share_.update_demand(state_);
+  const std::optional<ShareDemand> demand = share_.update_demand(
+      state_, attempt_->member->get_context()->prepared->catalog.exceeds_table_budget());
   if (!demand) return;
   host_.request_share(request_.job_id, *demand, [weak_self = weak_from_this()](MachineShare share) {
     if (const auto self = weak_self.lock()) self->handle_share(std::move(share));

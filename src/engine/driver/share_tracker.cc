@@ -11,9 +11,12 @@
 
 namespace neroli {
 
-std::optional<ShareDemand> ShareTracker::update_demand(const wire::SearchState& state) {
+std::optional<ShareDemand> ShareTracker::update_demand(const wire::SearchState& state,
+                                                       bool exceeds_table_budget) {
+  exceeds_table_budget_ = exceeds_table_budget;
   const std::uint64_t frontier_size = forecast_frontier_size(state);
-  if (!demand_ && frontier_size < tuning_.positions_per_thread && state.width() <= 1)
+  if (!demand_ && !exceeds_table_budget && frontier_size < tuning_.positions_per_thread &&
+      state.width() <= 1)
     return std::nullopt;
   const std::uint32_t useful_count =
       std::bit_ceil(find_fastest_width({.frontier_size = frontier_size,
@@ -42,9 +45,10 @@ bool ShareTracker::must_wait(const wire::SearchState& state) const {
   // A new driver of a distributed search does not wait for a coordinator.
   const bool lacks_machines = share_ ? share_->machine_ids.empty() : state.members_size() == 1;
   return lacks_machines && demand_ &&
-         get_frontier_size(state) >=
-             std::min(tuning_.max_waiting_frontier,
-                      2 * tuning_.positions_per_thread * state.thread_count());
+         (exceeds_table_budget_ ||
+          get_frontier_size(state) >=
+              std::min(tuning_.max_waiting_frontier,
+                       2 * tuning_.positions_per_thread * state.thread_count()));
 }
 
 void ShareTracker::add_directives(const wire::SearchState& state, TimePoint now,

@@ -16,8 +16,10 @@ class ShareTracker {
  public:
   explicit ShareTracker(const SearchTuning& tuning) : tuning_(tuning) {}
 
-  // Returns the demand of a large search, if it has changed.
-  std::optional<ShareDemand> update_demand(const wire::SearchState& state);
+  // Returns the demand of a large search, if it has changed. One whose tables exceed the node's
+  // budget is large whatever its frontier, so that they can be evicted while it waits.
+  std::optional<ShareDemand> update_demand(const wire::SearchState& state,
+                                           bool exceeds_table_budget);
   // Forgets the demand and the share. Returns true if there was a demand.
   bool clear_demand();
   void set_share(MachineShare share) { share_ = std::move(share); }
@@ -38,6 +40,7 @@ class ShareTracker {
   std::optional<ShareDemand> demand_;
   std::optional<MachineShare> share_;
   bool is_driver_idle_ = false;
+  bool exceeds_table_budget_ = false;
   std::optional<TimePoint> mismatch_time_;  // Since then, the members have not fitted the share.
 };
 

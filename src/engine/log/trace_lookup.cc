@@ -9,6 +9,7 @@ namespace neroli {
 EntryList find_trace_keys(const EntryList& entries, const wire::TraceLayer& layer,
                           std::span<const KeyWord> keys, PreparedPuzzle& puzzle,
                           wire::FindKeysReply& reply) {
+  const RepresentationCatalog::Pin pin = puzzle.catalog.pin_representations();
   EntryList unreadable_entries;
   for (const EntryPointer& entry : entries) {
     const auto visit_runs = [&](const RunFilter& filter, const RunVisitor& visitor) {

@@ -69,6 +69,7 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (context_) context_->stopper.stop_tasks();
   // The job holds the prepared puzzle, so the context is small.
   context_ = nullptr;
+  representation_pin_ = nullptr;
   if (table_ || replay_) {
     release_in_background(environment_, std::tuple(std::move(table_), std::move(replay_),
                                                    round_ ? std::move(round_->plan) : RoundPlan()));
@@ -188,6 +189,7 @@ void AttemptMember::install_join(const wire::Join& join) {
 }
 
 void AttemptMember::begin_round() {
+  representation_pin_ = context_->prepared->catalog.pin_representations();
   activity_time_ = environment_.clock->get_time();
   if (table_ && table_->is_single_task_round()) return start_single_task_rounds();
   const std::shared_ptr<RoundTable> table = get_table();
@@ -281,6 +283,7 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
     phase_ = Phase::kPaused;
     table_->release_steppers();
   }
+  if (phase_ != Phase::kReady) representation_pin_ = nullptr;
 }
 
 // A sole member frees its input as it reads it: no other node's failure can end its attempt.

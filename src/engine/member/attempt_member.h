@@ -156,6 +156,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   NodeId driver_id_;
   wire::Invite invite_;
   AttemptObserver* observer_ = nullptr;
+  RepresentationCatalog::Pin representation_pin_;  // While the member takes part in rounds.
   std::shared_ptr<const AttemptContext> context_;
   AttemptLinks links_;
 

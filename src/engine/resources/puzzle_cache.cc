@@ -5,18 +5,22 @@
 namespace neroli {
 
 PreparedPuzzle::PreparedPuzzle(const std::string& canonical_puzzle,
-                               const MemoryAccountant& accountant)
+                               const MemoryAccountant& accountant,
+                               const MemoryAccountant& table_budget)
     : puzzle(deserialize_puzzle(canonical_puzzle)),
       space(create_position_space(puzzle)),
-      catalog(puzzle, space, accountant) {}
+      catalog(puzzle, space, accountant, table_budget) {}
 
 std::shared_ptr<PreparedPuzzle> PuzzleCache::prepare_puzzle(const std::string& canonical_puzzle,
                                                             const MemoryAccountant& accountant) {
   const std::scoped_lock lock(mutex_);
+  if (!table_budget_) table_budget_ = create_table_budget(accountant);
   std::erase_if(puzzles_, [](const auto& entry) { return entry.second.expired(); });
   std::weak_ptr<PreparedPuzzle>& entry = puzzles_[canonical_puzzle];
   std::shared_ptr<PreparedPuzzle> prepared = entry.lock();
-  if (!prepared) entry = prepared = std::make_shared<PreparedPuzzle>(canonical_puzzle, accountant);
+  if (!prepared)
+    entry = prepared =
+        std::make_shared<PreparedPuzzle>(canonical_puzzle, accountant, *table_budget_);
   return prepared;
 }
 

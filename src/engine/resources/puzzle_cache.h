@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include "search/representation_catalog.h"
 
@@ -11,11 +12,14 @@ namespace neroli {
 // What a node derives from one puzzle. Thread-safe.
 struct PreparedPuzzle {
   // Throws InputError if `canonical_puzzle` is invalid.
-  PreparedPuzzle(const std::string& canonical_puzzle, const MemoryAccountant& accountant);
+  PreparedPuzzle(const std::string& canonical_puzzle, const MemoryAccountant& accountant,
+                 const MemoryAccountant& table_budget);
 
-  // Can take long. Throws RepresentationError.
-  const Representation& get_representation(std::uint64_t representation_id) {
-    return catalog.get_representation(RepresentationChoice::decode_id(representation_id));
+  // Can take long. Throws RepresentationError. Precondition: the caller holds a pin of `catalog`.
+  const Representation& get_representation(std::uint64_t representation_id,
+                                           const std::stop_token& stop_token = {}) {
+    return catalog.get_representation(RepresentationChoice::decode_id(representation_id),
+                                      stop_token);
   }
 
   const Puzzle puzzle;
@@ -32,6 +36,7 @@ class PuzzleCache {
 
  private:
   std::mutex mutex_;
+  std::optional<MemoryAccountant> table_budget_;
   std::map<std::string, std::weak_ptr<PreparedPuzzle>> puzzles_;
 };
 

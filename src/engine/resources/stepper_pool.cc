@@ -30,6 +30,7 @@ void StepperPool::charge_surplus_steppers() {
 std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
   const std::scoped_lock lock(inventory_->mutex);
   auto& entries = inventory_->idle_entries;
+  if (!pin_) pin_ = puzzle_->catalog.pin_representations();
   ++inventory_->running_count;
   const auto entry =
       std::ranges::find(entries.rbegin(), entries.rend(), this, &StepperInventory::Entry::pool);
@@ -52,11 +53,11 @@ std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
 StepOutput StepperPool::run_step(const StepInput& input) {
   std::unique_ptr<DepthStepper> stepper = acquire_stepper();
   try {
-    if (!stepper) {
-      stepper =
-          puzzle_->get_representation(representation_id_).create_stepper(memory_.scratch_bytes);
-    }
+    const Representation& representation =
+        puzzle_->get_representation(representation_id_, input.stop_token);
+    if (!stepper) stepper = representation.create_stepper(memory_.scratch_bytes);
     StepOutput output = stepper->run_step(input);
+    puzzle_->catalog.charge_growing_tables(representation);
     const std::scoped_lock lock(inventory_->mutex);
     inventory_->idle_entries.push_back({this, std::move(stepper)});
     --inventory_->running_count;

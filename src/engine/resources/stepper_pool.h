@@ -50,6 +50,7 @@ class StepperPool {
   std::shared_ptr<PreparedPuzzle> puzzle_;
   std::uint64_t representation_id_;
   MemoryPlan memory_;
+  RepresentationCatalog::Pin pin_;  // From the first stepper on. The inventory's mutex guards it.
 };
 
 }  // namespace neroli

@@ -184,12 +184,13 @@ std::uint64_t estimate_position_limit(const RoundInput& input,
 void run_task(const RoundInput& input, const StartTask& task, TaskResult& result) {
   PreparedPuzzle& puzzle = *input.context->prepared;
   const RepresentationChoice choice =
-      task.is_replay ? RepresentationChoice::decode_id(input.representation_id)
-                     : puzzle.catalog.choose_first(task.kind, estimate_position_limit(input, {}),
-                                                   task.machine_count);
+      task.is_replay
+          ? RepresentationChoice::decode_id(input.representation_id)
+          : puzzle.catalog.choose_first(task.kind, estimate_position_limit(input, {}),
+                                        task.machine_count, input.context->stopper.get_token());
   result.summary.set_representation_id(choice.encode_id());
-  write_runs(puzzle.catalog.get_representation(choice).encode_keys(
-                 kCandidateRole, puzzle.space->get_start_key(), *input.output_map),
+  write_runs(puzzle.get_representation(choice.encode_id())
+                 .encode_keys(kCandidateRole, puzzle.space->get_start_key(), *input.output_map),
              kCandidateRole, input, result);
 }
 
@@ -200,14 +201,16 @@ LoadProfile sample_table_loads(const Representation& representation) {
 
 void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& result) {
   RepresentationCatalog& catalog = input.context->prepared->catalog;
+  const std::stop_token stop_token = input.context->stopper.get_token();
   const RepresentationChoice choice =
       input.context->node.tuning.conversion_depth
           ? catalog.choose_small_matrices()
           : catalog.choose_next(task.histogram, estimate_position_limit(input, task.histogram),
-                                task.machine_count);
+                                task.machine_count, stop_token);
   if (choice == RepresentationChoice()) return;
   result.summary.set_representation_id(choice.encode_id());
-  const LoadProfile table_loads = sample_table_loads(catalog.get_representation(choice));
+  const LoadProfile table_loads =
+      sample_table_loads(catalog.get_representation(choice, stop_token));
   const std::span<const KeyWord> samples = table_loads.list_samples({});
   for (std::size_t index = 1; index < task.range_count && !samples.empty(); ++index)
     result.summary.add_table_quantiles(samples[index * samples.size() / task.range_count]);
@@ -323,6 +326,7 @@ void add_transfer_tasks(Transfer transfer, const MemoryPlan& memory,
 
 TaskResult execute_task(const RoundInput& input, RoundTask& task) {
   if (input.context->stopper.get_token().stop_requested()) throw TaskStoppedError();
+  const RepresentationCatalog::Pin pin = input.context->prepared->catalog.pin_representations();
   TaskResult result;
   try {
     std::visit([&](auto& alternative) { run_task(input, alternative, result); }, task);

@@ -38,7 +38,7 @@ struct RoundInput {
 
   // Can take long. Throws RepresentationError.
   [[nodiscard]] const Representation& get_representation() const {
-    return context->prepared->get_representation(representation_id);
+    return context->prepared->get_representation(representation_id, context->stopper.get_token());
   }
 };
 

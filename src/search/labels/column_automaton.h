@@ -77,6 +77,7 @@ class ColumnAutomaton {
 
   [[nodiscard]] const LabelLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::size_t get_state_count() const { return state_count_.load(); }
+  [[nodiscard]] std::size_t get_byte_count() const { return used_bytes_.load(); }
   [[nodiscard]] const ColumnState& get_state(StateId state) const { return states_[state]; }
   [[nodiscard]] int sum_max_costs(std::span<const StateId> states) const {
     int sum = 0;
@@ -178,7 +179,7 @@ class ColumnAutomaton {
   std::uint32_t alternative_count_ = 1;
   MemoryAccountant accountant_;
   MemoryReservation memory_;
-  std::size_t used_bytes_ = 0;
+  std::atomic<std::size_t> used_bytes_ = 0;
   Component neutral_component_;
   std::pmr::monotonic_buffer_resource arena_;  // Definitions and cost counts.
   boost::unordered_flat_map<std::pair<std::size_t, CellMask>, std::vector<Component>> components_;

@@ -112,6 +112,10 @@ class LabelRepresentation final : public Representation {
     return smallest ? space_->encode_position(*smallest) : Key();
   }
 
+  [[nodiscard]] std::size_t get_growing_table_bytes() const override {
+    return layout_memory_.get_byte_count() + automaton_->get_byte_count();
+  }
+
  private:
   struct Query {
     KeyWord prefix;

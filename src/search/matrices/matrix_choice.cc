@@ -98,9 +98,15 @@ std::shared_ptr<const MatrixPlan> choose_matrix_plan(const Puzzle& puzzle,
   constexpr std::size_t kComparedNodeCount = 100'000;
   std::shared_ptr<const MatrixPlan> best_plan;
   std::size_t node_count = 0;
+  MatrixPlanLimits next_limits = limits;
+  if (limits.report_progress) {
+    next_limits.report_progress = [&](std::size_t visited_count) {
+      limits.report_progress(visited_count + (best_plan ? best_plan->graph.count_nodes() : 0));
+    };
+  }
   for (const Orientation orientation : rank_orientations(puzzle)) {
     try {
-      auto plan = std::make_shared<const MatrixPlan>(puzzle, orientation, limits);
+      auto plan = std::make_shared<const MatrixPlan>(puzzle, orientation, next_limits);
       node_count += plan->graph.count_nodes();
       if (!best_plan || plan->estimate_size() < best_plan->estimate_size())
         best_plan = std::move(plan);
@@ -137,11 +143,10 @@ bool can_any_plan_break_even(std::span<const std::uint64_t> histogram,
 
 std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
                                                       std::uint64_t position_count,
-                                                      std::uint64_t memory_bytes,
+                                                      MatrixPlanLimits limits,
                                                       std::uint64_t failed_position_count) {
   // A node costs as much as a few positions.
   constexpr std::uint64_t kPositionsPerNode = 16;
-  MatrixPlanLimits limits = get_matrix_plan_limits(memory_bytes);
   // An earlier call has already failed with the full limits.
   if (failed_position_count / kPositionsPerNode >= limits.node_count) return nullptr;
   limits.node_count = std::min(limits.node_count, position_count / kPositionsPerNode);
@@ -154,13 +159,14 @@ std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
 
 std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle,
                                                             std::uint64_t max_position_count,
-                                                            std::uint64_t memory_bytes) {
+                                                            std::uint64_t memory_bytes,
+                                                            const MatrixPlanLimits& limits) {
   // The plan can cost as much as this many positions.
   constexpr std::uint64_t kPlanPositionCount = 1 << 21;
   constexpr double kMinBreakEvenFactor = 3;
   const auto max_count = static_cast<double>(max_position_count);
   if (max_count < kMinBreakEvenFactor * kMinBreakEvenCount) return nullptr;
-  const auto plan = propose_matrix_plan(puzzle, kPlanPositionCount, memory_bytes, 0);
+  const auto plan = propose_matrix_plan(puzzle, kPlanPositionCount, limits, 0);
   const bool is_dense = plan && can_cache_tables(*plan, memory_bytes) &&
                         std::min(plan->graph.count_words(), max_count) >=
                             kMinBreakEvenFactor * compute_break_even_count(*plan);

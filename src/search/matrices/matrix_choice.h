@@ -29,13 +29,14 @@ bool can_any_plan_break_even(std::span<const std::uint64_t> histogram,
 // positions. `failed_position_count` is that of an earlier call that returned nullptr, or 0.
 std::shared_ptr<const MatrixPlan> propose_matrix_plan(const Puzzle& puzzle,
                                                       std::uint64_t position_count,
-                                                      std::uint64_t memory_bytes,
+                                                      MatrixPlanLimits limits,
                                                       std::uint64_t failed_position_count = 0);
 
 // Returns a plan only if its matrices are likely to be faster than even weighted positions.
 std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle,
                                                             std::uint64_t max_position_count,
-                                                            std::uint64_t memory_bytes);
+                                                            std::uint64_t memory_bytes,
+                                                            const MatrixPlanLimits& limits);
 
 // Returns true if the rest of the search is likely to repay the plan's tables. The search is
 // assumed to end at `max_position_count` positions, at the latest.

@@ -28,7 +28,8 @@ std::optional<std::uint64_t> find_conversion_count(const std::string& name,
     position_count += histogram.emplace_back(count.get<std::uint64_t>());
     if (!is_matrix_choice_due(histogram, position_count)) continue;
     if (!can_any_plan_break_even(histogram, max_position_count)) continue;
-    if (!plan) plan = propose_matrix_plan(puzzle, position_count, memory_bytes);
+    if (!plan)
+      plan = propose_matrix_plan(puzzle, position_count, get_matrix_plan_limits(memory_bytes));
     if (plan && are_matrices_faster(*plan, histogram, max_position_count, memory_bytes))
       return position_count;
   }
@@ -63,15 +64,19 @@ TEST(MatrixChoiceTest, ProposesAPlanAtAnyCountUntilTheFullLimitsHaveFailed) {
   const Puzzle puzzle =
       read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/small-axes.toml").puzzle;
   constexpr std::uint64_t kPositionCount = 1U << 31;
-  EXPECT_NE(propose_matrix_plan(puzzle, kPositionCount, 1U << 30, 1U << 17), nullptr);
-  EXPECT_EQ(propose_matrix_plan(puzzle, kPositionCount, 1U << 30, kPositionCount / 2), nullptr);
+  EXPECT_NE(propose_matrix_plan(puzzle, kPositionCount, get_matrix_plan_limits(1U << 30), 1U << 17),
+            nullptr);
+  EXPECT_EQ(propose_matrix_plan(puzzle, kPositionCount, get_matrix_plan_limits(1U << 30),
+                                kPositionCount / 2),
+            nullptr);
 }
 
 TEST(MatrixChoiceTest, OnlyLargeDensePlansReplaceWeightedPositions) {
   const auto has_dense_plan = [](const std::string& name, std::uint64_t max_position_count) {
     const Puzzle puzzle =
         read_single_puzzle(NEROLI_SOURCE_DIRECTORY "/workloads/" + name + ".toml").puzzle;
-    return propose_dense_matrix_plan(puzzle, max_position_count, 1U << 30) != nullptr;
+    return propose_dense_matrix_plan(puzzle, max_position_count, 1U << 30,
+                                     get_matrix_plan_limits(1U << 30)) != nullptr;
   };
   EXPECT_TRUE(has_dense_plan("sliding-step-2g", UINT64_MAX));
   EXPECT_FALSE(has_dense_plan("sliding-step-2g", 200'000'000));

@@ -41,7 +41,7 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, Orientation orientation,
     : orientation(orientation),
       board(puzzle, orientation),
       rules(puzzle, board, limits.move_count),
-      graph(board, limits.node_count),
+      graph(board, limits.node_count, limits.report_progress),
       move_parity(puzzle.metric == Metric::kStep ? 1 : 0),
       cut_level(choose_cut_level(graph)),
       blocks_by_node(get_cut().node_count) {

@@ -23,6 +23,7 @@ struct MatrixPlanLimits {
   // At most 2^15. Moves between bands cost more than cache misses, so only large blocks are
   // divided.
   std::uint32_t matrix_panel_count = 1 << 15;
+  WordGraph::ProgressHandler report_progress = {};
 };
 
 // Cuts a puzzle's words at one level of their graph, and numbers every legal position. Neighboring

@@ -10,8 +10,9 @@
 
 namespace neroli {
 
-WordGraph::WordGraph(const ItemBoard& board, std::size_t max_node_count) {
-  const std::vector<Link> links = enumerate_prefixes(board, max_node_count);
+WordGraph::WordGraph(const ItemBoard& board, std::size_t max_node_count,
+                     const ProgressHandler& report_progress) {
+  const std::vector<Link> links = enumerate_prefixes(board, max_node_count, report_progress);
   node_indices_.reserve(nodes_.size());
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
     const Node& node = nodes_[index];
@@ -27,7 +28,9 @@ WordGraph::WordGraph(const ItemBoard& board, std::size_t max_node_count) {
 
 // Fills nodes_ with the prefixes that a word continues, and returns the links between them.
 std::vector<WordGraph::Link> WordGraph::enumerate_prefixes(const ItemBoard& board,
-                                                           std::size_t max_node_count) {
+                                                           std::size_t max_node_count,
+                                                           const ProgressHandler& report_progress) {
+  constexpr NodeIndex kReportInterval = 1024;
   struct Prefix {
     ItemCounts counts = 0;
     CellSet cells = 0;
@@ -60,6 +63,7 @@ std::vector<WordGraph::Link> WordGraph::enumerate_prefixes(const ItemBoard& boar
       throw RepresentationError(fmt::format(
           "bit matrices cannot hold a word graph of more than {} nodes", max_node_count));
     }
+    if (report_progress && (index + 1) % kReportInterval == 0) report_progress(prefixes.size());
   }
 
   prefixes.back().has_suffix = true;

@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -75,8 +76,12 @@ class WordGraph {
     [[nodiscard]] double count_lines() const { return path_counts[0] + path_counts[1]; }
   };
 
+  // Receives the number of visited nodes at intervals, and may throw to end the construction.
+  using ProgressHandler = std::function<void(std::size_t node_count)>;
+
   // Throws RepresentationError if the construction visits more than `max_node_count` nodes.
-  WordGraph(const ItemBoard& board, std::size_t max_node_count);
+  WordGraph(const ItemBoard& board, std::size_t max_node_count,
+            const ProgressHandler& report_progress = {});
 
   [[nodiscard]] const std::vector<Level>& get_levels() const { return levels_; }
   // Returns the number of legal positions, reachable or not.
@@ -111,7 +116,8 @@ class WordGraph {
     ItemIndex item;
   };
 
-  std::vector<Link> enumerate_prefixes(const ItemBoard& board, std::size_t max_node_count);
+  std::vector<Link> enumerate_prefixes(const ItemBoard& board, std::size_t max_node_count,
+                                       const ProgressHandler& report_progress);
   void add_edges(const ItemBoard& board, const std::vector<Link>& links, Side side);
   void rank_paths(Side side);
 

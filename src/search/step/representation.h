@@ -61,6 +61,9 @@ class Representation {
   // keys. A representation without such tables returns none.
   [[nodiscard]] virtual std::vector<std::uint32_t> list_table_loads() const { return {}; }
 
+  // Returns the size of the tables that its steps add to, and that cannot be evicted on their own.
+  [[nodiscard]] virtual std::size_t get_growing_table_bytes() const { return 0; }
+
   // Returns the union of the candidates inside input.intervals, or std::nullopt if that would not
   // be smaller than they are.
   [[nodiscard]] virtual std::optional<MergedRuns> merge_candidates(

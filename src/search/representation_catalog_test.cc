@@ -1,0 +1,67 @@
+#include "search/representation_catalog.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <vector>
+
+#include "base/errors.h"
+#include "tests/support/workloads.h"
+
+namespace neroli {
+namespace {
+
+class RepresentationCatalogTest : public ::testing::Test {
+ protected:
+  RepresentationCatalog& add_catalog() {
+    const Puzzle puzzle = read_workload("sliding-step-2g");
+    return catalogs_.emplace_back(puzzle, create_position_space(puzzle), accountant_, budget_);
+  }
+
+  static void build_matrices(RepresentationCatalog& catalog, const std::stop_token& token = {}) {
+    catalog.get_representation(
+        catalog.choose_first(RepresentationKind::kMatrices, UINT64_MAX, 1, token), token);
+  }
+
+  MemoryAccountant accountant_{std::uint64_t{128} << 20};
+  MemoryAccountant budget_ = create_table_budget(accountant_);
+  std::deque<RepresentationCatalog> catalogs_;
+};
+
+TEST_F(RepresentationCatalogTest, EvictsOnlyUnpinnedRepresentations) {
+  RepresentationCatalog& catalog = add_catalog();
+  RepresentationCatalog::Pin pin = catalog.pin_representations();
+  build_matrices(catalog);
+  const std::uint64_t capacity_bytes = accountant_.get_capacity_bytes();
+  EXPECT_FALSE(accountant_.reserve_bytes_evicting(capacity_bytes, MemoryClass::kTransient));
+  pin = nullptr;
+  EXPECT_TRUE(accountant_.reserve_bytes_evicting(capacity_bytes, MemoryClass::kTransient));
+  EXPECT_EQ(budget_.get_reserved_bytes(), 0);
+}
+
+TEST_F(RepresentationCatalogTest, RefusesANewPlanWhilePinnedOnesFillTheBudget) {
+  std::vector<RepresentationCatalog::Pin> pins;
+  const auto fill_budget = [&] {
+    while (accountant_.get_available_bytes(MemoryClass::kEvictable) > 0) {
+      pins.push_back(add_catalog().pin_representations());
+      build_matrices(catalogs_.back());
+    }
+  };
+  EXPECT_THAT(fill_budget, ::testing::ThrowsMessage<RepresentationError>(kTableBudgetError));
+  ASSERT_GT(pins.size(), 1);
+  pins.erase(pins.begin(), pins.end() - 1);
+  build_matrices(catalogs_.back());
+  EXPECT_LE(budget_.get_reserved_bytes(), budget_.get_capacity_bytes());
+}
+
+TEST_F(RepresentationCatalogTest, StopsBuildingAPlanOnRequest) {
+  RepresentationCatalog& catalog = add_catalog();
+  const RepresentationCatalog::Pin pin = catalog.pin_representations();
+  const std::stop_source stop_source;
+  stop_source.request_stop();
+  EXPECT_THROW(build_matrices(catalog, stop_source.get_token()), TaskStoppedError);
+  EXPECT_EQ(accountant_.get_reserved_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace neroli
