@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <system_error>
 
 #include "base/errors.h"
 #include "cli/process.h"
@@ -22,7 +23,6 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
     const client::Response response =
         client::HttpConnection(endpoint, token)
             .send_request({client::Method::kGet, "/v1/cluster", ""}, kProbeTimeout);
-    status.has_responded = true;
     const auto body = client::Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
     // Nodes before release 0.4.0 ignore the request's cluster ID.
     status.has_other_cluster_id =
@@ -49,8 +49,20 @@ NodeStatus probe_node(const client::Endpoint& endpoint, const std::string& token
     }
   } catch (const client::ConnectionError& error) {
     status.detail = error.what();
+    status.has_refused_connection = status.detail == std::generic_category().message(ECONNREFUSED);
   }
   return status;
+}
+
+std::vector<NodeStatus> probe_endpoints(const std::vector<client::Endpoint>& endpoints,
+                                        std::span<const NodeId> node_ids,
+                                        const std::string& token) {
+  std::vector<NodeStatus> statuses(node_ids.size());
+  run_indexed_tasks(node_ids.size(), [&](std::size_t index) {
+    const NodeId node_id = node_ids[index];
+    statuses[index] = probe_node(endpoints[node_id], token, node_id);
+  });
+  return statuses;
 }
 
 }  // namespace
@@ -66,20 +78,31 @@ client::ClusterAccess create_cluster_access(const ClusterConfig& config) {
 }
 
 std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const NodeId> node_ids) {
-  const client::ClusterAccess access = create_cluster_access(config);
-  const std::string token = access.read_token();
-  std::vector<NodeStatus> statuses(node_ids.size());
-  run_indexed_tasks(node_ids.size(), [&](std::size_t index) {
-    const NodeId node_id = node_ids[index];
-    statuses[index] = probe_node(access.endpoints[node_id], token, node_id);
-  });
-  return statuses;
+  return probe_endpoints(create_cluster_access(config).endpoints, node_ids, read_api_token(config));
+}
+
+std::vector<NodeStatus> probe_credentials(const ClusterConfig& config,
+                                          std::span<const NodeId> node_ids,
+                                          const std::string& confirmation_token) {
+  std::vector<client::Endpoint> endpoints = create_cluster_access(config).endpoints;
+  for (client::Endpoint& endpoint : endpoints) endpoint.accepts_expired_certificate = true;
+  return probe_endpoints(endpoints, node_ids, confirmation_token);
 }
 
 std::vector<NodeStatus> probe_all_nodes(const ClusterConfig& config) {
   std::vector<NodeId> node_ids(config.nodes.size());
   std::iota(node_ids.begin(), node_ids.end(), 0);
   return probe_nodes(config, node_ids);
+}
+
+std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
+                                       std::span<const NodeId> node_ids) {
+  const std::vector<NodeStatus> statuses = probe_nodes(config, node_ids);
+  std::vector<NodeId> running_ids;
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index].state != NodeState::kUnreachable) running_ids.push_back(node_ids[index]);
+  }
+  return running_ids;
 }
 
 bool has_incompatible_node(const ClusterConfig& config) {

@@ -24,7 +24,7 @@ struct NodeStatus {
   NodeState state = NodeState::kUnreachable;
   std::string detail;  // Why the node is not healthy.
   std::string version;
-  bool has_responded = false;            // With any HTTP status.
+  bool has_refused_connection = false;   // No process listens at its address.
   bool has_other_wire_protocol = false;  // It cannot connect to a node that this program runs.
   bool has_other_cluster_id = false;     // It accepts the token, but has another cluster.toml.
   std::optional<NodeId> coordinator_id;
@@ -33,6 +33,15 @@ struct NodeStatus {
 // Asks each of `node_ids` about itself, in parallel. The result has the order of `node_ids`.
 std::vector<NodeStatus> probe_nodes(const ClusterConfig& config, std::span<const NodeId> node_ids);
 std::vector<NodeStatus> probe_all_nodes(const ClusterConfig& config);
+// Like probe_nodes, with a result of derive_confirmation_token. It accepts an expired certificate,
+// which must not keep a revocation from being confirmed.
+std::vector<NodeStatus> probe_credentials(const ClusterConfig& config,
+                                          std::span<const NodeId> node_ids,
+                                          const std::string& confirmation_token);
+
+// Returns those of `node_ids` that answer as nodes of this cluster.
+std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
+                                       std::span<const NodeId> node_ids);
 
 // Returns true if a running node cannot connect to the nodes that this program would start.
 // Throws InputError if the cause is a changed cluster ID, which no restart corrects.

@@ -64,6 +64,9 @@ class HttpConnection::Implementation {
     X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(tls_context_->native_handle());
     // An operator's certificate file need not contain its issuer.
     X509_VERIFY_PARAM_set_flags(parameters, X509_V_FLAG_PARTIAL_CHAIN);
+    if (endpoint_.accepts_expired_certificate) {
+      X509_VERIFY_PARAM_set_flags(parameters, X509_V_FLAG_NO_CHECK_TIME);
+    }
     tls_context_->set_verify_callback(asio::ssl::host_name_verification(endpoint_.address.host));
   }
 

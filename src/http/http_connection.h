@@ -16,6 +16,7 @@ struct Endpoint {
   // The PEM file of the certificates that the server's chain must lead to. Empty: plain HTTP.
   std::filesystem::path trusted_certificate_path;
   std::string cluster_id;  // A node of another cluster refuses each request.
+  bool accepts_expired_certificate = false;
 };
 
 enum class Method : std::uint8_t { kGet, kPost };

@@ -1,9 +1,11 @@
 #include "net/certificate.h"
 
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <vector>
 
 #include "net/network_address.h"
@@ -12,6 +14,8 @@
 namespace neroli {
 namespace {
 
+constexpr const char* kCommonNamePrefix = "neroli ";
+constexpr std::size_t kCommonNameRandomSize = 8;
 constexpr long kSecondsPerDay = 24L * 60 * 60;
 constexpr long kValidityDays = 820;  // Apple's systems refuse more than 825 in total.
 
@@ -31,6 +35,26 @@ std::string write_pem(const auto& write_object) {
   return {data, static_cast<std::size_t>(size)};
 }
 
+OpenSslPointer<BIO, BIO_free> create_pem_reader(const std::string& pem) {
+  OpenSslPointer<BIO, BIO_free> bio(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+  CHECK_OPENSSL(bio);
+  return bio;
+}
+
+// Returns null unless `files` has a certificate and its unencrypted private key.
+OpenSslPointer<X509, X509_free> parse_key_pair(const CertificateFiles& files) {
+  pem_password_cb* const refuse_passphrase = [](char*, int, int, void*) { return -1; };
+  OpenSslPointer<X509, X509_free> certificate(PEM_read_bio_X509(
+      create_pem_reader(files.certificate_pem).get(), nullptr, refuse_passphrase, nullptr));
+  const OpenSslPointer<EVP_PKEY, EVP_PKEY_free> key(PEM_read_bio_PrivateKey(
+      create_pem_reader(files.private_key_pem).get(), nullptr, refuse_passphrase, nullptr));
+  if (certificate && key && X509_check_private_key(certificate.get(), key.get()) == 1) {
+    return certificate;
+  }
+  ERR_clear_error();
+  return nullptr;
+}
+
 }  // namespace
 
 CertificateFiles create_self_signed_certificate(const std::set<std::string>& hosts) {
@@ -41,7 +65,7 @@ CertificateFiles create_self_signed_certificate(const std::set<std::string>& hos
   CHECK_OPENSSL(key && certificate);
 
   // Clients reject two certificates with the same issuer and serial number.
-  const std::string common_name = "neroli " + generate_random_hex(8);
+  const std::string common_name = kCommonNamePrefix + generate_random_hex(kCommonNameRandomSize);
   X509_NAME* const name = X509_get_subject_name(certificate);
   CHECK_OPENSSL(X509_NAME_add_entry_by_txt(
                     name, "CN", MBSTRING_ASC,
@@ -70,6 +94,21 @@ CertificateFiles create_self_signed_certificate(const std::set<std::string>& hos
     return PEM_write_bio_PrivateKey(bio, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
   return files;
+}
+
+bool is_key_pair(const CertificateFiles& files) { return parse_key_pair(files) != nullptr; }
+
+bool is_generated_key_pair(const CertificateFiles& files) {
+  const OpenSslPointer<X509, X509_free> certificate = parse_key_pair(files);
+  if (!certificate || X509_self_signed(certificate.get(), /*verify_signature=*/0) != 1)
+    return false;
+  std::array<char, 128> buffer{};
+  const std::string_view subject =
+      X509_NAME_oneline(X509_get_subject_name(certificate.get()), buffer.data(), buffer.size());
+  const std::string prefix = std::string("/CN=") + kCommonNamePrefix;
+  return subject.starts_with(prefix) &&
+         subject.size() == prefix.size() + (2 * kCommonNameRandomSize) &&
+         subject.find_first_not_of("0123456789abcdef", prefix.size()) == std::string_view::npos;
 }
 
 }  // namespace neroli

@@ -14,4 +14,10 @@ struct CertificateFiles {
 // sign other certificates. Precondition: `hosts` is not empty, and is_valid_host holds for each.
 CertificateFiles create_self_signed_certificate(const std::set<std::string>& hosts);
 
+// Returns true if `files` has a certificate and its unencrypted private key.
+bool is_key_pair(const CertificateFiles& files);
+
+// Returns true if `files` is a result of create_self_signed_certificate.
+bool is_generated_key_pair(const CertificateFiles& files);
+
 }  // namespace neroli

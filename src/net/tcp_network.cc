@@ -126,7 +126,18 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     disconnect_handlers_.push_back(std::move(handler));
   }
 
-  void set_secret(std::string_view secret) override { tls_context_.set_secret(secret); }
+  void set_secret(std::string_view secret) override {
+    if (!tls_context_.set_secret(secret)) return;
+    for (const auto& connection : std::exchange(inbound_connections_, {})) {
+      connection->close_socket();
+    }
+    for (const auto& entry : peers_) {
+      if (entry.second.state == LinkState::kClosed) continue;
+      const NodeId peer_id = entry.first;
+      drop_link(peer_id, "the secret has changed");
+      post(context_.io_context, [this, peer_id] { notify_disconnect(peer_id); });
+    }
+  }
 
   void set_contact_handler(ContactHandler handler) override {
     contact_handler_ = std::move(handler);

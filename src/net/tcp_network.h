@@ -53,7 +53,7 @@ struct NetworkCounters {
 class TcpNetwork : public Network {
  public:
   [[nodiscard]] virtual const NetworkCounters& get_counters() const = 0;
-  // Applies to later handshakes; open connections stay.
+  // A changed `secret` closes every connection, so that the previous secret grants no access.
   virtual void set_secret(std::string_view secret) = 0;
 };
 

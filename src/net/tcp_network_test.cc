@@ -251,6 +251,25 @@ TEST_F(TcpNetworkTest, RejectsAnotherSecretOrCluster) {
   }
 }
 
+TEST_F(TcpNetworkTest, ChangedSecretClosesOpenConnections) {
+  const TestNode& node = start_node(0);
+  const TestNode& peer = start_node(1);
+  expect_delivery(1, 0);
+  node.network->set_secret(kSecret);
+  EXPECT_EQ(node.get_counters().connected_peer_count, 1) << "the secret is unchanged";
+
+  node.network->set_secret("another secret");
+  ASSERT_EQ(node.get_counters().connected_peer_count, 0);
+  peer.send_message(0, "with the previous secret");
+  ASSERT_TRUE(wait_until([&] { return !node.disconnects.empty() && !peer.disconnects.empty(); }));
+  peer.network->set_secret("another secret");
+  ASSERT_TRUE(wait_until([&] {
+    return node.get_counters().connected_peer_count + peer.get_counters().connected_peer_count == 2;
+  }));
+  expect_delivery(1, 0);
+  EXPECT_THAT(node.messages, ::testing::Not(Contains("with the previous secret")));
+}
+
 TEST_F(TcpNetworkTest, RejectsInvalidFramesAndHellos) {
   const TestNode& node = start_node(0);
   const auto encode_message = [](std::size_t stream, const std::string& payload) {

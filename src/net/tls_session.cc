@@ -41,8 +41,10 @@ TlsContext::TlsContext(std::string_view secret) : context_(SSL_CTX_new(TLS_metho
       });
 }
 
-void TlsContext::set_secret(std::string_view secret) {
+bool TlsContext::set_secret(std::string_view secret) {
+  const auto previous_key = key_;
   SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), key_.data());
+  return key_ != previous_key;
 }
 
 SSL_SESSION* TlsContext::create_psk_session(SSL* ssl) {

@@ -21,7 +21,8 @@ class TlsContext {
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext() = default;
 
-  void set_secret(std::string_view secret);
+  // Returns true if `secret` differs from the previous one.
+  bool set_secret(std::string_view secret);
 
  private:
   friend class TlsSession;

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>
+#include <openssl/sha.h>
 
+#include <array>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 
@@ -15,14 +17,23 @@ namespace {
 
 constexpr std::size_t kMaxTokenFileSize = std::size_t{1} << 20;
 
-void validate_token_name(std::string_view name) {
-  if (name.empty() || name == kMainTokenName ||
-      !boost::all(name, boost::is_alnum() || boost::is_any_of("._-@"))) {
-    throw InputError(fmt::format(
-        "token name {:?} must have only letters, digits and ._-@, and differ from \"{}\"", name,
-        kMainTokenName));
-  }
+bool is_valid_token_name(std::string_view name) {
+  return !name.empty() && name != kMainTokenName &&
+         boost::all(name, boost::is_alnum() || boost::is_any_of("._-@"));
 }
+
+std::string describe_token_name_rule() {
+  return fmt::format("must have only letters, digits and ._-@, and differ from \"{}\"",
+                     kMainTokenName);
+}
+
+// Returns an empty text if the file is absent.
+std::string read_token_file(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) return {};
+  return std::string(remove_byte_order_mark(read_small_file(path, kMaxTokenFileSize)));
+}
+
+bool is_token_comment(const TextLine& line) { return trim_whitespace(line.text).starts_with('#'); }
 
 }  // namespace
 
@@ -30,28 +41,39 @@ std::filesystem::path get_client_tokens_path(const ClusterConfig& config) {
   return config.token_file.parent_path() / "client_tokens";
 }
 
-ApiTokens read_client_tokens(const ClusterConfig& config) {
+ApiTokens read_client_tokens(const ClusterConfig& config,
+                             const std::function<void(std::string_view)>& on_invalid_line) {
   const std::filesystem::path path = get_client_tokens_path(config);
-  if (!std::filesystem::exists(path)) return {};
   ApiTokens tokens;
-  const std::string text = read_small_file(path, kMaxTokenFileSize);
+  const std::string text = read_token_file(path);
   for (const TextLine& line : split_lines(text)) {
     const std::vector<std::string_view> fields = split_fields(line.text, " \t");
-    if (fields.empty()) continue;
-    if (fields.size() != 2 || fields[1].size() < kMinCredentialSize) {
-      throw InputError(fmt::format("{}:{}: expected a name and a token of at least {} characters",
-                                   path.string(), line.number, kMinCredentialSize));
+    if (fields.empty() || is_token_comment(line)) continue;
+    if (fields.size() == 2 && is_valid_token_name(fields[0]) &&
+        fields[1].size() >= kMinCredentialSize) {
+      tokens.emplace(fields[0], fields[1]);
+      continue;
     }
-    validate_token_name(fields[0]);
-    tokens.emplace(fields[0], fields[1]);
+    // The line is not quoted, because any field could be a token.
+    const std::string message =
+        fmt::format("{}:{}: expected a name and a token of at least {} characters; a name {}",
+                    path.string(), line.number, kMinCredentialSize, describe_token_name_rule());
+    if (!on_invalid_line) throw InputError(message);
+    on_invalid_line(message);
   }
   return tokens;
 }
 
 void write_client_tokens(const ClusterConfig& config, const ApiTokens& tokens) {
   std::string text;
+  const std::string previous_text = read_token_file(get_client_tokens_path(config));
+  for (const TextLine& line : split_lines(previous_text)) {
+    if (is_token_comment(line)) text += fmt::format("{}\n", line.text);
+  }
   for (const auto& [name, token] : tokens) {
-    validate_token_name(name);
+    if (!is_valid_token_name(name)) {
+      throw InputError(fmt::format("token name {:?} {}", name, describe_token_name_rule()));
+    }
     text += fmt::format("{} {}\n", name, token);
   }
   write_file_durably(get_client_tokens_path(config), text, kSecretFileMode);
@@ -61,6 +83,17 @@ ApiTokens read_all_tokens(const ClusterConfig& config) {
   ApiTokens tokens = read_client_tokens(config);
   tokens[kMainTokenName] = read_api_token(config);
   return tokens;
+}
+
+std::string derive_confirmation_token(const ApiTokens& tokens, const std::string& secret,
+                                      const CertificateFiles& certificate_files) {
+  std::string text;
+  for (const auto& [name, token] : tokens) text += fmt::format("{} {}\n", name, token);
+  text += fmt::format("\n{}\n{}\n{}", secret, certificate_files.certificate_pem,
+                      certificate_files.private_key_pem);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
 std::optional<std::string> find_token_name(const ApiTokens& tokens,

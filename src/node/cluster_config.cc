@@ -180,4 +180,9 @@ std::string read_peer_secret(const ClusterConfig& config) {
   return read_credential(config.secret_file);
 }
 
+CertificateFiles read_certificate_files(const ClusterConfig& config) {
+  return {.certificate_pem = read_input_file(config.http_certificate_file, kMaxConfigSize),
+          .private_key_pem = read_input_file(config.http_key_file, kMaxConfigSize)};
+}
+
 }  // namespace neroli

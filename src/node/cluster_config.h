@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "net/certificate.h"
 #include "net/network_address.h"
 #include "runtime/environment.h"
 
@@ -69,5 +70,8 @@ bool uses_https(const NodeConfig& node);
 // Both throw InputError if the file is absent or malformed.
 std::string read_api_token(const ClusterConfig& config);
 std::string read_peer_secret(const ClusterConfig& config);
+
+// Reads http_certificate_file and http_key_file. Throws InputError if one cannot be read.
+CertificateFiles read_certificate_files(const ClusterConfig& config);
 
 }  // namespace neroli

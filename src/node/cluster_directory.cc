@@ -76,6 +76,25 @@ void write_credential(const std::filesystem::path& path, const std::string& cred
   write_file_durably(path, credential + "\n", kSecretFileMode);
 }
 
+void require_generated_certificate(const std::filesystem::path& directory,
+                                   const ClusterConfig& config) {
+  const std::filesystem::path certificate_file = directory / kCertificateFileName;
+  const std::filesystem::path key_file = directory / kPrivateKeyFileName;
+  if (config.http_certificate_file != certificate_file || config.http_key_file != key_file ||
+      config.http_ca_file != certificate_file) {
+    throw InputError(
+        "cluster.toml names its own certificate, key or CA: replace those files and run `cluster "
+        "reload`");
+  }
+  const int file_count = int{exists(certificate_file)} + int{exists(key_file)};
+  if (file_count == 0) return;
+  if (file_count == 2 && is_generated_key_pair(read_certificate_files(config))) return;
+  throw InputError(
+      fmt::format("{} and {} are not a pair that neroli generated: replace them and run `cluster "
+                  "reload`, or move both away and repeat this command for a self-signed pair",
+                  certificate_file.string(), key_file.string()));
+}
+
 void write_new_certificate(const std::filesystem::path& directory,
                            const std::vector<NodeConfig>& nodes) {
   std::set<std::string> https_hosts;

@@ -27,6 +27,11 @@ std::string generate_credential();
 // Replaces `path` by a file of mode 0600. Throws StorageError.
 void write_credential(const std::filesystem::path& path, const std::string& credential);
 
+// Throws InputError if write_new_certificate would overwrite an operator's own certificate or key,
+// or write files that the nodes or the clients of `config` do not use.
+void require_generated_certificate(const std::filesystem::path& directory,
+                                   const ClusterConfig& config);
+
 // Replaces `http.crt` and `http.key` by a self-signed pair for the nodes that use HTTPS, if there
 // are any. Throws StorageError.
 void write_new_certificate(const std::filesystem::path& directory,

@@ -30,8 +30,8 @@ class Node {
   // See MemberService::hand_over_searches.
   void hand_over_searches(std::function<void()> completion);
 
-  // New peer connections use the current contents of the secret's file. Throws InputError.
-  void reload_secret() { network_->set_secret(read_peer_secret(options_.config)); }
+  // See TcpNetwork::set_secret.
+  void set_secret(std::string_view secret) { network_->set_secret(secret); }
 
   [[nodiscard]] const NodeOptions& get_options() const { return options_; }
   [[nodiscard]] Clock& get_clock() const { return *clock_; }

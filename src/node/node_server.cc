@@ -93,10 +93,17 @@ struct NodeServer::Parts final : RouterHost {
             io_context, create_http_options(node.get_options(), node.get_memory_accountant()))),
         api_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-api"),
         bulk_executor(io_context, kApiThreadCount, ThreadPriority::kNormal, "neroli-bulk"),
-        tokens(read_all_tokens(node.get_options().config)) {}
+        tokens(read_all_tokens(node.get_options().config)),
+        secret(read_peer_secret(node.get_options().config)) {
+    if (http_server->get_certificate_expiry()) {
+      certificate_files = read_certificate_files(node.get_options().config);
+    }
+    derive_confirmation_tokens();
+  }
 
   [[nodiscard]] std::string authorize_request(const HttpRequest& request) const override {
     std::optional<std::string> token_name = find_token_name(tokens, request.authorization);
+    if (find_token_name(confirmation_tokens, request.authorization)) token_name = kMainTokenName;
     if (!token_name) {
       throw ApiError(ErrorCode::kUnauthorized,
                      "send the cluster's token in the header `Authorization: Bearer TOKEN`");
@@ -122,11 +129,33 @@ struct NodeServer::Parts final : RouterHost {
   }
 
   void reload_credentials() {
-    reload_credential("tokens", [this] { tokens = read_all_tokens(node.get_options().config); });
-    reload_credential("secret", [this] { node.reload_secret(); });
+    const ClusterConfig& config = node.get_options().config;
+    reload_credential("token", [&] { tokens[kMainTokenName] = read_api_token(config); });
+    reload_credential("client tokens", [&] {
+      // A malformed line must not keep the token of a removed line valid.
+      ApiTokens new_tokens = read_client_tokens(
+          config, [](std::string_view error) { spdlog::error("SIGHUP: skipping {}", error); });
+      new_tokens.insert(tokens.extract(kMainTokenName));
+      tokens = std::move(new_tokens);
+    });
+    reload_credential("secret", [&] {
+      secret = read_peer_secret(config);
+      node.set_secret(secret);
+    });
     if (http_server->get_certificate_expiry()) {
-      reload_credential("certificate", [this] { http_server->reload_certificate(); });
+      reload_credential("certificate", [&] {
+        CertificateFiles new_files = read_certificate_files(config);
+        http_server->reload_certificate();
+        certificate_files = std::move(new_files);
+      });
     }
+    derive_confirmation_tokens();
+  }
+
+  void derive_confirmation_tokens() {
+    confirmation_tokens = {
+        {"with certificate", derive_confirmation_token(tokens, secret, certificate_files)},
+        {"without certificate", derive_confirmation_token(tokens, secret, {})}};
   }
 
   boost::asio::io_context io_context{1};
@@ -137,6 +166,9 @@ struct NodeServer::Parts final : RouterHost {
   ThreadPool api_executor;
   ThreadPool bulk_executor;
   ApiTokens tokens;
+  std::string secret;
+  CertificateFiles certificate_files;  // Empty without HTTPS.
+  ApiTokens confirmation_tokens;
   std::unique_ptr<HttpHandler> router;
 };
 
@@ -165,8 +197,10 @@ void run_worker_in_foreground(NodeOptions options) {
   boost::asio::signal_set reload_signal(io_context, SIGHUP);
   Node node(io_context, std::move(options));
   StopSignals stop_signals(io_context, node);
-  handle_each_signal(reload_signal,
-                     [&node] { reload_credential("secret", [&node] { node.reload_secret(); }); });
+  handle_each_signal(reload_signal, [&node] {
+    reload_credential("secret",
+                      [&node] { node.set_secret(read_peer_secret(node.get_options().config)); });
+  });
   request_low_thread_latency();
   node.start_protocols();
   io_context.run();

@@ -1,86 +1,16 @@
-"""`neroli cluster up --hosts`, against an sshd on loopback whose shell is tcsh."""
+"""`neroli cluster` on hosts that it reaches by ssh."""
 
-import os
-import socket
-import subprocess
-import tomllib
-import unittest
+import json
+import shutil
 from pathlib import Path
 
-from support import NODE_RESOURCES, PARKING, CommandTest, find_processes, run_tests, wait_until
+from ssh_case import REFUSING_HOST, SshCase
+from support import BINARY, NODE_RESOURCES, PARKING, find_processes, run_tests
 
-SSHD = Path("/usr/sbin/sshd")
-# The server refuses the key that the client offers to this address.
-REFUSING_HOST = "127.0.0.3"
+HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.2"]
 
 
-@unittest.skipUnless(SSHD.exists(), f"{SSHD} is absent")
-class SshTest(CommandTest):
-    def setUp(self):
-        super().setUp()
-        for name in ("host_key", "user_key", "unknown_key"):
-            self.run_program("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", name)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
-        self.start_sshd(port)
-        self.write_file("known_hosts", "test " + (self.directory / "host_key.pub").read_text())
-        self.write_file(
-            "ssh_config",
-            f"""
-            Port {port}
-            HostKeyAlias test
-            IdentitiesOnly yes
-            RemoteCommand true
-            IdentityAgent none
-            UserKnownHostsFile {self.directory}/known_hosts
-            Host {REFUSING_HOST}
-              IdentityFile {self.directory}/unknown_key
-            Host * !{REFUSING_HOST}
-              IdentityFile {self.directory}/user_key
-            """,
-        )
-        self.remote_directory = self.directory / "remote's $directory!x"
-
-    def start_sshd(self, port):
-        config = self.write_file(
-            "sshd_config",
-            f"""
-            ListenAddress 127.0.0.1:{port}
-            ListenAddress 127.0.0.2:{port}
-            ListenAddress {REFUSING_HOST}:{port}
-            HostKey {self.directory}/host_key
-            PidFile {self.directory}/sshd.pid
-            AuthorizedKeysFile {self.directory}/user_key.pub
-            AuthenticationMethods publickey
-            StrictModes no
-            ForceCommand exec tcsh -fc "$SSH_ORIGINAL_COMMAND"
-            SetEnv HOME={self.directory}
-            """,
-        )
-        if os.geteuid() == 0:
-            Path("/run/sshd").mkdir(mode=0o755, exist_ok=True)  # For privilege separation.
-        server = subprocess.Popen([SSHD, "-D", "-f", config, "-E", self.directory / "sshd.log"])
-        self.addCleanup(server.wait)
-        self.addCleanup(server.terminate)
-        wait_until((self.directory / "sshd.pid").exists, "sshd listens")
-
-    def start_hosts(self, hosts, expected_status):
-        self.run_neroli("cluster", "init", "--dir", "ports", "--local", len(hosts))
-        nodes = tomllib.loads((self.directory / "ports/cluster.toml").read_text())["nodes"]
-        self.addCleanup(self.run_cluster, "down", expected_status=expected_status)
-        return self.run_cluster(
-            "up",
-            *("--hosts", self.write_file("hosts", "\n".join(hosts))),
-            *("--base-port", nodes[0]["peer_address"].split(":")[1]),
-            *("--ssh-config", "ssh_config", "--remote-dir", self.remote_directory),
-            *NODE_RESOURCES,
-            expected_status=expected_status,
-        )
-
-    def assert_cluster_solves(self):
-        (job,) = self.run_json("solve", PARKING, "--config", "main/cluster.toml", "--force")
-        self.assert_expected_result(PARKING, job["result"])
-
+class SshTest(SshCase):
     def test_up_restart_and_down(self):
         user = self.run_program("id", "-un").stdout.strip()
         self.start_hosts(["127.0.0.1", f"{user}@127.0.0.2  # comment", "127.0.0.2"], 0)
@@ -101,6 +31,136 @@ class SshTest(CommandTest):
         errors = self.start_hosts(["127.0.0.1", "127.0.0.2", REFUSING_HOST], 3).stderr
         self.assertRegex(errors, f"^error: host {REFUSING_HOST} failed: .*Permission denied.*\n$")
         self.assertEqual(len(find_processes(self.remote_directory)), 2)
+
+    def solve_job(self):
+        return self.run_json("solve", PARKING, "--config", "main/cluster.toml")[0]["id"]
+
+    def assert_job_exists(self, job_id):
+        self.run_neroli("result", job_id, "--config", "main/cluster.toml")
+
+    def replace_hosts(self, new_hosts):
+        config = self.directory / "main/cluster.toml"
+        for old_host, new_host in new_hosts.items():
+            config.write_text(config.read_text().replace(old_host, new_host))
+
+    def remove_settings_after_release_0_4_0(self):
+        settings = json.loads((self.directory / "main/launch.json").read_text())
+        new_keys = {"has_started", "hosts"}
+        old_settings = {key: settings[key] for key in settings.keys() - new_keys}
+        self.write_file("main/launch.json", json.dumps(old_settings))
+
+    def test_new_addresses_keep_the_jobs_and_the_ssh_users(self):
+        user = self.run_program("id", "-un").stdout.strip()
+        ssh_config = self.directory / "ssh_config"
+        ssh_config.write_text("User absent-user\n" + ssh_config.read_text())
+        self.start_hosts([f"{user}@{host}" for host in HOSTS])
+        job_id = self.solve_job()
+        self.run_cluster("down")
+        self.replace_hosts({"127.0.0.1": "127.0.0.4", "127.0.0.2": "127.0.0.5"})
+        self.run_cluster("up")
+        self.assert_job_exists(job_id)
+
+        # The edit precedes `down`.
+        self.replace_hosts({"127.0.0.4": "127.0.0.1", "127.0.0.5": "127.0.0.2"})
+        self.assertIn("run `cluster down`", self.run_cluster("up", expected_status=3).stderr)
+        self.run_cluster("down")
+        self.assertEqual(find_processes(self.remote_directory), [])
+        self.run_cluster("up")
+        self.assert_job_exists(job_id)
+
+    def test_directory_of_an_earlier_release_keeps_the_jobs_at_new_addresses(self):
+        user = self.run_program("id", "-un").stdout.strip()
+        self.start_hosts([f"{user}@{host}" for host in HOSTS])
+        job_id = self.solve_job()
+        self.run_cluster("down")
+        self.remove_settings_after_release_0_4_0()
+        self.run_cluster("up", "--remote-dir", "mistyped", expected_status=2)
+        self.replace_hosts({"127.0.0.2": "127.0.0.5"})
+        self.run_cluster("up")
+        self.assert_job_exists(job_id)
+        settings = json.loads((self.directory / "main/launch.json").read_text())
+        self.assertEqual(settings["ssh_users"]["127.0.0.5"], user)
+
+    def test_remote_directory_changes_only_with_the_data(self):
+        self.start_hosts(HOSTS)
+        job_id = self.solve_job()
+        new_option = ("--remote-dir", self.directory / "moved")
+        self.run_cluster("up", *new_option, expected_status=2)
+        self.run_cluster("down")
+        self.assertIn("0 of 3", self.run_cluster("up", *new_option, expected_status=2).stderr)
+        self.remote_directory.rename(new_option[1])
+        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+        self.run_cluster("up", *new_option)
+        self.assert_job_exists(job_id)
+
+    def test_second_cluster_leaves_a_shared_remote_directory_alone(self):
+        self.start_hosts(HOSTS)
+        process_ids = find_processes(self.remote_directory)
+        second = ("--dir", "second")
+        self.addCleanup(self.run_neroli, "cluster", "down", *second)
+        process = self.run_neroli(
+            *("cluster", "up", *second, *NODE_RESOURCES, "--ssh-config", "ssh_config"),
+            *("--hosts", self.write_file("more-hosts", "127.0.0.1\n127.0.0.4")),
+            *("--base-port", self.select_base_port(1), "--remote-dir", self.remote_directory),
+            expected_status=2,
+        )
+        self.assertIn("another cluster", process.stderr)
+        self.run_neroli("cluster", "rotate", "token", "secret", *second)
+        self.run_neroli("cluster", "down", *second)
+        self.assertEqual(find_processes(self.remote_directory), process_ids)
+        self.assertEqual(
+            (self.remote_directory / "127.0.0.1/secret").read_text(),
+            (self.directory / "main/secret").read_text(),
+        )
+        self.run_neroli("cluster", "up", *second, "--remote-dir", self.directory / "second-remote")
+
+    def test_reload_applies_a_deleted_token_file(self):
+        self.start_hosts(HOSTS)
+        self.write_file("client/token", self.run_cluster("add-token", "alice").stdout)
+        config = shutil.copy(self.directory / "main/cluster.toml", self.directory / "client")
+        self.run_neroli("jobs", "--config", config)
+        (self.directory / "main/client_tokens").unlink()
+        self.run_cluster("reload")
+        self.run_neroli("jobs", "--config", config, expected_status=2)
+
+    def test_token_is_rotated_while_a_host_fails(self):
+        self.start_hosts(["127.0.0.1", "127.0.0.2", REFUSING_HOST], 3)
+        old_directory = shutil.copytree(self.directory / "main", self.directory / "old")
+        self.assertIn(REFUSING_HOST, self.run_cluster("rotate", "token", expected_status=3).stderr)
+        process = self.run_neroli("cluster", "status", "--dir", old_directory, expected_status=3)
+        self.assertEqual(process.stdout.count("refuses the token"), 2)
+        self.assert_cluster_solves()
+
+    def test_down_needs_neither_the_program_name_nor_the_installed_program(self):
+        self.start_hosts(HOSTS)
+        for program in self.remote_directory.glob("*/neroli"):
+            program.unlink()
+            program.touch()
+        self.run_program(
+            shutil.copy(BINARY, self.directory / "renamed"), "cluster", "down", "--dir", "main"
+        )
+        self.assertEqual(find_processes(self.remote_directory), [])
+
+    def test_libraries_are_found_in_a_directory_with_a_colon(self):
+        """The directory of a host with an IPv6 address has colons too."""
+        self.remote_directory = self.directory / "remote:1"
+        self.start_hosts(["127.0.0.1"])
+        (process_id,) = find_processes(self.remote_directory)
+        mappings = Path(f"/proc/{process_id}/maps").read_text()
+        self.assertIn(f"{self.remote_directory}/127.0.0.1/libhwy", mappings)
+
+    def test_interrupted_copy_keeps_the_installed_files(self):
+        self.start_hosts(HOSTS)
+        ssh = self.write_file(
+            "bin/ssh", f'#!/bin/sh\nhead -c 1000000 | {shutil.which("ssh")} "$@"\n'
+        )
+        ssh.chmod(0o755)
+        search_path = f"PATH={ssh.parent}:{self.environment['PATH']}"
+        self.run_program(
+            "env", search_path, BINARY, "cluster", "reload", "--dir", "main", expected_status=3
+        )
+        program = self.remote_directory / "127.0.0.1/neroli"
+        self.assertEqual(program.stat().st_size, BINARY.stat().st_size)
 
 
 if __name__ == "__main__":

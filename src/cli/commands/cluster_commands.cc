@@ -13,6 +13,8 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"
 #include "cli/launch/cluster_setup.h"
+#include "cli/launch/cluster_start.h"
+#include "cli/launch/credential_reload.h"
 #include "cli/terminal.h"
 #include "node/node_server.h"
 
@@ -58,17 +60,40 @@ std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeI
                                [&](const NodeStatus& status) { return status.state >= state; });
 }
 
-// Returns false, and prints the causes, if a node does not stop or start.
-bool restart_nodes(NodeLauncher& launcher, const ClusterConfig& config,
-                   std::span<const NodeId> node_ids) {
+// Returns false, and prints the causes, if a node does not start.
+bool start_nodes(const ManagedCluster& cluster, NodeLauncher& launcher, const Options& options,
+                 std::span<const NodeId> node_ids) {
+  // With --this-host, the command on the operator's machine has checked the job stores.
+  return report_failures(options.cluster.is_this_host
+                             ? launcher.start_nodes(node_ids)
+                             : start_stopped_nodes(cluster, launcher, node_ids));
+}
+
+// Prints the causes if a node does not stop.
+ExitStatus stop_nodes(const ClusterConfig& config, NodeLauncher& launcher,
+                      std::span<const NodeId> node_ids) {
+  if (!report_failures(launcher.stop_nodes(node_ids))) return ExitStatus::kUnavailable;
+  const std::vector<NodeId> running_ids = find_running_nodes(config, node_ids);
+  for (const NodeId node_id : running_ids) {
+    print_error(
+        fmt::format("node {0} is still running: `cluster up` did not start its process, or "
+                    "node-{0}.pid is lost",
+                    node_id));
+  }
+  return running_ids.empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
+}
+
+// Prints the causes if a node does not stop or start.
+ExitStatus restart_nodes(const ManagedCluster& cluster, NodeLauncher& launcher,
+                         const Options& options, std::span<const NodeId> node_ids) {
   // One unreachable host must not leave the nodes of the others stopped.
-  const bool has_stopped = report_failures(launcher.stop_nodes(node_ids));
-  const bool has_started = report_failures(launcher.start_nodes(node_ids));
-  if (!has_stopped || !has_started) return false;
-  wait_until_healthy(config, {node_ids.begin(), node_ids.end()});
+  const ExitStatus stop_status = stop_nodes(cluster.config, launcher, node_ids);
+  if (!start_nodes(cluster, launcher, options, node_ids)) return ExitStatus::kUnavailable;
+  if (stop_status != ExitStatus::kSuccess) return stop_status;
+  wait_until_healthy(cluster.config, {node_ids.begin(), node_ids.end()});
   fmt::print("Restarted node {}.\n", fmt::join(node_ids, ", "));
   std::fflush(stdout);
-  return true;
+  return ExitStatus::kSuccess;
 }
 
 std::string format_config_path(const Options& options) {
@@ -133,12 +158,13 @@ ExitStatus run_cluster_init(const Options& options) {
 ExitStatus run_cluster_up(const Options& options) {
   const bool exists = std::filesystem::exists(std::filesystem::path(options.cluster.directory) /
                                               kClusterConfigFileName);
-  const ManagedCluster cluster =
-      exists ? open_managed_cluster(options) : create_managed_cluster(options);
+  if (!exists) create_managed_cluster(options);
+  const UniqueDescriptor lock = lock_cluster_directory(options);
+  const ManagedCluster cluster = open_managed_cluster(options);
   const ClusterConfig& config = cluster.config;
   const std::vector<NodeId> node_ids = select_nodes(config, options.cluster);
   if (exists && !options.cluster.is_this_host) require_compatible_nodes(config);
-  if (!report_failures(create_launcher(cluster)->start_nodes(node_ids))) {
+  if (!start_nodes(cluster, *create_launcher(cluster), options, node_ids)) {
     return ExitStatus::kUnavailable;
   }
   if (options.cluster.is_this_host) return ExitStatus::kSuccess;
@@ -162,22 +188,13 @@ ExitStatus run_cluster_up(const Options& options) {
 ExitStatus run_cluster_down(const Options& options) {
   const ManagedCluster cluster = open_managed_cluster(options);
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
-  if (!report_failures(create_launcher(cluster)->stop_nodes(node_ids))) {
-    return ExitStatus::kUnavailable;
-  }
-  const std::vector<NodeStatus> statuses = probe_nodes(cluster.config, node_ids);
-  ExitStatus exit_status = ExitStatus::kSuccess;
-  for (std::size_t index = 0; index < statuses.size(); ++index) {
-    if (statuses[index].state == NodeState::kUnreachable) continue;
-    print_error(fmt::format("node {} is still running: `cluster up` did not start its process",
-                            node_ids[index]));
-    exit_status = ExitStatus::kFailure;
-  }
-  return exit_status;
+  return stop_nodes(cluster.config, *create_launcher(cluster), node_ids);
 }
 
 ExitStatus run_cluster_restart(const Options& options) {
+  const UniqueDescriptor lock = lock_cluster_directory(options);
   const ManagedCluster cluster = open_managed_cluster(options);
+  validate_credentials(cluster);
   const std::size_t node_count = cluster.config.nodes.size();
   const std::size_t batch_size = options.cluster.restart_batch_size;
   if (batch_size > 1 && 2 * batch_size >= node_count) {
@@ -190,8 +207,7 @@ ExitStatus run_cluster_restart(const Options& options) {
     require_compatible_nodes(cluster.config);
   } else if (has_incompatible_node(cluster.config)) {
     print_warning("the wire protocol version changes, so all nodes restart at once");
-    return restart_nodes(*launcher, cluster.config, node_ids) ? ExitStatus::kSuccess
-                                                              : ExitStatus::kUnavailable;
+    return restart_nodes(cluster, *launcher, options, node_ids);
   }
   // A node that starts with a new secret or token must find the others with the same.
   for (const LaunchFailure& failure : launcher->reload_nodes(select_nodes(cluster.config, {}))) {
@@ -207,7 +223,8 @@ ExitStatus run_cluster_restart(const Options& options) {
           fmt::format("the healthy nodes other than {} are not a majority: run `cluster up` first",
                       fmt::join(batch, ", ")));
     }
-    if (!restart_nodes(*launcher, cluster.config, batch)) return ExitStatus::kUnavailable;
+    const ExitStatus exit_status = restart_nodes(cluster, *launcher, options, batch);
+    if (exit_status != ExitStatus::kSuccess) return exit_status;
   }
   return ExitStatus::kSuccess;
 }

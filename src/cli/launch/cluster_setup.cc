@@ -1,13 +1,17 @@
 #include "cli/launch/cluster_setup.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <set>
 
 #include "base/errors.h"
 #include "cli/files.h"
+#include "cli/launch/cluster_start.h"
 #include "cli/launch/loopback_ports.h"
+#include "cli/process.h"
 #include "node/cluster_directory.h"
 #include "puzzle/text.h"
 
@@ -77,6 +81,38 @@ void check_stored_nodes(const ClusterOptions& options, ManagedCluster& cluster) 
   }
 }
 
+// Gives a host that has replaced another in cluster.toml the ssh user of that one. Returns true if
+// `settings` has changed.
+bool update_ssh_users(const std::vector<NodeConfig>& nodes, LaunchSettings& settings) {
+  if (settings.ssh_users.empty()) return false;
+  std::vector<std::string> hosts;
+  for (const NodeConfig& node : nodes) hosts.push_back(node.peer_address.host);
+  const std::vector<std::string> previous_hosts = std::exchange(settings.hosts, hosts);
+  if (previous_hosts == hosts) return false;
+  auto& users = settings.ssh_users;
+  if (previous_hosts.size() == hosts.size()) {
+    for (std::size_t index = 0; index < hosts.size(); ++index) {
+      const auto user = users.find(previous_hosts[index]);
+      if (user != users.end() && std::ranges::count(previous_hosts, hosts[index]) == 0) {
+        users.try_emplace(hosts[index], user->second);
+      }
+    }
+    return true;
+  }
+  // Releases before 0.4.1 do not record the hosts. The user is still known if all removed hosts
+  // have the same one, and as many hosts have none.
+  std::set<std::string> new_hosts(hosts.begin(), hosts.end());
+  std::vector<std::string> removed_users;
+  for (const auto& [host, user] : users) {
+    if (new_hosts.erase(host) == 0) removed_users.push_back(user);
+  }
+  if (removed_users.size() == new_hosts.size() &&
+      std::set(removed_users.begin(), removed_users.end()).size() == 1) {
+    for (const std::string& host : new_hosts) users[host] = removed_users.front();
+  }
+  return true;
+}
+
 }  // namespace
 
 ManagedCluster create_managed_cluster(const Options& options) {
@@ -96,6 +132,7 @@ ManagedCluster create_managed_cluster(const Options& options) {
   }
   cluster.config = initialize_cluster_directory(cluster_options.directory, nodes);
   apply_launch_options(options, cluster.settings);
+  cluster.settings.has_started = false;
   save_launch_settings(cluster_options.directory, cluster.settings);
   return open_managed_cluster(options);
 }
@@ -107,14 +144,36 @@ ManagedCluster open_managed_cluster(const Options& options) {
   cluster.config = load_cluster_config(cluster.directory / kClusterConfigFileName);
   cluster.settings = load_launch_settings(cluster.directory);
   check_stored_nodes(options.cluster, cluster);
-  if (apply_launch_options(options, cluster.settings)) {
-    save_launch_settings(cluster.directory, cluster.settings);
-  }
+  const std::string previous_directory = cluster.settings.remote_directory;
+  const bool has_new_hosts = update_ssh_users(cluster.config.nodes, cluster.settings);
+  const bool has_option = apply_launch_options(options, cluster.settings);
+  const LaunchSettings new_settings = cluster.settings;
   cluster.settings.uses_ssh |= std::ranges::any_of(cluster.config.nodes, [](const auto& node) {
     return !is_loopback_host(node.peer_address.host);
   });
   cluster.settings.uses_ssh &= !options.cluster.is_this_host;
+  if (new_settings.remote_directory != previous_directory) {
+    check_remote_directory_change(cluster, previous_directory);
+  }
+  // A command without options also works on a read-only directory.
+  if (has_option || (has_new_hosts && access(cluster.directory.c_str(), W_OK) == 0)) {
+    save_launch_settings(cluster.directory, new_settings);
+  }
   return cluster;
+}
+
+UniqueDescriptor lock_cluster_directory(const Options& options) {
+  const std::string& directory = options.cluster.directory;
+  UniqueDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock.get() < 0) {
+    throw InputError(fmt::format("cannot open the cluster directory {}: {}", directory,
+                                 std::generic_category().message(errno)));
+  }
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    print_warning(fmt::format("waiting for another `cluster` command on {}", directory));
+    check_system_call(flock(lock.get(), LOCK_EX), "flock");
+  }
+  return lock;
 }
 
 std::vector<NodeId> select_nodes(const ClusterConfig& config, const ClusterOptions& options) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/unique_descriptor.h"
 #include "cli/launch/node_launcher.h"
 #include "cli/options.h"
 
@@ -14,6 +15,10 @@ ManagedCluster create_managed_cluster(const Options& options);
 // Loads --dir. Launch options replace the stored settings. --local and --hosts, if given, must
 // describe the stored nodes.
 ManagedCluster open_managed_cluster(const Options& options);
+
+// Waits until no other command holds the lock on --dir, and returns it. A command that changes or
+// copies credentials takes it before it reads them.
+UniqueDescriptor lock_cluster_directory(const Options& options);
 
 // Returns the distinct nodes of --id, or all nodes.
 std::vector<NodeId> select_nodes(const ClusterConfig& config, const ClusterOptions& options);

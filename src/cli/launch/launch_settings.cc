@@ -13,20 +13,25 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResources, thread_count, memory_limit_byt
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSettings, resources, uses_ssh, ssh_config_file,
                                    remote_directory, ssh_users)
 
-constexpr const char* kLaunchSettingsFileName = "launch.json";
-
 LaunchSettings load_launch_settings(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kLaunchSettingsFileName;
   if (!std::filesystem::exists(path)) return {};
   try {
-    return nlohmann::json::parse(read_file(path)).get<LaunchSettings>();
+    const auto json = nlohmann::json::parse(read_file(path));
+    auto settings = json.get<LaunchSettings>();
+    settings.hosts = json.value("hosts", settings.hosts);
+    if (json.contains("has_started")) settings.has_started = json.at("has_started").get<bool>();
+    return settings;
   } catch (const nlohmann::json::exception& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
 }
 
 void save_launch_settings(const std::filesystem::path& directory, const LaunchSettings& settings) {
-  replace_file(directory / kLaunchSettingsFileName, nlohmann::json(settings).dump(2) + "\n");
+  nlohmann::json json = settings;
+  if (!settings.hosts.empty()) json["hosts"] = settings.hosts;
+  if (settings.has_started) json["has_started"] = *settings.has_started;
+  replace_file(directory / kLaunchSettingsFileName, json.dump(2) + "\n");
 }
 
 }  // namespace neroli::cli

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/node_resources.h"
 
@@ -16,7 +18,12 @@ struct LaunchSettings {
   std::string ssh_config_file;                   // Absolute, or empty for ssh's default.
   std::string remote_directory;                  // Empty: neroli-CLUSTER_ID in the home directory.
   std::map<std::string, std::string> ssh_users;  // By host.
+  std::vector<std::string> hosts;  // By node ID, as cluster.toml had them at the last command.
+  // True once a node has run. Releases before 0.4.1 do not record it.
+  std::optional<bool> has_started;
 };
+
+inline constexpr const char* kLaunchSettingsFileName = "launch.json";
 
 // Returns the defaults if the directory has no such file. Throws InputError.
 LaunchSettings load_launch_settings(const std::filesystem::path& directory);

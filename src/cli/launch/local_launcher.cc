@@ -9,9 +9,11 @@
 #include <thread>
 
 #include "cli/cluster_access.h"
+#include "cli/launch/credential_reload.h"
 #include "cli/launch/node_launcher.h"
 #include "cli/process.h"
 #include "node/node_options.h"
+#include "storage/file_descriptor.h"
 
 namespace neroli::cli {
 namespace {
@@ -20,6 +22,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kStartTimeout{120};
 constexpr std::chrono::seconds kStopTimeout = kMaxHandoverDuration + std::chrono::seconds(15);
+constexpr std::chrono::seconds kReloadTimeout{20};
 constexpr std::chrono::milliseconds kPollInterval{10};
 
 std::string read_last_line(const std::filesystem::path& path) {
@@ -34,6 +37,16 @@ std::string read_last_line(const std::filesystem::path& path) {
 class LocalLauncher final : public NodeLauncher {
  public:
   explicit LocalLauncher(ManagedCluster cluster) : cluster_(std::move(cluster)) {}
+
+  StoreSurvey survey_stores(std::span<const NodeId> node_ids) override {
+    StoreSurvey survey;
+    for (const NodeId node_id : node_ids) {
+      const std::filesystem::path path = get_path(node_id, "") / "jobs.db";
+      const bool has_store = is_regular_file(path) && file_size(path) > 0;
+      (has_store ? survey.stored_ids : survey.empty_ids).push_back(node_id);
+    }
+    return survey;
+  }
 
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
     std::vector<NodeId> started_ids;
@@ -72,17 +85,21 @@ class LocalLauncher final : public NodeLauncher {
   }
 
   std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) override {
+    std::vector<NodeId> pending_ids;
     for (const NodeId node_id : node_ids) {
-      if (const std::optional<pid_t> process_id = find_process(node_id)) kill(*process_id, SIGHUP);
+      const std::optional<pid_t> process_id = find_process(node_id);
+      if (process_id && kill(*process_id, SIGHUP) == 0) pending_ids.push_back(node_id);
     }
-    // The probe also waits for each event thread, which has the signal in its queue.
-    const std::vector<NodeStatus> statuses = probe_nodes(cluster_.config, node_ids);
+    const Clock::time_point deadline = Clock::now() + kReloadTimeout;
+    while (!pending_ids.empty() && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kPollInterval);
+      pending_ids = find_unconfirmed_nodes(cluster_, pending_ids);
+    }
     std::vector<LaunchFailure> failures;
-    for (std::size_t index = 0; index < statuses.size(); ++index) {
-      if (!statuses[index].has_responded || find_process(node_ids[index])) continue;
-      failures.push_back(
-          fmt::format("`cluster up` did not start node {}: give it the files and send it SIGHUP",
-                      node_ids[index]));
+    for (const NodeId node_id : pending_ids) {
+      failures.push_back(fmt::format("node {} did not confirm the reload within {} s: see {}",
+                                     node_id, kReloadTimeout.count(),
+                                     get_path(node_id, ".log").string()));
     }
     return failures;
   }
@@ -122,7 +139,11 @@ class LocalLauncher final : public NodeLauncher {
                                             .input_descriptor = input.get(),
                                             .output_descriptor = log_file.get(),
                                             .daemon_descriptor = pid_file.get()});
-    check_system_call(dprintf(pid_file.get(), "%d\n", process_id), "cannot write the pid file");
+    if (dprintf(pid_file.get(), "%d\n", process_id) < 0) {
+      const int error_number = errno;
+      kill(process_id, SIGKILL);  // No later command could stop it.
+      throw_storage_error("write", get_path(node_id, ".pid"), error_number);
+    }
     return true;
   }
 

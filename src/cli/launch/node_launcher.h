@@ -15,16 +15,25 @@ namespace neroli::cli {
 // An error message that names a node or a host.
 using LaunchFailure = std::string;
 
+// The nodes of a host that failed are in neither list.
+struct StoreSurvey {
+  std::vector<NodeId> stored_ids;  // These nodes have a job store.
+  std::vector<NodeId> empty_ids;
+  std::vector<LaunchFailure> failures;
+};
+
 // Starts and stops the node processes of a cluster directory. Each operation is idempotent.
 class NodeLauncher {
  public:
   virtual ~NodeLauncher() = default;
+  // Changes nothing. Throws InputError if a node's directory belongs to another cluster.
+  virtual StoreSurvey survey_stores(std::span<const NodeId> node_ids) = 0;
   // Returns when each node answers HTTP requests or has failed. It need not be healthy yet.
   virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each process has ended or could not be reached. The data directories stay.
   virtual std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) = 0;
-  // Sends SIGHUP to each running node, once its host has the directory's credentials. A launcher
-  // reads those only once.
+  // Sends SIGHUP to each node that it started, once its host has the directory's credentials, and
+  // returns when the node has loaded them or has failed to. A launcher reads those only once.
   virtual std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) = 0;
 };
 
@@ -32,6 +41,11 @@ struct ManagedCluster {
   std::filesystem::path directory;  // Absolute.
   ClusterConfig config;
   LaunchSettings settings;
+
+  // Returns true if `path` is inside `directory`. Only such files are copied to hosts.
+  [[nodiscard]] bool contains_file(const std::filesystem::path& path) const {
+    return *path.lexically_normal().lexically_relative(directory).begin() != "..";
+  }
 };
 
 // Runs node I on this machine with node-I/, node-I.log and node-I.pid in the cluster directory.

@@ -3,16 +3,24 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
+#include <mutex>
 #include <optional>
+#include <set>
 
 #include "cli/launch/node_launcher.h"
+#include "cli/launch/remote_nodes.h"
 #include "cli/process.h"
 #include "node/api_tokens.h"
 #include "puzzle/text.h"
 
 namespace neroli::cli {
 namespace {
+
+constexpr std::chrono::seconds kListTimeout{60};
+// For the copy of the program over a slow link, or for a node's handover.
+constexpr std::chrono::seconds kCommandTimeout{1800};
 
 // Returns the loaded shared libraries that a stock host lacks. The release build links every other
 // third-party library statically.
@@ -31,35 +39,112 @@ std::vector<std::filesystem::path> list_bundled_libraries() {
   return libraries;
 }
 
+// The selected nodes of one host, and the nodes that its remote directory has.
+struct HostNodes {
+  std::string host;
+  std::vector<NodeId> node_ids;
+  RemoteNodes remote_nodes;
+};
+
+// Each host has its own subdirectory of the remote directory, because hosts may share a file
+// system.
 class SshLauncher final : public NodeLauncher {
  public:
   explicit SshLauncher(ManagedCluster cluster) : cluster_(std::move(cluster)) {}
 
+  StoreSurvey survey_stores(std::span<const NodeId> node_ids) override {
+    StoreSurvey survey;
+    std::mutex mutex;
+    survey.failures = visit_hosts(node_ids, [&](const HostNodes& nodes) {
+      nodes.remote_nodes.require_own_directory();
+      const std::lock_guard lock(mutex);
+      for (const NodeId node_id : nodes.node_ids) {
+        const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
+        (node != nullptr && node->has_store ? survey.stored_ids : survey.empty_ids)
+            .push_back(node_id);
+      }
+    });
+    std::ranges::sort(survey.stored_ids);
+    std::ranges::sort(survey.empty_ids);
+    return survey;
+  }
+
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
     std::vector<std::string> arguments = {"up"};
     append_resource_arguments(cluster_.settings.resources, arguments);
-    return copy_files_and_run(node_ids, arguments);
+    return visit_hosts(node_ids, [&](const HostNodes& nodes) {
+      nodes.remote_nodes.require_own_directory();
+      std::string move_script;
+      for (const NodeId node_id : nodes.node_ids) {
+        const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
+        if (node == nullptr || node->host == nodes.host) continue;
+        require_current_address(*node, nodes.host);
+        move_script +=
+            fmt::format("mv -T ../{1}/node-{0} node-{0}; ", node_id, quote_for_shell(node->host));
+      }
+      copy_files_and_run(
+          nodes.host, move_script + format_cluster_command("./neroli", arguments, nodes.node_ids));
+    });
   }
 
   std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) override {
-    return copy_files_and_run(node_ids, {"reload"});
+    return visit_hosts(node_ids, [&](const HostNodes& nodes) {
+      std::vector<NodeId> running_ids;
+      for (const RemoteNode& node : nodes.remote_nodes.list_running_nodes(nodes.node_ids)) {
+        require_current_address(node, nodes.host);
+        running_ids.push_back(node.id);
+      }
+      // A stopped node gets the files at its start.
+      if (running_ids.empty()) return;
+      nodes.remote_nodes.require_own_directory();
+      copy_files_and_run(nodes.host, format_cluster_command("./neroli", {"reload"}, running_ids));
+    });
   }
 
+  // Runs the executable of a running node, which needs no free disk and has no fixed file name.
   std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) override {
-    return run_on_hosts(node_ids, {"down"}, "/dev/null", [](const std::string& directory) {
-      return fmt::format("test -e {0} || exit 0; cd -- {0}", directory);
+    return visit_hosts(node_ids, [&](const HostNodes& nodes) {
+      const std::vector<RemoteNode> running_nodes =
+          nodes.remote_nodes.list_running_nodes(nodes.node_ids);
+      if (running_nodes.empty()) return;
+      std::map<std::string, std::vector<NodeId>> ids_by_directory;
+      for (const RemoteNode& node : running_nodes) ids_by_directory[node.host].push_back(node.id);
+      std::string script = fmt::format("cd -- {}; ", quote_for_shell(get_remote_directory()));
+      for (const RemoteNode& node : running_nodes) {
+        script += fmt::format("if {}; then (cd -- {}; {}); fi; ", format_process_test(node),
+                              quote_for_shell(node.host),
+                              format_cluster_command(fmt::format("/proc/{}/exe", node.process_id),
+                                                     {"down"}, ids_by_directory[node.host]));
+      }
+      run_script(nodes.host, script, kCommandTimeout);
     });
   }
 
  private:
-  std::vector<LaunchFailure> copy_files_and_run(std::span<const NodeId> node_ids,
-                                                const std::vector<std::string>& cluster_arguments) {
-    if (!archive_) create_archive();
-    // tar unlinks a file before it extracts it, so a running program is replaced safely.
-    return run_on_hosts(
-        node_ids, cluster_arguments, get_archive_path(), [](const std::string& directory) {
-          return fmt::format("umask 077 && mkdir -p -- {0} && cd -- {0} && tar -xzof -", directory);
-        });
+  static void require_current_address(const RemoteNode& node, const std::string& host) {
+    if (node.host == host || node.process_id == 0) return;
+    throw HostError(fmt::format("node {} runs with its previous host {}: run `cluster down` first",
+                                node.id, node.host));
+  }
+
+  // LD_LIBRARY_PATH is relative, because it cannot hold the colons of an IPv6 address.
+  static std::string format_cluster_command(const std::string& program,
+                                            const std::vector<std::string>& arguments,
+                                            const std::vector<NodeId>& node_ids) {
+    return fmt::format("LD_LIBRARY_PATH=. {} cluster {} --this-host --dir . --id {}", program,
+                       fmt::join(arguments, " "), fmt::join(node_ids, ","));
+  }
+
+  // Runs `script` in the host's directory. The files replace the previous ones only once all are
+  // complete, so a full disk or a lost connection damages none.
+  void copy_files_and_run(const std::string& host, const std::string& script) {
+    std::call_once(archive_flag_, [this] { create_archive(); });
+    run_script(
+        host,
+        fmt::format("umask 077; mkdir -p -- {0}; cd -- {0}; rm -rf .staging; mkdir .staging; "
+                    "trap 'rm -rf .staging' EXIT; tar -xzof - -C .staging; {1}{2}",
+                    quote_for_shell(get_remote_directory() + "/" + host), install_script_, script),
+        kCommandTimeout, get_archive_path());
   }
 
   [[nodiscard]] std::filesystem::path get_archive_path() const {
@@ -69,33 +154,46 @@ class SshLauncher final : public NodeLauncher {
   // The archive has the secrets, so it exists only in memory.
   void create_archive() {
     archive_.emplace(check_system_call(memfd_create("archive", MFD_CLOEXEC), "memfd_create"));
-    std::vector<std::filesystem::path> binaries = list_bundled_libraries();
-    binaries.push_back(get_executable_path());
     std::vector<std::string> arguments = {"tar", "-czhf", get_archive_path()};
-    for (const std::filesystem::path& path : binaries) {
-      arguments.insert(arguments.end(), {"-C", path.parent_path(), "." / path.filename()});
+    const auto add_file = [&](const std::filesystem::path& directory,
+                              const std::filesystem::path& name,
+                              const std::filesystem::path& remote_name) {
+      arguments.insert(arguments.end(), {"-C", directory, "." / name});
+      if (remote_name.has_parent_path()) {
+        install_script_ +=
+            fmt::format("mkdir -p -- {}; ", quote_for_shell(remote_name.parent_path().string()));
+      }
+      install_script_ += fmt::format("mv -fT -- .staging/{} {}; ", quote_for_shell(name.string()),
+                                     quote_for_shell(remote_name.string()));
+    };
+    for (const std::filesystem::path& path : list_bundled_libraries()) {
+      add_file(path.parent_path(), path.filename(), path.filename());
     }
-    arguments.insert(arguments.end(), {"-C", cluster_.directory, kClusterConfigFileName});
+    const std::filesystem::path program = get_executable_path();
+    add_file(program.parent_path(), program.filename(), "neroli");
     const ClusterConfig& config = cluster_.config;
+    std::set<std::filesystem::path> names = {kClusterConfigFileName};
     for (const std::filesystem::path& path :
          {config.secret_file, config.token_file, get_client_tokens_path(config),
           config.http_certificate_file, config.http_key_file, config.http_ca_file}) {
-      const std::filesystem::path relative_path = path.lexically_relative(cluster_.directory);
-      if (std::filesystem::exists(path) && *relative_path.begin() != "..") {
-        arguments.push_back("./" + relative_path.string());
+      if (!cluster_.contains_file(path)) continue;
+      const std::filesystem::path name =
+          path.lexically_normal().lexically_relative(cluster_.directory);
+      if (std::filesystem::exists(path)) {
+        names.insert(name);
+      } else if (path == get_client_tokens_path(config)) {
+        install_script_ += fmt::format("rm -f -- {}; ", quote_for_shell(name.string()));
       }
     }
+    for (const std::filesystem::path& name : names) add_file(cluster_.directory, name, name);
     const ProcessResult result = run_process(arguments);
     if (!result.has_succeeded) throw std::runtime_error("cannot run tar: " + result.output);
   }
 
-  static std::string get_program_name() { return get_executable_path().filename(); }
-
-  // Hosts have separate directories, because they may share a file system.
-  [[nodiscard]] std::string get_remote_directory(const std::string& host) const {
+  [[nodiscard]] std::string get_remote_directory() const {
     const std::string& directory = cluster_.settings.remote_directory;
-    return directory.empty() ? fmt::format("neroli-{:016x}/{}", cluster_.config.cluster_id, host)
-                             : fmt::format("{}/{}", directory, host);
+    return directory.empty() ? "neroli-" + format_cluster_id(cluster_.config.cluster_id)
+                             : directory;
   }
 
   [[nodiscard]] std::vector<std::string> create_ssh_arguments(const std::string& host) const {
@@ -113,38 +211,48 @@ class SshLauncher final : public NodeLauncher {
     return arguments;
   }
 
-  // On each host of `node_ids`, runs the shell command from `create_prelude`, which must enter the
-  // quoted remote directory that it is given, and then `neroli cluster CLUSTER_ARGUMENTS`.
-  std::vector<LaunchFailure> run_on_hosts(std::span<const NodeId> node_ids,
-                                          const std::vector<std::string>& cluster_arguments,
-                                          const std::filesystem::path& input_file,
-                                          std::string (*create_prelude)(const std::string&)) const {
+  // Runs `script` until one of its commands fails, and returns its output. Throws HostError.
+  std::string run_script(const std::string& host, const std::string& script,
+                         std::chrono::seconds timeout,
+                         const std::filesystem::path& input_file = "/dev/null") {
+    std::vector<std::string> arguments = {"timeout", "--foreground", "--verbose",
+                                          std::to_string(timeout.count())};
+    std::ranges::move(create_ssh_arguments(host), std::back_inserter(arguments));
+    // The login shell need not be a POSIX shell.
+    arguments.push_back("sh -ec " + quote_for_shell(script));
+    ProcessResult result = run_process(arguments, input_file);
+    if (result.has_succeeded) return std::move(result.output);
+    throw HostError(fmt::format("{}", fmt::join(split_fields(result.output, "\r\n"), "; ")));
+  }
+
+  // Calls `visit` for the hosts of `node_ids` in parallel, and returns each HostError.
+  std::vector<LaunchFailure> visit_hosts(std::span<const NodeId> node_ids,
+                                         const std::function<void(const HostNodes&)>& visit) {
     std::map<std::string, std::vector<NodeId>> ids_by_host;
     for (const NodeId node_id : node_ids) {
       ids_by_host[cluster_.config.nodes[node_id].peer_address.host].push_back(node_id);
     }
+    const std::string directory = get_remote_directory();
     std::vector<LaunchFailure> failures(ids_by_host.size());
     run_indexed_tasks(ids_by_host.size(), [&](std::size_t index) {
       const auto& [host, host_node_ids] = *std::next(ids_by_host.begin(), index);
-      std::vector<std::string> arguments = create_ssh_arguments(host);
-      const std::string script =
-          fmt::format("{} && LD_LIBRARY_PATH=\"$PWD\" {} cluster {} --this-host --dir . --id {}",
-                      create_prelude(quote_for_shell(get_remote_directory(host))),
-                      quote_for_shell("./" + get_program_name()), fmt::join(cluster_arguments, " "),
-                      fmt::join(host_node_ids, ","));
-      // The login shell need not be a POSIX shell.
-      arguments.push_back("sh -c " + quote_for_shell(script));
-      const ProcessResult result = run_process(arguments, input_file);
-      if (result.has_succeeded) return;
-      failures[index] = fmt::format("host {} failed: {}", host,
-                                    fmt::join(split_fields(result.output, "\r\n"), "; "));
+      try {
+        const std::string listing =
+            run_script(host, format_listing_script(directory), kListTimeout);
+        visit({host, host_node_ids,
+               RemoteNodes(listing, directory, host, cluster_.config.cluster_id)});
+      } catch (const HostError& error) {
+        failures[index] = fmt::format("host {} failed: {}", host, error.what());
+      }
     });
     std::erase(failures, "");
     return failures;
   }
 
   ManagedCluster cluster_;
+  std::once_flag archive_flag_;
   std::optional<UniqueDescriptor> archive_;
+  std::string install_script_;  // Moves the archive's files out of .staging.
 };
 
 }  // namespace

@@ -1,0 +1,20 @@
+# LOSS-4: `cluster up` started a used directory as an empty cluster
+
+**Found by** a model that tested 0.4.0.
+
+**Symptom.** After the documented change of addresses, after a mistyped `--remote-dir`, or with `up --id` on an edited
+node list of 0.3.0, `up` exited with 0 and the healthy cluster answered 404 for every job.
+
+**Cause.** A node's remote path contains its host name, so a new address or another `--remote-dir` selected an empty
+directory. Nothing recorded that the cluster had run, and empty nodes found a cluster.
+
+**Fix.** Each ssh command first lists the host's nodes under every host name (`remote_nodes.cc`), and `up` moves a node's
+data from its previous name. That needs no record, so it also works for directories of earlier releases. `launch.json`
+records `has_started`. In such a directory, nodes with a job store start first, and one without starts only beside a running
+node (`cluster_start.cc`). A new `--remote-dir` is stored only if it has a majority of the stores.
+
+**Cost.** Two more ssh sessions per host and start. A replaced node cannot be the first to start. An ssh directory that
+an earlier release initialized but never started counts as used, and needs `"has_started": false`.
+
+**Tests.** `UsedDirectoryTest` of `tests/cli/launch_test.py`; the tests of new addresses and of the remote directory in
+`tests/cli/ssh_test.py`.

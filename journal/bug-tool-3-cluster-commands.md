@@ -1,0 +1,17 @@
+# TOOL-3: `down` and `restart` failed to act, and some ssh hosts failed
+
+**Found by** a model that tested 0.4.0.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `down` could not stop a node after a full disk. | `tar` had truncated the installed program. | Files are extracted to a staging directory and then renamed. |
+| `down` failed under another program name. | It ran the remote file with its own name. | It runs the running node's executable, through `/proc`. |
+| `restart` reported success and restarted nothing. | The old process answered the probe of the new one. | It confirms the stop, as `down` does. |
+| A host with an IPv6 address lacked libraries. | The colons split `LD_LIBRARY_PATH`. | The path is relative. |
+| A moved host lost its ssh user. | Users were stored by host. | `launch.json` records each node's host, and a new host inherits the user. |
+
+A review also found that a node whose process ID could not be written kept running, and that ssh commands had no timeout.
+
+**Cost.** A host needs room for two copies of the program during a copy.
+
+**Tests.** `RestartTest` of `tests/cli/launch_test.py`, and `tests/cli/ssh_test.py`.

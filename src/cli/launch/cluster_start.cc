@@ -1,0 +1,111 @@
+#include "cli/launch/cluster_start.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "cli/cluster_access.h"
+#include "cli/launch/cluster_setup.h"
+
+namespace neroli::cli {
+namespace {
+
+bool may_have_started(const ManagedCluster& cluster) {
+  if (cluster.settings.has_started) return *cluster.settings.has_started;
+  // Without the record, only nodes on this machine leave evidence in the directory.
+  return cluster.settings.uses_ssh ||
+         std::ranges::any_of(std::filesystem::directory_iterator(cluster.directory),
+                             [](const std::filesystem::directory_entry& entry) {
+                               return entry.path().filename().string().starts_with("node-");
+                             });
+}
+
+void record_start(const ManagedCluster& cluster) {
+  LaunchSettings settings = load_launch_settings(cluster.directory);
+  if (std::exchange(settings.has_started, true) != true) {
+    save_launch_settings(cluster.directory, settings);
+  }
+}
+
+// Returns true if a host has a job store of `cluster` in `remote_directory`.
+bool has_remote_store(ManagedCluster cluster, const std::string& remote_directory) {
+  cluster.settings.remote_directory = remote_directory;
+  try {
+    const std::vector<NodeId> node_ids = select_nodes(cluster.config, {});
+    return !create_ssh_launcher(cluster)->survey_stores(node_ids).stored_ids.empty();
+  } catch (const InputError&) {
+    return false;  // The directory is another cluster's.
+  }
+}
+
+bool has_running_node(const ClusterConfig& config) {
+  return std::ranges::any_of(probe_all_nodes(config), [](const NodeStatus& status) {
+    return status.state != NodeState::kUnreachable;
+  });
+}
+
+std::string format_empty_start_advice(const ManagedCluster& cluster) {
+  return fmt::format("set \"has_started\": false in {} to start without jobs",
+                     (cluster.directory / kLaunchSettingsFileName).string());
+}
+
+}  // namespace
+
+std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
+                                               NodeLauncher& launcher,
+                                               std::span<const NodeId> node_ids) {
+  const std::vector<NodeId> running_ids = find_running_nodes(cluster.config, node_ids);
+  std::vector<NodeId> stopped_ids(node_ids.begin(), node_ids.end());
+  std::erase_if(stopped_ids, [&](NodeId id) { return std::ranges::count(running_ids, id) > 0; });
+  StoreSurvey survey = launcher.survey_stores(stopped_ids);
+  std::vector<LaunchFailure> failures = std::move(survey.failures);
+  const auto start_nodes = [&](std::span<const NodeId> ids) {
+    std::ranges::move(launcher.start_nodes(ids), std::back_inserter(failures));
+  };
+  if (!may_have_started(cluster) && running_ids.empty() && survey.stored_ids.empty()) {
+    start_nodes(survey.empty_ids);
+    if (failures.empty() || has_running_node(cluster.config)) record_start(cluster);
+    return failures;
+  }
+  record_start(cluster);
+  // An empty majority founds a cluster unless it reaches a node that has records.
+  start_nodes(survey.stored_ids);
+  if (survey.empty_ids.empty()) return failures;
+  if (has_running_node(cluster.config)) {
+    start_nodes(survey.empty_ids);
+    return failures;
+  }
+  if (!failures.empty()) {
+    failures.push_back(fmt::format("node {} has no job store, and no running node to fetch it from",
+                                   fmt::join(survey.empty_ids, ", ")));
+    return failures;
+  }
+  throw InputError(fmt::format(
+      "node {} has no job store and no other node runs, so this used cluster would start without "
+      "its jobs. Start a node that has its data as well, or restore the previous hosts, ssh users "
+      "or data directories. If nodes were added or removed, {}. If no node has data, {}",
+      fmt::join(survey.empty_ids, ", "), kResizeAdvice, format_empty_start_advice(cluster)));
+}
+
+void check_remote_directory_change(const ManagedCluster& cluster,
+                                   const std::string& previous_directory) {
+  if (!cluster.settings.uses_ssh) return;
+  if (has_running_node(cluster.config)) {
+    throw InputError("--remote-dir cannot change while nodes run: run `cluster down` first");
+  }
+  const std::vector<NodeId> node_ids = select_nodes(cluster.config, {});
+  const StoreSurvey survey = create_ssh_launcher(cluster)->survey_stores(node_ids);
+  if (2 * survey.stored_ids.size() > node_ids.size()) return;
+  // An interrupted first start leaves job stores, but no record of them.
+  if (!may_have_started(cluster) && !has_remote_store(cluster, previous_directory)) return;
+  report_failures(survey.failures);
+  throw InputError(fmt::format(
+      "--remote-dir {:?} has the job stores of only {} of {} nodes, and this cluster has used {}: "
+      "omit the option, or move that directory on each host first. If no host has data, {}",
+      cluster.settings.remote_directory, survey.stored_ids.size(), node_ids.size(),
+      previous_directory.empty() ? "the default" : fmt::format("{:?}", previous_directory),
+      format_empty_start_advice(cluster)));
+}
+
+}  // namespace neroli::cli

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "cli/launch/node_launcher.h"
+
+// Keeps a directory whose nodes have run from starting as an empty cluster.
+namespace neroli::cli {
+
+// Starts those of `node_ids` that are not running. If nodes of the directory have run before, one
+// without a job store starts only while another node runs, from which it can fetch the jobs.
+// Throws InputError if none does.
+std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
+                                               NodeLauncher& launcher,
+                                               std::span<const NodeId> node_ids);
+
+// Throws InputError if the change from `previous_directory` to the remote directory of `cluster`
+// would abandon job stores or running nodes.
+void check_remote_directory_change(const ManagedCluster& cluster,
+                                   const std::string& previous_directory);
+
+}  // namespace neroli::cli

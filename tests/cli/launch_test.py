@@ -1,0 +1,57 @@
+"""`neroli cluster` never abandons job stores, and exits with 0 only after a confirmed effect."""
+
+import json
+import shutil
+
+from service_case import ServiceCase
+from support import PARKING, CommandTest, find_processes, run_tests
+
+
+class UsedDirectoryTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.config = self.start_cluster("main", 3)
+        self.environment["NEROLI_CONFIG"] = str(self.config)
+        self.job_id = self.run_json("solve", PARKING, "--config", self.config)[0]["id"]
+        self.run_cluster("down")
+
+    def remove_data(self, *node_ids):
+        for node_id in node_ids:
+            shutil.rmtree(self.directory / f"main/node-{node_id}")
+
+    def test_empty_majority_starts_only_with_the_remaining_store(self):
+        self.remove_data(1, 2)
+        process = self.run_cluster("up", "--id", "1,2", expected_status=2)
+        self.assertIn("node 1, 2 has no job store", process.stderr)
+        self.assertEqual(find_processes(self.directory / "main"), [])
+        self.run_cluster("up")
+        self.run_neroli("result", self.job_id)
+
+    def test_empty_start_needs_an_explicit_setting(self):
+        self.remove_data(0, 1, 2)
+        self.assertIn('"has_started": false', self.run_cluster("up", expected_status=2).stderr)
+        settings = json.loads((self.directory / "main/launch.json").read_text())
+        self.write_file("main/launch.json", json.dumps(settings | {"has_started": False}))
+        self.run_cluster("up")
+        self.assertEqual(self.run_json("jobs"), [])
+
+    def test_added_nodes_of_release_0_3_0_do_not_found_a_cluster(self):
+        self.addCleanup(self.config.write_text, self.config.read_text())
+        (self.directory / "main/launch.json").unlink()
+        self.run_neroli("cluster", "init", "--dir", "larger", "--local", 7)
+        larger_text = (self.directory / "larger/cluster.toml").read_text()
+        self.config.write_text(larger_text.replace("-7-nodes", ""))
+        self.addCleanup(self.run_cluster, "down")
+        self.assertIn("resize", self.run_cluster("up", "--id", "3,4,5,6", expected_status=2).stderr)
+
+
+class RestartTest(ServiceCase):
+    def test_restart_fails_for_nodes_that_it_did_not_start(self):
+        self.start_service_nodes()
+        process = self.run_cluster("restart", expected_status=1)
+        self.assertIn("node 0 is still running", process.stderr)
+        self.assertEqual(process.stdout, "")
+
+
+if __name__ == "__main__":
+    run_tests()

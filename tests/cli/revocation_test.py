@@ -1,0 +1,109 @@
+"""A withdrawn credential stops working, or the command fails."""
+
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from service_case import ServiceCase
+from support import run_tests, wait_until
+
+
+class RevocationCase(ServiceCase):
+    def count_refusing_nodes(self, token):
+        self.write_file("client/token", token)
+        shutil.copy(self.directory / "main/cluster.toml", self.directory / "client")
+        return self.get_cluster_output("status", "client").count("refuses the token")
+
+    def read_file(self, name):
+        return (self.directory / "main" / name).read_text()
+
+
+class LocalRevocationTest(RevocationCase):
+    def setUp(self):
+        super().setUp()
+        self.start_cluster("main", 3)
+
+    def add_token(self, name):
+        token = self.run_cluster("add-token", name).stdout.strip()
+        self.assertEqual(self.count_refusing_nodes(token), 0)
+        return token
+
+    def test_concurrent_revocations_all_apply(self):
+        names = [f"user{index}" for index in range(8)]
+        tokens = list(map(self.add_token, names))
+        with ThreadPoolExecutor(len(names)) as executor:
+            list(executor.map(lambda name: self.run_cluster("revoke-token", name), names))
+        self.assertEqual(list(map(self.count_refusing_nodes, tokens)), [3] * len(names))
+
+    def test_comment_revokes_a_token_and_stays(self):
+        token = self.add_token("alice")
+        comment = "# " + self.read_file("client_tokens")
+        self.write_file("main/client_tokens", comment)
+        self.run_cluster("reload")
+        self.assertEqual(self.count_refusing_nodes(token), 3)
+        self.add_token("bob")
+        self.assertIn(comment, self.read_file("client_tokens"))
+
+    def test_malformed_line_does_not_keep_a_removed_token(self):
+        alice_token, bob_token = self.add_token("alice"), self.add_token("bob")
+        self.write_file("main/client_tokens", f"alice\nbob {bob_token}\n")
+        self.assertIn("client_tokens:1", self.run_cluster("reload", expected_status=2).stderr)
+        os.kill(int(self.read_file("node-0.pid")), signal.SIGHUP)
+        wait_until(lambda: self.count_refusing_nodes(alice_token) == 1, "node 0 refuses the token")
+        self.assertEqual(self.count_refusing_nodes(bob_token), 0)
+
+    def test_reload_refuses_a_malformed_secret(self):
+        self.write_file("main/secret", "short")
+        self.assertIn("secret", self.run_cluster("reload", expected_status=2).stderr)
+
+    def test_rotation_revokes_a_main_token_that_is_also_a_client_token(self):
+        token = self.add_token("next")
+        self.write_file("main/token", token)
+        self.run_cluster("reload")
+        self.run_cluster("rotate", "token")
+        self.assertEqual(self.count_refusing_nodes(token), 3)
+
+
+class ServiceRevocationTest(RevocationCase):
+    def test_rotation_applies_after_the_copy_and_sighup(self):
+        self.start_service_nodes()
+        old_token, old_secret = self.read_file("token"), self.read_file("secret")
+        process = self.run_cluster("rotate", "token", "secret", expected_status=3)
+        self.assertIn("SIGHUP", process.stderr)
+        self.assertNotEqual(self.read_file("secret"), old_secret)
+        self.reload_service_nodes()
+        wait_until(lambda: self.get_cluster_output("reload") == "", "every node confirms")
+        self.assertEqual(self.count_refusing_nodes(old_token), 3)
+        self.wait_until_healthy()
+
+
+class OwnCertificateTest(RevocationCase):
+    def setUp(self):
+        super().setUp()
+        self.run_cluster("init", "--local", 1)
+
+    def create_certificate(self):
+        self.run_program(
+            *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"),
+            *("-nodes", "-subj", "/CN=own", "-keyout", "main/http.key", "-out", "main/http.crt"),
+        )
+
+    def test_rotation_refuses_an_own_key_under_the_default_name(self):
+        self.create_certificate()
+        files = {name: self.read_file(name) for name in ("http.key", "token")}
+        for _ in range(2):
+            process = self.run_cluster("rotate", "token", "certificate", expected_status=2)
+            self.assertIn("not a pair that neroli generated", process.stderr)
+            self.assertEqual({name: self.read_file(name) for name in files}, files)
+            (self.directory / "main/http.crt").unlink(missing_ok=True)
+
+    def test_rotation_refuses_a_certificate_that_the_configuration_would_not_use(self):
+        config_text = self.read_file("cluster.toml")
+        for key in ("http_certificate_file", "http_key_file", "http_ca_file"):
+            self.write_file("main/cluster.toml", f'{key} = "own.pem"\n{config_text}')
+            self.run_cluster("rotate", "certificate", expected_status=2)
+
+
+if __name__ == "__main__":
+    run_tests()

@@ -1,0 +1,41 @@
+"""Nodes that run as neroli@.service runs them, from a copy of the cluster directory."""
+
+import shutil
+import signal
+import subprocess
+
+from support import BINARY, NODE_RESOURCES, CommandTest, wait_until
+
+
+class ServiceCase(CommandTest):
+    def start_process(self, *arguments):
+        command = map(str, (BINARY, *arguments, *NODE_RESOURCES))
+        process = self.enterContext(subprocess.Popen(command, cwd=self.directory))
+        self.addCleanup(process.kill)
+        return process
+
+    def get_cluster_output(self, command, directory="main"):
+        """Returns the standard output and standard error of a command that may fail."""
+        arguments = [BINARY, "cluster", command, "--dir", self.directory / directory]
+        return subprocess.run(
+            arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        ).stdout
+
+    def wait_until_healthy(self):
+        wait_until(lambda: "3 of 3" in self.get_cluster_output("status"), "the nodes are healthy")
+
+    def start_service_nodes(self):
+        self.run_cluster("init", "--local", 3)
+        shutil.copytree(self.directory / "main", self.directory / "etc")
+        self.processes = [
+            self.start_process(
+                "node", "--config", "etc/cluster.toml", "--id", i, "--data-dir", f"data-{i}"
+            )
+            for i in range(3)
+        ]
+        self.wait_until_healthy()
+
+    def reload_service_nodes(self):
+        shutil.copytree(self.directory / "main", self.directory / "etc", dirs_exist_ok=True)
+        for process in self.processes:
+            process.send_signal(signal.SIGHUP)
