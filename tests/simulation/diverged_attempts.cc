@@ -148,8 +148,12 @@ RepresentationCheck check_divergence(const Divergence& divergence) {
     job.search_on_both_sides();
     job.end_partition();
     job.crash_majority_nodes();
-    const Job last_job = job.wait_for_job(
-        0, [](const Job& shown) { return shown.has_ended() || !find_wrong_field(shown).empty(); });
+    const Duration deadline = job.cluster.simulator.get_time() + 3min;
+    const Job last_job = job.wait_for_job(0, [&](const Job& shown) {
+      if (job.cluster.simulator.get_time() > deadline)
+        throw std::runtime_error("the job does not end");
+      return shown.has_ended() || !find_wrong_field(shown).empty();
+    });
     const std::string difference = find_wrong_field(last_job);
     if (!difference.empty() || !last_job.error.empty()) return {last_job.error, difference};
   } catch (const std::runtime_error& error) {

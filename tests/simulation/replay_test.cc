@@ -121,6 +121,23 @@ TEST(ReplayTest, TotalPowerLossRepeatsAndCountsOnlyTheLastSeconds) {
   EXPECT_LT(repeated_share, 0.15);
 }
 
+TEST(ReplayTest, SnapshotWhoseSyncFailsDoesNotReplaceADurableOne) {
+  Scenario scenario = create_long_job_scenario(1, 1);
+  scenario.tuning.solo_snapshot_interval = 2s;
+  RunningJob job(scenario, 50);
+  Disk& disk = job.simulator.get_disk(0);
+  disk.set_sync_failing(true);
+  const DiskSnapshot earlier_files = disk.take_snapshot();
+  job.wait_for_depth(0, 75);
+  job.simulator.crash_node(0);
+  for (const auto& [name, contents] : disk.take_snapshot()) {
+    if (!earlier_files.contains(name)) disk.zero_file(name);
+  }
+  job.simulator.start_node(0);
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
 TEST(ReplayTest, RestartOfAllNodesCopiesNothing) {
   RunningJob job(create_long_job_scenario(9, 1));
   for (const std::size_t depth : {50, 70}) {
@@ -206,6 +223,36 @@ TEST(ReplayTest, PausedHolderDelaysTheTraceOnlyOnce) {
   EXPECT_LT((simulator.get_time() - start_time) / 1s, 6);
 }
 
+TEST(ReplayTest, HungDiskDelaysTheTraceOfAnEndedSearchOnlyUntilItIsDetected) {
+  for (const NodeId node_id : {0, 2}) {
+    SCOPED_TRACE(testing::Message() << "node_id=" << node_id);
+    LargeJob job(create_large_job_scenario(3, 1), get_large_job_puzzle());
+    Simulator& simulator = job.cluster.simulator;
+    job.submit_job(0, {.solution_only = true});
+    const auto count_queries = [] { return get_probe_counts()["engine.trace_across_nodes"]; };
+    const std::uint64_t query_count = count_queries();
+    ASSERT_TRUE(simulator.run_until([&] { return count_queries() > query_count; }, 60s));
+    for (const ExecutorKind kind : {ExecutorKind::kFile, ExecutorKind::kCompute})
+      simulator.block_executor(node_id, kind, 100h);
+    const Duration start_time = simulator.get_time();
+    EXPECT_EQ(job.wait_for_end(1).outcome.value().result.solution,
+              get_large_job_puzzle().result.solution);
+    EXPECT_LT((simulator.get_time() - start_time) / 1s, 30);
+  }
+}
+
+TEST(ReplayTest, ClonedDiskCausesNoFurtherRecovery) {
+  RunningJob job(create_long_job_scenario(5, 1), 60);
+  job.simulator.crash_node(3);
+  job.simulator.get_disk(3).restore_snapshot(job.simulator.get_disk(2).take_snapshot());
+  job.simulator.start_node(3);
+  job.wait_for_depth(0, 70);
+  const std::uint64_t replay_count = job.count_probes("engine.start_replay");
+  job.simulator.crash_node(4);
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.start_replay"), replay_count + 1);
+}
+
 TEST(ReplayTest, StarvedNodeLeavesWithinARound) {
   for (const NodeId node_id : {0, 3}) {
     RunningJob job(create_long_job_scenario(9, 1), kLateDepth);
@@ -224,6 +271,16 @@ TEST(ReplayTest, StarvedNodeLeavesWithinARound) {
   }
 }
 
+TEST(ReplayTest, WorkerOfASingleNodeDetectsItsHungDisk) {
+  Scenario scenario = create_long_job_scenario(2, 1);
+  scenario.options.worker_count = 1;
+  RunningJob job(scenario);
+  job.simulator.block_executor(1, ExecutorKind::kFile, 100h);
+  job.simulator.run_for(20s);
+  EXPECT_EQ(job.count_probes("engine.hung_disk"), 1);
+  job.verify_result(0);
+}
+
 TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
   Scenario scenario = create_large_job_scenario(5, 1);
   scenario.tuning.run_memory_bytes = 1;
@@ -233,10 +290,9 @@ TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
   EXPECT_EQ(job.verify_result(0).recoveries, 1);
 }
 
-TEST(ReplayTest, InputWithAWrongDigestIsNotUsedAgain) {
-  RunningJob job(create_long_job_scenario(5, 1), 60);
-  bool has_changed_role = false;
-  job.network.set_message_hook([&](Message& message) {
+// Makes the next run that ends a frame arrive in kGoalRole.
+void change_role_of_next_run(RunningJob& job) {
+  job.network.set_message_hook([has_changed_role = false](Message& message) mutable {
     std::string payload = message.payload;
     if (has_changed_role || message.channel != Channel::kSearchData ||
         take_trailer<SearchMessageType>(payload) != SearchMessageType::kAttemptFrame) {
@@ -251,8 +307,27 @@ TEST(ReplayTest, InputWithAWrongDigestIsNotUsedAgain) {
     }
     return MessageAction{};
   });
+}
+
+TEST(ReplayTest, InputWithAWrongDigestIsNotUsedAgain) {
+  RunningJob job(create_long_job_scenario(5, 1), 60);
+  change_role_of_next_run(job);
   EXPECT_EQ(job.verify_result(0).recoveries, 1);
   EXPECT_GT(job.count_probes("engine.digest_mismatch"), 0);
+}
+
+TEST(ReplayTest, ResumptionVerifiesAnInputThatNoStepHasRead) {
+  for (const bool loses_member : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "loses_member=" << loses_member);
+    RunningJob job(create_long_job_scenario(5, 1), 60);
+    change_role_of_next_run(job);
+    job.wait_for_depth(0, 61);
+    job.simulator.run_for(50ms);
+    ASSERT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+    loses_member ? job.simulator.crash_node(4) : job.network.reset_connections(0, 4);
+    job.verify_result(0);
+    EXPECT_EQ(job.count_probes("engine.rejected_step"), 1);
+  }
 }
 
 TEST(HardestStartTest, SecondSearchStartsOnAllMembers) {
@@ -287,6 +362,28 @@ TEST(PlannedStopTest, RollingRestartRepeatsNothing) {
   EXPECT_GE(job.count_probes("engine.handover"), 3);
   EXPECT_EQ(statistics.recoveries, 0);
   EXPECT_EQ(get_repeated_share(statistics), 0);
+}
+
+TEST(PlannedStopTest, InterruptedHandoverCopiesTheTraceEntriesAgain) {
+  RunningJob job(create_long_job_scenario(5, 1), 60);
+  for (const NodeId node_id : {3, 4}) job.cluster.get_service(node_id).hand_over_searches([] {});
+  ASSERT_TRUE(
+      job.simulator.run_until([&] { return job.count_probes("engine.start_replay") > 0; }, 60s));
+  // Node 3 ends the round that copies its entries, and their receiver does not.
+  job.network.set_message_hook([](const Message& message) {
+    std::string_view payload = message.payload;
+    const bool is_dropped = message.channel == Channel::kSearchData && message.sender == 4 &&
+                            (message.receiver != 3 || take_trailer<SearchMessageType>(payload) ==
+                                                          SearchMessageType::kRelayedFrame);
+    return MessageAction{.copy_count = is_dropped ? 0U : 1U};
+  });
+  job.simulator.run_for(1s);
+  job.simulator.crash_node(4);
+  job.wait_for_job(0, [&](const Job& shown) {
+    return shown.has_ended() || job.count_probes("engine.trace_failed") > 0;
+  });
+  ASSERT_EQ(job.count_probes("engine.trace_failed"), 0);
+  EXPECT_EQ(job.verify_result(0).recoveries, 1);
 }
 
 TEST(PlannedStopTest, WholeClusterStopsAtOnce) {

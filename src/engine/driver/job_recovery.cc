@@ -20,8 +20,9 @@ constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
 }  // namespace
 
 void JobDriver::handle_failure(const wire::Failure& failure) {
-  // An ended search needs no member: only its trace can still fail.
-  if (!is_search_ended(state_) || attempt_->is_replaying) recover_from_failure(failure);
+  // An ended search needs no member: only its trace can still fail, or wait for a hung disk.
+  if (!is_search_ended(state_) || attempt_->is_replaying || failure.detail() == kHungDiskDetail)
+    recover_from_failure(failure);
 }
 
 void JobDriver::recover_from_failure(const wire::Failure& failure) {

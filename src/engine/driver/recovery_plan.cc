@@ -43,10 +43,9 @@ std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
   return states;
 }
 
-void choose_widths(const wire::SearchState& state, const RecoveryInput& input,
-                   const NodeResources& node, PlannedReplay& replay) {
+void choose_widths(const wire::SearchState& state, const NodeResources& node,
+                   PlannedReplay& replay) {
   wire::ReplayPlan& plan = replay.plan;
-  plan.set_member_count(input.members.size() - input.leaver_count);
   // Widening by the ordinary rounds takes three of them, which repeated failures may not leave.
   const std::uint64_t useful_width =
       find_fastest_width({.frontier_size = get_frontier_size(state),
@@ -168,11 +167,12 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
   plan.counters = recover_counters(input.replies, input.known_counters, 0);
   for (const wire::SearchState* state : list_states(input)) {
     std::optional<PlannedReplay> replay =
-        plan_replay(*state, listings, !input.is_solution_known && state->solution_keys().empty());
+        plan_replay(*state, listings, listings.size() - input.leaver_count,
+                    !input.is_solution_known && state->solution_keys().empty());
     const std::uint64_t attempt_count =
         get_sum(plan.counters, kRecoveryCounter) - get_sum(state->counters(), kRecoveryCounter);
     if (replay && !is_replay_diverging(*replay, attempt_count)) {
-      choose_widths(*state, input, node, *replay);
+      choose_widths(*state, node, *replay);
       complete_plan(*state, input, std::move(*replay), plan);
       return plan;
     }

@@ -35,7 +35,10 @@ void AttemptMember::restore_copies() {
       stays ? choose_replica_slot(state, slot, member_count, environment_) : slot % member_count;
   round_->exchange->send_parcels(holder,
                                  round_->log->copy_unreplicated_entries(state, member_count, holder,
-                                                                        /*only_repairs=*/stays));
+                                                                        /*only_repairs=*/true));
+  if (stays) return;
+  round_->exchange->send_parcels(
+      holder, round_->log->hand_over_trace_entries(state, replay_->get_plan(), holder));
 }
 
 void AttemptMember::save_snapshot(std::uint32_t width) {

@@ -53,17 +53,34 @@ std::string RoundLog::copy_unreplicated_entries(const wire::SearchState& state, 
                                                 Slot destination, bool only_repairs) {
   std::set<BootId> boot_ids;
   for (int slot = 0; slot < member_count; ++slot) boot_ids.insert(state.members(slot).boot_id());
+  const bool stays = std::cmp_less(slot_, member_count);
   std::string parcels;
   for (const EntryPointer& entry : log_.list_saved_entries()) {
     const wire::EntryHeader& header = entry->header;
     if (header.kind() == wire::ENTRY_KIND_OUTPUT || !is_in_history(header, state)) continue;
     const BootId holder_id = log_.get_copy_holder(header);
-    const bool needs_copy = header.kind() == wire::ENTRY_KIND_TRACE
-                                ? state.solution_keys().empty() && (holder_id != 0 || !only_repairs)
-                                : holder_id != 0 && header.step() >= state.checkpoint_step();
+    const bool needs_copy =
+        header.kind() == wire::ENTRY_KIND_TRACE
+            ? stays && state.solution_keys().empty() && (holder_id != 0 || !only_repairs)
+            : holder_id != 0 && header.step() >= state.checkpoint_step();
     if (!needs_copy || boot_ids.contains(holder_id)) continue;
     record_probe(holder_id == 0 ? "engine.copy_trace_entry" : "engine.repair_checkpoint");
     parcels += copy_entry(entry, destination);
+  }
+  return parcels;
+}
+
+std::string RoundLog::hand_over_trace_entries(const wire::SearchState& state,
+                                              const wire::ReplayPlan& plan, Slot destination) {
+  std::string parcels;
+  for (const wire::TraceHandover& handover : plan.trace_handovers()) {
+    const IntervalSet intervals = IntervalDeltaCoder().decode_next(handover.intervals());
+    for (const EntryPointer& entry :
+         log_.list_trace_entries(get_history_id(state, handover.step()), handover.step())) {
+      if (!have_overlap(decode_intervals(entry->header.covered()), intervals)) continue;
+      record_probe("engine.hand_over_trace_entry");
+      parcels += copy_entry(entry, destination);
+    }
   }
   return parcels;
 }

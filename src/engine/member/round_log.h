@@ -23,13 +23,18 @@ class RoundLog {
  public:
   RoundLog(SearchLog& log, const MemoryPlan& memory, Slot slot, RoundPlan& plan);
 
-  // Both add tasks that send entries to `destination`, and return the parcels that precede those.
+  // These add tasks that send entries to `destination`, and return the parcels that precede those.
   [[nodiscard]] std::string copy_entry(const EntryPointer& entry, Slot destination);
   // Copies the trace entries and the checkpoints that none of the first `member_count` members
-  // holds as well. With `only_repairs`, omits those that have never had a second copy.
+  // holds as well. With `only_repairs`, omits those that have never had a second copy. A
+  // later slot copies only checkpoints.
   [[nodiscard]] std::string copy_unreplicated_entries(const wire::SearchState& state,
                                                       int member_count, Slot destination,
                                                       bool only_repairs);
+  // Copies the trace entries that, by the listings, no staying member holds. A record of earlier
+  // copies would also count those that their receiver has never stored, or has lost.
+  [[nodiscard]] std::string hand_over_trace_entries(const wire::SearchState& state,
+                                                    const wire::ReplayPlan& plan, Slot destination);
 
   void add_output(Slot destination, std::string parcels);
   // Returns the copy that the parcels of `tag` belong to.

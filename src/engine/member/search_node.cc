@@ -10,8 +10,6 @@
 namespace neroli {
 namespace {
 
-constexpr const char* kHungDiskDetail = "the disk does not respond";
-
 NodeResources create_resources(const Environment& environment, const SearchTuning& tuning) {
   const MemoryPlan memory =
       plan_memory(environment.memory_limit_bytes, environment.compute_executor->get_thread_count(),
@@ -196,7 +194,8 @@ void SearchNode::remove_jobs(const std::function<bool(const std::string&)>& is_e
 
 void SearchNode::check_disk() {
   const bool has_begun_to_hang = disk_watchdog_.check_progress();
-  if (!members_.empty() && resources_.node_count > 1) disk_watchdog_.start_probe();
+  if (!members_.empty() && (resources_.node_count > 1 || environment_.is_worker()))
+    disk_watchdog_.start_probe();
   if (!has_begun_to_hang) return;
   record_probe("engine.hung_disk");
   for (const auto& [attempt_id, member] : std::map(members_)) {
@@ -321,6 +320,8 @@ void SearchNode::check_links(const wire::Invite& invite,
 }
 
 void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
+  // The driver then finds the entries lost, and replays them.
+  if (disk_watchdog_.is_hung()) return reply({});
   const wire::FindKeys& query = call.find_keys();
   const std::shared_ptr<MemberJob> job = get_job(call.job_id());
   job->prepared =

@@ -88,7 +88,7 @@ class SearchNode {
   MemberHost& host_;
   NodeResources resources_;
   MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
-  DiskWatchdog disk_watchdog_{*environment_.file_executor};
+  DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
   LeaveHandler handle_leave_;
   bool is_stopping_ = false;
   bool has_read_files_ = false;

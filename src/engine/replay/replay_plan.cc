@@ -45,10 +45,12 @@ std::vector<std::vector<const ListedEntry*>> group_by_attempt(const ListedEntrie
   return groups;
 }
 
-IntervalSet find_untraced_intervals(const ListedEntries& entries) {
+// Counts only the entries of the first `holder_count` slots.
+IntervalSet find_untraced_intervals(const ListedEntries& entries, std::size_t holder_count) {
   std::vector<PrefixInterval> traced;
   for (const ListedEntry& entry : entries) {
-    if (entry.header->kind() == wire::ENTRY_KIND_TRACE) append_intervals(traced, entry.covered);
+    if (entry.header->kind() == wire::ENTRY_KIND_TRACE && entry.holder < holder_count)
+      append_intervals(traced, entry.covered);
   }
   return complement_intervals(std::move(traced));
 }
@@ -56,8 +58,9 @@ IntervalSet find_untraced_intervals(const ListedEntries& entries) {
 class ReplayPlanner {
  public:
   ReplayPlanner(const wire::SearchState& state,
-                const std::vector<const wire::InviteReply*>& listings)
+                const std::vector<const wire::InviteReply*>& listings, std::size_t member_count)
       : state_(state), step_load_(compute_total_load(state.expected_digests())) {
+    result_.plan.set_member_count(member_count);
     for (Slot slot = 0; slot < listings.size(); ++slot)
       readers_.emplace_back(*listings[slot], slot);
   }
@@ -69,7 +72,8 @@ class ReplayPlanner {
       planned.set_step(step);
       IntervalSet intervals(is_search_ended(state_) ? 0 : 1);
       if (step < state_.step()) {
-        intervals = trace_steps.contains(step) ? find_untraced_intervals(entries_) : IntervalSet();
+        intervals = trace_steps.contains(step) ? find_untraced_intervals(entries_, readers_.size())
+                                               : IntervalSet();
         if (!missing_input_.empty()) intervals = choose_outputs(intervals, planned);
         if (step + 1 == state_.step() && missing_input_ == IntervalSet(1) &&
             intervals == missing_input_)
@@ -77,6 +81,7 @@ class ReplayPlanner {
         result_.total_load += step_load_;
         if (step >= state_.checkpoint_step()) result_.unprotected_load += step_load_;
       }
+      if (trace_steps.contains(step)) plan_trace_handover(step, intervals);
       missing_input_ = choose_snapshots(intervals, planned);
       if (intervals.empty() && planned.outputs().empty() && step < state_.step()) continue;
       *planned.mutable_intervals() = coder_.encode_next(intervals);
@@ -96,10 +101,26 @@ class ReplayPlanner {
     step_load_ = load > 0 ? load : step_load_ / 8 * 7;
   }
 
+  // The `executed` intervals get new trace entries, on members that stay.
+  void plan_trace_handover(std::uint64_t step, const IntervalSet& executed) {
+    if (result_.plan.member_count() == readers_.size()) return;
+    const IntervalSet intervals = subtract_intervals(
+        find_untraced_intervals(entries_, result_.plan.member_count()), executed);
+    if (intervals.empty()) return;
+    wire::TraceHandover& handover = *result_.plan.add_trace_handovers();
+    handover.set_step(step);
+    *handover.mutable_intervals() = IntervalDeltaCoder().encode_next(intervals);
+  }
+
   // Returns the intervals that run again, which include `required`.
   IntervalSet choose_outputs(const IntervalSet& required, wire::ReplayStep& planned) {
     IntervalSet covered;
     std::uint64_t covered_load = 0;
+    std::map<std::pair<std::uint64_t, Slot>, int> holder_counts;
+    for (const ListedEntry& entry : entries_) {
+      if (entry.header->kind() == wire::ENTRY_KIND_OUTPUT)
+        ++holder_counts[{entry.attempt_id, entry.header->slot()}];
+    }
     for (const auto& group : group_by_attempt(entries_, wire::ENTRY_KIND_OUTPUT)) {
       std::vector<PrefixInterval> extended = covered;
       wire::OutputSources sources;
@@ -112,6 +133,8 @@ class ReplayPlanner {
         append_intervals(extended, entry->covered);
         covered_load += entry->header->load();
         add_source(*entry, sources);
+        if (holder_counts[{entry->attempt_id, entry->header->slot()}] > 1)
+          (*sources.mutable_holders())[entry->header->slot()] = entry->holder;
       }
       covered = merge_intervals(std::move(extended));
       if (!sources.slot_bitmap().empty()) *planned.add_outputs() = std::move(sources);
@@ -163,12 +186,12 @@ class ReplayPlanner {
 
 std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
                                          const std::vector<const wire::InviteReply*>& listings,
-                                         bool needs_trace) {
+                                         std::size_t member_count, bool needs_trace) {
   std::set<std::uint64_t> trace_steps;
   for (const wire::TraceLayer& layer : state.trace_layers()) {
     if (needs_trace) trace_steps.insert(layer.step());
   }
-  return ReplayPlanner(state, listings).plan_steps(trace_steps);
+  return ReplayPlanner(state, listings, member_count).plan_steps(trace_steps);
 }
 
 bool contains_slot(const wire::OutputSources& sources, Slot slot) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -18,14 +19,15 @@ struct PlannedReplay {
 
 // Works backward from the step of `state`, and finds the prefixes of each step that must run again
 // to restore its input, and with `needs_trace` its trace layers. Element i of `listings` is that of
-// slot i. Returns std::nullopt if nothing remains of that input or of the step before it.
+// slot i, and the slots from `member_count` on leave after the replay. Returns std::nullopt if
+// nothing remains of that input or of the step before it.
 //
 // A step's input comes from snapshots where they exist. The rest is output of the preceding step,
 // which any prefix can have produced. An output entry stands in for its prefixes unless its member
 // kept, and so did not log, a part of that rest. All other prefixes run again.
 std::optional<PlannedReplay> plan_replay(const wire::SearchState& state,
                                          const std::vector<const wire::InviteReply*>& listings,
-                                         bool needs_trace);
+                                         std::size_t member_count, bool needs_trace);
 
 bool contains_slot(const wire::OutputSources& sources, Slot slot);
 

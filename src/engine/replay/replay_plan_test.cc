@@ -59,7 +59,8 @@ class ReplayPlanTest : public ::testing::Test {
       encode_listing(logs[slot], replies[slot]);
       listings.push_back(&replies[slot]);
     }
-    const std::optional<PlannedReplay> replay = plan_replay(state, listings, needs_trace);
+    const std::optional<PlannedReplay> replay =
+        plan_replay(state, listings, listings.size(), needs_trace);
     if (!replay) return std::nullopt;
     ReplayedIntervals replayed;
     IntervalDeltaCoder coder;

@@ -168,7 +168,11 @@ void ReplayTable::plan_load(RoundPlan& plan) {
       }
     }
     for (const wire::OutputSources& sources : get_step(index).outputs()) {
-      const auto is_source_slot = [&](Slot slot) { return contains_slot(sources, slot); };
+      const auto is_source_slot = [&](Slot slot) {
+        const auto holder = sources.holders().find(slot);
+        return contains_slot(sources, slot) &&
+               (holder == sources.holders().end() || holder->second == slot_);
+      };
       if (const auto entry =
               take_source(wire::ENTRY_KIND_OUTPUT, index, sources.attempt_id(), is_source_slot)) {
         load_output(plan, index + 1, sources, entry);

@@ -28,6 +28,7 @@ class ReplayTable final : public RoundTable {
   [[nodiscard]] Phase get_phase() const { return phase_; }
   // Returns the number of members that stay.
   [[nodiscard]] int get_member_count() const { return static_cast<int>(plan_.member_count()); }
+  [[nodiscard]] const wire::ReplayPlan& get_plan() const { return plan_; }
   // Returns the table of the open step. Precondition: the phase is kFinished.
   [[nodiscard]] std::shared_ptr<MemberTable> take_resumed_table();
 

@@ -245,8 +245,9 @@ void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskRes
   result.tag = transfer.tag;
   const PartitionMap& map = *transfer.owners;
   visit_content(transfer.content, nullptr, [&](RunRole role, const Run& run) {
+    // split_run also verifies the content, so that a replay can remove an entry that is wrong.
     std::vector<OwnedRun> parts =
-        map.owners.size() == 1
+        transfer.tag >= kFirstCopyTag
             ? std::vector<OwnedRun>(1, {map.owners.front(), run})
             : input.context->prepared->get_representation(transfer.representation_id)
                   .split_run(run, map);

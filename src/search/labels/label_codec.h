@@ -30,7 +30,7 @@ class LabelDecoder {
   explicit LabelDecoder(ColumnAutomaton& automaton);
 
   // Appends the labels of `payload`, with the automaton's state IDs. Throws CorruptDataError if the
-  // structure is malformed. The files and connections that carry a payload verify its content.
+  // structure is malformed. The digest of its record covers the content.
   template <typename Label>
   void decode_labels(std::string_view payload, Buffer<Label>& labels) {
     const bool has_foreign_ids = parse_dictionary(payload);

@@ -48,6 +48,7 @@ class Disk::MemoryFile final : public File {
 
   void sync_file() override {
     disk_.throw_if_faulty();
+    if (disk_.is_sync_failing_) throw StorageError("the simulated sync fails");
     synced_size_ = contents_.size();
   }
 

@@ -44,6 +44,8 @@ class Disk {
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   // Every operation on a faulty disk throws StorageError.
   void set_faulty(bool is_faulty) { is_faulty_ = is_faulty; }
+  // Only File::sync_file throws it.
+  void set_sync_failing(bool is_sync_failing) { is_sync_failing_ = is_sync_failing; }
 
   // Zeroes all bytes of the file `name`, if it exists.
   void zero_file(const std::string& name);
@@ -65,6 +67,7 @@ class Disk {
   std::int64_t transferred_bytes_ = 0;
   std::uint64_t mount_generation_ = 0;
   bool is_faulty_ = false;
+  bool is_sync_failing_ = false;
   std::map<std::string, std::shared_ptr<MemoryFile>> files_;
   std::vector<std::weak_ptr<MemoryFile>> temporary_files_;
 };

@@ -1,0 +1,28 @@
+#include "engine/log/trace_lookup.h"
+
+#include <gtest/gtest.h>
+
+#include "puzzle/canonical_form.h"
+#include "testing/puzzle_generator/random_puzzle.h"
+
+namespace neroli {
+namespace {
+
+TEST(TraceLookupTest, LimitOfTheRepresentationIsReportedAndRemovesNoEntry) {
+  // No plan of matrices fits in this memory.
+  PreparedPuzzle puzzle(serialize_puzzle(generate_random_puzzle(1)), MemoryAccountant(1),
+                        MemoryAccountant(1));
+  wire::TraceLayer layer;
+  layer.set_representation_id(RepresentationChoice{RepresentationKind::kMatrices}.encode_id());
+  LogEntry entry;
+  *entry.header.mutable_covered() = encode_intervals(IntervalSet(1));
+  wire::FindKeysReply reply;
+  EXPECT_TRUE(find_trace_keys({std::make_shared<LogEntry>(entry)}, layer,
+                              puzzle.space->get_start_key(), puzzle, reply)
+                  .empty());
+  EXPECT_FALSE(is_lookup_complete(reply));
+  EXPECT_NE(reply.representation_error(), "");
+}
+
+}  // namespace
+}  // namespace neroli

@@ -1,0 +1,89 @@
+#include "engine/protocol/search_history.h"
+
+#include <gtest/gtest.h>
+
+#include "engine/algorithm/search_state.h"
+#include "engine/driver/recovery_plan.h"
+#include "engine/log/entry_listing.h"
+
+namespace neroli {
+namespace {
+
+void append_steps(wire::SearchState& state, wire::RoundAction action,
+                  std::uint64_t representation_id, int step_count) {
+  for (; step_count > 0; --step_count) {
+    state.set_step(state.step() + 1);
+    state.set_action(action);
+    state.set_representation_id(representation_id);
+    record_step(state);
+  }
+}
+
+wire::SearchState create_state_at_step_five(std::uint64_t representation_id = 0,
+                                            const wire::Invite& invite = {}) {
+  wire::SearchState state = create_initial_state(invite);
+  append_steps(state, wire::ROUND_ACTION_STEP, representation_id, 5);
+  return state;
+}
+
+TEST(SearchHistoryTest, HistoriesDifferFromTheirFirstDifferentStepOn) {
+  const auto convert_after = [](int step_count, std::uint32_t orientation) {
+    const std::uint64_t id =
+        RepresentationChoice{RepresentationKind::kMatrices, orientation}.encode_id();
+    wire::SearchState state = create_state_at_step_five();
+    append_steps(state, wire::ROUND_ACTION_STEP, 0, step_count);
+    append_steps(state, wire::ROUND_ACTION_CONVERT, id, 1);
+    append_steps(state, wire::ROUND_ACTION_STEP, id, 4 - step_count);
+    return state;
+  };
+  wire::SearchState ended = create_state_at_step_five();
+  append_steps(ended, wire::ROUND_ACTION_COMPLETE, 0, 1);
+  wire::SearchState branched = create_state_at_step_five();
+  append_steps(branched, wire::ROUND_ACTION_STEP, 0, 1);
+  branch_history(branched, 1);
+
+  const std::vector<wire::SearchState> states{convert_after(0, 0), convert_after(0, 1),
+                                              convert_after(1, 0), ended, branched};
+  for (std::size_t left = 0; left < states.size(); ++left) {
+    for (std::size_t right = 0; right < left; ++right) {
+      for (std::uint64_t step = 0; step <= 10; ++step) {
+        EXPECT_EQ(get_history_id(states[left], step) == get_history_id(states[right], step),
+                  step <= 5)
+            << "left=" << left << " right=" << right << " step=" << step;
+      }
+    }
+  }
+}
+
+TEST(SearchHistoryTest, ReplayOfTheStartKeepsTheFirstRepresentation) {
+  const std::uint64_t id = kWeightedPositions.encode_id();
+  const wire::SearchState state = create_state_at_step_five(id);
+  const wire::SearchState replayed = create_replay_state(state, 0);
+  EXPECT_EQ(replayed.representation_id(), id);
+  EXPECT_EQ(get_history_id(replayed, 0), get_history_id(state, 0));
+}
+
+TEST(SearchHistoryTest, RecoveryIgnoresTheSnapshotOfAnotherPuzzleOrOtherOptions) {
+  wire::Invite invite;
+  invite.set_canonical_puzzle("first");
+  const auto snapshot = std::make_shared<LogEntry>(LogEntry{create_entry_header(
+      wire::ENTRY_KIND_SNAPSHOT, create_state_at_step_five(0, invite), 0, 0, IntervalSet(1))});
+  const auto can_resume = [&](const wire::Invite& later_invite) {
+    RecoveryInput input{.replies = {},
+                        .members = {wire::MemberId()},
+                        .job_digest = compute_job_digest(later_invite)};
+    encode_listing({snapshot}, input.replies[0]);
+    NodeResources node;
+    node.memory.worker_count = 1;
+    return plan_recovery(input, node).join.has_value();
+  };
+  EXPECT_TRUE(can_resume(invite));
+  wire::Invite other_invite = invite;
+  other_invite.set_canonical_puzzle("second");
+  EXPECT_FALSE(can_resume(other_invite));
+  invite.mutable_options()->set_find_hardest_start(true);
+  EXPECT_FALSE(can_resume(invite));
+}
+
+}  // namespace
+}  // namespace neroli
