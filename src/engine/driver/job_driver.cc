@@ -56,14 +56,14 @@ void JobDriver::stop_job() {
 SearchProgress JobDriver::get_progress() const {
   SearchProgress progress;
   progress.depth_histogram.assign(state_.depth_histogram().begin(), state_.depth_histogram().end());
-  if (!state_.is_measuring_distance()) {
-    progress.depth_histogram.resize(std::min<std::size_t>(
-        progress.depth_histogram.size(),
-        state_.depth() - std::min(state_.depth(), state_.unfinished_depth_count())));
-  }
-  for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
   progress.distance_histogram.assign(state_.distance_histogram().begin(),
                                      state_.distance_histogram().end());
+  std::vector<std::uint64_t>& unfinished =
+      state_.is_measuring_distance() ? progress.distance_histogram : progress.depth_histogram;
+  unfinished.resize(std::min<std::size_t>(
+      unfinished.size(),
+      state_.depth() - std::min(state_.depth(), state_.unfinished_depth_count())));
+  for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
   progress.node_count = width_;
   progress.elapsed_seconds =
       static_cast<double>(get_sum(state_.counters(), kElapsedMicrosecondCounter)) / 1e6;

@@ -62,6 +62,7 @@ void JobDriver::release_share() {
 void JobDriver::wait_for_share(std::function<void()> action) {
   attempt_->continue_on_share = std::move(action);
   const std::optional<MachineShare>& share = share_.get_share();
+  if (!share) waiting_reason_ = "the coordinator has not yet granted any machines";
   if (!share || !share->machine_ids.empty()) return;
   record_probe("engine.wait_for_share");
   waiting_reason_ = "other large jobs are using every machine, such as " + share->blocking_job_id;
