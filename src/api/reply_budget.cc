@@ -64,6 +64,10 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
   }
 
   void finish_eviction(std::optional<MemoryReservation> reservation) {
+    // Reading or cancelling a job must work on a full node. capacity_bytes_ bounds this excess.
+    if (const std::size_t byte_count = waiters_.front().byte_count;
+        !reservation && byte_count <= kMaxSmallBytes)
+      reservation = accountant_.charge_bytes(byte_count);
     if (!reservation && clock_.get_time() < waiters_.front().deadline) {
       retry_timer_ = clock_.start_timer(kReservationRetryDelay, [this] { start_eviction(); });
       return;

@@ -24,6 +24,7 @@ class ReplyBudget {
   // Calls `produce` once `byte_count` bytes are reserved. `produce` calls its argument once,
   // instead of `respond`. From then on only the body of that response counts, until the response is
   // destroyed. If the accountant refuses for some seconds, it calls `respond` with status 503.
+  // A small reservation is never refused.
   void reserve_bytes(std::size_t byte_count, Responder respond,
                      std::function<void(Responder)> produce);
 

@@ -46,6 +46,15 @@ TEST_F(ReplyBudgetTest, LargeResponsesDoNotDelayPagesOrSmallResponses) {
   EXPECT_EQ(admitted_responders_.size(), 3);
 }
 
+TEST_F(ReplyBudgetTest, AdmitsSmallResponsesOnAFullNode) {
+  const MemoryReservation other_memory =
+      accountant_.charge_bytes(2 * accountant_.get_capacity_bytes());
+  reserve_bytes(0);
+  reserve_bytes(10'000);
+  simulator_.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(admitted_responders_.size(), 2);
+}
+
 TEST_F(ReplyBudgetTest, EvictsOrElseRefuses) {
   MemoryReservation other_memory = accountant_.charge_bytes(60 * kMebibyte);
   reserve_bytes(10 * kMebibyte);
