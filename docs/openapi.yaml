@@ -89,7 +89,9 @@ paths:
           schema: {type: string}
         - name: sort
           in: query
-          description: A job without that figure sorts below all others.
+          description: >-
+            A job without that figure sorts below all others. A job that had not ended at the first
+            page keeps that position on all pages, so that it is listed once.
           schema:
             type: string
             enum: [submitted_at, name, optimal_moves, reachable_positions, id]

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -11,14 +12,17 @@
 namespace neroli {
 namespace {
 
+// As many keys without a name as have the size of a page of keys with one.
+constexpr std::size_t kMaxUnfinishedKeyCount = 3 * kMaxPageSize;
+
 std::vector<JobId> list_key_ids(const std::vector<ListKey>& keys) {
   std::vector<JobId> ids(keys.size());
   std::ranges::transform(keys, ids.begin(), &ListKey::id);
   return ids;
 }
 
-std::string format_next_cursor(const std::optional<ListKey>& key) {
-  return key ? format_cursor(*key) : "";
+std::string format_next_cursor(const JobQuery& query, const std::optional<ListKey>& key) {
+  return key ? format_cursor(*key, query.unranked_bounds_us) : "";
 }
 
 // A node's stale record can have supplied a key, so the committed `records` are selected again.
@@ -119,7 +123,61 @@ void JobListing::read_page(PageQuery page, std::size_t max_bytes,
 
 void JobListing::list_jobs(const PageQuery& page, std::size_t max_bytes,
                            const ServiceCallback<JobPage>& callback) {
-  find_jobs(page, page.max_count, max_bytes, callback);
+  if (page.previous_key || !page.query.is_sorted_by_result() ||
+      (!page.query.includes_state(JobState::kQueued) &&
+       !page.query.includes_state(JobState::kRunning))) {
+    return find_jobs(page, page.max_count, max_bytes, callback);
+  }
+  const auto find_first_page = [=, this](std::vector<std::int64_t> bounds_us) {
+    PageQuery first_page = page;
+    first_page.query.unranked_bounds_us = std::move(bounds_us);
+    find_jobs(first_page, page.max_count, max_bytes, callback);
+  };
+  find_unranked_bounds({.tag = page.query.tag, .name_part = page.query.name_part}, max_bytes,
+                       forward_errors<std::vector<std::int64_t>>(callback, find_first_page));
+}
+
+void JobListing::find_unranked_bounds(const JobQuery& query, std::size_t max_bytes,
+                                      const ServiceCallback<std::vector<std::int64_t>>& callback) {
+  // A lagging node can have supplied the key of a job that has just ended, so the oldest are read.
+  const auto compute_bounds = [=, this](std::int64_t first_new_time_us, std::vector<ListKey> keys) {
+    std::vector<JobId> ids = list_key_ids(keys);
+    ids.resize(std::min(kMaxPageSize, select_reply_part(ids, max_bytes).job_count));
+    replicator_.read_records(ids, [=, this, keys = std::move(keys)](const auto& records) {
+      if (!records) return callback(create_unavailable_error(context_));
+      std::vector<std::int64_t> times_us;
+      for (std::size_t index = 0; index < keys.size(); ++index) {
+        if (index >= records->size() ||
+            get_version((*records)[index]).state < RecordState::kComplete) {
+          times_us.push_back(keys[index].submitted_at_us);
+        }
+      }
+      callback(compute_unranked_bounds(std::move(times_us), first_new_time_us));
+    });
+  };
+  replicator_.list_keys({query}, [=, this](const std::optional<std::vector<ListKey>>& newest) {
+    if (!newest) return callback(create_unavailable_error(context_));
+    PageQuery page{.query = query, .max_count = kMaxUnfinishedKeyCount};
+    page.query.states.set(static_cast<std::size_t>(JobState::kQueued));
+    page.query.is_descending = false;
+    const std::int64_t first_new_time_us =
+        newest->empty() ? 0 : newest->front().submitted_at_us + 1;
+    list_remaining_keys(page, std::make_shared<std::vector<ListKey>>(),
+                        forward_errors<std::vector<ListKey>>(
+                            callback, std::bind_front(compute_bounds, first_new_time_us)));
+  });
+}
+
+void JobListing::list_remaining_keys(PageQuery page,
+                                     const std::shared_ptr<std::vector<ListKey>>& keys,
+                                     const ServiceCallback<std::vector<ListKey>>& callback) {
+  if (!keys->empty()) page.previous_key = keys->back();
+  replicator_.list_keys(page, [=, this](const std::optional<std::vector<ListKey>>& page_keys) {
+    if (!page_keys) return callback(create_unavailable_error(context_));
+    keys->insert(keys->end(), page_keys->begin(), page_keys->end());
+    if (page_keys->size() < page.max_count) return callback(std::move(*keys));
+    list_remaining_keys(page, keys, callback);
+  });
 }
 
 void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std::size_t max_bytes,
@@ -137,7 +195,7 @@ void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std
     if (selected_jobs.empty() && last_key) {
       return find_jobs({page.query, last_key, kMaxPageSize}, max_job_count, max_bytes, callback);
     }
-    callback(JobPage{std::move(selected_jobs), format_next_cursor(last_key)});
+    callback(JobPage{std::move(selected_jobs), format_next_cursor(page.query, last_key)});
   };
   read_page(page, max_bytes,
             forward_errors<Page>(callback, [this, filter_jobs](const Page& result) {
@@ -149,7 +207,7 @@ void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std
 void JobListing::export_records(const PageQuery& page, std::size_t max_bytes,
                                 const ServiceCallback<RecordPage>& callback) {
   read_page(page, max_bytes, forward_errors<Page>(callback, [callback](const Page& result) {
-              RecordPage exported{{}, format_next_cursor(result.last_key)};
+              RecordPage exported{{}, format_next_cursor({}, result.last_key)};
               for (const Record& record : result.records)
                 exported.records.push_back(format_exported_record(*clear_reusable_flag(record)));
               callback(std::move(exported));

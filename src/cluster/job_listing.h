@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -32,6 +34,12 @@ class JobListing {
     std::optional<ListKey> last_key;  // Where the next page starts; absent on the last page.
   };
 
+  // Passes the unranked_bounds_us for the first page of `query`.
+  void find_unranked_bounds(const JobQuery& query, std::size_t max_bytes,
+                            const ServiceCallback<std::vector<std::int64_t>>& callback);
+  // Passes `keys`, followed by the keys of all further pages of `page`.
+  void list_remaining_keys(PageQuery page, const std::shared_ptr<std::vector<ListKey>>& keys,
+                           const ServiceCallback<std::vector<ListKey>>& callback);
   void read_page(PageQuery page, std::size_t max_bytes, const ServiceCallback<Page>& callback);
   // Returns the first `max_job_count` jobs that have a state of the query, from as many pages as it
   // takes to find one.

@@ -138,10 +138,9 @@ class ReplicatedJobService final : public JobService {
 
   void list_jobs(JobQuery query, std::string cursor, std::size_t page_size, std::size_t max_bytes,
                  ServiceCallback<JobPage> callback) override {
-    if (!validate_cursor(cursor, callback)) return;
-    listing_.list_jobs({std::move(query), parse_cursor(cursor),
-                        std::clamp<std::size_t>(page_size, 1, kMaxPageSize)},
-                       max_bytes, callback);
+    PageQuery page{.query = std::move(query),
+                   .max_count = std::clamp<std::size_t>(page_size, 1, kMaxPageSize)};
+    if (continue_page(cursor, page, callback)) listing_.list_jobs(page, max_bytes, callback);
   }
 
   void cancel_jobs(const std::vector<std::string>& job_ids,
@@ -170,11 +169,9 @@ class ReplicatedJobService final : public JobService {
 
   void export_records(std::string cursor, std::size_t max_bytes,
                       ServiceCallback<RecordPage> callback) override {
-    if (!validate_cursor(cursor, callback)) return;
-    listing_.export_records({{.order = JobOrder::kId, .includes_solution_records = true},
-                             parse_cursor(cursor),
-                             kMaxPageSize},
-                            max_bytes, callback);
+    PageQuery page{.query = {.order = JobOrder::kId, .includes_solution_records = true},
+                   .max_count = kMaxPageSize};
+    if (continue_page(cursor, page, callback)) listing_.export_records(page, max_bytes, callback);
   }
 
   void import_records(std::vector<Record> records, ServiceCallback<std::size_t> callback) override {
@@ -302,10 +299,11 @@ class ReplicatedJobService final : public JobService {
         }));
   }
 
-  // Returns false, and passes an error to `callback`, if `cursor` is malformed.
+  // Applies `cursor` to `page`. Returns false, and passes an error to `callback`, if it is
+  // malformed.
   template <typename Callback>
-  bool validate_cursor(const std::string& cursor, const Callback& callback) {
-    if (cursor.empty() || parse_cursor(cursor)) return true;
+  bool continue_page(const std::string& cursor, PageQuery& page, const Callback& callback) {
+    if (cursor.empty() || apply_cursor(cursor, page)) return true;
     reject_argument(callback, "cursor is not the next_cursor of a page");
     return false;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
+#include <utility>
 
 #include "jobs/job_record.h"
 #include "puzzle/text.h"
@@ -19,11 +20,15 @@ constexpr std::size_t kSortedNameBytes = 128;
 
 KeyView view_key(const ListKey& key) { return {key.count, key.name, key.submitted_at_us, key.id}; }
 
-KeyView compute_key(JobOrder order, const ListedJob& job) {
+KeyView compute_key(const JobQuery& query, const ListedJob& job) {
+  const JobOrder order = query.order;
   KeyView key{.submitted_at_us = order == JobOrder::kId ? 0 : job.submitted_at_us, .id = *job.id};
   if (order == JobOrder::kName) key.name = job.name.substr(0, kSortedNameBytes);
   if (order == JobOrder::kOptimalMoves) key.count = job.optimal_moves;
   if (order == JobOrder::kReachablePositions) key.count = job.reachable_positions;
+  const std::vector<std::int64_t>& bounds = query.unranked_bounds_us;
+  if ((std::ranges::upper_bound(bounds, job.submitted_at_us) - bounds.begin()) % 2 == 1)
+    key.count = -1;
   return key;
 }
 
@@ -54,8 +59,8 @@ ListedJob view_record(const StoredRecord& record) {
 }
 
 bool PageSelector::precedes_page(const ListedJob& job) const {
-  return page_.previous_key && !is_before(page_.query, view_key(*page_.previous_key),
-                                          compute_key(page_.query.order, job));
+  return page_.previous_key &&
+         !is_before(page_.query, view_key(*page_.previous_key), compute_key(page_.query, job));
 }
 
 void PageSelector::add_job(const ListedJob& job) {
@@ -63,7 +68,7 @@ void PageSelector::add_job(const ListedJob& job) {
   if (!includes_record_state(query, job.state) || (!query.tag.empty() && job.tag != query.tag))
     return;
   if (job.is_solution_record && !query.includes_solution_records) return;
-  const KeyView key = compute_key(query.order, job);
+  const KeyView key = compute_key(query, job);
   if (last_key_ && !is_before(query, key, view_key(*last_key_))) return;
   if (precedes_page(job) || job.name.find(query.name_part) == std::string_view::npos) return;
   add_key({key.count, std::string(key.name), key.submitted_at_us, key.id});
@@ -93,20 +98,51 @@ std::string convert_to_lowercase(std::string text) {
   return text;
 }
 
-std::string format_cursor(const ListKey& key) {
-  return fmt::format("{}.{}.{}{}", key.count, key.submitted_at_us, format_job_id(key.id),
-                     boost::algorithm::hex_lower(key.name));
+std::vector<std::int64_t> compute_unranked_bounds(std::vector<std::int64_t> times_us,
+                                                  std::int64_t first_new_time_us) {
+  constexpr std::size_t kMaxGapCount = 255;  // Keeps a cursor below 5 KB.
+  std::erase_if(times_us, [&](std::int64_t time_us) { return time_us >= first_new_time_us; });
+  times_us.push_back(first_new_time_us);
+  std::vector<std::pair<std::int64_t, std::int64_t>> gaps;
+  for (std::size_t index = 1; index < times_us.size(); ++index) {
+    const std::int64_t start_us = times_us[index - 1] + 1;
+    if (start_us < times_us[index]) gaps.emplace_back(start_us, times_us[index]);
+  }
+  std::ranges::sort(gaps, {}, [](const auto& gap) { return gap.first - gap.second; });
+  gaps.resize(std::min(gaps.size(), kMaxGapCount));
+  std::vector<std::int64_t> bounds{times_us.front()};
+  for (const auto& [start_us, end_us] : gaps) bounds.insert(bounds.end(), {start_us, end_us});
+  std::ranges::sort(bounds);
+  return bounds;
 }
 
-std::optional<ListKey> parse_cursor(std::string_view cursor) {
+std::string format_cursor(const ListKey& key, const std::vector<std::int64_t>& unranked_bounds_us) {
+  std::string cursor = fmt::format("{}.{}.{}{}", key.count, key.submitted_at_us,
+                                   format_job_id(key.id), boost::algorithm::hex_lower(key.name));
+  std::uint64_t previous_us = 0;
+  for (const std::uint64_t bound_us : unranked_bounds_us)
+    cursor += fmt::format(".{:x}", bound_us - std::exchange(previous_us, bound_us));
+  return cursor;
+}
+
+bool apply_cursor(std::string_view cursor, PageQuery& page) {
   const std::vector<std::string_view> fields = split_fields(cursor, ".");
-  const std::string bytes = fields.size() == 3 ? decode_hexadecimal(fields[2]).value_or("") : "";
-  if (bytes.size() < sizeof(JobId)) return std::nullopt;
-  ListKey key{.name = bytes.substr(sizeof(JobId)),
-              .id = decode_job_id(bytes.substr(0, sizeof(JobId)))};
+  const std::string bytes = fields.size() >= 3 ? decode_hexadecimal(fields[2]).value_or("") : "";
+  if (bytes.size() < sizeof(JobId)) return false;
+  ListKey& key = page.previous_key.emplace(ListKey{
+      .name = bytes.substr(sizeof(JobId)), .id = decode_job_id(bytes.substr(0, sizeof(JobId)))});
   std::from_chars(fields[0].begin(), fields[0].end(), key.count);
   std::from_chars(fields[1].begin(), fields[1].end(), key.submitted_at_us);
-  return format_cursor(key) == cursor ? std::optional(key) : std::nullopt;
+  std::vector<std::int64_t>& bounds = page.query.unranked_bounds_us;
+  std::uint64_t bound_us = 0;
+  for (std::size_t index = 3; index < fields.size(); ++index) {
+    std::uint64_t difference_us = 0;
+    std::from_chars(fields[index].begin(), fields[index].end(), difference_us, 16);
+    bound_us += difference_us;
+    bounds.push_back(static_cast<std::int64_t>(bound_us));
+  }
+  return format_cursor(key, bounds) == cursor && std::ranges::is_sorted(bounds) &&
+         (bounds.empty() || page.query.is_sorted_by_result());
 }
 
 }  // namespace neroli

@@ -28,7 +28,15 @@ struct JobQuery {
   JobOrder order = JobOrder::kSubmittedAt;
   bool is_descending = true;
   bool includes_solution_records = false;
+  // Ascending; each pair is a half-open interval, and a last single bound starts an unbounded one.
+  // Jobs that were submitted in an interval sort as if they had no result. The intervals cover the
+  // jobs that were unfinished at a list's first page, so that no result moves a job to another
+  // page.
+  std::vector<std::int64_t> unranked_bounds_us{};
 
+  [[nodiscard]] bool is_sorted_by_result() const {
+    return order == JobOrder::kOptimalMoves || order == JobOrder::kReachablePositions;
+  }
   [[nodiscard]] bool includes_state(JobState state) const {
     return states.none() || states[static_cast<std::size_t>(state)];
   }
@@ -91,8 +99,15 @@ class PageSelector {
 // Converts only ASCII letters.
 std::string convert_to_lowercase(std::string text);
 
-// A cursor is the key of a page's last job, as text that needs no escaping in a URL.
-std::string format_cursor(const ListKey& key);
-std::optional<ListKey> parse_cursor(std::string_view cursor);
+// Returns the bounds of at most 256 intervals, which cover the ascending `times_us` and every time
+// from `first_new_time_us`, and as little else as possible.
+std::vector<std::int64_t> compute_unranked_bounds(std::vector<std::int64_t> times_us,
+                                                  std::int64_t first_new_time_us);
+
+// A cursor is the key of a page's last job and the query's unranked_bounds_us, as text that needs
+// no escaping in a URL.
+std::string format_cursor(const ListKey& key, const std::vector<std::int64_t>& unranked_bounds_us);
+// Makes `page` follow `cursor`. Returns false if `cursor` is malformed.
+bool apply_cursor(std::string_view cursor, PageQuery& page);
 
 }  // namespace neroli

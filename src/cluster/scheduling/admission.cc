@@ -14,6 +14,7 @@ namespace {
 // On a grid, where a round involves hundreds of nodes, a new job's record waits this long for the
 // result of its search: a small job then needs one write instead of two.
 constexpr Duration kGridSubmissionDelay = std::chrono::milliseconds(25);
+constexpr Duration kAdmissionRetryDelay = std::chrono::milliseconds(250);
 // A driver gets blocks of consecutive jobs, so that a batch of its results rewrites few pages of
 // each job store.
 constexpr std::size_t kJobsPerBlock = 16;
@@ -143,6 +144,20 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   return encode_record(std::move(fields), RecordState::kComplete);
 }
 
+// The jobs count toward the queue limits, and can be running, although no store may have them.
+void Admission::retry_commit(const std::set<JobId>& ids) {
+  context_.timers.run_after(kAdmissionRetryDelay, [this, ids] {
+    std::vector<Record> records;
+    for (const JobId& id : ids) {
+      if (const auto* assignment = assignments_.find_assignment(id))
+        records.push_back(assignment->record);
+    }
+    replicator_.write_records(records, {}, [this, ids](const auto& committed) {
+      if (!committed) retry_commit(ids);
+    });
+  });
+}
+
 void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
                               const std::vector<ProcessId>& drivers) {
   std::vector<Record> new_records;
@@ -221,8 +236,9 @@ void Admission::commit_batch(Batch& batch, const std::vector<Record>& new_record
   const bool awaits_result = job_count == 1 && !is_full_mesh(context_.environment);
   replicator_.commit_proposals(
       std::move(batch.proposals), awaits_result ? kGridSubmissionDelay : Duration::zero(),
-      [this, callback = batch.callback,
+      [this, callback = batch.callback, created_ids = std::move(created_ids),
        count = std::ssize(batch.submissions)](std::optional<std::vector<Record>> records) {
+        if (!records) retry_commit(created_ids);
         // A stored record reads as absent if its row is corrupt and no majority holds it.
         if (!records || std::ranges::find(*records, Record{}) - records->begin() < count) {
           return callback(create_unavailable_error(context_));

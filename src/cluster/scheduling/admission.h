@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "cluster/scheduling/claims.h"
@@ -42,6 +43,8 @@ class Admission {
   // Each of `selected_records` is the same element of `new_records`, or an earlier record.
   void commit_batch(Batch& batch, const std::vector<Record>& new_records,
                     const std::vector<Record>& selected_records);
+  // Writes the unfinished ones of these jobs until a majority has them.
+  void retry_commit(const std::set<JobId>& ids);
   [[nodiscard]] Record create_record(const Batch& batch, std::size_t index, const JobId& id,
                                      const ProcessId& driver) const;
 

@@ -1,5 +1,6 @@
 #include "cluster/scheduling/claims.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -11,12 +12,20 @@ namespace neroli {
 namespace {
 
 constexpr Duration kClaimTimeout = std::chrono::seconds(1);
+// A ballot is not repeated after this time.
+constexpr Duration kBallotRetryPeriod = std::chrono::seconds(3);
+constexpr Duration kMinClaimBackoff = std::chrono::milliseconds(2);
+constexpr Duration kMaxClaimBackoff = std::chrono::milliseconds(200);
 
-// Skips null elements of `earlier_records`.
-void replace_records(std::vector<Record>& records, const std::vector<Record>& earlier_records) {
+}  // namespace
+
+void Claims::Operation::replace_records(const std::vector<Record>& earlier_records) {
   std::map<JobId, Record> replacements;
   for (const Record& record : earlier_records) {
-    if (record) replacements[record->id] = record;
+    if (!record) continue;
+    replacements[record->id] = record;
+    undecided_times.erase(record->id);
+    foreign_times.erase(record->id);
   }
   for (Record& record : records) {
     const auto found = replacements.find(record->id);
@@ -26,8 +35,6 @@ void replace_records(std::vector<Record>& records, const std::vector<Record>& ea
     }
   }
 }
-
-}  // namespace
 
 Claims::Claims(RecordContext context, const Membership& membership, Replicator& replicator,
                const Assignments& assignments)
@@ -45,14 +52,18 @@ void Claims::claim_records(std::vector<Record> records, RecordsCallback callback
       std::make_shared<Operation>(Operation{std::move(records), std::move(callback)});
   if (operation->records.empty() || !is_full_mesh(context_.environment))
     return send_claim(operation, 0);
-  read_from_majority(operation, [this, operation] { send_claim(operation, 0); });
+  claim_by_majority(operation);
 }
 
 void Claims::send_claim(const std::shared_ptr<Operation>& operation, std::size_t first_index) {
   const std::vector<Record>& records = operation->records;
   if (first_index == records.size()) return operation->callback(std::move(operation->records));
   const std::optional<NodeId> coordinator_id = membership_.get_coordinator_id();
-  if (!coordinator_id) return finish_without_coordinator(operation);
+  const auto finish_without_coordinator = [=, this] {
+    record_probe("claim_without_coordinator");
+    claim_by_majority(operation);
+  };
+  if (!coordinator_id) return finish_without_coordinator();
 
   wire::Claim claim;
   std::size_t end_index = first_index;
@@ -62,8 +73,8 @@ void Claims::send_claim(const std::shared_ptr<Operation>& operation, std::size_t
     byte_count += records[end_index]->bytes.size();
   }
   const auto apply_records = [=, this](const std::optional<std::vector<Record>>& earlier_records) {
-    if (!earlier_records) return finish_without_coordinator(operation);
-    replace_records(operation->records, *earlier_records);
+    if (!earlier_records) return finish_without_coordinator();
+    operation->replace_records(*earlier_records);
     send_claim(operation, end_index);
   };
   context_.gatherer.gather_replies(
@@ -79,33 +90,73 @@ void Claims::send_claim(const std::shared_ptr<Operation>& operation, std::size_t
       });
 }
 
-void Claims::finish_without_coordinator(const std::shared_ptr<Operation>& operation) {
-  record_probe("claim_without_coordinator");
-  read_from_majority(operation,
-                     [operation] { operation->callback(std::move(operation->records)); });
+void Claims::claim_by_majority(const std::shared_ptr<Operation>& operation) {
+  for (const Record& record : operation->records)
+    operation->undecided_times[record->id] = record->submitted_at_us;
+  operation->start_time = context_.environment.clock->get_time();
+  read_from_majority(operation);
 }
 
-void Claims::read_from_majority(const std::shared_ptr<Operation>& operation,
-                                std::function<void()> continuation) {
+void Claims::read_from_majority(const std::shared_ptr<Operation>& operation) {
   std::vector<JobId> ids;
-  ids.reserve(operation->records.size());
-  for (const Record& record : operation->records) ids.push_back(record->id);
-  replicator_.read_records(ids, [operation, continuation = std::move(continuation)](
-                                    const std::optional<std::vector<Record>>& committed) {
+  for (const auto& [id, time_us] : operation->undecided_times) ids.push_back(id);
+  for (const auto& [id, time_us] : operation->foreign_times) ids.push_back(id);
+  replicator_.read_records(ids, [=, this](const std::optional<std::vector<Record>>& committed) {
     if (!committed) return operation->callback(std::nullopt);
-    replace_records(operation->records, *committed);
-    continuation();
+    operation->replace_records(*committed);
+    operation->undecided_times.empty() ? retry_claim(operation) : run_ballot(operation);
   });
+}
+
+void Claims::run_ballot(const std::shared_ptr<Operation>& operation) {
+  const auto apply_records = [=, this](const std::optional<std::vector<Record>>& records) {
+    if (records) operation->replace_records(*records);
+    retry_claim(operation);
+  };
+  consensus_.propose_times(operation->undecided_times,
+                           [=, this](TimeConsensus::BallotResult result) {
+                             if (!result.stored_jobs.empty()) {
+                               return fetch_records(context_.gatherer, result.holder_id,
+                                                    std::move(result.stored_jobs), apply_records);
+                             }
+                             for (const auto& [id, time_us] : result.chosen_times) {
+                               if (operation->undecided_times[id] != time_us)
+                                 operation->foreign_times[id] = time_us;
+                               operation->undecided_times.erase(id);
+                             }
+                             retry_claim(operation);
+                           });
+}
+
+// Waits for the record of a submission that has won, so that its job is searched once. If that does
+// not arrive, this submission takes its time.
+void Claims::retry_claim(const std::shared_ptr<Operation>& operation) {
+  const Duration elapsed = context_.environment.clock->get_time() - operation->start_time;
+  if (operation->undecided_times.empty() &&
+      (operation->foreign_times.empty() || elapsed > kClaimTimeout)) {
+    for (Record& record : operation->records) {
+      if (!operation->foreign_times.contains(record->id)) continue;
+      stored::JobRecord fields = parse_fields(*record);
+      fields.set_submitted_at_us(operation->foreign_times.at(record->id));
+      record = encode_record(std::move(fields), record->version.state);
+    }
+    return operation->callback(std::move(operation->records));
+  }
+  if (elapsed > kBallotRetryPeriod) return operation->callback(std::nullopt);
+  operation->backoff = std::clamp(2 * operation->backoff, kMinClaimBackoff, kMaxClaimBackoff);
+  const Duration delay(context_.environment.generate_random() % operation->backoff.count());
+  context_.timers.run_after(delay, [=, this] { read_from_majority(operation); });
 }
 
 void Claims::answer_claim(const std::string& payload,
                           const std::function<void(std::string)>& reply) {
   Replica& replica = context_.replica;
-  if (!replica.is_ready() || !membership_.is_coordinator()) return reply({});
   std::vector<Record> new_records;
   std::vector<JobId> known_ids;
   try {
     const auto claim = parse_message<wire::Claim>(payload);
+    if (claim.has_vote()) return reply(consensus_.answer_vote(claim.vote()).SerializeAsString());
+    if (!replica.is_ready() || !membership_.is_coordinator()) return reply({});
     for (const std::string& bytes : claim.records()) {
       Record record = decode_record(bytes);
       if (assignments_.find_assignment(record->id) != nullptr || replica.is_job_ended(record->id)) {

@@ -1,0 +1,15 @@
+# ANS-9: a list sorted by a result missed or repeated jobs
+
+**Found by** two models that tested 0.4.0.
+
+**Symptom.** `jobs --limit 0 --sort optimal_moves` left out 147 of 4,000 jobs, which completed while it read the pages.
+
+**Cause.** A result changes the job's sort key, and so moves it across the cursor.
+
+**Fix.** The first page collects the submission times of the unfinished jobs from a majority. The cursor carries them as intervals, and jobs in them sort as unfinished on every page. Any superset of those jobs lists each job once, so the intervals can be joined to bound the cursor.
+
+**Rejected.** A time of completion in the cursor: a result can become visible long after its time stamp. A snapshot on the node: the next page can go to another node.
+
+**Cost.** At least three more rounds for the first page. Beyond 256 intervals, some complete jobs sort as unfinished. A cancelled or failed job that still completes can move.
+
+**Test.** `StableListingTest.ListSortedByResultHasEachJobOnceWhileJobsComplete`.

@@ -1,0 +1,111 @@
+// A job keeps its position in a paged list, and a refused submission is listed if it runs.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/cluster/test_cluster.h"
+
+namespace neroli {
+namespace {
+
+JobPage read_list_page(TestCluster& cluster, NodeId node, const JobQuery& query,
+                       const std::string& cursor, std::size_t page_size) {
+  return get_value(cluster.call_service<JobPage>(node, &JobService::list_jobs, query, cursor,
+                                                 page_size, SIZE_MAX));
+}
+
+TEST(StableListingTest, ListSortedByResultHasEachJobOnceWhileJobsComplete) {
+  for (const bool is_descending : {false, true}) {
+    TestCluster cluster(3);
+    std::vector<std::string> expected_ids;
+    std::set<std::string> held_ids;
+    for (int index = 0; index < 4; ++index) {
+      expected_ids.push_back(cluster.submit_job(index % 2, "held" + std::to_string(index)).id);
+      held_ids.insert(expected_ids.back());
+      expected_ids.push_back(cluster.solve_job(2, "small" + std::to_string(index)).id);
+    }
+    const JobQuery query{.order = JobOrder::kReachablePositions, .is_descending = is_descending};
+    JobPage page = read_list_page(cluster, 0, query, "", 3);
+    std::vector<Job> jobs = page.jobs;
+    for (const StartedSearch& search : cluster.searches) {
+      if (held_ids.contains(search.request.job_id))
+        cluster.get_search(search.node_id).complete_search(search.request.job_id);
+    }
+    cluster.simulator.run_for(1s);
+    while (!page.next_cursor.empty()) {
+      page = read_list_page(cluster, 1, query, page.next_cursor, 3);
+      jobs.insert(jobs.end(), page.jobs.begin(), page.jobs.end());
+    }
+
+    std::vector<std::string> listed_ids;
+    std::vector<std::uint64_t> counts;
+    if (is_descending) std::ranges::reverse(jobs);
+    for (const Job& job : jobs) {
+      listed_ids.push_back(job.id);
+      counts.push_back(held_ids.contains(job.id) ? 0
+                                                 : job.outcome.value().result.reachable_positions);
+    }
+    EXPECT_THAT(listed_ids, testing::UnorderedElementsAreArray(expected_ids));
+    EXPECT_TRUE(std::ranges::is_sorted(counts));
+  }
+}
+
+TEST(StableListingTest, CursorCoversThousandsOfUnfinishedJobsAndStaysShort) {
+  std::vector<std::int64_t> times_us;
+  for (std::int64_t index = 0; index < 5000; ++index) times_us.push_back(index * index * 1000);
+  const std::vector<std::int64_t> bounds = compute_unranked_bounds(times_us, INT64_MAX / 1000);
+  const std::string cursor = format_cursor({}, bounds);
+  EXPECT_LT(cursor.size(), 5000);
+  PageQuery page{.query = {.order = JobOrder::kOptimalMoves}};
+  ASSERT_TRUE(apply_cursor(cursor, page));
+  EXPECT_EQ(page.query.unranked_bounds_us, bounds);
+  for (const std::int64_t time_us : times_us)
+    ASSERT_EQ((std::ranges::upper_bound(bounds, time_us) - bounds.begin()) % 2, 1) << time_us;
+}
+
+TEST(StableListingTest, ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordinatorIsPaused) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    TestCluster cluster(seed % 8 == 0 ? 40 : 5, seed);
+    const NodeId coordinator_id = cluster.get_coordinator_id();
+    cluster.simulator.pause_node(coordinator_id);
+    std::vector<Job> jobs;
+    for (NodeId offset = 1; offset < 5; ++offset) {
+      cluster.get_service((coordinator_id + offset) % 5)
+          .submit_jobs({{"name", seed % 3 == 0 ? "small" : "held", "key", {}}}, SIZE_MAX,
+                       [&](const auto& result) { jobs.push_back(get_value(result).at(0)); });
+      cluster.simulator.run_for(seed * 25us);
+    }
+    cluster.simulator.run_for(5s);
+    cluster.simulator.resume_node(coordinator_id);
+    cluster.simulator.run_for(5s);
+    ASSERT_EQ(jobs.size(), 4) << "seed=" << seed;
+    const Job final_job = get_value(cluster.get_job(coordinator_id, jobs[0].id));
+    for (const Job& job : jobs)
+      EXPECT_EQ(job.submitted_at, final_job.submitted_at) << "seed=" << seed;
+    EXPECT_EQ(cluster.searches.size(), 1) << "seed=" << seed;
+  }
+}
+
+TEST(StableListingTest, RefusedPackLeavesNoUnlistedJobInTheQueue) {
+  for (const std::size_t node_count : {5, 40}) {
+    TestCluster cluster(node_count);
+    cluster.simulator.get_network().partition_nodes({0});
+    // Reads that wait for their timeout keep the pack's records from reaching any store.
+    for (const char digit : {'a', 'b'}) {
+      cluster.get_service(0).get_job(std::string(64, digit), {}, [](const auto&) {});
+      cluster.simulator.run_for(10ms);
+    }
+    ASSERT_EQ(get_error(cluster.submit_jobs(0, create_pack("held", 2))),
+              ServiceErrorCode::kUnavailable);
+    cluster.simulator.get_network().heal_links();
+    cluster.simulator.run_for(15s);
+    EXPECT_EQ(read_list_page(cluster, 1, {}, "", 10).jobs.size(),
+              cluster.get_service(0).get_metrics().unfinished_job_count)
+        << "node_count=" << node_count;
+  }
+}
+
+}  // namespace
+}  // namespace neroli
