@@ -1,7 +1,7 @@
 # ANS-5: files were misread or lost rows
 
 **Found by** a model that tested 0.4.0. Fifteen files gave another puzzle's answer or lost a row with exit status 0,
-and five valid files or rows were refused.
+and five valid files or rows were refused. A second model found eight more of the kind, four of which the first fix missed.
 
 **Cause.** Each reader decided that a line was decoration (a comment, title, name or text above the header) from the
 line's position or first characters, without asking whether it could also be data.
@@ -14,9 +14,9 @@ line's position or first characters, without asking whether it could also be dat
 | A board or car above the CSV header | An error at that line |
 | A name such as `Orientation` or `Wall: 1` | The first header decides the format, not the rows below it. |
 | `red` beside `green` or `blue` | A color, not the target's flag |
-| A `kind` column | Applied |
-| A border of `#` or `x` with an arrow | A frame. Any other wall in the exit is an error, which covers irregular frames. |
-| A gap in a spaced frame | The exit |
+| A pack's `kind` column; a car list's `metric` column | Applied |
+| A border of `#` or `x` with an arrow | A frame. Any other row of walls across the exit is an error, which covers irregular frames and boards on one line. |
+| A gap in a spaced frame; a marker behind tabs | The exit. A gap at a corner is an error. |
 | A title as wide as the grid | An error. A row of words above an exit marker is a row. |
 | A size line above tiles | Keeps the warning about the assumed goal |
 | A mistyped car line; a count of cars that could be the size | An error |

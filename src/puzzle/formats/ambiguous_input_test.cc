@@ -71,6 +71,13 @@ TEST(AmbiguousCarListTest, TakesNoColorComponentForTheTarget) {
             make_two_car_lot('X'));
 }
 
+TEST(AmbiguousCarListTest, AppliesTheMetricColumn) {
+  const std::string text = "car,orientation,col,row,length,metric\nX,H,1,3,2,Step\nA,V,4,2,2,";
+  EXPECT_EQ(parse_puzzle(text, {.board_size = 6}).metric, Metric::kStep);
+  EXPECT_THAT(parse_error(text + "slide", {.board_size = 6}),
+              HasSubstr("line 3: the metric differs"));
+}
+
 TEST(AmbiguousCarListTest, RequiresTheFormatIfCoordinatesHaveASecondReading) {
   const std::string header = "car,orientation,x,y,length\n";
   for (const auto& [text, expected] : std::map<std::string, std::string>{
@@ -136,13 +143,26 @@ TEST(AmbiguousGridTest, RemovesAWallFrameBesideAMarker) {
 
 TEST(AmbiguousGridTest, RequiresTheFormatIfAWallClosesTheExit) {
   const std::string text = "#...#\n#...#\n#XX.#\n#...#\n#...#";
-  EXPECT_THAT(parse_error(text), HasSubstr("row 3, column 5: a wall closes the exit"));
+  EXPECT_THAT(parse_error(text), HasSubstr("row 3, column 5: walls close the exit"));
+  std::string line = draw_walled_lot("#XX.B..#");
+  std::erase(line, '\n');
+  EXPECT_THAT(parse_diagnostic(line).candidates, ElementsAre("thinkfun"));
+  EXPECT_EQ(parse_error("...\nXX#\n..."), "") << "one wall is no frame";
   EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).column_count, 5);
 }
 
 TEST(AmbiguousGridTest, FindsTheGapOfASpacedFrame) {
   EXPECT_EQ(parse_puzzle("+ - - - +\n| . P . |\n| . P . |\n| X X . |\n+ -   - +"),
             parse_puzzle("+---+\n|.P.|\n|.P.|\n|XX.|\n+- -+"));
+}
+
+TEST(AmbiguousGridTest, AlignsAMarkerByTabs) {
+  EXPECT_EQ(parse_puzzle(".\tA\tB\n.\tA\tB\n.\t.\t.\n\t\tv"), parse_puzzle(".AB\n.AB\n...\n  v"));
+}
+
+TEST(AmbiguousGridTest, RejectsAFrameThatIsOpenAtACorner) {
+  EXPECT_THAT(parse_error("+---+\n|B..|\n|BAA|\n|...|\n  --+"),
+              HasSubstr("line 5: the frame is open"));
 }
 
 TEST(AmbiguousGridTest, RequiresTheFormatIfTheTitleCanBeARow) {
@@ -179,6 +199,13 @@ TEST(JsonPackTest, ReadsIndentedLinesButNotTheLinesOfOneObject) {
   EXPECT_THAT(
       summarize_entries("{\"start\": \"A.\", \"allowed\":\n{\"A\": \"++\"}\n}", {}, "one.json"),
       ElementsAre("one"));
+}
+
+TEST(JsonPackTest, TakesNoLongNameForABoard) {
+  const std::string name = "spring-2027-courtyard-with-two-gates";
+  EXPECT_THAT(
+      summarize_entries("[\n{\"start\": \"A.\",\n\"name\": \"" + name + "\"}\n]", {}, "pack"),
+      ElementsAre(name));
 }
 
 TEST(JsonPackTest, ReportsADuplicateKeyForItsElementOnly) {

@@ -112,24 +112,6 @@ PuzzleError make_literal_grid_error(Diagnostic diagnostic) {
   return PuzzleError(std::move(diagnostic));
 }
 
-// A wall in the exit is more likely a part of an irregular frame than a lot without a solution.
-void check_open_exit(const CellGrid& grid, Edge edge, const std::string& target) {
-  const auto target_cell = std::ranges::find(grid.cells, target);
-  if (target_cell == grid.cells.end()) return;
-  const auto cell = static_cast<int>(target_cell - grid.cells.begin());
-  int row = cell / grid.column_count;
-  int column = cell % grid.column_count;
-  if (is_side_edge(edge)) {
-    column = edge == Edge::kLeft ? 0 : grid.column_count - 1;
-  } else {
-    row = edge == Edge::kTop ? 0 : grid.row_count - 1;
-  }
-  const int exit_cell = (row * grid.column_count) + column;
-  if (grid.cells[exit_cell] != "#") return;
-  throw make_literal_grid_error(locate_diagnostic(
-      grid, exit_cell, "a wall closes the exit; if it belongs to a frame, delete the frame"));
-}
-
 // Reads `drawing` as a parking lot. Returns nullopt if it has other pieces than vehicles, unless
 // `options` or an exit marker require a lot.
 std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOptions& options,
@@ -155,7 +137,7 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
   start_rows = drawing.rows;
   imported.definition = {.kind = PuzzleKind::kParking, .start = format_grid_text(grid)};
   const std::string target = choose_drawn_target(grid, drawing, options);
-  if (options.format != PuzzleFormat::kGrid) check_open_exit(grid, exit.edge, target);
+  if (options.format != PuzzleFormat::kGrid) check_open_exit(grid, exit.edge, target, "grid");
   imported.definition.target = target;
   if (exit.edge != Edge::kRight) imported.definition.exit = exit.edge;
   if (drawing.has_wall_frame) {

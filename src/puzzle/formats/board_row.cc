@@ -212,6 +212,9 @@ ImportedPuzzle import_board(const TextLine& board, const ReadOptions& options,
   const CellGrid grid = read_parking_board(board, options, start_rows);
   const std::string target = choose_line_target(grid, board.text, options);
   const PuzzleFormat recognized = target == "X" ? PuzzleFormat::kThinkFun : PuzzleFormat::kFogleman;
+  if (options.format == PuzzleFormat::kAuto) {
+    check_open_exit(grid, Edge::kRight, target, std::string(get_format_name(recognized)));
+  }
   return {.definition = {.kind = PuzzleKind::kParking,
                          .start = format_grid_text(grid),
                          .target = target},

@@ -118,6 +118,21 @@ std::optional<std::string> find_flagged_target(const CsvTable& table, const CarC
        .candidates = labels});
 }
 
+std::optional<Metric> find_listed_metric(const CsvTable& table) {
+  const std::optional<std::size_t> column = table.find_column({"metric"});
+  std::optional<Metric> metric;
+  for (const CsvRecord& record : table.get_records()) {
+    if (!column || *column >= record.size() || record[*column].text.empty()) continue;
+    const Metric stated = parse_metric(boost::to_lower_copy(record[*column].text));
+    if (metric.value_or(stated) != stated) {
+      throw add_text_position({"", "the metric differs from that of an earlier row"},
+                              record[*column].position);
+    }
+    metric = stated;
+  }
+  return metric;
+}
+
 bool has_zero_coordinate(const VehicleList& list) {
   return std::ranges::any_of(list.vehicles, [](const ListedVehicle& vehicle) {
     return vehicle.row == 0 || vehicle.column == 0;
@@ -239,6 +254,7 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
   }
   if (!stated_target) check_conventional_target(draw_vehicles(list), list.target);
   imported.definition = define_listed_lot(list);
+  imported.definition.metric = find_listed_metric(table);
   if (list.origin == 1 && is_standard_lot(list, 0) && options.format == PuzzleFormat::kAuto) {
     imported.warnings.push_back(
         {.key = "start",

@@ -53,7 +53,12 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
   const std::string extension = get_lowercase_extension(path);
   const std::string_view first_line = trim_whitespace(lines.front().text);
   if (extension == ".toml") return PuzzleFormat::kToml;
-  if (extension == ".json" || first_line.starts_with('{')) return PuzzleFormat::kJson;
+  // A Huarong Dao string can also begin with "[".
+  const bool begins_object_list =
+      first_line == "[" ||
+      (first_line.starts_with('[') && trim_whitespace(first_line.substr(1)).starts_with('{'));
+  if (extension == ".json" || first_line.starts_with('{') || begins_object_list)
+    return PuzzleFormat::kJson;
   const bool has_csv_extension = extension == ".csv" || extension == ".tsv";
   const std::size_t header_index = find_csv_header(lines);
   const bool has_header = header_index < lines.size();

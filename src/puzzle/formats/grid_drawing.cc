@@ -171,18 +171,43 @@ std::optional<std::size_t> find_rule_opening(const TextLine& rule, Edge edge) {
   return opening;
 }
 
+// A rule that has one corner and ends before the outermost of `cells` leaves a gap at the other.
+void check_frame_corners(const TextLine& rule, const TextLine& row, const RowCells& cells) {
+  const RowCells characters = split_characters(trim_whitespace(rule.text));
+  if (characters.front() == characters.back() ||
+      (locate_part(rule, characters.front()).column <= locate_part(row, cells.front()).column &&
+       locate_part(rule, characters.back()).column >= locate_part(row, cells.back()).column)) {
+    return;
+  }
+  throw add_text_position({"", "the frame is open at a corner; mark the exit with ^ or v"},
+                          {.line = rule.number});
+}
+
 // Sets the exit if `rule` has an opening. Precondition: the sides of the frame are removed.
 void read_rule_exit(const TextLine& rule, Edge edge, GridDrawing& drawing) {
   const std::optional<std::size_t> opening = find_rule_opening(rule, edge);
-  if (!opening) return;
+  const TextLine& row = drawing.rows.front();
   const RowCells cells = split_drawing_cells(drawing.rows).front();
+  if (!opening) {
+    if (!cells.empty()) check_frame_corners(rule, row, cells);
+    return;
+  }
+  const RowCells characters = split_characters(rule.text);
+  // A spreadsheet writes a tab for each empty cell before the marker.
+  const bool has_tabs = rule.text.find('\t') != std::string_view::npos;
+  const auto count_tabs = [](const TextLine& line, std::string_view part) {
+    return std::count(line.text.begin(), part.begin(), '\t');
+  };
   const auto cell = std::ranges::find_if(cells, [&](std::string_view candidate) {
-    return std::cmp_equal(locate_part(drawing.rows.front(), candidate).column - 1, *opening);
+    if (has_tabs && row.column == 1 && has_inner_whitespace(row.text)) {
+      return count_tabs(row, candidate) == count_tabs(rule, characters[*opening]);
+    }
+    return std::cmp_equal(locate_part(row, candidate).column - 1, *opening);
   });
   if (cell == cells.end()) {
     throw add_text_position({"", "the exit is not aligned with a column"}, {.line = rule.number});
   }
-  set_exit(drawing, edge, cell - cells.begin(), split_characters(rule.text)[*opening]);
+  set_exit(drawing, edge, cell - cells.begin(), characters[*opening]);
 }
 
 // Returns `text` without the frame's side at `edge`. Anything else there marks the exit.
