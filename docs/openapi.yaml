@@ -721,9 +721,15 @@ components:
             optimal_moves: {type: integer, format: int64}
             distance_histogram: {$ref: "#/components/schemas/Histogram"}
             start: {type: string, description: A grid with the labels of the puzzle.}
+            allowed:
+              type: object
+              description: >-
+                Only if a piece covers a gate, which `start` cannot show. It replaces the puzzle's
+                key `allowed`, and keeps the other pieces off that cell.
+              additionalProperties: {type: string}
             position:
               type: array
-              description: The first cell of each piece, in the order of the resolved `pieces`.
+              description: The first cell of each piece, class by class and ascending within a class.
               items: {type: integer}
         statistics: {$ref: "#/components/schemas/Statistics"}
         error: {type: string, description: Only when failed. The cause and what to change.}

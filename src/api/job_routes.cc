@@ -207,10 +207,7 @@ void serve_job_puzzle(const ApiCallPointer& call) {
 
 void serve_start_image(const ApiCallPointer& call) {
   serve_boards(
-      call,
-      [](const Job&, const Puzzle& puzzle) {
-        return std::min(puzzle.goals.size(), kMaxSheetGoalCount);
-      },
+      call, [](const Job&, const Puzzle& puzzle) { return puzzle.goals.size(); },
       [](const Job& job) { return render_start_svg(decode_job_puzzle(job)); });
 }
 

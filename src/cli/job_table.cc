@@ -56,6 +56,8 @@ std::string get_cell(const Json& job, std::string_view json_pointer) {
     return fmt::to_string(fmt::join(value.get<std::vector<std::string>>(), " "));
   }
   if (json_pointer == kHardestBoardPointer) {
+    // Without its masks, the board is another puzzle.
+    if (job.at("hardest_start").contains("allowed")) return "";
     return fmt::to_string(fmt::join(split_fields(value.get_ref<const std::string&>(), "\n"), "/"));
   }
   if (value.is_string()) return value;
@@ -71,9 +73,10 @@ std::string format_notes(const Json& job, const std::string& original_name) {
   };
   if (get_cell(job, "/result/solvable") == "false") notes.emplace_back("unsolvable");
   if (job.contains("hardest_start")) {
+    const std::string board = get_cell(job, kHardestBoardPointer);
     notes.push_back(fmt::format("hardest start: {} moves from {}",
                                 get_cell(job, "/hardest_start/optimal_moves"),
-                                get_cell(job, kHardestBoardPointer)));
+                                board.empty() ? "a covered gate (see --json)" : board));
   }
   add_note("removable: ", "/analysis/removable_pieces");
   if (!job.contains("analysis")) add_note("not moved by this solution: ", "/unmoved_pieces");

@@ -13,6 +13,7 @@
 #include "puzzle/position.h"
 #include "puzzle/result_json.h"
 #include "puzzle/solution.h"
+#include "puzzle/text.h"
 
 namespace neroli::cli {
 namespace {
@@ -103,10 +104,19 @@ std::string format_solution(const Puzzle& puzzle, const std::vector<Move>& moves
 }
 
 std::string format_hardest_start(const Puzzle& puzzle, const HardestStart& hardest) {
-  return fmt::format("\nHardest start: {} moves\n  {}\n", hardest.distance_histogram.size() - 1,
-                     fmt::join(format_position_rows(puzzle, hardest.position), "\n  ")) +
-         format_histogram("Positions by distance to the nearest goal", hardest.distance_histogram,
-                          std::nullopt);
+  const PieceAnchors anchors = assign_labels(puzzle, hardest.position);
+  std::string text =
+      fmt::format("\nHardest start: {} moves\n  {}\n", hardest.distance_histogram.size() - 1,
+                  fmt::join(format_position_rows(puzzle, anchors), "\n  "));
+  if (covers_gate(puzzle, anchors)) {
+    text += "A piece covers a gate, so this start needs these masks:\n  [allowed]\n";
+    for (const auto& [label, mask] : format_allowed_masks(puzzle, anchors)) {
+      text +=
+          fmt::format("  {} = [\"{}\"]\n", label, fmt::join(split_fields(mask, "\n"), "\", \""));
+    }
+  }
+  return text + format_histogram("Positions by distance to the nearest goal",
+                                 hardest.distance_histogram, std::nullopt);
 }
 
 std::string format_analysis(const Json& analysis) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
@@ -13,6 +14,30 @@
 #include "reference/verifier.h"
 
 namespace neroli::cli {
+namespace {
+
+// A solution of a finer metric also replays under a coarser one, but is not optimal there.
+std::optional<std::string> find_metric_mismatch(const Puzzle& puzzle,
+                                                const nlohmann::ordered_json& object,
+                                                const PuzzleResult& result) {
+  const std::string metric(get_metric_name(puzzle.metric));
+  if (object.contains("metric") && object.at("metric") != metric) {
+    return fmt::format("the job's metric is {}, but the puzzle's is {}; pass that as --metric",
+                       object.at("metric").dump(), metric);
+  }
+  if (!result.solution || puzzle.metric == Metric::kStep) return std::nullopt;
+  const auto move =
+      std::ranges::adjacent_find(*result.solution, [&](const Move& left, const Move& right) {
+        return left.piece == right.piece && (puzzle.metric == Metric::kPiece ||
+                                             left.path.substr(0, 1) == right.path.substr(0, 1));
+      });
+  if (move == result.solution->end()) return std::nullopt;
+  const auto number = move - result.solution->begin() + 1;
+  return fmt::format("moves {} and {} are one move in the {} metric; pass the result's --metric",
+                     number, number + 1, metric);
+}
+
+}  // namespace
 
 bool is_result_file(const std::string& path) {
   std::error_code error;
@@ -38,6 +63,8 @@ std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std
     } else {
       result = decode_result(object.contains("result") ? object.at("result") : object);
       violations = verify_result(puzzle, *result);
+      if (const auto cause = find_metric_mismatch(puzzle, object, *result))
+        violations.push_back(*cause);
       if (!state.empty() && !result->has_counts() && !object.contains("solution_only")) {
         violations.emplace_back("the counts are null, but the job does not have solution_only");
       }

@@ -79,6 +79,27 @@ Position get_start_position(const Puzzle& puzzle) {
   return position;
 }
 
+PieceAnchors assign_labels(const Puzzle& puzzle, Position position) {
+  const auto get_column_order = [&](CellIndex anchor) {
+    return std::pair(anchor % puzzle.column_count, anchor);
+  };
+  std::span<CellIndex> remaining_anchors = position;
+  for (const PieceClass& piece_class : puzzle.classes) {
+    const std::vector<Piece>& pieces = piece_class.pieces;
+    const std::span<CellIndex> anchors = remaining_anchors.first(pieces.size());
+    remaining_anchors = remaining_anchors.subspan(pieces.size());
+    if (piece_class.moves_horizontally) continue;
+    std::vector<CellIndex> sorted_anchors(anchors.begin(), anchors.end());
+    std::ranges::sort(sorted_anchors, {}, get_column_order);
+    for (std::size_t index = 0; index < pieces.size(); ++index) {
+      anchors[index] = sorted_anchors[std::ranges::count_if(pieces, [&](const Piece& other) {
+        return get_column_order(other.start_anchor) < get_column_order(pieces[index].start_anchor);
+      })];
+    }
+  }
+  return position;
+}
+
 std::optional<std::vector<CellIndex>> find_covered_cells(const Puzzle& puzzle,
                                                          const PieceClass& piece_class,
                                                          CellIndex anchor) {
@@ -190,6 +211,40 @@ std::vector<std::string> format_position_rows(const Puzzle& puzzle, const PieceA
     if (const auto occupant = occupants[cell]) grid.cells[cell] = pieces[*occupant].piece->label;
   }
   return format_grid_rows(grid);
+}
+
+bool covers_gate(const Puzzle& puzzle, const PieceAnchors& anchors) {
+  const auto occupants = map_cells_to_pieces(puzzle, anchors);
+  for (std::size_t cell = 0; cell < occupants.size(); ++cell) {
+    if (occupants[cell] && puzzle.terrain[cell] == Terrain::kGate) return true;
+  }
+  return false;
+}
+
+std::map<std::string, std::string> format_allowed_masks(const Puzzle& puzzle,
+                                                        const PieceAnchors& anchors) {
+  const auto occupants = map_cells_to_pieces(puzzle, anchors);
+  std::vector<bool> is_named(puzzle.classes.size());
+  for (const Goal& goal : puzzle.goals) {
+    for (const GoalPlacement& placement : goal.placements) is_named[placement.class_index] = true;
+  }
+  std::map<std::string, std::string> masks;
+  for (std::size_t class_index = 0; class_index < puzzle.classes.size(); ++class_index) {
+    const PieceClass& piece_class = puzzle.classes[class_index];
+    std::string mask;
+    bool is_implied = true;
+    for (std::size_t cell = 0; cell < puzzle.terrain.size(); ++cell) {
+      const Terrain terrain = occupants[cell] ? Terrain::kFloor : puzzle.terrain[cell];
+      const bool is_open =
+          terrain == Terrain::kFloor || (terrain == Terrain::kGate && is_named[class_index]);
+      is_implied = is_implied && is_open == piece_class.is_cell_allowed[cell];
+      mask += piece_class.is_cell_allowed[cell] ? '+' : '.';
+      if ((cell + 1) % puzzle.column_count == 0) mask += '\n';
+    }
+    if (is_implied) continue;
+    for (const Piece& piece : piece_class.pieces) masks[piece.label] = mask;
+  }
+  return masks;
 }
 
 std::vector<std::string> format_goal_rows(const Puzzle& puzzle, const Goal& goal) {

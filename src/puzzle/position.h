@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -26,6 +27,10 @@ struct PieceView {
 std::vector<PieceView> list_pieces(const Puzzle& puzzle);
 
 Position get_start_position(const Puzzle& puzzle);
+
+// A Position lists identical pieces row by row. Vertical pieces change that order as they move, so
+// this matches them to their labels column by column.
+PieceAnchors assign_labels(const Puzzle& puzzle, Position position);
 
 // Returns the ascending cells that a piece covers from `anchor`, or nullopt if one is off the
 // board.
@@ -61,6 +66,14 @@ bool is_goal_position(const Puzzle& puzzle, const PieceAnchors& anchors);
 
 // Returns the rows of a `start` grid that has the pieces on `anchors`. A piece hides a gate.
 std::vector<std::string> format_position_rows(const Puzzle& puzzle, const PieceAnchors& anchors);
+
+// True if a piece on `anchors` covers a gate, which a `start` grid cannot show.
+bool covers_gate(const Puzzle& puzzle, const PieceAnchors& anchors);
+
+// Returns the key `allowed` for the grid of format_position_rows: a mask for each piece whose cells
+// that grid does not imply.
+std::map<std::string, std::string> format_allowed_masks(const Puzzle& puzzle,
+                                                        const PieceAnchors& anchors);
 
 // Returns the rows of a `goal` grid. A placement with several anchors is drawn on the first.
 std::vector<std::string> format_goal_rows(const Puzzle& puzzle, const Goal& goal);

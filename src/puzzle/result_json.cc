@@ -98,11 +98,14 @@ std::vector<Move> decode_proven_solution(const Json& object) {
 }
 
 Json encode_hardest_start(const Puzzle& puzzle, const HardestStart& hardest) {
-  return {{"optimal_moves", hardest.distance_histogram.size() - 1},
-          {"distance_histogram", hardest.distance_histogram},
-          {"position", hardest.position},
-          {"start",
-           fmt::format("{}\n", fmt::join(format_position_rows(puzzle, hardest.position), "\n"))}};
+  const PieceAnchors anchors = assign_labels(puzzle, hardest.position);
+  Json object{
+      {"optimal_moves", hardest.distance_histogram.size() - 1},
+      {"distance_histogram", hardest.distance_histogram},
+      {"position", hardest.position},
+      {"start", fmt::format("{}\n", fmt::join(format_position_rows(puzzle, anchors), "\n"))}};
+  if (covers_gate(puzzle, anchors)) object["allowed"] = format_allowed_masks(puzzle, anchors);
+  return object;
 }
 
 HardestStart decode_hardest_start(const Json& object) {

@@ -89,6 +89,16 @@ Point find_front_center(const std::vector<CellOffset>& shape, Point anchor_cente
   return shift_point(anchor_center, sum, kCellSize / cell_count);
 }
 
+// A goal accepts any piece of the class, and a particular one may be unable to reach its cell.
+std::string format_class_label(const PieceClass& piece_class) {
+  constexpr std::size_t kMaxLabelCount = 3;
+  const std::vector<Piece>& pieces = piece_class.pieces;
+  std::string label = pieces.front().label;
+  if (pieces.size() > kMaxLabelCount) return label + "/" + pieces[1].label + "/...";
+  for (const Piece& piece : std::span(pieces).subspan(1)) label += "/" + piece.label;
+  return label;
+}
+
 }  // namespace
 
 BoardDrawing::BoardDrawing(Canvas& canvas, const Puzzle& puzzle)
@@ -134,12 +144,10 @@ void BoardDrawing::draw_move_arrow(const PieceAnchors& anchors, const Move& move
 
 void BoardDrawing::draw_goal(const Goal& goal) const {
   draw_terrain();
-  std::vector<std::size_t> placed_counts(puzzle_.classes.size());
   for (const auto& [class_index, anchors] : goal.placements) {
     if (anchors.empty()) continue;
     const PieceClass& piece_class = puzzle_.classes[class_index];
-    const std::size_t member_index = placed_counts[class_index]++ % piece_class.pieces.size();
-    draw_piece(class_index, piece_class.pieces[member_index].label, anchors.front());
+    draw_piece(class_index, format_class_label(piece_class), anchors.front());
     for (const CellIndex anchor : std::span(anchors).subspan(1)) {
       draw_destination(piece_class, anchor);
     }

@@ -23,27 +23,31 @@ std::string render_sheet(const Puzzle& puzzle, const std::string& subtitle,
   return std::move(canvas).finish_document();
 }
 
+void check_sheet_size(const Puzzle& puzzle, std::size_t count, std::string_view unit) {
+  const std::size_t megabytes = estimate_solution_svg_bytes(puzzle, count) / 1'000'000;
+  if (megabytes <= kMaxSheetMegabytes) return;
+  throw InputError(fmt::format("a sheet of {} {} would take about {} MB; the limit is {} MB", count,
+                               unit, megabytes, kMaxSheetMegabytes));
+}
+
 }  // namespace
 
 std::string render_start_svg(const Puzzle& puzzle) {
+  check_sheet_size(puzzle, puzzle.goals.size(), "goals");
   return render_sheet(puzzle, fmt::format("{} × {} cells", puzzle.row_count, puzzle.column_count),
-                      list_start_panels(puzzle, kMaxSheetGoalCount));
+                      list_start_panels(puzzle, /*includes_goals=*/true));
 }
 
 std::size_t estimate_solution_svg_bytes(const Puzzle& puzzle, std::size_t move_count) {
   SvgCanvas canvas({}, 0);
   const std::size_t heading_bytes = canvas.get_byte_count();
-  draw_panels(canvas, puzzle, list_start_panels(puzzle, 0), {}, {});
+  draw_panels(canvas, puzzle, list_start_panels(puzzle, /*includes_goals=*/false), {}, {});
   constexpr std::size_t kArrowBytes = 200;
   return heading_bytes + (move_count + 1) * (canvas.get_byte_count() - heading_bytes + kArrowBytes);
 }
 
 std::string render_solution_svg(const Puzzle& puzzle, const std::vector<Move>& solution) {
-  const std::size_t megabytes = estimate_solution_svg_bytes(puzzle, solution.size()) / 1'000'000;
-  if (megabytes > kMaxSheetMegabytes) {
-    throw InputError(fmt::format("a sheet of {} moves would take about {} MB; the limit is {} MB",
-                                 solution.size(), megabytes, kMaxSheetMegabytes));
-  }
+  check_sheet_size(puzzle, solution.size(), "moves");
   return render_sheet(puzzle,
                       fmt::format("Solution in {}. Each arrow shows the move to make.",
                                   format_move_quantity(solution.size())),

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/errors.h"
+#include "puzzle/diagnostic.h"
 #include "render/board_style.h"
 #include "render/panels.h"
 #include "render/text_drawing.h"
@@ -21,7 +22,8 @@ constexpr double kCardFooterHeight = 22;
 constexpr double kSolutionHeadingHeight = 20;
 constexpr double kSolutionGap = 14;
 constexpr int kMaxSmallCardSide = 12;  // In cells.
-constexpr std::size_t kMaxCardGoalCount = 5;
+constexpr std::size_t kMaxSmallCardGoalCount = 5;
+constexpr std::size_t kMaxCardGoalCount = 200;
 constexpr int kMaxPageCount = 2000;
 
 std::string describe_difficulty(const PuzzleResult& result) {
@@ -78,10 +80,11 @@ class BookletWriter {
         {.size = 8, .color = kMutedTextColor, .anchor = TextAnchor::kMiddle});
   }
 
-  // All cards have one size: six fit a page, or one if any board is large.
+  // All cards have one size: six fit a page, or one if any has a large board or many goals.
   void write_cards(std::span<const BookletCard> cards) {
     const bool are_small = std::ranges::all_of(cards, [](const BookletCard& card) {
-      return std::max(card.puzzle.row_count, card.puzzle.column_count) <= kMaxSmallCardSide;
+      return std::max(card.puzzle.row_count, card.puzzle.column_count) <= kMaxSmallCardSide &&
+             card.puzzle.goals.size() <= kMaxSmallCardGoalCount;
     });
     const int column_count = are_small ? 2 : 1;
     const int row_count = are_small ? 3 : 1;
@@ -117,7 +120,7 @@ class BookletWriter {
   // Centers the start in `box`, with the goals unless the start's own board shows them.
   void draw_card_boards(const Puzzle& puzzle, const Box& box) {
     const std::vector<Panel> panels =
-        list_start_panels(puzzle, has_single_placement_goal(puzzle) ? 0 : kMaxCardGoalCount);
+        list_start_panels(puzzle, /*includes_goals=*/!has_single_placement_goal(puzzle));
     const PanelLayout layout = plan_panel_layout(puzzle, panels.size(),
                                                  {.width = box.width,
                                                   .height = box.height,
@@ -175,7 +178,14 @@ class BookletWriter {
 
 }  // namespace
 
+void check_card_goals(const Puzzle& puzzle) {
+  if (puzzle.goals.size() <= kMaxCardGoalCount) return;
+  throw InputError(fmt::format("{} has {} goals, and a card shows at most {}; render it as SVG",
+                               quote_text(puzzle.name), puzzle.goals.size(), kMaxCardGoalCount));
+}
+
 PdfDocument render_booklet(std::span<const BookletCard> cards, const PdfOptions& options) {
+  for (const BookletCard& card : cards) check_card_goals(card.puzzle);
   return BookletWriter(options).write_booklet(cards);
 }
 

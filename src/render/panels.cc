@@ -36,10 +36,10 @@ void draw_panel_board(const BoardDrawing& drawing, const Panel& panel) {
 
 }  // namespace
 
-std::vector<Panel> list_start_panels(const Puzzle& puzzle, std::size_t max_goal_count) {
+std::vector<Panel> list_start_panels(const Puzzle& puzzle, bool includes_goals) {
   std::vector<Panel> panels = {{"Start", get_start_position(puzzle)}};
-  const std::size_t goal_count = puzzle.goals.size();
-  for (std::size_t index = 0; index < std::min(goal_count, max_goal_count); ++index) {
+  const std::size_t goal_count = includes_goals ? puzzle.goals.size() : 0;
+  for (std::size_t index = 0; index < goal_count; ++index) {
     panels.push_back(
         {goal_count == 1 ? "Goal" : fmt::format("Goal {} of {}", index + 1, goal_count),
          puzzle.goals[index]});

@@ -18,9 +18,8 @@ struct Panel {
   std::optional<Move> next_move{};  // Only with PieceAnchors.
 };
 
-// Returns the start and the first `max_goal_count` goals, whose captions state how many there are.
-[[nodiscard]] std::vector<Panel> list_start_panels(const Puzzle& puzzle,
-                                                   std::size_t max_goal_count);
+// Returns the start and either every goal or none.
+[[nodiscard]] std::vector<Panel> list_start_panels(const Puzzle& puzzle, bool includes_goals);
 
 // Returns each move with the position before it, and then the last position.
 // Throws InputError if a move is illegal.

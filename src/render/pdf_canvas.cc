@@ -4,8 +4,12 @@
 #include <fmt/core.h>
 #include <hpdf.h>
 
+#include <filesystem>
+#include <fstream>
 #include <set>
+#include <span>
 #include <stdexcept>
+#include <utility>
 
 #include "base/errors.h"
 #include "render/text_drawing.h"
@@ -48,14 +52,42 @@ std::string format_identity_cmap() {
   return cmap + "endcmap CMapName currentdict /CMap defineresource pop end end\n";
 }
 
+// Reads an entry of a TrueType `glyf` table. Returns no glyph ID unless it is a composite.
+std::vector<std::size_t> read_glyph_components(std::istream& file) {
+  constexpr unsigned kHasWordArguments = 0x01;
+  constexpr unsigned kHasScale = 0x08;
+  constexpr unsigned kHasNextComponent = 0x20;
+  constexpr unsigned kHasTwoScales = 0x40;
+  constexpr unsigned kHasMatrix = 0x80;
+  const auto read_word = [&file] {
+    const auto high_byte = static_cast<unsigned>(file.get());
+    return (high_byte << 8U) | static_cast<unsigned>(file.get());
+  };
+  const bool is_composite = read_word() >= 0x8000;  // A negative count of contours.
+  file.ignore(8);                                   // The bounding box.
+  std::vector<std::size_t> component_ids;
+  for (bool has_next = is_composite; has_next && file;) {
+    const unsigned flags = read_word();
+    component_ids.push_back(read_word());
+    file.ignore((flags & kHasWordArguments) != 0 ? 4 : 2);
+    if ((flags & kHasScale) != 0) file.ignore(2);
+    if ((flags & kHasTwoScales) != 0) file.ignore(4);
+    if ((flags & kHasMatrix) != 0) file.ignore(8);
+    has_next = (flags & kHasNextComponent) != 0;
+  }
+  return component_ids;
+}
+
 class HaruCanvas final : public PdfCanvas {
  public:
   explicit HaruCanvas(const PdfOptions& options)
-      : paper_(options.paper), document_(NEROLI_HARU(New)(nullptr, nullptr), NEROLI_HARU(Free)) {
+      : paper_(options.paper),
+        font_path_(options.font_file.empty() ? NEROLI_DEFAULT_FONT : options.font_file),
+        document_(NEROLI_HARU(New)(nullptr, nullptr), NEROLI_HARU(Free)) {
     if (!document_) throw std::bad_alloc();
     NEROLI_HARU(SetCompressionMode)(document_.get(), HPDF_COMP_ALL);
     NEROLI_HARU(UseUTFEncodings)(document_.get());
-    const char* path = options.font_file.empty() ? NEROLI_DEFAULT_FONT : options.font_file.c_str();
+    const char* path = font_path_.c_str();
     const char* name = NEROLI_HARU(LoadTTFontFromFile)(document_.get(), path, HPDF_TRUE);
     if (name != nullptr) font_ = NEROLI_HARU(GetFont)(document_.get(), name, "UTF-8");
     if (font_ == nullptr) {
@@ -128,6 +160,7 @@ class HaruCanvas final : public PdfCanvas {
 
   PdfDocument finish_document() override {
     check_document();
+    embed_glyph_components();
     NEROLI_HARU(SaveToStream)(document_.get());
     HPDF_UINT32 byte_count = NEROLI_HARU(GetStreamSize)(document_.get());
     std::string bytes(byte_count, '\0');
@@ -154,6 +187,29 @@ class HaruCanvas final : public PdfCanvas {
     HPDF_Stream stream = static_cast<HPDF_FontAttr>(font_->attr)->cmap_stream->stream;
     NEROLI_HARU(MemStream_FreeData)(stream);
     NEROLI_HARU(Stream_WriteStr)(stream, format_identity_cmap().c_str());
+  }
+
+  // libharu 2.3 embeds the components of a composite glyph, but not those of a component.
+  void embed_glyph_components() {
+    const auto& font = *static_cast<HPDF_TTFontDefAttr>(font_definition_->attr);
+    const std::span is_embedded(font.glyph_tbl.flgs, font.num_glyphs);
+    std::vector<std::size_t> glyph_ids;
+    for (std::size_t id = 0; id < is_embedded.size(); ++id) {
+      if (is_embedded[id] != 0) glyph_ids.push_back(id);
+    }
+    std::ifstream file(font_path_, std::ios::binary);
+    const std::streamoff offset_scale = font.header.index_to_loc_format == 0 ? 2 : 1;
+    while (!glyph_ids.empty()) {
+      const std::size_t id = glyph_ids.back();
+      glyph_ids.pop_back();
+      if (font.glyph_tbl.offsets[id] == font.glyph_tbl.offsets[id + 1]) continue;
+      file.seekg(font.glyph_tbl.base_offset + (font.glyph_tbl.offsets[id] * offset_scale));
+      for (const std::size_t component_id : read_glyph_components(file)) {
+        if (component_id < is_embedded.size() && std::exchange(is_embedded[component_id], 1) == 0) {
+          glyph_ids.push_back(component_id);
+        }
+      }
+    }
   }
 
   void apply_style(const PathStyle& style) {
@@ -183,6 +239,7 @@ class HaruCanvas final : public PdfCanvas {
   }
 
   PaperSize paper_;
+  std::filesystem::path font_path_;
   std::unique_ptr<std::remove_pointer_t<HPDF_Doc>, decltype(&HPDF_Free)> document_;
   // The document owns these three.
   HPDF_Font font_ = nullptr;

@@ -10,9 +10,7 @@
 // Letter paper, and in which the puzzle's name and labels are escaped text.
 namespace neroli {
 
-inline constexpr std::size_t kMaxSheetGoalCount = 23;
-
-// Draws the start position and the goals, at most kMaxSheetGoalCount of them.
+// Draws the start position and the goals. Throws InputError if the document would exceed 150 MB.
 [[nodiscard]] std::string render_start_svg(const Puzzle& puzzle);
 
 // Returns the approximate size of render_solution_svg's document, at the cost of drawing one board.

@@ -1,3 +1,4 @@
+neroli_add_python_test(cli_design_output design_output_test.py)
 neroli_add_python_test(cli_invalid_pack invalid_pack_test.py)
 foreach(name IN ITEMS bench cluster credentials failover limits offline pack_design published render solution solve ssh upgrade worker)
   neroli_add_python_test(cli_${name} ${name}_test.py)

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <bit>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -37,6 +39,26 @@ constexpr const char* kHintSchema = R"(
       PRIMARY KEY (puzzle, board)
     ) WITHOUT ROWID)";
 
+constexpr std::uint64_t kMinPageBytes = 4096;
+constexpr std::uint64_t kMaxPageBytes = 65536;
+// A row of over a quarter of a page continues on a page of its own.
+constexpr std::uint64_t kMinRowsPerPage = 8;
+
+std::uint64_t measure_row_bytes(const PuzzleEntry& entry) {
+  const Puzzle& puzzle = entry.parsed->puzzle;
+  const std::uint64_t row_bytes = kHintRowOverheadBytes + entry.name.size() +
+                                  format_board(puzzle, get_start_position(puzzle)).size();
+  return row_bytes > kMaxPageBytes / kMinRowsPerPage ? row_bytes + kMaxPageBytes : row_bytes;
+}
+
+std::uint64_t choose_page_bytes(const std::vector<PuzzleEntry>& entries) {
+  std::uint64_t page_bytes = kMinPageBytes;
+  for (const PuzzleEntry& entry : entries) {
+    page_bytes = std::max(page_bytes, std::bit_ceil(kMinRowsPerPage * measure_row_bytes(entry)));
+  }
+  return std::min(page_bytes, kMaxPageBytes);
+}
+
 // Returns the number of rows. Throws InputError unless the entries fit in one table.
 std::uint64_t count_hint_rows(const std::vector<PuzzleEntry>& entries) {
   std::set<std::string_view> names;
@@ -49,8 +71,7 @@ std::uint64_t count_hint_rows(const std::vector<PuzzleEntry>& entries) {
                       format_entry_source(entry), quote_text(entry.name)));
     }
     const Puzzle& puzzle = entry.parsed->puzzle;
-    const std::uint64_t row_bytes = kHintRowOverheadBytes + entry.name.size() +
-                                    format_board(puzzle, get_start_position(puzzle)).size();
+    const std::uint64_t row_bytes = measure_row_bytes(entry);
     LocalSearch search(create_position_space(puzzle),
                        {.max_positions = free_bytes / row_bytes,
                         .memory_accountant = MemoryAccountant(kMaxHintFileBytes / 4)});
@@ -115,10 +136,19 @@ void write_hint_database(const std::vector<PuzzleEntry>& entries, std::uint64_t 
                          const ByteSink& write_bytes) {
   const sqlite::Database database = sqlite::open_database(":memory:");
   sqlite::execute_sql(database.get(),
-                      fmt::format("PRAGMA journal_mode = OFF; BEGIN; {}", kHintSchema));
+                      fmt::format("PRAGMA page_size = {}; PRAGMA journal_mode = OFF; BEGIN; {}",
+                                  choose_page_bytes(entries), kHintSchema));
   insert_puzzles(database.get(), entries);
   insert_hints(database.get(), entries, row_count);
   sqlite::execute_sql(database.get(), "COMMIT");
+  // Pages can be half empty, and sqlite3_serialize fails at 2 GiB.
+  std::uint64_t page_count = 0;
+  sqlite::Statement(database.get(), "PRAGMA page_count").run_query([&](sqlite::Row row) {
+    page_count = row.get_integer(0);
+  });
+  if (page_count * choose_page_bytes(entries) > kMaxHintFileBytes) {
+    sqlite::execute_sql(database.get(), "VACUUM");
+  }
   sqlite3_int64 byte_count = 0;
   const std::unique_ptr<void, decltype(&sqlite3_free)> bytes(
       sqlite3_serialize(database.get(), "main", &byte_count, 0), sqlite3_free);
@@ -132,15 +162,16 @@ ExitStatus run_hints(const Options& options) {
   const std::vector<PuzzleEntry> entries = read_inputs(options);
   for (const PuzzleEntry& entry : entries) {
     if (entry.error) return ExitStatus::kBadInput;
-    if (std::error_code error;
-        std::filesystem::equivalent(entry.path, options.output_path, error)) {
-      throw InputError(fmt::format("--output {} is also an input", options.output_path));
-    }
   }
+  check_output_is_no_input(options, options.output_path);
   const std::uint64_t row_count = count_hint_rows(entries);
   replace_file(options.output_path,
                std::bind_front(write_hint_database, std::cref(entries), row_count),
                /*max_mode=*/0666);
+  // SQLite would apply the journal of the replaced database to the new one.
+  for (const char* suffix : {"-wal", "-shm", "-journal"}) {
+    std::filesystem::remove(std::filesystem::canonical(options.output_path) += suffix);
+  }
   fmt::print("{}: {} positions\n", escape_for_terminal(options.output_path),
              format_count(row_count));
   return ExitStatus::kSuccess;

@@ -67,6 +67,16 @@ std::vector<PuzzleEntry> read_inputs(const Options& options) {
   return entries;
 }
 
+void check_output_is_no_input(const Options& options, const std::filesystem::path& output_path) {
+  std::vector<std::filesystem::path> inputs(options.paths.begin(), options.paths.end());
+  inputs.insert(inputs.end(),
+                {options.result_path, options.pdf_options.font_file, options.config_file});
+  for (const std::filesystem::path& input : inputs) {
+    if (!is_input_file(input, output_path)) continue;
+    throw InputError(fmt::format("the output {} is also an input", output_path.string()));
+  }
+}
+
 std::string format_entry_source(const PuzzleEntry& entry) {
   return entry.line_number ? fmt::format("{}:{}", entry.path, *entry.line_number) : entry.path;
 }

@@ -36,6 +36,9 @@ class SolverSession {
 void visit_inputs(const Options& options, const EntryVisitor& on_entry);
 std::vector<PuzzleEntry> read_inputs(const Options& options);
 
+// Throws InputError if writing `output_path` would replace a file that the command reads.
+void check_output_is_no_input(const Options& options, const std::filesystem::path& output_path);
+
 // Returns "PATH" or "PATH:LINE".
 std::string format_entry_source(const PuzzleEntry& entry);
 

@@ -63,12 +63,19 @@ std::string choose_image_stem(const PuzzleEntry& entry, bool is_only_entry,
 void write_card_images(const BookletCard& card, const std::string& path_prefix) {
   const auto& [puzzle, result] = card;
   write_output_file(path_prefix + "-start.svg", render_start_svg(puzzle));
-  if (result && result->solution) {
-    write_output_file(path_prefix + "-solution.svg",
-                      render_solution_svg(puzzle, *result->solution));
+  if (!result) return;
+  // An image of an earlier version of the puzzle would pass for this one's.
+  const std::string solution_path = path_prefix + "-solution.svg";
+  if (result->solution) {
+    write_output_file(solution_path, render_solution_svg(puzzle, *result->solution));
+  } else {
+    std::filesystem::remove(solution_path);
   }
-  if (result && !result->depth_histogram.empty()) {
-    write_output_file(path_prefix + "-histogram.svg", render_histogram_svg(puzzle, *result));
+  const std::string histogram_path = path_prefix + "-histogram.svg";
+  if (result->depth_histogram.empty()) {
+    std::filesystem::remove(histogram_path);
+  } else {
+    write_output_file(histogram_path, render_histogram_svg(puzzle, *result));
   }
 }
 
@@ -89,8 +96,10 @@ ExitStatus run_render(const Options& parsed_options) {
   std::vector<BookletCard> cards;
   for (const PuzzleEntry& entry : entries) {
     if (!entry.parsed) return ExitStatus::kBadInput;
+    if (!options.booklet_path.empty()) check_card_goals(entry.parsed->puzzle);
     cards.push_back({entry.parsed->puzzle});
   }
+  check_output_is_no_input(options, options.booklet_path);
   // A bad directory must be reported before the search, which can take minutes.
   const std::filesystem::path output_directory = options.output_path;
   for (const auto& directory : {output_directory, options.booklet_path.parent_path()}) {

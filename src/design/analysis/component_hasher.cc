@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <utility>
 
 #include "puzzle/position.h"
@@ -54,6 +55,24 @@ class OrientedPuzzle {
       hashes[anchor] = hash_placement({class_index, {static_cast<CellIndex>(anchor)}});
     }
     return hashes;
+  }
+
+  // Returns no goal if the hashes of the classes that the goals name are distinct.
+  [[nodiscard]] std::vector<ComponentHasher::IndexedGoal> list_ambiguous_goals() const {
+    std::vector<ComponentHasher::IndexedGoal> goals;
+    std::map<std::uint64_t, std::size_t> class_indices_by_hash;
+    bool is_ambiguous = false;
+    for (const Goal& goal : puzzle_.goals) {
+      goals.push_back({.hash = hash_goal(goal), .placement_hashes = {}});
+      for (const GoalPlacement& placement : goal.placements) {
+        const std::size_t index = placement.class_index;
+        goals.back().placement_hashes.emplace_back(index, hash_placement(placement));
+        is_ambiguous |=
+            class_indices_by_hash.emplace(class_hashes_[index], index).first->second != index;
+      }
+    }
+    if (!is_ambiguous) goals.clear();
+    return goals;
   }
 
  private:
@@ -110,12 +129,28 @@ class OrientedPuzzle {
   std::vector<std::uint64_t> class_hashes_;
 };
 
+// Hashes the goals with each class identified by its cells in one position, which `class_sums`
+// hash.
+std::uint64_t hash_goal_binding(const std::vector<ComponentHasher::IndexedGoal>& goals,
+                                const std::vector<std::uint64_t>& class_sums) {
+  std::uint64_t sum = 0;
+  for (const ComponentHasher::IndexedGoal& goal : goals) {
+    std::uint64_t goal_sum = 0;
+    for (const auto& [class_index, placement_hash] : goal.placement_hashes) {
+      goal_sum += hash_values(class_sums[class_index], placement_hash);
+    }
+    sum += hash_values(goal.hash, goal_sum);
+  }
+  return hash_values(sum);
+}
+
 }  // namespace
 
 ComponentHasher::ComponentHasher(const Puzzle& puzzle) {
   for (const PieceClass& piece_class : puzzle.classes) {
     piece_counts_.push_back(piece_class.pieces.size());
   }
+  class_sums_.resize(piece_counts_.size());
   std::vector<OrientedPuzzle> images;
   for (unsigned symmetry = 0; symmetry < kSymmetryCount; ++symmetry) {
     rules_hash_ = std::min(rules_hash_, images.emplace_back(puzzle, symmetry).hash_rules());
@@ -123,6 +158,7 @@ ComponentHasher::ComponentHasher(const Puzzle& puzzle) {
   for (const OrientedPuzzle& image : images) {
     if (image.hash_rules() != rules_hash_) continue;
     Orientation& orientation = orientations_.emplace_back();
+    orientation.goals = image.list_ambiguous_goals();
     for (std::size_t class_index = 0; class_index < piece_counts_.size(); ++class_index) {
       orientation.anchor_hashes.push_back(image.list_anchor_hashes(class_index));
     }
@@ -138,15 +174,21 @@ void ComponentHasher::add_position(const Position& position) {
       for (std::size_t count = 0; count < piece_counts_[class_index]; ++count) {
         class_sum += orientation.anchor_hashes[class_index][*anchor++];
       }
+      class_sums_[class_index] = class_sum;
       position_sum += hash_values(class_sum);
     }
-    orientation.position_hash_sum += hash_values(position_sum);
+    const std::uint64_t position_hash = hash_values(position_sum);
+    orientation.position_hash_sum += position_hash;
+    if (orientation.goals.empty() || position_hash > orientation.least_position_hash) continue;
+    if (position_hash < orientation.least_position_hash) orientation.goal_binding_sum = 0;
+    orientation.least_position_hash = position_hash;
+    orientation.goal_binding_sum += hash_goal_binding(orientation.goals, class_sums_);
   }
 }
 
 std::uint64_t ComponentHasher::get_hash() const {
-  const auto least = std::ranges::min_element(orientations_, {}, &Orientation::position_hash_sum);
-  return hash_values(rules_hash_, least->position_hash_sum);
+  const auto least = std::ranges::min_element(orientations_, {}, &Orientation::get_hash);
+  return hash_values(rules_hash_, least->get_hash());
 }
 
 std::optional<std::uint64_t> hash_goal_positions(const Puzzle& puzzle,

@@ -55,6 +55,19 @@ TEST(PuzzleAnalyzerTest, SeparatesComponentsOfTheSamePieces) {
             compute_component_id("ooooooBBooooAAoooooooooooooooooooooo"));
 }
 
+TEST(PuzzleAnalyzerTest, SeparatesGoalListsThatGiveEachTileTheSameCells) {
+  const auto compute_corner_id = [](const char* start, const std::vector<std::string>& orders) {
+    PuzzleDefinition definition{.start = start};
+    for (const std::string& order : orders) {
+      definition.goals.push_back({order[0], '.', order[1], '\n', order[3], '.', order[2]});
+    }
+    return analyze_puzzle(resolve_puzzle(definition).puzzle).component_id;
+  };
+  const std::uint64_t id = compute_corner_id("A.D\nB.C", {"ABCD", "BCDA", "CDAB", "DABC"});
+  EXPECT_NE(id, compute_corner_id("A.D\nB.C", {"ABCD", "BADC", "CDAB", "DCBA"}));
+  EXPECT_EQ(id, compute_corner_id("BAD\n..C", {"BACD", "ACDB", "CDBA", "DBAC"}));
+}
+
 TEST(PuzzleAnalyzerTest, KeepsTheIdsThatJobRecordsStore) {
   EXPECT_EQ(compute_component_id("BoooCCBoDDEoAAFGEHIIFGoHJJooKoLLLoKo"), 0xa890678f96937c2cU);
 }

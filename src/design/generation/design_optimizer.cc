@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "design/analysis/puzzle_edit.h"
-#include "puzzle/position.h"
 #include "search/keys/key_array.h"
 
 namespace neroli {
@@ -16,21 +15,10 @@ constexpr std::uint64_t kWorkPerDepth = 50;
 // The probability of accepting a mutation falls by this factor for each move that it loses.
 constexpr std::uint64_t kAcceptancePercent = 60;
 
-bool is_gate_covered(const Puzzle& puzzle, const Position& position) {
-  auto anchor = position.begin();
-  for (const PieceView& view : list_pieces(puzzle)) {
-    for (const CellIndex cell : get_covered_cells(puzzle, *view.piece_class, *anchor++)) {
-      if (puzzle.terrain[cell] == Terrain::kGate) return true;
-    }
-  }
-  return false;
-}
-
-// Returns a pseudorandom key of the search's depth that a start grid can show, or an empty key.
+// Returns a pseudorandom key of the search's depth, or an empty key if it has none.
 // The choice does not depend on the order of the keys, which can differ between processors.
-Key select_key(const Puzzle& puzzle, const LocalSearch& search, std::uint64_t salt) {
+Key select_key(const LocalSearch& search, std::uint64_t salt) {
   const PositionSpace& space = search.get_space();
-  const bool has_gate = std::ranges::count(puzzle.terrain, Terrain::kGate) > 0;
   const std::size_t word_count = space.get_key_word_count();
   const std::vector<KeyWord> keys = search.list_keys();
   std::span<const KeyWord> selected_key;
@@ -38,8 +26,7 @@ Key select_key(const Puzzle& puzzle, const LocalSearch& search, std::uint64_t sa
   for (std::size_t offset = 0; offset < keys.size(); offset += word_count) {
     const auto key = std::span(keys).subspan(offset, word_count);
     const std::uint64_t hash = (hash_key(key) ^ salt) * kHashMultiplier;
-    if (hash < greatest_hash || (has_gate && is_gate_covered(puzzle, space.decode_key(key))))
-      continue;
+    if (hash < greatest_hash) continue;
     greatest_hash = hash;
     selected_key = key;
   }
@@ -87,7 +74,7 @@ DesignOptimizer::Evaluation DesignOptimizer::evaluate_design(Puzzle puzzle) {
   if (search.get_state() == LocalSearchState::kComplete && !goal_keys.empty()) {
     search.restart_search(std::move(goal_keys));
     while (search.complete_next_depth()) {
-      Key key = select_key(puzzle, search, random_());
+      Key key = select_key(search, random_());
       if (!key.empty()) starts.push_back({search.get_depth(), std::move(key)});
     }
     work_count_ += search.get_position_count() + (kWorkPerDepth * search.get_depth());

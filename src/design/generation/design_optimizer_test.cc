@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "design/generation/generator.h"
+#include "puzzle/position.h"
 #include "puzzle/resolver.h"
 #include "reference/solver.h"
 #include "testing/puzzle_generator/random_puzzle.h"
@@ -21,7 +22,14 @@ TEST(DesignOptimizerTest, DefinesVariantsOfRandomPuzzlesThatHaveTheStatedMoveCou
     if (!variant) continue;
     const Puzzle defined =
         resolve_puzzle(define_variant(design.definition, variant->puzzle)).puzzle;
-    EXPECT_EQ(defined.terrain, design.puzzle.terrain);
+    std::vector<Terrain> expected_terrain = design.puzzle.terrain;
+    for (const PieceView& view : list_pieces(defined)) {
+      for (const CellIndex cell :
+           get_covered_cells(defined, *view.piece_class, view.piece->start_anchor)) {
+        if (expected_terrain[cell] == Terrain::kGate) expected_terrain[cell] = Terrain::kFloor;
+      }
+    }
+    EXPECT_EQ(defined.terrain, expected_terrain);
     EXPECT_LE(variant->optimal_moves, 20U);
     if (const auto result = try_solve_reference(defined, 2000, {.thread_count = 1})) {
       EXPECT_EQ(result->optimal_moves, variant->optimal_moves);
@@ -29,6 +37,29 @@ TEST(DesignOptimizerTest, DefinesVariantsOfRandomPuzzlesThatHaveTheStatedMoveCou
     } else {
       EXPECT_TRUE(design.definition.distinct) << "the definition has more positions";
     }
+  }
+}
+
+TEST(DesignOptimizerTest, StartsAVariantOnAGateIfThatIsHardest) {
+  const ParsedPuzzle design = resolve_puzzle(
+      {.start = "accd\nae.-\nbeTT\nbgTT\n..ff", .goals = {"....\n....\n....\n.TT.\n.TT."}});
+  const GeneratedPuzzle variant = DesignOptimizer(design.puzzle, 1, {}).select_start(1000).value();
+  const auto hardest = find_reference_hardest_start(design.puzzle, {.thread_count = 1}).value();
+  EXPECT_EQ(variant.optimal_moves, hardest.distance_histogram.size() - 1);
+  const Puzzle defined = resolve_puzzle(define_variant(design.definition, variant.puzzle)).puzzle;
+  EXPECT_EQ(solve_reference(defined, {.thread_count = 1}).optimal_moves, variant.optimal_moves);
+}
+
+TEST(DesignOptimizerTest, KeepsTheIdenticalPiecesOfTheDesign) {
+  using Groups = std::vector<std::vector<std::string>>;
+  for (const auto& [is_distinct, groups] :
+       {std::pair(true, Groups{{"a", "b", "c"}}), std::pair(false, Groups{{"a", "b"}, {"c"}})}) {
+    const ParsedPuzzle design = resolve_puzzle({.start = "Tabc\n....",
+                                                .goals = {"....\n...T"},
+                                                .interchangeable = groups,
+                                                .distinct = is_distinct});
+    EXPECT_EQ(resolve_puzzle(define_variant(design.definition, design.puzzle)).puzzle,
+              design.puzzle);
   }
 }
 

@@ -6,7 +6,6 @@
 #include <array>
 #include <set>
 #include <string_view>
-#include <tuple>
 #include <utility>
 
 #include "design/analysis/puzzle_edit.h"
@@ -24,13 +23,7 @@ struct Mutation {
 constexpr auto kMutations =
     std::to_array<Mutation>({{0, 1}, {1, 0}, {1, 1}, {1, 1}, {1, 2}, {2, 1}, {2, 2}});
 
-bool are_rules_equal(const PieceClass& left, const PieceClass& right) {
-  return std::tie(left.shape, left.moves_horizontally, left.moves_vertically,
-                  left.is_cell_allowed) == std::tie(right.shape, right.moves_horizontally,
-                                                    right.moves_vertically, right.is_cell_allowed);
-}
-
-// A start grid cannot show a piece on a gate.
+// A new piece is named by no goal, so it cannot be on a gate.
 std::vector<bool> find_empty_floor(const Puzzle& puzzle) {
   std::vector<bool> is_empty;
   for (const Terrain terrain : puzzle.terrain) is_empty.push_back(terrain == Terrain::kFloor);

@@ -11,35 +11,34 @@ std::string join_rows(const std::vector<std::string>& rows) {
   return fmt::format("{}\n", fmt::join(rows, "\n"));
 }
 
-// Returns "" if the terrain alone implies the class's allowed cells.
-std::string format_mask(const Puzzle& puzzle, const PieceClass& piece_class, bool is_named) {
-  std::string mask;
-  bool is_implied = true;
-  for (std::size_t cell = 0; cell < puzzle.terrain.size(); ++cell) {
-    const Terrain terrain = puzzle.terrain[cell];
-    const bool is_open = terrain == Terrain::kFloor || (terrain == Terrain::kGate && is_named);
-    is_implied = is_implied && is_open == piece_class.is_cell_allowed[cell];
-    mask += piece_class.is_cell_allowed[cell] ? '+' : '.';
-    if ((cell + 1) % puzzle.column_count == 0) mask += '\n';
+// True if the class is one only if `interchangeable` lists it.
+bool needs_group(const Puzzle& variant, std::size_t class_index, bool is_distinct) {
+  const PieceClass& piece_class = variant.classes[class_index];
+  if (is_distinct || count_goal_placements(variant, class_index) > 0) {
+    return piece_class.pieces.size() > 1;
   }
-  return is_implied ? "" : mask;
+  for (std::size_t index = 0; index < variant.classes.size(); ++index) {
+    if (index != class_index && count_goal_placements(variant, index) == 0 &&
+        are_rules_equal(variant.classes[index], piece_class)) {
+      return true;
+    }
+  }
+  return false;
 }
 
-void define_class(const Puzzle& puzzle, std::size_t class_index, PuzzleDefinition& definition) {
-  const PieceClass& piece_class = puzzle.classes[class_index];
-  const bool is_named = count_goal_placements(puzzle, class_index) > 0;
-  const bool is_axis_implied = puzzle.kind == PuzzleKind::kParking && piece_class.shape.size() > 1;
-  const std::string mask = format_mask(puzzle, piece_class, is_named);
+void define_class(const Puzzle& variant, std::size_t class_index, PuzzleDefinition& definition) {
+  const PieceClass& piece_class = variant.classes[class_index];
+  const bool is_axis_implied = variant.kind == PuzzleKind::kParking && piece_class.shape.size() > 1;
   std::vector<std::string> labels;
   for (const Piece& piece : piece_class.pieces) {
     labels.push_back(piece.label);
-    if (!mask.empty()) definition.allowed[piece.label] = mask;
     if (is_axis_implied) continue;
     if (!piece_class.moves_vertically) definition.horizontal.push_back(piece.label);
     if (!piece_class.moves_horizontally) definition.vertical.push_back(piece.label);
   }
-  // Whether other pieces are identical has no effect on a move count.
-  if (is_named && labels.size() > 1) definition.interchangeable.push_back(labels);
+  if (needs_group(variant, class_index, definition.distinct)) {
+    definition.interchangeable.push_back(labels);
+  }
 }
 
 }  // namespace
@@ -58,7 +57,7 @@ PuzzleDefinition define_variant(PuzzleDefinition definition, const Puzzle& varia
   definition.horizontal.clear();
   definition.vertical.clear();
   definition.interchangeable.clear();
-  definition.allowed.clear();
+  definition.allowed = format_allowed_masks(variant, get_start_position(variant));
   for (std::size_t index = 0; index < variant.classes.size(); ++index) {
     define_class(variant, index, definition);
   }

@@ -14,29 +14,6 @@
 namespace neroli {
 namespace {
 
-// A Position lists identical pieces row by row. Vertical pieces change that order as they move, so
-// this matches them to their labels column by column.
-PieceAnchors assign_labels(const Puzzle& puzzle, Position position) {
-  const auto get_column_order = [&](CellIndex anchor) {
-    return std::pair(anchor % puzzle.column_count, anchor);
-  };
-  std::span<CellIndex> remaining_anchors = position;
-  for (const PieceClass& piece_class : puzzle.classes) {
-    const std::vector<Piece>& pieces = piece_class.pieces;
-    const std::span<CellIndex> anchors = remaining_anchors.first(pieces.size());
-    remaining_anchors = remaining_anchors.subspan(pieces.size());
-    if (piece_class.moves_horizontally) continue;
-    std::vector<CellIndex> sorted_anchors(anchors.begin(), anchors.end());
-    std::ranges::sort(sorted_anchors, {}, get_column_order);
-    for (std::size_t index = 0; index < pieces.size(); ++index) {
-      anchors[index] = sorted_anchors[std::ranges::count_if(pieces, [&](const Piece& other) {
-        return get_column_order(other.start_anchor) < get_column_order(pieces[index].start_anchor);
-      })];
-    }
-  }
-  return position;
-}
-
 // Returns the smallest neighbor of `key` among the ascending `candidates`, which must have one.
 Position find_neighbor(const PositionSpace& space, MoveGenerator& generator,
                        std::span<const KeyWord> key, std::span<const KeyWord> candidates) {

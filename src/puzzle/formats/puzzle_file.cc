@@ -100,6 +100,15 @@ std::vector<PuzzleEntry> read_puzzle_entries(const fs::path& path, const ReadOpt
   return entries;
 }
 
+bool is_input_file(const fs::path& path, const fs::path& file) {
+  std::error_code error;
+  const auto is_same_file = [&](const fs::path& other) {
+    return fs::equivalent(other, file, error);
+  };
+  if (!fs::is_directory(path, error)) return is_same_file(path);
+  return std::ranges::any_of(list_puzzle_files(path), is_same_file);
+}
+
 std::string format_entry_diagnostic(const PuzzleEntry& entry, const Diagnostic& diagnostic) {
   return fmt::format("{}{}: {}", entry.path,
                      entry.line_number ? fmt::format(":{}", *entry.line_number) : "",

@@ -72,6 +72,9 @@ using EntryVisitor = std::function<void(PuzzleEntry)>;
 void visit_puzzle_entries(const std::filesystem::path& path, const ReadOptions& options,
                           const EntryVisitor& on_entry);
 
+// True if read_puzzle_entries(path) reads `file`, under any name.
+bool is_input_file(const std::filesystem::path& path, const std::filesystem::path& file);
+
 // Returns "PATH:LINE: " and the formatted `diagnostic`.
 std::string format_entry_diagnostic(const PuzzleEntry& entry, const Diagnostic& diagnostic);
 

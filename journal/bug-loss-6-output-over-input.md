@@ -1,0 +1,15 @@
+# LOSS-6: `render` and `hints` overwrote their input
+
+**Found by** a model that tested 0.4.0: `render pack.csv --booklet pack.csv` and `hints pack.json -o pack.json`.
+
+**Cause.** `render` had no check. `hints` compared the output with each entry's path, which for an element of a JSON array
+ends in `[1]`.
+
+**Fix.** Both compare the output with the files that the command reads, also those under a directory.
+
+A second model found that a `-wal` file of the replaced database gave readers the previous design's hints. `hints` now
+removes SQLite's journal files.
+
+**Cost.** None.
+
+**Tests.** `OutputFileTest` in `tests/cli/design_output_test.py`.

@@ -1,0 +1,121 @@
+"""Hardest starts, images and hint files show the solved puzzle, and replace no input."""
+
+import csv
+import io
+import json
+import re
+import sqlite3
+import tomllib
+from contextlib import closing
+
+from support import PARKING, CommandTest, run_tests
+
+GATED_DESIGN = {"start": "accd\nae.-\nbeTT\nbgTT\n..ff", "goal": "....\n....\n....\n.TT.\n.TT."}
+
+
+class DesignTest(CommandTest):
+    def write_design(self, design, name="design.json"):
+        return self.write_file(name, json.dumps(design))
+
+
+class HardestStartTest(DesignTest):
+    def test_masks_keep_a_covered_gate(self):
+        path = self.write_design(GATED_DESIGN)
+        job = self.run_json("solve", path, "--hardest-start")[0]
+        hardest = job["hardest_start"]
+        report = self.run_neroli("solve", path, "--hardest-start").stdout
+        table = self.run_neroli("solve", path, "--hardest-start", "--csv").stdout
+
+        design = GATED_DESIGN | {"start": hardest["start"], "allowed": hardest.get("allowed", {})}
+        result = self.run_json("reference", self.write_design(design))[0]
+        self.assertEqual(result["optimal_moves"], hardest["optimal_moves"])
+        self.assertEqual(result["reachable_positions"], job["result"]["reachable_positions"])
+        printed_masks = tomllib.loads(re.search(r"\[allowed\]\n(  .*\n)+", report)[0])["allowed"]
+        self.assertEqual(
+            printed_masks, {label: mask.split() for label, mask in hardest["allowed"].items()}
+        )
+        self.assertEqual(next(csv.DictReader(io.StringIO(table)))["hardest_start"], "")
+
+    def test_cars_stay_in_their_columns(self):
+        start = ".....B\n.....B\n.C.AAD\n.C...D\n.EFFGG\n.E...."
+        path = self.write_design({"kind": "parking", "start": start})
+        rows = self.run_json("solve", path, "--hardest-start")[0]["hardest_start"]["start"].split()
+        columns = ["".join(column).replace(".", "") for column in zip(*rows, strict=True)]
+        self.assertRegex(columns[1], "CC.*EE")
+        self.assertRegex(columns[5], "BB.*DD")
+
+
+class ImageContentTest(DesignTest):
+    def write_goals(self, goal_count):
+        cells = ["." * index + "A" + "." * (254 - index) for index in range(goal_count + 1)]
+        grids = [re.findall(".{17}", text) for text in cells]
+        return self.write_design({"start": grids[0], "goal": grids[1:]})
+
+    def test_card_and_sheet_show_every_goal(self):
+        self.run_neroli("render", self.write_goals(24), "--booklet", "b.pdf", "-o", ".")
+        booklet = self.run_program("pdftotext", "b.pdf", "-").stdout
+        for text in (booklet, (self.directory / "design-start.svg").read_text()):
+            numbers = sorted(map(int, re.findall(r"Goal (\d+) of", text)))
+            self.assertEqual(numbers, list(range(1, 25)))
+
+    def test_card_refuses_more_goals_than_it_shows(self):
+        path = self.write_goals(201)
+        process = self.run_neroli("render", path, "--booklet", "b.pdf", expected_status=2)
+        self.assertIn("201 goals", process.stderr)
+
+    def test_goal_accepts_either_identical_piece(self):
+        design = {"start": "521\n43.", "goal": "123\n45.", "interchangeable": [["1", "2"]]}
+        self.run_neroli("render", self.write_design(design), "--start-only")
+        goal = (self.directory / "design-start.svg").read_text().split(">Goal</text>")[1]
+        self.assertCountEqual(re.findall(r">([^<]+)</text>", goal), ["2/1", "2/1", "3", "4", "5"])
+
+    def test_result_of_another_metric_is_refused(self):
+        for command in ("solve", "reference"):
+            output = self.run_neroli(command, PARKING, "--metric", "step", "--json").stdout
+            result = self.write_file("result.json", output)
+            process = self.run_neroli("render", PARKING, result, expected_status=1)
+            self.assertIn("--metric", process.stderr)
+            self.run_neroli("render", PARKING, result, "--metric", "step")
+
+    def test_unsolvable_version_removes_the_earlier_solution(self):
+        self.run_neroli("render", self.write_design({"start": "A..", "goal": "..A"}))
+        self.assertTrue((self.directory / "design-solution.svg").exists())
+        self.run_neroli("render", self.write_design({"start": "A#.", "goal": "..A"}))
+        self.assertFalse((self.directory / "design-solution.svg").exists())
+
+    def test_booklet_prints_a_composite_of_composite_glyphs(self):
+        def count_dark_pixels(name):
+            path = self.write_design({"name": name, "start": "A."})
+            self.run_neroli("render", path, "--start-only", "--booklet", "b.pdf")
+            self.run_program("pdftoppm", "-gray", "-singlefile", "b.pdf", "page")
+            return sum(value < 128 for value in (self.directory / "page.pgm").read_bytes())
+
+        # Each letter has at least the stem of an i, which is over 20 pixels.
+        self.assertGreater(count_dark_pixels("\u0457" * 10), count_dark_pixels("-") + 200)
+
+
+class OutputFileTest(DesignTest):
+    def test_no_output_replaces_an_input(self):
+        pack = self.write_design([{"start": "A."}, {"start": "A.."}], "pack/pack.json")
+        text = pack.read_text()
+        for command, option in (("render", "--booklet"), ("hints", "-o")):
+            for path in (pack, pack.parent):
+                process = self.run_neroli(command, path, option, pack, expected_status=2)
+                self.assertIn("is also an input", process.stderr)
+                self.assertEqual(pack.read_text(), text)
+
+    def test_hints_remove_the_journal_of_the_replaced_file(self):
+        journal = self.write_file("hints.sqlite-wal", "stale")
+        self.run_neroli("hints", PARKING, "-o", "hints.sqlite")
+        self.assertFalse(journal.exists())
+
+    def test_hints_of_a_large_board_take_about_their_counted_size(self):
+        rows = [(label * 2).ljust(32, ".") for label in "AB"] + ["." * 32] * 30
+        self.run_neroli("hints", self.write_design({"kind": "parking", "start": rows}), "-o", "h")
+        with closing(sqlite3.connect(self.directory / "h")) as database:
+            self.assertEqual(database.execute("SELECT count(*) FROM hints").fetchone(), (961,))
+        self.assertLess((self.directory / "h").stat().st_size, 2.5 * 961 * (32 + 6 + 1024))
+
+
+if __name__ == "__main__":
+    run_tests()
