@@ -132,6 +132,23 @@ TEST(MembershipTest, BrieflyPausedNodesStayLive) {
   EXPECT_EQ(cluster.get_service(0).get_cluster_status().term, term);
 }
 
+TEST(MembershipTest, JobOfASilentDriverEndsWhileTheCoordinatorRunsInShortSlices) {
+  for (const Duration pause_time : {700ms, 1200ms, 1500ms}) {
+    TestCluster cluster(5);
+    const NodeId coordinator_id = cluster.get_coordinator_id();
+    const NodeId driver_id = (coordinator_id + 1) % 5;
+    cluster.submit_job(driver_id, "held");
+    cluster.simulator.pause_node(driver_id);
+    for (int slice_count = 0; slice_count < 15; ++slice_count) {
+      cluster.simulator.pause_node(coordinator_id);
+      cluster.simulator.run_for(pause_time);
+      cluster.simulator.resume_node(coordinator_id);
+      cluster.simulator.run_for(50ms);
+    }
+    EXPECT_NE(cluster.searches.back().node_id, driver_id) << "pause_time=" << pause_time.count();
+  }
+}
+
 TEST(MembershipTest, PausedCoordinatorFollowsItsSuccessor) {
   TestCluster cluster(5);
   const NodeId paused_id = cluster.get_coordinator_id();

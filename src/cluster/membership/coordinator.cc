@@ -172,9 +172,20 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
   observe_node(node, {state, reply.boot_id, round.sequence});
 }
 
+bool Coordinator::has_silent_machine(std::uint64_t sequence) const {
+  return std::ranges::any_of(observations_, [sequence](const auto& entry) {
+    return entry.second.state != NodeState::kDead && entry.second.sequence <= sequence;
+  });
+}
+
 void Coordinator::finish_round(const Round& round) {
-  if (environment_.clock->get_time() - round.start_time > kHeartbeatTimeout + kMaxTimerDelay)
-    return;
+  if (environment_.clock->get_time() - round.start_time > kHeartbeatTimeout + kMaxTimerDelay) {
+    if (!late_sequence_) late_sequence_ = sequence_;
+    // One pause delays only the rounds that began before it.
+    if (round.sequence <= *late_sequence_ || !has_silent_machine(*late_sequence_)) return;
+    if (environment_.get_node_count() > 1) return listener_.on_too_slow();
+  }
+  late_sequence_.reset();
   if (majority_sequence_ < round.sequence) return listener_.on_majority_lost();
   if (!std::exchange(has_finished_round_, true)) request_heartbeat();
   for (const auto& [node, observation] : observations_) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cluster/protocol/messaging.h"
@@ -49,6 +50,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
  public:
   struct Listener {
     std::function<void()> on_majority_lost;
+    // Its pauses keep this node from telling whether a silent machine is dead.
+    std::function<void()> on_too_slow;
     // Must replace Environment::roster.
     std::function<void(std::uint64_t roster_id, std::vector<Worker>)> on_roster_changed;
   };
@@ -92,6 +95,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void remove_silent_workers();
   void handle_reply(Round& round, NodeId node, const GatherReply& reply);
   void finish_round(const Round& round);
+  // Returns true if a machine that is not dead has answered no heartbeat after `sequence`.
+  [[nodiscard]] bool has_silent_machine(std::uint64_t sequence) const;
   void remove_worker(Worker& worker);
   void observe_node(NodeId node, const Observation& observation);
 
@@ -109,6 +114,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   std::map<NodeId, Contact> contacts_;
   std::uint64_t sequence_ = 0;
   std::uint64_t majority_sequence_ = 0;  // The last heartbeat that a majority has accepted.
+  // The last heartbeat before the first round that ended late, unless one has ended in time since.
+  std::optional<std::uint64_t> late_sequence_;
   bool has_finished_round_ = false;
   TimePoint last_heartbeat_time_ = TimePoint::min();
   TimePoint next_heartbeat_time_ = TimePoint::max();
