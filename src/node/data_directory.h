@@ -20,8 +20,8 @@ class DataDirectory {
   DataDirectory(std::filesystem::path path, std::uint64_t cluster_id,
                 std::optional<NodeId> node_id);
 
-  // Creates, locks and binds the directory again if another program has deleted it or its contents.
-  // Throws StorageError. Only one thread may call it.
+  // Creates, locks and binds the directory again if another program has deleted it or its contents,
+  // but not its parent. Throws StorageError. Only one thread may call it.
   void restore_directory();
 
   [[nodiscard]] std::filesystem::path get_record_store_path() const { return path_ / "jobs.db"; }

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+#include <tuple>
+
 #include "base/errors.h"
 #include "tests/support/test_directory.h"
 
@@ -39,6 +42,36 @@ TEST(DataDirectoryTest, IsLockedAndBoundAgainAfterItsDeletion) {
   }
   EXPECT_THAT([&] { DataDirectory(path, 7, 2); },
               ThrowsMessage<InputError>(HasSubstr("belongs to")));
+}
+
+TEST(DataDirectoryTest, IsNotRestoredWithoutItsParentOrOverAnotherClustersDirectory) {
+  const TestDirectory root;
+  const std::filesystem::path path = root.get_path() / "cluster" / "data";
+  DataDirectory directory(path, 7, 1);
+  std::filesystem::rename(path.parent_path(), root.get_path() / "previous");
+  EXPECT_THROW(directory.restore_directory(), StorageError);
+  EXPECT_FALSE(std::filesystem::exists(path.parent_path()));
+
+  std::ignore = DataDirectory(path, 8, 1);
+  EXPECT_THAT([&] { directory.restore_directory(); },
+              ThrowsMessage<StorageError>(HasSubstr("belongs to")));
+  EXPECT_NO_THROW(DataDirectory(path, 8, 1));
+}
+
+TEST(DataDirectoryTest, RepairsAFlippedBitInItsIdentity) {
+  const TestDirectory parent;
+  const std::filesystem::path path = parent.get_path() / "data";
+  std::ignore = DataDirectory(path, 7, 1);
+  const std::string identity = read_small_file(path / "identity", 256);
+  for (const char* name : {"identity", "identity.copy"}) {
+    for (std::size_t index = 0; index < identity.size(); ++index) {
+      std::string damaged_identity = identity;
+      damaged_identity[index] ^= 1;
+      std::ofstream(path / name) << damaged_identity;
+      EXPECT_NO_THROW(DataDirectory(path, 7, 1)) << damaged_identity;
+      EXPECT_EQ(read_small_file(path / name, 256), identity);
+    }
+  }
 }
 
 }  // namespace

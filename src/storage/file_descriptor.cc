@@ -18,10 +18,17 @@ void sync_parent_directory(const std::filesystem::path& path) {
   FileDescriptor(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync_file();
 }
 
-void create_directory_durably(const std::filesystem::path& directory, mode_t mode) {
+// Returns the absolute path without a trailing separator.
+std::filesystem::path normalize_directory(const std::filesystem::path& directory) {
+  // Appending an empty name gives the path exactly one trailing separator.
+  return (std::filesystem::absolute(directory) / "").parent_path();
+}
+
+void create_directory_durably(const std::filesystem::path& directory, mode_t mode,
+                              bool creates_parents) {
   std::error_code error;
   if (std::filesystem::is_directory(directory, error)) return;
-  create_directory_durably(directory.parent_path(), 0777);
+  if (creates_parents) create_directory_durably(directory.parent_path(), 0777, creates_parents);
   if (::mkdir(directory.c_str(), mode) != 0 && errno != EEXIST) {
     throw_storage_error("create directory", directory, errno);
   }
@@ -152,8 +159,11 @@ std::vector<std::string> list_directory_names(const std::filesystem::path& direc
 }
 
 void create_private_directory(const std::filesystem::path& directory) {
-  // Appending an empty name gives the path exactly one trailing separator.
-  create_directory_durably((std::filesystem::absolute(directory) / "").parent_path(), 0700);
+  create_directory_durably(normalize_directory(directory), 0700, /*creates_parents=*/true);
+}
+
+void restore_private_directory(const std::filesystem::path& directory) {
+  create_directory_durably(normalize_directory(directory), 0700, /*creates_parents=*/false);
 }
 
 std::string read_small_file(const std::filesystem::path& path, std::size_t max_size) {

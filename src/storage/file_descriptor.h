@@ -50,6 +50,10 @@ void write_file_durably(const std::filesystem::path& path,
 // syncs the new directory entries.
 void create_private_directory(const std::filesystem::path& directory);
 
+// The same, but throws StorageError if the parent is absent: then more than this directory was
+// deleted or moved.
+void restore_private_directory(const std::filesystem::path& directory);
+
 // Returns false if `path` is absent. Throws StorageError if that cannot be determined.
 bool has_file(const std::filesystem::path& path);
 // Does nothing if `path` is absent.

@@ -119,8 +119,8 @@ class PosixFile final : public File {
       }
       // Another program may have deleted the directory, or the data directory with it.
       if ((first_flags.value_or(0) & O_CREAT) != 0 && !has_file(volume_->directory)) {
-        create_private_directory(volume_->directory.parent_path());
-        create_private_directory(volume_->directory);
+        restore_private_directory(volume_->directory.parent_path());
+        restore_private_directory(volume_->directory);
       }
       return std::make_shared<const FileDescriptor>(path, first_flags.value_or(O_RDWR));
     });

@@ -118,6 +118,7 @@ class SqliteRecordStore final : public RecordStore {
     };
     try {
       finish_job_store_salvage(path_);
+      if (was_opened && !has_file(path_)) throw CorruptDataError("the database is missing");
       connection_.emplace(path_);
       return;
     } catch (const CorruptDataError& error) {

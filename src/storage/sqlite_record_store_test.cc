@@ -446,6 +446,13 @@ TEST_F(SqliteRecordStoreTest, DetectsAtItsStartThatEitherFileIsDeletedOrEmpty) {
   }
 }
 
+TEST_F(SqliteRecordStoreTest, RecordsTheLossOfAllFilesWhileOpen) {
+  const auto store = open_sqlite_record_store(path_);
+  remove_all_files();
+  store->reopen_files();
+  EXPECT_TRUE(store->has_set_aside_files());
+}
+
 TEST_F(SqliteRecordStoreTest, NeverOverwritesAStoreThatItHasSetAside) {
   std::vector<std::string> damaged_files;
   for (int number = 0; number < 3; ++number) {
