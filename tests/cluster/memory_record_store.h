@@ -21,6 +21,9 @@ class MemoryRecordStore final : public RecordStore {
   // Leaves the store as release 0.3.0 would have written it.
   void erase_replica_state() { replica_state_.reset(); }
   [[nodiscard]] bool has_records() const { return !records_.empty(); }
+  [[nodiscard]] std::size_t get_read_count() const { return read_count_; }
+  // Returns the most records that one call has written.
+  [[nodiscard]] std::size_t get_max_write_count() const { return max_write_count_; }
   // Restores `copy` as another program would. verify_files throws until reopen_files.
   void overwrite_files(const MemoryRecordStore& copy) {
     *this = copy;
@@ -41,6 +44,7 @@ class MemoryRecordStore final : public RecordStore {
 
   void write_records(const std::vector<StoredRecord>& records) override {
     require_writable();
+    max_write_count_ = std::max(max_write_count_, records.size());
     for (const StoredRecord& record : records) {
       records_[record.id] = record;
       if (record.version.state == RecordState::kComplete)
@@ -49,6 +53,7 @@ class MemoryRecordStore final : public RecordStore {
   }
 
   std::optional<StoredRecord> read_record(const JobId& id) override {
+    ++read_count_;
     const auto found = records_.find(id);
     return found == records_.end() ? std::nullopt : std::optional(found->second);
   }
@@ -106,6 +111,8 @@ class MemoryRecordStore final : public RecordStore {
   std::optional<std::string> replica_state_;
   std::map<JobId, StoredRecord> records_;
   std::map<std::uint64_t, JobId> solved_ids_;
+  std::size_t read_count_ = 0;
+  std::size_t max_write_count_ = 0;
   bool is_faulty_ = false;
   bool is_unreadable_ = false;
   bool is_corrupt_ = false;

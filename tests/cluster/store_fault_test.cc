@@ -127,6 +127,71 @@ TEST_F(StoreFaultTest, JobOfADriverWithAHungStoreCompletesOnAnotherNode) {
   }
 }
 
+TEST_F(StoreFaultTest, DriverWithAnUnreadableStoreStopsItsSearch) {
+  for (const bool misses_offers : {false, true}) {
+    const std::string id = cluster_.submit_job(0, misses_offers ? "held1" : "held0").id;
+    ASSERT_TRUE(cluster_.get_search(0).get_progress(id));
+    cluster_.get_store(0).set_unreadable(true);
+    if (misses_offers) cluster_.simulator.get_network().partition_nodes({0}, LinkState::kReset);
+    cluster_.simulator.run_for(5s);
+    EXPECT_EQ(get_value(cluster_.cancel_job(1, id)).state, JobState::kCancelled);
+    cluster_.simulator.run_for(5s);
+    cluster_.simulator.get_network().heal_links();
+    EXPECT_TRUE(cluster_.wait_until([&] { return !cluster_.get_search(0).get_progress(id); }, 5s))
+        << "misses_offers=" << misses_offers;
+    cluster_.get_store(0).set_unreadable(false);
+    cluster_.wait_until_healthy();
+  }
+}
+
+TEST_F(StoreFaultTest, NodeWhoseWritesFailKeepsFewResultsAndCatchesUp) {
+  cluster_.get_store(2).set_faulty(true);
+  for (const JobSubmission& job : create_pack(std::string(100'000, 'x'), 40)) {
+    cluster_.solve_job(0, job.canonical_puzzle);
+  }
+  cluster_.simulator.run_for(100ms);
+  for (const NodeId node : {0, 1}) cluster_.simulator.pause_node(node);
+  cluster_.get_store(2).set_faulty(false);
+  cluster_.simulator.run_for(3s);
+  EXPECT_LE(cluster_.get_service(2).get_metrics().record_count, 10);
+  for (const NodeId node : {0, 1}) cluster_.simulator.resume_node(node);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.get_service(2).get_metrics().record_count, 40);
+}
+
+TEST_F(StoreFaultTest, JobWhoseCancellationEveryNodeHasDroppedIsSearchedAgain) {
+  const std::string id = cluster_.submit_job(0, "held" + std::string(1 << 20, 'x')).id;
+  cluster_.simulator.run_for(100ms);
+  for (NodeId node = 0; node < 3; ++node) cluster_.get_store(node).set_faulty(true);
+  EXPECT_EQ(get_error(cluster_.cancel_job(1, id)), ServiceErrorCode::kUnavailable);
+  EXPECT_FALSE(cluster_.get_search(0).get_progress(id));
+  for (NodeId node = 0; node < 3; ++node) cluster_.get_store(node).set_faulty(false);
+  cluster_.wait_until_healthy();
+  cluster_.simulator.run_for(3s);
+  const NodeId driver = cluster_.searches.back().node_id;
+  ASSERT_TRUE(cluster_.get_search(driver).get_progress(id));
+  cluster_.get_search(driver).complete_search(id);
+  EXPECT_EQ(get_value(cluster_.get_job(2, id, 10s)).state, JobState::kComplete);
+}
+
+TEST_F(StoreFaultTest, CatchUpReadsEachRecordOnceAndWritesItInParts) {
+  constexpr std::size_t kJobCount = 24;
+  constexpr std::size_t kRecordBytes = 300'000;
+  cluster_.simulator.crash_node(2);
+  for (const JobSubmission& job : create_pack(std::string(kRecordBytes, 'x'), kJobCount)) {
+    cluster_.solve_job(0, job.canonical_puzzle);
+  }
+  const auto count_reads = [&] {
+    return cluster_.get_store(0).get_read_count() + cluster_.get_store(1).get_read_count();
+  };
+  const std::size_t earlier_read_count = count_reads();
+  cluster_.simulator.start_node(2);
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.get_service(2).get_metrics().record_count, kJobCount);
+  EXPECT_EQ(count_reads() - earlier_read_count, kJobCount);
+  EXPECT_LE(cluster_.get_store(2).get_max_write_count() * kRecordBytes, 1 << 20);
+}
+
 TEST_F(StoreFaultTest, PauseDuringAWriteIsNotAHang) {
   cluster_.set_store_hung(1, true);
   solve_on_all_nodes();

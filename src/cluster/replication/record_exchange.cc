@@ -1,6 +1,7 @@
 #include "cluster/replication/record_exchange.h"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <string>
 #include <utility>
@@ -14,45 +15,57 @@ namespace {
 constexpr Duration kPeerTimeout = std::chrono::seconds(2);
 constexpr std::size_t kMaxFetchCount = 512;
 
+using PartHandler = std::function<void(std::vector<Record>, const SyncCallback&)>;
+
 struct Fetch {
   NodeId peer = 0;
   std::vector<VersionedId> entries;
-  RecordsCallback callback;
-  std::vector<Record> records;
+  PartHandler on_part;  // Receives the records of one reply. The next request awaits its callback.
+  SyncCallback callback;
+  std::size_t fetched_count = 0;
 };
 
-// Returns false unless `reply` continues the fetch with records of sufficient versions.
-bool append_fetched_records(Fetch& fetch, const wire::RecordReply& reply) {
+// Returns no record unless `reply` continues the fetch with records of sufficient versions.
+std::vector<Record> decode_fetched_records(const Fetch& fetch, const wire::RecordReply& reply) {
+  std::vector<Record> records;
   for (const std::string& bytes : reply.records()) {
-    if (fetch.records.size() == fetch.entries.size()) return false;
-    const VersionedId& expected = fetch.entries[fetch.records.size()];
+    const std::size_t index = fetch.fetched_count + records.size();
+    if (index == fetch.entries.size()) return {};
     try {
-      fetch.records.push_back(decode_record(bytes));
+      records.push_back(decode_record(bytes));
     } catch (const CorruptDataError&) {
-      return false;
+      return {};
     }
-    const Record& record = fetch.records.back();
-    if (record->id != expected.id || record->version < expected.version) return false;
+    const VersionedId& expected = fetch.entries[index];
+    if (records.back()->id != expected.id || records.back()->version < expected.version) return {};
   }
-  return !reply.records().empty();
+  return records;
 }
 
 void continue_fetch(Gatherer& gatherer, const std::shared_ptr<Fetch>& fetch) {
+  if (fetch->fetched_count == fetch->entries.size()) return fetch->callback(true);
   wire::RecordRequest request;
-  const std::size_t end = std::min(fetch->entries.size(), fetch->records.size() + kMaxFetchCount);
-  for (std::size_t index = fetch->records.size(); index < end; ++index) {
+  const std::size_t end = std::min(fetch->entries.size(), fetch->fetched_count + kMaxFetchCount);
+  for (std::size_t index = fetch->fetched_count; index < end; ++index) {
     request.mutable_fetch()->add_ids(encode_job_id(fetch->entries[index].id));
   }
-  send_record_request(gatherer, fetch->peer, request,
-                      [&gatherer, fetch](const std::optional<PeerReply>& reply) {
-                        if (!reply || !append_fetched_records(*fetch, reply->message)) {
-                          fetch->callback(std::nullopt);
-                        } else if (fetch->records.size() < fetch->entries.size()) {
-                          continue_fetch(gatherer, fetch);
-                        } else {
-                          fetch->callback(std::move(fetch->records));
-                        }
-                      });
+  send_record_request(
+      gatherer, fetch->peer, request, [&gatherer, fetch](const std::optional<PeerReply>& reply) {
+        if (!reply) return fetch->callback(false);
+        std::vector<Record> records = decode_fetched_records(*fetch, reply->message);
+        if (records.empty()) return fetch->callback(false);
+        fetch->fetched_count += records.size();
+        fetch->on_part(std::move(records), [&gatherer, fetch](bool is_handled) {
+          is_handled ? continue_fetch(gatherer, fetch) : fetch->callback(false);
+        });
+      });
+}
+
+void merge_peer_records(RecordContext context, NodeId peer, std::vector<VersionedId> entries,
+                        const SyncCallback& callback) {
+  const PartHandler merge_part = std::bind_front(&Replica::merge_records, &context.replica);
+  continue_fetch(context.gatherer,
+                 std::make_shared<Fetch>(Fetch{peer, std::move(entries), merge_part, callback}));
 }
 
 void pull_buckets(RecordContext context, NodeId peer, BootId boot_id, std::uint32_t first_bucket,
@@ -75,11 +88,7 @@ void pull_buckets(RecordContext context, NodeId peer, BootId boot_id, std::uint3
     });
     if (entries.empty()) return pull_remainder(true);
     record_probe("anti_entropy_fetched");
-    fetch_records(context.gatherer, peer, std::move(entries),
-                  [context, pull_remainder](std::optional<std::vector<Record>> records) {
-                    if (!records) return pull_remainder(false);
-                    context.replica.merge_records(std::move(*records), pull_remainder);
-                  });
+    merge_peer_records(context, peer, std::move(entries), pull_remainder);
   });
 }
 
@@ -99,13 +108,40 @@ void send_record_request(Gatherer& gatherer, NodeId peer, const wire::RecordRequ
 
 void fetch_records(Gatherer& gatherer, NodeId peer, std::vector<VersionedId> entries,
                    RecordsCallback callback) {
-  continue_fetch(gatherer,
-                 std::make_shared<Fetch>(Fetch{peer, std::move(entries), std::move(callback), {}}));
+  const auto records = std::make_shared<std::vector<Record>>();
+  const auto append_part = [records](const std::vector<Record>& part, const SyncCallback& proceed) {
+    records->insert(records->end(), part.begin(), part.end());
+    proceed(true);
+  };
+  const auto finish_fetch = [records, callback = std::move(callback)](bool is_complete) {
+    callback(is_complete ? std::optional(std::move(*records)) : std::nullopt);
+  };
+  continue_fetch(gatherer, std::make_shared<Fetch>(
+                               Fetch{peer, std::move(entries), append_part, finish_fetch}));
 }
 
 void pull_records(RecordContext context, NodeId peer, BootId boot_id,
                   const SyncCallback& callback) {
   pull_buckets(context, peer, boot_id, 0, callback);
+}
+
+void pull_higher_records(RecordContext context, NodeId peer,
+                         const std::vector<VersionedId>& entries, const SyncCallback& callback) {
+  wire::RecordRequest request;
+  std::map<JobId, RecordVersion> known_versions;
+  for (const VersionedId& entry : entries) {
+    encode_versioned_id(entry, *request.mutable_offer()->add_versions());
+    known_versions[entry.id] = entry.version;
+  }
+  send_record_request(context.gatherer, peer, request, [=](const std::optional<PeerReply>& reply) {
+    if (!reply) return callback(false);
+    std::vector<VersionedId> higher_entries = decode_versioned_ids(reply->message.versions());
+    std::erase_if(higher_entries, [&](const VersionedId& entry) {
+      const auto known = known_versions.find(entry.id);
+      return known == known_versions.end() || entry.version <= known->second;
+    });
+    merge_peer_records(context, peer, std::move(higher_entries), callback);
+  });
 }
 
 }  // namespace neroli

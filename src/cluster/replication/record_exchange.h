@@ -27,8 +27,12 @@ void send_record_request(Gatherer& gatherer, NodeId peer, const wire::RecordRequ
 void fetch_records(Gatherer& gatherer, NodeId peer, std::vector<VersionedId> entries,
                    RecordsCallback callback);
 
-// Passes true once every record that `peer` held at the call is merged and synced. Fails unless its
-// replica still has `boot_id`.
+// Passes true once every record that `peer` held at the call is merged and synced, one reply at a
+// time. Fails unless its replica still has `boot_id`.
 void pull_records(RecordContext context, NodeId peer, BootId boot_id, const SyncCallback& callback);
+
+// Merges those records of `peer` that are higher than `entries`, until a write fails.
+void pull_higher_records(RecordContext context, NodeId peer,
+                         const std::vector<VersionedId>& entries, const SyncCallback& callback);
 
 }  // namespace neroli

@@ -9,6 +9,17 @@
 namespace neroli {
 namespace {
 
+// At least the bytes by which names are sorted.
+constexpr std::size_t kIndexedNameBytes = 128;
+
+// All buckets grow at about the same time, so doubling would double the whole index.
+template <typename Element>
+void reserve_elements(std::vector<Element>& elements, std::size_t added_count) {
+  if (elements.size() + added_count > elements.capacity()) {
+    elements.reserve(added_count + (elements.size() * 9 / 8));
+  }
+}
+
 std::size_t get_bucket(const JobId& id) {
   static_assert(RecordIndex::kBucketCount == 1 << 10);
   return std::size_t{id[0]} << 2 | id[1] >> 6;
@@ -46,12 +57,16 @@ ListedJob RecordIndex::Bucket::view_entry(const Entry& entry) const {
           entry.is_solution_record};
 }
 
+std::size_t RecordIndex::Bucket::count_allocated_bytes() const {
+  return (entries.capacity() * sizeof(Entry)) + (slots.capacity() * sizeof(Slot)) + text.capacity();
+}
+
 RecordIndex::Entry& RecordIndex::Bucket::find_or_add_entry(const JobId& id) {
   if (const auto index = find_entry_index(id)) return entries[*index];
+  reserve_elements(slots, 1);
   slots.insert(slots.begin() + static_cast<std::ptrdiff_t>(find_lower_bound(id)),
                {get_id_prefix(id), static_cast<std::uint32_t>(entries.size())});
-  // All buckets grow at about the same time, so doubling would double the whole index.
-  if (entries.size() == entries.capacity()) entries.reserve(1 + (entries.size() * 5 / 4));
+  reserve_elements(entries, 1);
   entries.emplace_back().id = id;
   return entries.back();
 }
@@ -64,15 +79,20 @@ const RecordIndex::Entry* RecordIndex::find_entry(const JobId& id) const {
 
 void RecordIndex::insert_record(const StoredRecord& record) {
   Bucket& bucket = buckets_[get_bucket(record.id)];
+  byte_count_ -= bucket.count_allocated_bytes();
   Entry& entry = bucket.find_or_add_entry(record.id);
   const JobSummary& summary = record.summary;
-  if (const ListedJob job = bucket.view_entry(entry);
-      job.name != summary.name || job.tag != summary.tag) {
+  const std::string_view name = std::string_view(summary.name).substr(0, kIndexedNameBytes);
+  if (const ListedJob job = bucket.view_entry(entry); job.name != name || job.tag != summary.tag) {
     entry.text_offset = bucket.text.size();
-    entry.name_size = summary.name.size();
+    entry.name_size = name.size();
     entry.tag_size = summary.tag.size();
-    bucket.text.append(summary.name).append(summary.tag);
+    reserve_elements(bucket.text, name.size() + summary.tag.size());
+    bucket.text.insert(bucket.text.end(), name.begin(), name.end());
+    bucket.text.insert(bucket.text.end(), summary.tag.begin(), summary.tag.end());
   }
+  byte_count_ += bucket.count_allocated_bytes();
+  entry.is_name_truncated = name.size() < summary.name.size();
   entry.submitted_at_us = record.submitted_at_us;
   entry.reachable_positions = summary.reachable_positions;
   entry.optimal_moves = static_cast<std::int32_t>(summary.optimal_moves);
@@ -133,6 +153,7 @@ std::vector<VersionedId> RecordIndex::list_bucket(std::size_t bucket) const {
 std::size_t RecordIndex::scan_jobs(std::size_t position, PageSelector& selector) const {
   constexpr std::size_t kJobsPerCall = 50'000;
   const JobQuery& query = selector.get_query();
+  std::string matching_name;
   for (std::size_t job_count = 0; position < kBucketCount && job_count < kJobsPerCall; ++position) {
     if (query.order == JobOrder::kId && selector.is_full()) return kBucketCount;
     const Bucket& bucket = buckets_[query.is_descending ? kBucketCount - 1 - position : position];
@@ -141,7 +162,13 @@ std::size_t RecordIndex::scan_jobs(std::size_t position, PageSelector& selector)
     if (query.order == JobOrder::kId &&
         selector.precedes_page(bucket.view_entry(bucket.entries[last_slot.entry_index])))
       continue;
-    for (const Entry& entry : bucket.entries) selector.add_job(bucket.view_entry(entry));
+    for (const Entry& entry : bucket.entries) {
+      ListedJob job = bucket.view_entry(entry);
+      if (entry.is_name_truncated && !query.name_part.empty()) {
+        job.name = matching_name.assign(job.name).append(query.name_part);
+      }
+      selector.add_job(job);
+    }
     job_count += bucket.entries.size();
   }
   return position;

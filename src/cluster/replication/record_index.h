@@ -27,6 +27,8 @@ class RecordIndex {
   // Returns the size of the record in bytes, or 0.
   [[nodiscard]] std::size_t get_record_size(const JobId& id) const;
   [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
+  // Returns the allocated size of the entries.
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::size_t get_quarantined_count() const { return quarantined_count_; }
   // Returns true if this index has every version of `other`, or a higher one.
   [[nodiscard]] bool contains_versions(const RecordIndex& other) const;
@@ -42,7 +44,8 @@ class RecordIndex {
   [[nodiscard]] std::vector<VersionedId> list_bucket(std::size_t bucket) const;
   // Passes some tens of thousands of jobs to `selector`, so that one call takes about a
   // millisecond. `position` is 0 or the previous return value; kBucketCount means the end. The
-  // index may change between two calls.
+  // index may change between two calls. It keeps only a prefix of a long name, and such a job
+  // passes any name filter: the caller must select its record again.
   [[nodiscard]] std::size_t scan_jobs(std::size_t position, PageSelector& selector) const;
 
  private:
@@ -54,8 +57,9 @@ class RecordIndex {
     std::int32_t optimal_moves = 0;
     std::uint32_t record_size = 0;
     std::uint32_t text_offset = 0;  // Of the name, which the tag follows, in Bucket::text.
-    std::uint16_t name_size = 0;
+    std::uint8_t name_size = 0;
     std::uint8_t tag_size = 0;
+    bool is_name_truncated : 1 = false;
     bool is_committed : 1 = false;
     bool is_solution_record : 1 = false;
   };
@@ -71,17 +75,19 @@ class RecordIndex {
     [[nodiscard]] std::size_t find_lower_bound(const JobId& id) const;
     [[nodiscard]] std::optional<std::size_t> find_entry_index(const JobId& id) const;
     [[nodiscard]] ListedJob view_entry(const Entry& entry) const;
+    [[nodiscard]] std::size_t count_allocated_bytes() const;
     Entry& find_or_add_entry(const JobId& id);
 
     std::vector<Entry> entries;
     std::vector<Slot> slots;  // One per entry, ascending by ID.
-    std::string text;
+    std::vector<char> text;
   };
 
   [[nodiscard]] const Entry* find_entry(const JobId& id) const;
 
   std::vector<Bucket> buckets_ = std::vector<Bucket>(kBucketCount);
   std::size_t record_count_ = 0;
+  std::size_t byte_count_ = 0;
   std::array<std::uint64_t, kBucketCount> bucket_digests_{};  // XOR of the records' digests.
   std::uint64_t root_digest_ = 0;
   std::size_t quarantined_count_ = 0;

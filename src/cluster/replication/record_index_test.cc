@@ -72,5 +72,19 @@ TEST(RecordIndexTest, PagesEqualTheSortedSelectionInEveryOrder) {
   check_order(JobOrder::kId, [](const auto& record) { return record.id; });
 }
 
+TEST(RecordIndexTest, KeepsAPrefixOfALongNameAndPassesItsJobToEveryNameFilter) {
+  std::mt19937 random(1);
+  RecordIndex index;
+  constexpr std::size_t kJobCount = 20'000;
+  for (std::size_t count = 0; count < kJobCount; ++count) {
+    StoredRecord record = create_random_record(random);
+    if (count % 100 != 0) record.summary.name = std::string(1000, 'n') + "suffix";
+    index.insert_record(record);
+  }
+  EXPECT_LT(index.get_byte_count(), kJobCount * 250);
+  EXPECT_EQ(list_all_pages(index, {.name_part = "suffix", .order = JobOrder::kName}).size(),
+            kJobCount / 100 * 99);
+}
+
 }  // namespace
 }  // namespace neroli

@@ -36,14 +36,21 @@ void answer_offer(Replica& replica, const wire::Offer& offer, const SendReply& s
 
 void answer_fetch(Replica& replica, const wire::Fetch& fetch, const SendReply& send_reply) {
   std::vector<JobId> ids;
-  for (const std::string& id : fetch.ids()) ids.push_back(decode_job_id(id));
+  std::size_t byte_count = 0;
+  for (const std::string& encoded_id : fetch.ids()) {
+    const JobId id = decode_job_id(encoded_id);
+    byte_count += replica.get_index().get_record_size(id);
+    if (byte_count > kMaxRecordBytesPerMessage && !ids.empty()) break;
+    ids.push_back(id);
+  }
   replica.read_records(ids, [send_reply](std::optional<std::vector<Record>> records) {
     wire::RecordReply reply;
-    std::size_t byte_count = 0;
+    std::size_t reply_bytes = 0;
+    // A record can have grown since the index was read.
     for (const Record& record : std::move(records).value_or(std::vector<Record>{})) {
       if (!record) break;
-      byte_count += record->bytes.size();
-      if (byte_count > kMaxRecordBytesPerMessage && !reply.records().empty()) break;
+      reply_bytes += record->bytes.size();
+      if (reply_bytes > kMaxRecordBytesPerMessage && !reply.records().empty()) break;
       reply.add_records(record->bytes);
     }
     send_reply(std::move(reply));
@@ -103,9 +110,9 @@ RecordServer::RecordServer(RecordContext context, const Membership& membership)
 void RecordServer::answer_request(const wire::RecordRequest& request,
                                   const std::function<void(std::string)>& reply) {
   Replica& replica = context_.replica;
-  // A node with a hung store still receives offers: they stop the searches that it no longer
-  // drives.
-  if (!(request.has_offer() ? replica.is_loaded() : replica.is_readable())) return reply({});
+  // A node with a hung or damaged store still receives offers: they stop the searches that it no
+  // longer drives.
+  if (!(request.has_offer() ? replica.has_index() : replica.is_readable())) return reply({});
   const SendReply send_reply =
       [&replica, reply, was_caught_up = replica.is_caught_up(), boot_id = replica.get_boot_id(),
        boot_digest = request.has_boot_digest() ? std::optional(request.boot_digest())

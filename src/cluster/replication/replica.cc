@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/probe.h"
@@ -10,6 +12,7 @@ namespace neroli {
 namespace {
 
 constexpr Duration kStoreRetryDelay = std::chrono::seconds(1);
+constexpr std::size_t kMaxUnwrittenEndedBytes = std::size_t{1} << 20;
 
 }  // namespace
 
@@ -21,7 +24,8 @@ Replica::Replica(Environment& environment, RecordStore& store, JobMetrics& metri
       store_queue_(environment, store, metrics,
                    {[this] { handle_damage(); }, [this] { handle_hang(); }}),
       state_{false, BootTable(environment.get_node_count())},
-      synced_state_(state_) {
+      synced_state_(state_),
+      index_memory_(environment.memory_accountant.charge_bytes(0)) {
   start_load(/*is_reload=*/false);
 }
 
@@ -58,6 +62,7 @@ void Replica::finish_load(StoreContents contents) {
   corrupt_ids_ = std::move(contents.corrupt_ids);
   update_metrics();
   is_loaded_ = true;
+  has_index_ = true;
   is_hung_ = false;
   sync_state([](bool /*is_synced*/) {});
   for (const Record& record : contents.unfinished_records) listener_.on_record_received(record);
@@ -86,7 +91,7 @@ void Replica::handle_damage() {
 void Replica::handle_hang() {
   is_hung_ = true;
   // The hang ends with the next successful write or load.
-  if (is_loaded_) schedule_write_retry({});
+  if (is_loaded_) schedule_write_retry();
   run_deferred_actions();
   listener_.on_readiness_changed();
 }
@@ -99,7 +104,25 @@ void Replica::reset_boot_id() {
 
 void Replica::mark_caught_up() {
   is_caught_up_ = true;
+  resume_dropped_jobs();
   listener_.on_readiness_changed();
+}
+
+// A dropped record that the catch-up has not fetched may exist nowhere, so its job has not ended.
+void Replica::resume_dropped_jobs() {
+  if (dropped_ended_ids_.empty()) return;
+  const std::vector<JobId> ids(dropped_ended_ids_.begin(), dropped_ended_ids_.end());
+  dropped_ended_ids_.clear();
+  const auto report_records = [this, ids](const std::optional<std::vector<Record>>& records) {
+    if (!records) return dropped_ended_ids_.insert(ids.begin(), ids.end());
+    for (const Record& record : *records) {
+      if (record) listener_.on_record_received(record);
+    }
+  };
+  // The listener has also ignored the submitted records that are being written.
+  merge_records({}, [this, ids, report_records](bool is_synced) {
+    is_synced ? read_records(ids, report_records) : report_records(std::nullopt);
+  });
 }
 
 bool Replica::is_empty() const {
@@ -154,17 +177,18 @@ void Replica::set_synced_state(ReplicaState state) {
 }
 
 bool Replica::is_job_ended(const JobId& id) const {
-  return get_stored_version(id).state > RecordState::kSubmitted || unsynced_ended_ids_.contains(id);
+  return get_stored_version(id).state > RecordState::kSubmitted ||
+         unsynced_ended_ids_.contains(id) || dropped_ended_ids_.contains(id);
 }
 
 void Replica::merge_records(std::vector<Record> records, SyncCallback callback) {
-  for (Record& record : records) {
+  for (const Record& record : records) {
     if (record->version > get_stored_version(record->id)) {
       if (record->version.state > RecordState::kSubmitted) unsynced_ended_ids_.insert(record->id);
       listener_.on_record_received(record);
     }
-    queued_records_.push_back(std::move(record));
   }
+  std::ranges::move(records, std::back_inserter(queued_records_));
   queued_callbacks_.push_back(std::move(callback));
   start_write();
 }
@@ -193,7 +217,7 @@ void Replica::start_write() {
        callbacks = std::exchange(queued_callbacks_, {})](
           const std::optional<std::vector<StoredRecord>>& rows) {
         const bool was_writable = is_writable();
-        rows ? finish_write(*update, *rows) : schedule_write_retry(received);
+        rows ? finish_write(*update, *rows) : handle_failed_write(received);
         for (const Record& record : received) {
           if (record->version.state > RecordState::kSubmitted) listener_.on_job_ended(record->id);
         }
@@ -210,7 +234,9 @@ void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRe
   corrupt_ids_.clear();
   for (const StoredRecord& row : rows) {
     index_.insert_record(row);
-    if (row.version.state > RecordState::kSubmitted) unsynced_ended_ids_.erase(row.id);
+    if (row.version.state == RecordState::kSubmitted) continue;
+    unsynced_ended_ids_.erase(row.id);
+    dropped_ended_ids_.erase(row.id);
   }
   update_metrics();
   // The store keeps its data and its mark, but has missed writes.
@@ -219,15 +245,30 @@ void Replica::finish_write(const StoreUpdate& update, const std::vector<StoredRe
   is_hung_ = false;
 }
 
-void Replica::schedule_write_retry(const std::vector<Record>& records) {
-  record_probe("records_write_failed");
-  has_failed_write_ = true;
-  // No record may be dropped: unsynced_ended_ids_ would name its job for good.
+void Replica::handle_failed_write(const std::vector<Record>& records) {
   for (const Record& record : records) {
+    // The listener holds the record of an unfinished job anyway, and acts on the driver it names.
+    if (record->version.state > RecordState::kSubmitted) {
+      unwritten_ended_bytes_ += record->bytes.size() + sizeof(StoredRecord);
+      if (unwritten_ended_bytes_ > kMaxUnwrittenEndedBytes) {
+        dropped_ended_ids_.insert(unsynced_ended_ids_.extract(record->id));
+        unwritten_records_.erase(record->id);
+        continue;
+      }
+    } else if (is_job_ended(record->id)) {
+      continue;
+    }
     unwritten_records_[record->id] = merge_record_pair(unwritten_records_[record->id], record);
   }
+  schedule_write_retry();
+}
+
+void Replica::schedule_write_retry() {
+  record_probe("records_write_failed");
+  has_failed_write_ = true;
   if (write_retry_timer_) return;
   write_retry_timer_ = environment_.clock->start_timer(kStoreRetryDelay, [this] {
+    unwritten_ended_bytes_ = 0;
     std::vector<Record> retried_records;
     for (const auto& [id, record] : std::exchange(unwritten_records_, {})) {
       retried_records.push_back(record);
@@ -238,6 +279,11 @@ void Replica::schedule_write_retry(const std::vector<Record>& records) {
 }
 
 void Replica::update_metrics() {
+  // Searches and requests keep the other half, however many jobs are stored.
+  const MemoryAccountant& accountant = environment_.memory_accountant;
+  index_memory_.set_byte_count(std::min<std::uint64_t>(
+      index_.get_byte_count(),
+      (accountant.get_capacity_bytes() - accountant.get_headroom_bytes()) / 2));
   metrics_.record_count = index_.get_record_count();
   metrics_.quarantined_job_count = index_.get_quarantined_count();
 }

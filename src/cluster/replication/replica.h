@@ -35,7 +35,8 @@ class Replica {
  public:
   struct Listener {
     // A record that is higher than the stored one has arrived; it is not synced yet. After a load,
-    // this runs for every stored record of an unfinished job.
+    // this runs for every stored record of an unfinished job, and after a catch-up for those whose
+    // end was dropped.
     std::function<void(const Record&)> on_record_received;
     std::function<void(const JobId&)> on_job_ended;
     std::function<void()> on_readiness_changed;
@@ -48,6 +49,8 @@ class Replica {
   void run_after_first_load(std::function<void()> action);
   // False until the first load has succeeded, and while the store is damaged.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  // True once the first load has succeeded.
+  [[nodiscard]] bool has_index() const { return has_index_; }
   [[nodiscard]] bool is_readable() const { return is_loaded_ && !is_hung_; }
   // True if the store is readable and its last write has succeeded.
   [[nodiscard]] bool is_writable() const { return is_readable() && !has_failed_write_; }
@@ -83,13 +86,15 @@ class Replica {
     return index_.get_version(id);
   }
   // Also true for a record that has arrived but is not synced, because the disk may be full of
-  // that job's files.
+  // that job's files. If the record is dropped, that holds until the next catch-up.
   [[nodiscard]] bool is_job_ended(const JobId& id) const;
   void mark_committed(const JobId& id, const RecordVersion& version) {
     index_.mark_committed(id, version);
   }
 
-  // Passes true once every record, or a higher one, is synced. Precondition: a load has succeeded.
+  // Passes true once every record, or a higher one, is synced. A failed write is retried, but only
+  // with 1 MiB of the records of ended jobs: the next catch-up fetches the others.
+  // Precondition: has_index().
   void merge_records(std::vector<Record> records, SyncCallback callback);
   void read_records(const std::vector<JobId>& ids, RecordsCallback callback);
   // Passes one complete record, or null, per list: that of its first hash that has one. Stops after
@@ -110,7 +115,9 @@ class Replica {
   void set_synced_state(ReplicaState state);
   void start_write();
   void finish_write(const StoreUpdate& update, const std::vector<StoredRecord>& rows);
-  void schedule_write_retry(const std::vector<Record>& records);
+  void handle_failed_write(const std::vector<Record>& records);
+  void resume_dropped_jobs();
+  void schedule_write_retry();
   void update_metrics();
 
   Environment& environment_;
@@ -119,6 +126,7 @@ class Replica {
   StoreQueue store_queue_;
 
   bool is_loaded_ = false;
+  bool has_index_ = false;
   bool is_hung_ = false;
   bool has_failed_write_ = false;
   bool is_caught_up_ = false;
@@ -134,11 +142,14 @@ class Replica {
   bool has_set_aside_store_ = false;
   std::uint64_t boot_digest_ = 0;
   RecordIndex index_;
-  std::set<JobId> unsynced_ended_ids_;
+  MemoryReservation index_memory_;
+  std::set<JobId> unsynced_ended_ids_;  // Their records are being written.
+  std::set<JobId> dropped_ended_ids_;   // Their records are not retried.
 
   bool is_writing_ = false;
   std::vector<JobId> corrupt_ids_;  // The next write erases their rows.
   std::map<JobId, Record> unwritten_records_;
+  std::size_t unwritten_ended_bytes_ = 0;  // Since the last retry, with the dropped ones.
   std::vector<Record> queued_records_;
   std::vector<SyncCallback> queued_callbacks_;
   std::unique_ptr<Timer> write_retry_timer_;

@@ -8,6 +8,7 @@
 #include <limits>
 
 #include "base/probe.h"
+#include "cluster/replication/record_exchange.h"
 
 namespace neroli {
 namespace {
@@ -23,6 +24,7 @@ constexpr std::size_t kNodesPerDriver = 12;
 constexpr std::size_t kMinLargeJobsPerDriver = 2;
 constexpr Duration kDriverChoiceTimeout = milliseconds(200);
 constexpr Duration kOrphanCheckTimeout = milliseconds(500);
+constexpr std::size_t kMaxRefreshedJobCount = 2048;
 
 }  // namespace
 
@@ -144,6 +146,23 @@ void Assignments::reassign_orphaned_jobs() {
         }
         reassign_jobs(std::move(ids));
       });
+}
+
+// Such a node cannot catch up, so a search whose offer it has missed would never stop.
+void Assignments::refresh_driven_jobs() {
+  const Environment& environment = context_.environment;
+  if (is_refreshing_ || context_.replica.is_writable() || !context_.replica.has_index()) return;
+  const auto jobs = jobs_by_driver_.find({environment.node_id, environment.boot_id});
+  const std::vector<NodeId> peers = membership_.list_nodes(NodeState::kReady);
+  if (jobs == jobs_by_driver_.end() || peers.empty()) return;
+  std::vector<VersionedId> entries;
+  for (const JobId& id : jobs->second) {
+    if (entries.size() == kMaxRefreshedJobCount) break;
+    entries.push_back({id, assignments_.at(id).record->version});
+  }
+  is_refreshing_ = true;
+  pull_higher_records(context_, peers[environment.generate_random() % peers.size()], entries,
+                      [this](bool /*is_synced*/) { is_refreshing_ = false; });
 }
 
 void Assignments::reassign_jobs(std::vector<JobId> ids) {

@@ -53,6 +53,9 @@ class Assignments {
   // Does nothing unless this node is the coordinator or, while that is not ready, the first ready
   // node.
   void reassign_orphaned_jobs();
+  // While this node cannot store records, asks a ready node which of its jobs have ended or have
+  // another driver.
+  void refresh_driven_jobs();
 
  private:
   [[nodiscard]] bool is_responsible_for_orphans() const;
@@ -66,6 +69,7 @@ class Assignments {
   MemoryReservation memory_ = context_.environment.memory_accountant.charge_bytes(0);
   std::size_t next_neighbor_index_ = 0;  // Successive batches go to different neighbors.
   bool is_reassigning_ = false;
+  bool is_refreshing_ = false;
 };
 
 }  // namespace neroli

@@ -90,6 +90,7 @@ void Scheduler::handle_view_update() {
   share_server_.handle_view_update();
   share_client_.handle_view_update();
   assignments_.reassign_orphaned_jobs();
+  assignments_.refresh_driven_jobs();
 }
 
 void Scheduler::record_search_count() {

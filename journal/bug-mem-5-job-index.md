@@ -1,0 +1,15 @@
+# The job index exceeded the memory limit
+
+**Found by** a model that tested 0.4.0.
+
+**Symptom.** With 60,000 jobs whose names had 1,000 bytes, an idle node took 93 of 64 MiB.
+
+**Cause.** The index held whole names, in strings that doubled, and was not accounted.
+
+**Fix.** It holds the 128 bytes by which names are sorted. A job with a longer name passes every name filter of the index, and the list selects its record again, as it does for stale keys. The index is charged to the memory accountant, up to half of the evictable capacity.
+
+**What remains.** Jobs are never deleted, so enough of them exceed any limit. Refusing submissions at that point would stop a cluster that works.
+
+**Cost.** A name filter reads every record with a long name. Searches spill earlier on a node with many jobs.
+
+**Tests.** `RecordIndexTest.KeepsAPrefixOfALongNameAndPassesItsJobToEveryNameFilter`; `JobServiceTest.NameFilterReadsTheWholeOfALongName`.
