@@ -11,7 +11,131 @@
  * - After a replay, the trace entries of each earlier step cover all ranges.
  * - The first failure repeats only the wiped node's ranges, and one step of the nodes that were
  *   behind.
+ *
+ * With PARTITION, both sides of a partition search instead. Each has one node per range, and its
+ * driver converts to matrices at any step and in either orientation, or never, as nodes with unequal
+ * memory do. The sides stop at any steps, any entries are lost, and one side's state is resumed.
+ *
+ * Property: no replay or trace uses an entry whose content means something else to that state,
+ * unless the digest of a completed depth reveals it.
  */
+
+#ifdef PARTITION
+
+/* Step 0 is the last one before the partition. */
+#define LAST_STEP 7
+#define FIRST_SEARCH_DEPTH_COUNT 4
+#define NEVER 9
+
+byte conversion_steps[2];
+bit orientations[2];
+byte reached_steps[2];
+
+#define IS_CONVERTED(side, step) (conversion_steps[side] < (step))
+#define CONVERTS(side, step) (conversion_steps[side] == (step))
+/* The earlier steps other than the conversion. The one after the first search starts at the goals. */
+#define DEPTH(side, step) ((step) - IS_CONVERTED(side, step))
+#define IS_DEPTH_STEP(side, step) \
+  (!CONVERTS(side, step) && DEPTH(side, step) != FIRST_SEARCH_DEPTH_COUNT)
+
+/* Ghost: what the runs of a step's input mean. A conversion writes other roles than a depth. */
+#define CONTENT(side, step) \
+  (DEPTH(side, step) * 8 + IS_CONVERTED(side, step) * (1 + orientations[side]) + \
+   4 * CONVERTS(side, (step) - 1))
+
+#ifdef OMIT_ORIENTATION
+#define REPRESENTATION(side) 1
+#else
+#define REPRESENTATION(side) (1 + orientations[side])
+#endif
+#ifdef OMIT_EARLIER_ACTIONS
+#define HISTORY(side, step) \
+  ((conversion_steps[side] <= (step)) * REPRESENTATION(side) + 4 * IS_DEPTH_STEP(side, step))
+#else
+#define HISTORY(side, step) \
+  ((conversion_steps[side] <= (step)) * (4 * conversion_steps[side] + REPRESENTATION(side)))
+#endif
+#define IS_IN_HISTORY(step) (HISTORY(writer, step) == HISTORY(resumed, step))
+
+#ifdef OMIT_HISTORY_OF_SNAPSHOTS
+#define ACCEPTS_SNAPSHOT(step) true
+#else
+#define ACCEPTS_SNAPSHOT(step) IS_IN_HISTORY(step)
+#endif
+#ifdef OMIT_HISTORY_OF_OUTPUTS
+#define ACCEPTS_OUTPUT(step) true
+#else
+#define ACCEPTS_OUTPUT(step) IS_IN_HISTORY(step)
+#endif
+#ifdef OMIT_HISTORY_OF_TRACES
+#define ACCEPTS_TRACE(step) true
+#else
+#define ACCEPTS_TRACE(step) IS_IN_HISTORY(step)
+#endif
+
+active proctype Partition() {
+  bit resumed, writer;
+  byte side, range, step, open_step;
+  bool has_foreign_input;
+
+  for (side : 0 .. 1) {
+    if
+    :: conversion_steps[side] = NEVER
+    :: select (step : 1 .. FIRST_SEARCH_DEPTH_COUNT - 1); conversion_steps[side] = step
+    fi;
+    if
+    :: orientations[side] = 0
+    :: orientations[side] = 1
+    fi;
+    select (step : 1 .. LAST_STEP);
+    reached_steps[side] = step
+  }
+  /* The sides are symmetric. The driver takes any state of side 0 that a snapshot has kept. */
+  select (open_step : 1 .. reached_steps[resumed]);
+#ifdef ONLY_SECOND_SEARCH
+end:
+  DEPTH(resumed, open_step) > FIRST_SEARCH_DEPTH_COUNT;
+#endif
+
+  /* Each range goes back to a source. A lost or outranked entry is one that it does not choose. */
+  for (range : 0 .. 1) {
+    step = open_step;
+    do
+    :: if
+       :: writer = 0
+       :: writer = 1
+       fi;
+       if
+       :: step <= reached_steps[writer] && ACCEPTS_SNAPSHOT(step) ->
+         has_foreign_input = has_foreign_input || CONTENT(writer, step) != CONTENT(resumed, step);
+         break
+       :: step == 1 -> break
+       :: step > 1 ->
+         step--;
+         /* The output of the other range, unless that runs again too. */
+         if
+         :: step < reached_steps[writer] && ACCEPTS_OUTPUT(step) ->
+           has_foreign_input =
+               has_foreign_input || CONTENT(writer, step + 1) != CONTENT(resumed, step + 1)
+         :: skip
+         fi
+       fi
+    od
+  }
+  /* Credits the digests with finding every foreign input after two steps that complete depths. */
+  assert(!has_foreign_input ||
+         open_step > 2 && IS_DEPTH_STEP(resumed, open_step - 1) &&
+         IS_DEPTH_STEP(resumed, open_step - 2));
+
+  /* A trace takes the first answers that cover a layer. */
+  writer = 1;
+  for (step : 1 .. open_step - 1) {
+    assert(step >= reached_steps[writer] || !ACCEPTS_TRACE(step) ||
+           CONTENT(writer, step) == CONTENT(resumed, step))
+  }
+}
+
+#else
 
 #ifndef STEP_COUNT
 #define STEP_COUNT 3
@@ -207,3 +331,5 @@ end:
     fi
   od
 }
+
+#endif

@@ -1,6 +1,7 @@
 #include "tests/simulation/diverged_attempts.h"
 
 #include <algorithm>
+#include <array>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -11,8 +12,9 @@
 namespace neroli::simulation {
 namespace {
 
+// A search ends with an empty depth.
 std::uint64_t count_first_search_depths() {
-  return get_large_job_puzzle().result.depth_histogram.size();
+  return get_large_job_puzzle().result.depth_histogram.size() + 1;
 }
 
 class DivergedJob : public LargeJob {
@@ -47,8 +49,10 @@ class DivergedJob : public LargeJob {
 
   void crash_majority_nodes() {
     std::vector<NodeId> node_ids = majority_ids_;
+    simulator_.get_random().shuffle_elements(node_ids);
     std::ranges::stable_partition(node_ids, [this](NodeId node_id) {
-      return cluster.get_service(node_id).get_metrics().running_search_count > 0;
+      return divergence_.crashes_driver &&
+             cluster.get_service(node_id).get_metrics().running_search_count > 0;
     });
     node_ids.resize(divergence_.crash_count);
     for (const NodeId node_id : node_ids) simulator_.restart_node(node_id);
@@ -82,6 +86,7 @@ class DivergedJob : public LargeJob {
       throw std::runtime_error(fmt::format("the side of node {} stays at depth={}, expected {}",
                                            node_ids[0], max_depth, last_depth));
     }
+    simulator_.run_for(simulator_.get_random().draw_duration({}, divergence_.max_overrun));
     for (const NodeId node_id : node_ids) simulator_.pause_node(node_id);
   }
 
@@ -116,27 +121,34 @@ Divergence draw_divergence(std::uint64_t seed) {
   Random random(seed);
   Divergence divergence{.seed = seed, .node_count = 1 + 2 * random.draw_integer(1, 3)};
   divergence.minority_size = random.draw_integer(1, divergence.node_count / 2);
-  divergence.crash_count = random.draw_integer(0, divergence.node_count / 2);
+  divergence.crash_count = random.draw_integer(1, divergence.node_count / 2);
   divergence.options.find_hardest_start = random.draw_boolean(0.4);
   divergence.options.solution_only =
       !divergence.options.find_hardest_start && random.draw_boolean(0.3);
+  divergence.crashes_driver = random.draw_boolean(0.5);
+  divergence.max_overrun = random.draw_element(std::array{0ms, 10ms, 30ms});
   divergence.partition_depth = random.draw_integer(10, 60);
 
   const std::uint64_t conversion_depth = divergence.partition_depth + random.draw_integer(4, 10);
   const bool does_minority_convert = random.draw_boolean(0.3);
-  (does_minority_convert ? divergence.minority : divergence.majority).conversion_depth =
-      conversion_depth;
-  if (random.draw_boolean(0.3)) {
-    (does_minority_convert ? divergence.majority : divergence.minority).conversion_depth =
-        conversion_depth + random.draw_integer(1, 3);
-  }
+  PartitionSide& converting_side =
+      does_minority_convert ? divergence.minority : divergence.majority;
+  PartitionSide& other_side = does_minority_convert ? divergence.majority : divergence.minority;
+  converting_side.conversion_depth = conversion_depth;
+  if (random.draw_boolean(0.2))
+    other_side.conversion_depth = conversion_depth + random.draw_integer(1, 3);
   // The first steps of a representation or of the second search have the fewest digests in common.
-  const std::uint64_t base_depth =
-      divergence.options.find_hardest_start ? count_first_search_depths() - 1 : conversion_depth;
-  divergence.majority.last_depth = base_depth + random.draw_integer(0, 3);
-  divergence.minority.last_depth = base_depth + random.draw_integer(0, 4);
-  if (!divergence.options.find_hardest_start && random.draw_boolean(0.3))
+  // A conversion is a step of its own, so the other side is one depth further at the same step.
+  const std::uint64_t base_depth = divergence.options.find_hardest_start
+                                       ? count_first_search_depths() - 1
+                                       : conversion_depth + 1;
+  converting_side.last_depth = base_depth + random.draw_integer(0, 1);
+  other_side.last_depth =
+      converting_side.last_depth + random.draw_element(std::array{0, 1, 1, 1, 2});
+  if (!divergence.options.find_hardest_start && random.draw_boolean(0.3)) {
     divergence.minority.last_depth = get_large_job_puzzle().result.optimal_moves.value() - 2;
+    divergence.crash_count = 0;
+  }
   return divergence;
 }
 
@@ -148,7 +160,7 @@ RepresentationCheck check_divergence(const Divergence& divergence) {
     job.search_on_both_sides();
     job.end_partition();
     job.crash_majority_nodes();
-    const Duration deadline = job.cluster.simulator.get_time() + 3min;
+    const Duration deadline = job.cluster.simulator.get_time() + 1min;
     const Job last_job = job.wait_for_job(0, [&](const Job& shown) {
       if (job.cluster.simulator.get_time() > deadline)
         throw std::runtime_error("the job does not end");

@@ -26,8 +26,10 @@ struct Divergence {
   std::uint64_t partition_depth = 20;
   PartitionSide minority = {};
   PartitionSide majority = {};
-  // After that, this many nodes of the majority crash and restart, its driver first.
+  Duration max_overrun{};  // A side continues for a random time after its last_depth.
+  // After that, this many nodes of the majority crash and restart.
   std::size_t crash_count = 1;
+  bool crashes_driver = true;  // Otherwise, all of them are random.
 };
 
 Divergence draw_divergence(std::uint64_t seed);

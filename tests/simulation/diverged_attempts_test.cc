@@ -12,20 +12,24 @@ void expect_exact_search(const Divergence& divergence) {
   EXPECT_EQ(check.error + check.difference, "") << "seed=" << divergence.seed;
 }
 
-// The order of two attempts of one epoch depends on their random IDs, so each case has 4 seeds.
+// The order of two attempts of one epoch depends on their random IDs, so each case has 8 seeds.
 void expect_exact_searches(Divergence divergence) {
-  for (divergence.seed = 1; divergence.seed <= 4; ++divergence.seed)
+  for (divergence.seed = 1; divergence.seed <= 8; ++divergence.seed)
     expect_exact_search(divergence);
 }
 
 TEST(DivergedAttemptsTest, ReplayAfterAConversionUsesNoPositionsOfTheOtherSide) {
-  expect_exact_searches({.minority = {.conversion_depth = std::nullopt, .last_depth = 32},
-                         .majority = {.conversion_depth = 30, .last_depth = 31},
-                         .crash_count = 2});
+  for (const std::uint64_t last_depth : {31, 32}) {
+    SCOPED_TRACE(testing::Message() << "last_depth=" << last_depth);
+    expect_exact_searches({.minority = {.conversion_depth = std::nullopt, .last_depth = 32},
+                           .majority = {.conversion_depth = 30, .last_depth = last_depth},
+                           .max_overrun = 10ms,
+                           .crashes_driver = false});
+  }
 }
 
 TEST(DivergedAttemptsTest, SecondSearchUsesNoGoalsOfTheOtherSide) {
-  const std::uint64_t depth_count = get_large_job_puzzle().result.depth_histogram.size();
+  const std::uint64_t depth_count = get_large_job_puzzle().result.depth_histogram.size() + 1;
   expect_exact_searches(
       {.options = {.find_hardest_start = true},
        .minority = {.conversion_depth = std::nullopt, .last_depth = depth_count + 1},
@@ -48,7 +52,8 @@ TEST_P(DivergedAttemptsSeedTest, ShowsOnlyTheReferenceResult) {
     expect_exact_search(draw_divergence(seed));
 }
 
-INSTANTIATE_TEST_SUITE_P(FirstSeeds, DivergedAttemptsSeedTest, testing::Values(1, 11, 21, 31));
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, DivergedAttemptsSeedTest,
+                         testing::Range<std::uint64_t>(1, 121, 10));
 
 }  // namespace
 }  // namespace neroli::simulation

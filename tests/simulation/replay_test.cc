@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/exchange/attempt_frame.h"
+#include "engine/log/search_log.h"
 #include "engine/protocol/routed_run.h"
 #include "tests/simulation/large_job.h"
 
@@ -328,6 +329,32 @@ TEST(ReplayTest, ResumptionVerifiesAnInputThatNoStepHasRead) {
     job.verify_result(0);
     EXPECT_EQ(job.count_probes("engine.rejected_step"), 1);
   }
+}
+
+TEST(ReplayTest, SnapshotWithAWrongRunButValidFileChecksumsIsRemoved) {
+  Scenario scenario = create_long_job_scenario(1, 1);
+  scenario.tuning.solo_snapshot_interval = 2s;
+  RunningJob job(scenario, 50);
+  job.simulator.crash_node(0);
+  const std::unique_ptr<FileSystem> file_system = job.simulator.get_disk(0).mount_file_system();
+  for (const LogEntry& entry : read_log_files(*file_system)) {
+    if (entry.header.kind() != wire::ENTRY_KIND_SNAPSHOT) continue;
+    std::vector<LogBlock> blocks = entry.content.blocks;
+    std::string buffer = SegmentFile::create_buffer();
+    for (LogBlock& block : blocks) {
+      const std::string bytes = entry.content.file->read_block(block);
+      block.offset = buffer.size();
+      buffer += bytes;
+    }
+    buffer[blocks.at(0).offset] ^= 1;  // In the first run's checksum.
+    SegmentFile file(*file_system, entry.content.file->get_name());
+    file.append_blocks(buffer, blocks);
+    file.append_footer(entry.header, blocks);
+  }
+  job.simulator.start_node(0);
+  job.verify_result(0);
+  EXPECT_GT(job.count_probes("engine.damaged_log_entry"), 0);
+  EXPECT_EQ(job.count_probes("engine.rejected_step"), 0);
 }
 
 TEST(HardestStartTest, SecondSearchStartsOnAllMembers) {
