@@ -5,6 +5,7 @@
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | One of two concurrent `revoke-token` was lost. | Both rewrote `client_tokens`. | Commands that change or copy credentials lock the directory. |
+| A token that was revoked during a rolling restart returned. | The restart kept copying the files that it had read at its start. | It reads them for each start, under the lock. |
 | `reload` kept a token whose line was commented out. | The node rejected the whole file, and the command never learned that. | `#` starts a comment. The command validates the files first. On SIGHUP, a node skips only a malformed line. |
 | `reload` over ssh kept the tokens of a deleted file. | The hosts' copies stayed. | They are deleted. |
 | `rotate token` never succeeded under systemd, or with a host down. | It gave up unless every node had accepted the new token. | It always rotates, and exits with 3 while a node may have the old files. |
@@ -17,10 +18,10 @@ in `/v1/cluster` was rejected, because every holder of a token could then test g
 A review found two more cases: `rotate token` kept an old main token that was also in `client_tokens`, and `revoke-token` kept
 a token that had a second name.
 
-**Failed attempt.** The first confirmation verified the certificate's dates, so no reload succeeded with an expired one.
+**Failed attempts.** A lock for the whole restart delayed an urgent revocation. The first confirmation verified the certificate's dates, so no reload succeeded with an expired one.
 
 **Cost.** `rotate secret` is a short partition: running searches recover, and requests can get 503 until a majority has the
 new secret.
 
 **Tests.** `tests/cli/revocation_test.py`, `TcpNetworkTest.ChangedSecretClosesOpenConnections`, and the tests of a deleted
-token file and of a failing host in `tests/cli/ssh_test.py`.
+token file, of a failing host and of a revocation during a restart in `tests/cli/ssh_test.py`.

@@ -9,8 +9,11 @@
 | `restart` reported success and restarted nothing. | The old process answered the probe of the new one. | It confirms the stop, as `down` does. |
 | A host with an IPv6 address lacked libraries. | The colons split `LD_LIBRARY_PATH`. | The path is relative. |
 | A moved host lost its ssh user. | Users were stored by host. | `launch.json` records each node's host, and a new host inherits the user. |
+| One node that could not start made `up` stop the others. | The local launcher undid every failed start. | It does so only for a new local cluster. |
+| A hung host turned an upgrade into an outage. | ssh commands had no timeout. | They have one. An upgrade finds such a host before it stops any node, and skips it. |
 
-A review also found that a node whose process ID could not be written kept running, and that ssh commands had no timeout.
+A review also found that a node whose process ID could not be written kept running, and that the package did not require
+`procps`, whose `kill` the unit's `ExecReload` runs.
 
 **Cost.** A host needs room for two copies of the program during a copy.
 

@@ -47,36 +47,34 @@ void configure_socket(TcpSocket& socket) {
 Connection::Connection(ConnectionContext& context)
     : context_(context),
       socket_(context.io_context),
-      resolver_(context.io_context),
       handshake_timer_(context.io_context),
       decoder_(context.cluster_id) {}
 
 void Connection::dial_address(const NetworkAddress& address) {
   remote_address_ = format_network_address(address);
   set_deadline(kConnectTimeout);
-  if (is_ip_literal(address.host)) {
-    const ip::tcp::endpoint endpoint(ip::make_address(address.host), address.port);
+  const std::string host = replace_localhost(address.host);
+  if (is_ip_literal(host)) {
+    const ip::tcp::endpoint endpoint(ip::make_address(host), address.port);
     post(context_.io_context,
          [self = shared_from_this(), endpoint] { self->connect_endpoint({endpoint}); });
     return;
   }
-  // Asio calls getaddrinfo on a thread of its own.
-  resolver_.async_resolve(
-      replace_localhost(address.host), std::to_string(address.port),
-      ip::tcp::resolver::numeric_service,
-      [self = shared_from_this()](error_code error,
-                                  const ip::tcp::resolver::results_type& entries) {
-        if (error) {
-          self->fail_connection(error.message());
-          return;
-        }
-        std::vector<ip::tcp::endpoint> endpoints(entries.begin(), entries.end());
-        // A Listener prefers IPv4.
-        std::ranges::stable_partition(endpoints, [](const ip::tcp::endpoint& endpoint) {
-          return endpoint.address().is_v4();
-        });
-        self->connect_endpoint(std::move(endpoints));
-      });
+  context_.resolver.resolve_host(host, [weak_self = weak_from_this(),
+                                        port = address.port](const HostResolver::Result& result) {
+    const std::shared_ptr<Connection> self = weak_self.lock();
+    if (!self) return;
+    if (result.error) {
+      self->fail_connection(result.error.message());
+      return;
+    }
+    std::vector<ip::tcp::endpoint> endpoints;
+    for (const ip::address& ip_address : result.addresses) endpoints.emplace_back(ip_address, port);
+    // A Listener prefers IPv4.
+    std::ranges::stable_partition(
+        endpoints, [](const ip::tcp::endpoint& endpoint) { return endpoint.address().is_v4(); });
+    self->connect_endpoint(std::move(endpoints));
+  });
 }
 
 void Connection::connect_endpoint(std::vector<ip::tcp::endpoint> endpoints) {
@@ -223,7 +221,6 @@ void Connection::close_socket() {
   is_closed_ = true;
   error_code error;
   std::ignore = socket_.close(error);
-  resolver_.cancel();
   handshake_timer_.cancel();
   send_queue_ = {};
 }

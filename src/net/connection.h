@@ -8,6 +8,7 @@
 #include <string>
 
 #include "net/frame.h"
+#include "net/host_resolver.h"
 #include "net/listener.h"
 #include "net/send_queue.h"
 #include "net/tcp_network.h"
@@ -39,6 +40,7 @@ struct ConnectionContext {
   boost::asio::io_context& io_context;
   ConnectionObserver& observer;
   const TlsContext& tls_context;
+  HostResolver& resolver;
   NetworkCounters& counters;
   std::uint64_t cluster_id = 0;
   Duration handshake_timeout{};
@@ -84,7 +86,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ConnectionContext& context_;
   TcpSocket socket_;
-  boost::asio::ip::tcp::resolver resolver_;
   boost::asio::steady_timer handshake_timer_;
   std::string remote_address_;
   std::optional<TlsSession> tls_session_;

@@ -54,9 +54,11 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
                                         : options_.addresses.at(options_.node_id),
                   options_.listener_descriptor),
         tls_context_(options_.secret),
+        resolver_(io_context),
         context_{.io_context = io_context,
                  .observer = *this,
                  .tls_context = tls_context_,
+                 .resolver = resolver_,
                  .counters = counters_,
                  .cluster_id = options_.cluster_id,
                  .handshake_timeout = options_.handshake_timeout},
@@ -74,8 +76,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
       // A worker connects before it is listed.
       if (!previous.find_position(peer_id) && entry.second.state != LinkState::kClosed)
         return false;
-      drop_link(peer_id, "the worker has left");
-      post(context_.io_context, [this, peer_id] { notify_disconnect(peer_id); });
+      drop_link_and_notify(peer_id, "the worker has left");
       return true;
     });
     neighbor_timer_.expires_after(kRosterStabilityDelay);
@@ -100,8 +101,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     if (queue.get_byte_count() > accountant.get_headroom_bytes() &&
         message.size() > accountant.get_available_bytes(MemoryClass::kTransient)) {
       record_probe("net.send_queue_overflow");
-      drop_link(receiver, "the send queue is full");
-      post(context_.io_context, [this, receiver] { notify_disconnect(receiver); });
+      drop_link_and_notify(receiver, "the send queue is full");
       return;
     }
     MemoryReservation reservation = accountant.charge_bytes(message.size());
@@ -131,11 +131,8 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     for (const auto& connection : std::exchange(inbound_connections_, {})) {
       connection->close_socket();
     }
-    for (const auto& entry : peers_) {
-      if (entry.second.state == LinkState::kClosed) continue;
-      const NodeId peer_id = entry.first;
-      drop_link(peer_id, "the secret has changed");
-      post(context_.io_context, [this, peer_id] { notify_disconnect(peer_id); });
+    for (const auto& [peer_id, peer] : peers_) {
+      if (peer.state != LinkState::kClosed) drop_link_and_notify(peer_id, "the secret has changed");
     }
   }
 
@@ -187,6 +184,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
       drop_link(peer_id, "its address is unknown");
       return notify_disconnect(peer_id);
     }
+    enforce_socket_limit();
     peer.state = LinkState::kDialing;
     ++peer.dial_count;
     peer.connection = std::make_shared<Connection>(context_);
@@ -196,13 +194,45 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
 
   void accept_socket(TcpSocket socket) {
     if (inbound_connections_.size() >= roster_.get_size() + kSpareInboundCount) {
-      // Evicting the oldest lets a peer complete its handshake among idle unauthenticated
-      // connections.
-      ++counters_.rejected_connection_count;
-      take_inbound_connection(*inbound_connections_.front())->close_socket();
+      evict_inbound_connection();
     }
+    enforce_socket_limit();
     inbound_connections_.push_back(std::make_shared<Connection>(context_));
     inbound_connections_.back()->adopt_socket(std::move(socket));
+  }
+
+  // Closes the oldest unidentified connection of the address that has the most. So a peer completes
+  // its handshake among idle connections, and during a flood from another address.
+  void evict_inbound_connection() {
+    std::map<std::string_view, std::size_t> counts;
+    for (const auto& connection : inbound_connections_) ++counts[connection->get_remote_address()];
+    Connection& connection = **std::ranges::max_element(
+        inbound_connections_, {},
+        [&](const auto& candidate) { return counts.at(candidate->get_remote_address()); });
+    ++counters_.rejected_connection_count;
+    take_inbound_connection(connection)->close_socket();
+  }
+
+  // If one more socket would exceed the limit, closes that of a worker that is not listed, or else
+  // an unidentified one, or else that of a listed worker.
+  void enforce_socket_limit() {
+    const std::size_t node_count = options_.addresses.size();
+    const std::size_t max_count = node_count + options_.max_additional_socket_count;
+    if (peers_.size() + inbound_connections_.size() < max_count) return;
+    std::size_t socket_count = inbound_connections_.size();
+    std::optional<NodeId> listed_id;
+    std::optional<NodeId> unlisted_id;
+    for (const auto& [peer_id, peer] : peers_) {
+      if (peer.state == LinkState::kClosed) continue;
+      ++socket_count;
+      if (peer_id >= node_count)
+        (roster_.find_position(peer_id) ? listed_id : unlisted_id) = peer_id;
+    }
+    if (socket_count < max_count) return;
+    if (!unlisted_id && !inbound_connections_.empty()) return evict_inbound_connection();
+    if (const std::optional<NodeId> worker_id = unlisted_id ? unlisted_id : listed_id) {
+      drop_link_and_notify(*worker_id, "the limit on open files leaves no socket for it");
+    }
   }
 
   std::shared_ptr<Connection> take_inbound_connection(Connection& connection) {
@@ -334,6 +364,12 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     }
   }
 
+  // The handlers run in a later turn of the event loop.
+  void drop_link_and_notify(NodeId peer_id, const std::string& reason) {
+    drop_link(peer_id, reason);
+    post(context_.io_context, [this, peer_id] { notify_disconnect(peer_id); });
+  }
+
   void notify_disconnect(NodeId peer_id) {
     // A copy, because a handler may add another.
     for (const DisconnectHandler& handler : std::vector(disconnect_handlers_)) handler(peer_id);
@@ -351,6 +387,7 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   TcpNetworkOptions options_;
   Listener listener_;
   TlsContext tls_context_;
+  HostResolver resolver_;
   NetworkCounters counters_;
   ConnectionContext context_;
   Roster roster_;

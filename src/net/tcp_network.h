@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,6 +32,9 @@ struct TcpNetworkOptions {
   // Counts the queued messages. A connection fails when a message does not fit, and its queue
   // already holds more than the accountant's headroom.
   MemoryAccountant memory_accountant = MemoryAccountant();
+  // The sockets beyond one per node. At this limit, a new connection replaces the least important
+  // one that does not lead to a node.
+  std::size_t max_additional_socket_count = std::numeric_limits<std::uint32_t>::max();
   // For TLS and the hello. It is long, because a retry adds load to a peer that is merely slow.
   Duration handshake_timeout = std::chrono::seconds(30);
 };

@@ -270,6 +270,38 @@ TEST_F(TcpNetworkTest, ChangedSecretClosesOpenConnections) {
   EXPECT_THAT(node.messages, ::testing::Not(Contains("with the previous secret")));
 }
 
+TEST_F(TcpNetworkTest, FloodFromAnotherAddressDoesNotEvictAHandshake) {
+  const TestNode& node = start_node(0);
+  RawClient slow_peer(ports_[0]);
+  boost::asio::io_context io_context;
+  std::deque<boost::asio::ip::tcp::socket> sockets;
+  for (int index = 0; index < 100; ++index) {
+    sockets
+        .emplace_back(io_context,
+                      boost::asio::ip::tcp::endpoint(boost::asio::ip::make_address("127.0.0.2"), 0))
+        .connect(ports_[0].get_endpoint());
+  }
+  ASSERT_TRUE(wait_until([&] { return node.get_counters().rejected_connection_count >= 30; }));
+  EXPECT_FALSE(slow_peer.is_closed());
+}
+
+TEST_F(TcpNetworkTest, WorkersStayWithinTheSocketLimitAndDisplaceNoNode) {
+  TcpNetworkOptions options = create_options(0);
+  options.max_additional_socket_count = 2;
+  const TestNode& node = start_node(options);
+  start_node(1);
+  expect_delivery(1, 0);
+  for (NodeId worker_id = kMinWorkerId; worker_id < kMinWorkerId + 8; ++worker_id) {
+    const ReservedPort port;
+    TcpNetworkOptions worker_options = create_options(worker_id);
+    worker_options.bind_address = port.get_address();
+    start_node(worker_options);
+    expect_delivery(worker_id, 0);
+    EXPECT_LE(node.get_counters().connected_peer_count, 4) << "worker_id=" << worker_id;
+  }
+  EXPECT_THAT(node.disconnects, ::testing::Not(Contains(1)));
+}
+
 TEST_F(TcpNetworkTest, RejectsInvalidFramesAndHellos) {
   const TestNode& node = start_node(0);
   const auto encode_message = [](std::size_t stream, const std::string& payload) {

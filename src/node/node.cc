@@ -9,6 +9,7 @@
 #include "engine/search_service.h"
 #include "net/openssl_support.h"
 #include "node/asio_clock.h"
+#include "node/descriptor_budget.h"
 #include "node/process.h"
 #include "storage/posix_file_system.h"
 #include "storage/sqlite_record_store.h"
@@ -42,6 +43,8 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
   if (options.bind_address->port == 0) options.bind_address->port = own_address.port;
   options.listener_descriptor = node_options.peer_listener_descriptor;
   options.memory_accountant = environment.memory_accountant;
+  options.max_additional_socket_count =
+      compute_descriptor_budget(node_options).additional_socket_count;
   return options;
 }
 
@@ -81,6 +84,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
     environment_.machines.push_back(node.machine);
   environment_.roster = std::make_shared<Roster>(environment_.get_node_count());
   environment_.memory_limit_bytes = options_.memory_limit_bytes;
+  environment_.max_worker_count = compute_descriptor_budget(options_).worker_count;
   environment_.shutdown_token = shutdown_source_.get_token();
   environment_.generate_random = [this] { return random_generator_(); };
   environment_.get_peak_memory_bytes = [this, bytes = std::uint64_t{0},

@@ -10,6 +10,7 @@
 #include "api/router.h"
 #include "http/http_server.h"
 #include "node/api_tokens.h"
+#include "node/descriptor_budget.h"
 #include "node/node.h"
 #include "node/node_status.h"
 #include "node/process.h"
@@ -18,15 +19,6 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kApiThreadCount = 2;
-
-// One per MiB of memory, but at most half of the descriptors that the peers leave.
-std::size_t compute_max_connection_count(const NodeOptions& options) {
-  const std::uint64_t descriptor_limit = get_descriptor_limit();
-  const std::uint64_t free_count =
-      descriptor_limit - std::min(descriptor_limit, options.config.nodes.size());
-  return std::min(std::clamp<std::uint64_t>(options.memory_limit_bytes >> 20, 128, 4096),
-                  std::max<std::uint64_t>(free_count / 2, 16));
-}
 
 HttpServerOptions create_http_options(const NodeOptions& node_options,
                                       const MemoryAccountant& accountant) {
@@ -39,7 +31,7 @@ HttpServerOptions create_http_options(const NodeOptions& node_options,
     options.certificate_file = node_options.config.http_certificate_file;
     options.private_key_file = node_options.config.http_key_file;
   }
-  options.max_connection_count = compute_max_connection_count(node_options);
+  options.max_connection_count = compute_descriptor_budget(node_options).http_connection_count;
   options.memory_accountant = accountant;
   options.max_total_body_size =
       std::max(accountant.get_headroom_bytes() / 4, 2 * kMaxBatchBodySize);

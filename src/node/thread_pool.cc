@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <system_error>
 #include <utility>
 
 #include "node/process.h"
@@ -50,7 +51,12 @@ void ThreadPool::submit_task(Task task) {
   const bool can_start = find_startable_task() != tasks_.end();
   lock.unlock();
   if (threads_.size() < std::min(unfinished_count, max_thread_count)) {
-    threads_.emplace_back([this] { run_tasks(); });
+    try {
+      threads_.emplace_back([this] { run_tasks(); });
+    } catch (const std::system_error&) {
+      // At the system's limit on threads, the existing ones run the task.
+      if (threads_.empty()) throw;
+    }
   }
   if (can_start) condition_.notify_one();
 }

@@ -1,6 +1,7 @@
 #include "node/thread_pool.h"
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 
 #include <latch>
 
@@ -38,6 +39,24 @@ TEST_F(ThreadPoolTest, RunsAsManyTasksAtOnceAsItHasThreads) {
     pool.submit_work([&] { latch.arrive_and_wait(); }, [this] { ++completion_count_; });
   }
   EXPECT_TRUE(wait_for_completions(8));
+}
+
+TEST_F(ThreadPoolTest, ExistingThreadRunsTheWorkIfNoOtherCanStart) {
+  std::latch latch(1);
+  ThreadPool pool(io_context_, 2, ThreadPriority::kLow, "test");
+  pool.submit_work([&] { latch.wait(); }, [this] { ++completion_count_; });
+  pthread_attr_t attributes;
+  ASSERT_EQ(pthread_getattr_default_np(&attributes), 0);
+  std::size_t stack_size = 0;
+  pthread_attr_getstacksize(&attributes, &stack_size);
+  pthread_attr_setstacksize(&attributes, std::size_t{1} << 60);  // Exceeds the address space.
+  pthread_setattr_default_np(&attributes);
+  EXPECT_NO_THROW(pool.submit_work([] {}, [this] { ++completion_count_; }));
+  pthread_attr_setstacksize(&attributes, stack_size);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+  latch.count_down();
+  EXPECT_TRUE(wait_for_completions(2));
 }
 
 TEST_F(ThreadPoolTest, RunsShortWorkBesideLongWork) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <utility>
@@ -124,6 +125,8 @@ struct Environment {
   std::uint64_t memory_limit_bytes = 0;  // The limit on the resident memory of the whole process.
   // Grants the part of that limit which the process can allocate.
   MemoryAccountant memory_accountant = MemoryAccountant();
+  // The workers for which the process has sockets. Absent: kMaxWorkerCount.
+  std::optional<std::size_t> max_worker_count;
   std::stop_token shutdown_token;  // Tells background work that the node is stopping.
   SearchMetrics search_metrics;
   std::function<std::uint64_t()> generate_random;

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import socket
+import tomllib
 
 from service_case import ServiceCase
 from support import PARKING, CommandTest, find_processes, run_tests
@@ -25,6 +27,18 @@ class UsedDirectoryTest(CommandTest):
         self.assertIn("node 1, 2 has no job store", process.stderr)
         self.assertEqual(find_processes(self.directory / "main"), [])
         self.run_cluster("up")
+        self.run_neroli("result", self.job_id)
+
+    def test_node_that_cannot_start_leaves_the_others_running(self):
+        (self.directory / "main/node-0.log").unlink()
+        (self.directory / "main/node-0.log").mkdir()
+        self.assertIn("node 0 did not start", self.run_cluster("up", expected_status=3).stderr)
+        self.run_neroli("result", self.job_id)
+
+    def test_port_in_use_leaves_the_other_nodes_running(self):
+        host, port = tomllib.loads(self.config.read_text())["nodes"][2]["peer_address"].split(":")
+        with socket.create_server((host, int(port))):
+            self.assertIn("node 2 did not start", self.run_cluster("up", expected_status=3).stderr)
         self.run_neroli("result", self.job_id)
 
     def test_empty_start_needs_an_explicit_setting(self):

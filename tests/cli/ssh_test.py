@@ -2,10 +2,11 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ssh_case import REFUSING_HOST, SshCase
-from support import BINARY, NODE_RESOURCES, PARKING, find_processes, run_tests
+from support import BINARY, NODE_RESOURCES, PARKING, find_processes, run_tests, wait_until
 
 HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.2"]
 
@@ -42,6 +43,12 @@ class SshTest(SshCase):
         config = self.directory / "main/cluster.toml"
         for old_host, new_host in new_hosts.items():
             config.write_text(config.read_text().replace(old_host, new_host))
+
+    def wrap_ssh(self, script):
+        """Later commands run `script` as ssh, with the real program in $ssh."""
+        wrapper = self.write_file("bin/ssh", f"#!/bin/sh\nssh={shutil.which('ssh')}\n{script}\n")
+        wrapper.chmod(0o755)
+        self.environment["PATH"] = f"{wrapper.parent}:{self.environment['PATH']}"
 
     def remove_settings_after_release_0_4_0(self):
         settings = json.loads((self.directory / "main/launch.json").read_text())
@@ -131,6 +138,35 @@ class SshTest(SshCase):
         self.assertEqual(process.stdout.count("refuses the token"), 2)
         self.assert_cluster_solves()
 
+    def test_token_that_is_revoked_during_a_restart_stays_revoked(self):
+        self.start_hosts(HOSTS)
+        self.write_file("client/token", self.run_cluster("add-token", "alice").stdout)
+        shutil.copy(self.directory / "main/cluster.toml", self.directory / "client")
+        self.wrap_ssh(
+            'case "$*" in *"cluster down"*)\n'
+            "  touch stopping; until test -e resume; do sleep 0.05; done\n"
+            'esac\nexec "$ssh" "$@"'
+        )
+        with ThreadPoolExecutor() as executor:
+            restart = executor.submit(self.run_cluster, "restart", "--id", 0)
+            try:
+                wait_until((self.directory / "stopping").exists, "the restart stops node 0")
+                self.run_cluster("revoke-token", "alice")
+            finally:
+                self.write_file("resume", "")
+            restart.result()
+        process = self.run_neroli("cluster", "status", "--dir", "client", expected_status=3)
+        self.assertEqual(process.stdout.count("refuses the token"), 3)
+
+    def test_host_that_hangs_fails_after_a_timeout(self):
+        self.start_hosts(["127.0.0.1", "127.0.0.2"])
+        self.wrap_ssh('case "$*" in *"-- 127.0.0.2 "*) exec sleep 1000; esac\nexec "$ssh" "$@"')
+        self.addCleanup((self.directory / "bin/ssh").unlink)
+        self.assertIn(
+            "127.0.0.2 failed: timeout", self.run_cluster("down", expected_status=3).stderr
+        )
+        self.assertEqual(len(find_processes(self.remote_directory)), 1)
+
     def test_down_needs_neither_the_program_name_nor_the_installed_program(self):
         self.start_hosts(HOSTS)
         for program in self.remote_directory.glob("*/neroli"):
@@ -151,14 +187,8 @@ class SshTest(SshCase):
 
     def test_interrupted_copy_keeps_the_installed_files(self):
         self.start_hosts(HOSTS)
-        ssh = self.write_file(
-            "bin/ssh", f'#!/bin/sh\nhead -c 1000000 | {shutil.which("ssh")} "$@"\n'
-        )
-        ssh.chmod(0o755)
-        search_path = f"PATH={ssh.parent}:{self.environment['PATH']}"
-        self.run_program(
-            "env", search_path, BINARY, "cluster", "reload", "--dir", "main", expected_status=3
-        )
+        self.wrap_ssh('head -c 1000000 | "$ssh" "$@"')
+        self.run_cluster("reload", expected_status=3)
         program = self.remote_directory / "127.0.0.1/neroli"
         self.assertEqual(program.stat().st_size, BINARY.stat().st_size)
 

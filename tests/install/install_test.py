@@ -45,7 +45,7 @@ class InstallTest(unittest.TestCase):
         )
         [package] = self.directory.glob("neroli_*.deb")
         dependencies = self.run_command("dpkg-deb", "--field", package, "Depends")
-        for name in ("libcsv3", "libhwy1", "libhpdf", "fonts-dejavu-core"):
+        for name in ("libcsv3", "libhwy1", "libhpdf", "fonts-dejavu-core", "procps"):
             self.assertIn(name, dependencies)
         self.run_command("dpkg-deb", "--extract", package, self.prefix.parent)
         self.assert_installation_works()

@@ -63,6 +63,7 @@ std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeI
 // Returns false, and prints the causes, if a node does not start.
 bool start_nodes(const ManagedCluster& cluster, NodeLauncher& launcher, const Options& options,
                  std::span<const NodeId> node_ids) {
+  const UniqueDescriptor lock = lock_cluster_directory(options);
   // With --this-host, the command on the operator's machine has checked the job stores.
   return report_failures(options.cluster.is_this_host
                              ? launcher.start_nodes(node_ids)
@@ -158,9 +159,8 @@ ExitStatus run_cluster_init(const Options& options) {
 ExitStatus run_cluster_up(const Options& options) {
   const bool exists = std::filesystem::exists(std::filesystem::path(options.cluster.directory) /
                                               kClusterConfigFileName);
-  if (!exists) create_managed_cluster(options);
-  const UniqueDescriptor lock = lock_cluster_directory(options);
-  const ManagedCluster cluster = open_managed_cluster(options);
+  const ManagedCluster cluster =
+      exists ? open_managed_cluster(options) : create_managed_cluster(options);
   const ClusterConfig& config = cluster.config;
   const std::vector<NodeId> node_ids = select_nodes(config, options.cluster);
   if (exists && !options.cluster.is_this_host) require_compatible_nodes(config);
@@ -192,9 +192,7 @@ ExitStatus run_cluster_down(const Options& options) {
 }
 
 ExitStatus run_cluster_restart(const Options& options) {
-  const UniqueDescriptor lock = lock_cluster_directory(options);
   const ManagedCluster cluster = open_managed_cluster(options);
-  validate_credentials(cluster);
   const std::size_t node_count = cluster.config.nodes.size();
   const std::size_t batch_size = options.cluster.restart_batch_size;
   if (batch_size > 1 && 2 * batch_size >= node_count) {
@@ -207,11 +205,18 @@ ExitStatus run_cluster_restart(const Options& options) {
     require_compatible_nodes(cluster.config);
   } else if (has_incompatible_node(cluster.config)) {
     print_warning("the wire protocol version changes, so all nodes restart at once");
+    validate_credentials(cluster);
+    // Finds a host that hangs while the other nodes still serve.
+    launcher->survey_stores(node_ids);
     return restart_nodes(cluster, *launcher, options, node_ids);
   }
-  // A node that starts with a new secret or token must find the others with the same.
-  for (const LaunchFailure& failure : launcher->reload_nodes(select_nodes(cluster.config, {}))) {
-    print_warning(failure);
+  {
+    const UniqueDescriptor lock = lock_cluster_directory(options);
+    validate_credentials(cluster);
+    // A node that starts with a new secret or token must find the others with the same.
+    for (const LaunchFailure& failure : launcher->reload_nodes(select_nodes(cluster.config, {}))) {
+      print_warning(failure);
+    }
   }
   for (std::size_t first = 0; first < node_ids.size(); first += batch_size) {
     const auto batch =

@@ -17,7 +17,7 @@ ManagedCluster create_managed_cluster(const Options& options);
 ManagedCluster open_managed_cluster(const Options& options);
 
 // Waits until no other command holds the lock on --dir, and returns it. A command that changes or
-// copies credentials takes it before it reads them.
+// copies credentials holds it from reading them until the nodes have them.
 UniqueDescriptor lock_cluster_directory(const Options& options);
 
 // Returns the distinct nodes of --id, or all nodes.

@@ -65,6 +65,8 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
   };
   if (!may_have_started(cluster) && running_ids.empty() && survey.stored_ids.empty()) {
     start_nodes(survey.empty_ids);
+    // A new local cluster has no job to serve, and may need another directory for other ports.
+    if (!failures.empty() && !cluster.settings.uses_ssh) launcher.stop_nodes(survey.empty_ids);
     if (failures.empty() || has_running_node(cluster.config)) record_start(cluster);
     return failures;
   }

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <optional>
@@ -50,11 +51,15 @@ class LocalLauncher final : public NodeLauncher {
 
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
     std::vector<NodeId> started_ids;
+    std::vector<LaunchFailure> failures;
     for (const NodeId node_id : node_ids) {
-      if (spawn_node(node_id)) started_ids.push_back(node_id);
+      try {
+        if (spawn_node(node_id)) started_ids.push_back(node_id);
+      } catch (const std::runtime_error& error) {
+        failures.push_back(fmt::format("node {} did not start: {}", node_id, error.what()));
+      }
     }
-    std::vector<LaunchFailure> failures = wait_until_reachable(started_ids);
-    if (!failures.empty()) stop_nodes(started_ids);
+    std::ranges::move(wait_until_reachable(started_ids), std::back_inserter(failures));
     return failures;
   }
 
@@ -147,19 +152,20 @@ class LocalLauncher final : public NodeLauncher {
     return true;
   }
 
-  // Returns at the first round of probes that finds a failure.
   std::vector<LaunchFailure> wait_until_reachable(std::vector<NodeId> pending_ids) {
     const Clock::time_point deadline = Clock::now() + kStartTimeout;
     std::vector<LaunchFailure> failures;
-    while (!pending_ids.empty() && failures.empty()) {
+    while (!pending_ids.empty()) {
       std::this_thread::sleep_for(kPollInterval);
       const std::vector<NodeStatus> statuses = probe_nodes(cluster_.config, pending_ids);
       std::vector<NodeId> unreachable_ids;
       for (std::size_t index = 0; index < statuses.size(); ++index) {
         if (statuses[index].state != NodeState::kUnreachable) continue;
         const NodeId node_id = pending_ids[index];
-        unreachable_ids.push_back(node_id);
-        if (find_process(node_id) && Clock::now() < deadline) continue;
+        if (find_process(node_id) && Clock::now() < deadline) {
+          unreachable_ids.push_back(node_id);
+          continue;
+        }
         const std::filesystem::path log_path = get_path(node_id, ".log");
         failures.push_back(fmt::format("node {} did not start; {} ends with: {}", node_id,
                                        log_path.string(), read_last_line(log_path)));

@@ -33,7 +33,7 @@ class NodeLauncher {
   // Returns when each process has ended or could not be reached. The data directories stay.
   virtual std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) = 0;
   // Sends SIGHUP to each node that it started, once its host has the directory's credentials, and
-  // returns when the node has loaded them or has failed to. A launcher reads those only once.
+  // returns when the node has loaded them or has failed to.
   virtual std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) = 0;
 };
 
@@ -49,7 +49,7 @@ struct ManagedCluster {
 };
 
 // Runs node I on this machine with node-I/, node-I.log and node-I.pid in the cluster directory.
-// If one node fails to start, start_nodes stops the others that it started.
+// A node that fails does not affect the others.
 std::unique_ptr<NodeLauncher> create_local_launcher(ManagedCluster cluster);
 
 // Copies this program and the configuration to each node's host with ssh, and runs the local

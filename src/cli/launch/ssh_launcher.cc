@@ -18,9 +18,9 @@
 namespace neroli::cli {
 namespace {
 
-constexpr std::chrono::seconds kListTimeout{60};
-// For the copy of the program over a slow link, or for a node's handover.
-constexpr std::chrono::seconds kCommandTimeout{1800};
+constexpr std::chrono::seconds kListTimeout{30};
+constexpr std::chrono::seconds kRemoteStopTimeout = 4 * kMaxHandoverDuration;
+constexpr std::chrono::seconds kCopyTimeout{1800};  // Many hosts can share a slow link.
 
 // Returns the loaded shared libraries that a stock host lacks. The release build links every other
 // third-party library statically.
@@ -54,10 +54,9 @@ class SshLauncher final : public NodeLauncher {
 
   StoreSurvey survey_stores(std::span<const NodeId> node_ids) override {
     StoreSurvey survey;
-    std::mutex mutex;
     survey.failures = visit_hosts(node_ids, [&](const HostNodes& nodes) {
       nodes.remote_nodes.require_own_directory();
-      const std::lock_guard lock(mutex);
+      const std::lock_guard lock(mutex_);
       for (const NodeId node_id : nodes.node_ids) {
         const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
         (node != nullptr && node->has_store ? survey.stored_ids : survey.empty_ids)
@@ -116,7 +115,7 @@ class SshLauncher final : public NodeLauncher {
                               format_cluster_command(fmt::format("/proc/{}/exe", node.process_id),
                                                      {"down"}, ids_by_directory[node.host]));
       }
-      run_script(nodes.host, script, kCommandTimeout);
+      run_script(nodes.host, script, kRemoteStopTimeout);
     });
   }
 
@@ -138,13 +137,13 @@ class SshLauncher final : public NodeLauncher {
   // Runs `script` in the host's directory. The files replace the previous ones only once all are
   // complete, so a full disk or a lost connection damages none.
   void copy_files_and_run(const std::string& host, const std::string& script) {
-    std::call_once(archive_flag_, [this] { create_archive(); });
+    if (const std::lock_guard lock(mutex_); !archive_) create_archive();
     run_script(
         host,
         fmt::format("umask 077; mkdir -p -- {0}; cd -- {0}; rm -rf .staging; mkdir .staging; "
                     "trap 'rm -rf .staging' EXIT; tar -xzof - -C .staging; {1}{2}",
                     quote_for_shell(get_remote_directory() + "/" + host), install_script_, script),
-        kCommandTimeout, get_archive_path());
+        kCopyTimeout, get_archive_path());
   }
 
   [[nodiscard]] std::filesystem::path get_archive_path() const {
@@ -153,6 +152,7 @@ class SshLauncher final : public NodeLauncher {
 
   // The archive has the secrets, so it exists only in memory.
   void create_archive() {
+    install_script_.clear();
     archive_.emplace(check_system_call(memfd_create("archive", MFD_CLOEXEC), "memfd_create"));
     std::vector<std::string> arguments = {"tar", "-czhf", get_archive_path()};
     const auto add_file = [&](const std::filesystem::path& directory,
@@ -187,7 +187,9 @@ class SshLauncher final : public NodeLauncher {
     }
     for (const std::filesystem::path& name : names) add_file(cluster_.directory, name, name);
     const ProcessResult result = run_process(arguments);
-    if (!result.has_succeeded) throw std::runtime_error("cannot run tar: " + result.output);
+    if (result.has_succeeded) return;
+    archive_.reset();
+    throw std::runtime_error("cannot run tar: " + result.output);
   }
 
   [[nodiscard]] std::string get_remote_directory() const {
@@ -225,6 +227,23 @@ class SshLauncher final : public NodeLauncher {
     throw HostError(fmt::format("{}", fmt::join(split_fields(result.output, "\r\n"), "; ")));
   }
 
+  // Throws HostError. A host that has failed is not tried again, so that the later steps of a
+  // command do not wait for it while nodes are stopped.
+  RemoteNodes list_remote_nodes(const std::string& host) {
+    if (const std::lock_guard lock(mutex_); host_errors_.contains(host)) {
+      throw HostError(host_errors_.at(host));
+    }
+    const std::string directory = get_remote_directory();
+    try {
+      return {run_script(host, format_listing_script(directory), kListTimeout), directory, host,
+              cluster_.config.cluster_id};
+    } catch (const HostError& error) {
+      const std::lock_guard lock(mutex_);
+      host_errors_[host] = error.what();
+      throw;
+    }
+  }
+
   // Calls `visit` for the hosts of `node_ids` in parallel, and returns each HostError.
   std::vector<LaunchFailure> visit_hosts(std::span<const NodeId> node_ids,
                                          const std::function<void(const HostNodes&)>& visit) {
@@ -232,15 +251,12 @@ class SshLauncher final : public NodeLauncher {
     for (const NodeId node_id : node_ids) {
       ids_by_host[cluster_.config.nodes[node_id].peer_address.host].push_back(node_id);
     }
-    const std::string directory = get_remote_directory();
+    archive_.reset();  // The credentials may have changed.
     std::vector<LaunchFailure> failures(ids_by_host.size());
     run_indexed_tasks(ids_by_host.size(), [&](std::size_t index) {
       const auto& [host, host_node_ids] = *std::next(ids_by_host.begin(), index);
       try {
-        const std::string listing =
-            run_script(host, format_listing_script(directory), kListTimeout);
-        visit({host, host_node_ids,
-               RemoteNodes(listing, directory, host, cluster_.config.cluster_id)});
+        visit({host, host_node_ids, list_remote_nodes(host)});
       } catch (const HostError& error) {
         failures[index] = fmt::format("host {} failed: {}", host, error.what());
       }
@@ -250,7 +266,8 @@ class SshLauncher final : public NodeLauncher {
   }
 
   ManagedCluster cluster_;
-  std::once_flag archive_flag_;
+  std::mutex mutex_;
+  std::map<std::string, std::string> host_errors_;
   std::optional<UniqueDescriptor> archive_;
   std::string install_script_;  // Moves the archive's files out of .staging.
 };

@@ -1,0 +1,45 @@
+"""A lost host name and too many workers do not keep the nodes from serving."""
+
+import subprocess
+import sys
+
+from service_case import ServiceCase
+from support import BINARY, PARKING, run_tests
+
+# Holds the port of a name server that never answers while it runs its arguments.
+SILENT_NAME_SERVER = """
+import socket, subprocess, sys
+with socket.socket(type=socket.SOCK_DGRAM) as server:
+    server.bind(("127.0.0.1", 53))
+    sys.exit(subprocess.run(sys.argv[1:]).returncode)
+"""
+
+
+class ConnectionTest(ServiceCase):
+    def test_lookup_that_times_out_delays_no_other_name(self):
+        """Runs in private namespaces, in which only the names of nodes 1 and 2 resolve."""
+        namespace = ("unshare", "--user", "--map-root-user", "--net", "--mount")
+        hosts = self.write_file("hosts", "127.0.0.1 node1.test node2.test\n")
+        mount = ("mount", "-n", "--bind", hosts, "/etc/hosts")
+        if subprocess.run([*namespace, *mount], capture_output=True).returncode != 0:
+            self.skipTest("cannot mount /etc/hosts in a private namespace")
+        self.write_file("resolv.conf", "nameserver 127.0.0.1\noptions timeout:30 attempts:5\n")
+        self.run_cluster("init", "--local", 3, "--base-port", 7400)
+        config = self.directory / "main/cluster.toml"
+        for node_id, port in enumerate((7400, 7402, 7404)):
+            text = config.read_text().replace(f"127.0.0.1:{port}", f"node{node_id}.test:{port}")
+            config.write_text(text)
+        script = """
+            mount -n --bind hosts /etc/hosts && mount -n --bind resolv.conf /etc/resolv.conf
+            trap '"$0" cluster down --dir main --this-host --id 1,2' EXIT
+            "$0" cluster up --dir main --this-host --id 1,2 --threads 1 --memory 256MiB
+            "$0" submit "$1" --config main/cluster.toml --timeout 60
+        """
+        self.run_program(
+            *(*namespace, "sh", "-ec", 'ip link set lo up && exec "$@"', "sh"),
+            *(sys.executable, "-c", SILENT_NAME_SERVER, "sh", "-ec", script, BINARY, PARKING),
+        )
+
+
+if __name__ == "__main__":
+    run_tests()
