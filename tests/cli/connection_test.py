@@ -1,10 +1,11 @@
 """A lost host name and too many workers do not keep the nodes from serving."""
 
+import socket
 import subprocess
 import sys
 
 from service_case import ServiceCase
-from support import BINARY, PARKING, run_tests
+from support import BINARY, NODE_RESOURCES, PARKING, run_tests, wait_until
 
 # Holds the port of a name server that never answers while it runs its arguments.
 SILENT_NAME_SERVER = """
@@ -39,6 +40,23 @@ class ConnectionTest(ServiceCase):
             *(*namespace, "sh", "-ec", 'ip link set lo up && exec "$@"', "sh"),
             *(sys.executable, "-c", SILENT_NAME_SERVER, "sh", "-ec", script, BINARY, PARKING),
         )
+
+    def test_workers_beyond_the_descriptor_limit_are_not_admitted(self):
+        self.addCleanup(self.run_cluster, "down")
+        command = (BINARY, "cluster", "up", "--dir", "main", "--local", 1, *NODE_RESOURCES)
+        self.run_program("prlimit", "--nofile=48", *command)
+        config = self.directory / "main/cluster.toml"
+        for index in range(40):
+            with socket.create_server(("127.0.0.1", 0)) as listener:
+                address = f"127.0.0.1:{listener.getsockname()[1]}"
+            self.start_process(
+                "worker", "--config", config, "--address", address, "--data-dir", f"worker-{index}"
+            )
+        log = self.directory / "main/node-0.log"
+        wait_until(lambda: "admits no more workers" in log.read_text(), "the roster is full")
+        (job,) = self.run_json("solve", PARKING, "--config", config)
+        self.assert_expected_result(PARKING, job["result"])
+        self.assertNotIn("cannot accept", log.read_text())
 
 
 if __name__ == "__main__":

@@ -49,9 +49,14 @@ void Coordinator::add_worker(const Worker& worker) {
   } else {
     entry = std::ranges::find(workers_, Worker{});
   }
-  if (entry == workers_.end() && workers_.size() == kMaxWorkerCount) return;
+  const std::size_t max_count = environment_.max_worker_count.value_or(kMaxWorkerCount);
+  if (entry == workers_.end() && workers_.size() >= max_count) return;
   (entry == workers_.end() ? workers_.emplace_back() : *entry) = worker;
   spdlog::info("worker {} joins from {}", worker.id, worker.address);
+  if (workers_.size() >= max_count && std::ranges::count(workers_, Worker{}) == 0) {
+    spdlog::warn("this node admits no more workers than {}; its limit on open files bounds that",
+                 max_count);
+  }
   observations_[worker.id].sequence = sequence_;
   contacts_[worker.id].time = environment_.clock->get_time();
   request_heartbeat();
