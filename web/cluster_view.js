@@ -1,7 +1,7 @@
 // The cluster's health: a summary in the header, a table of the nodes, and links to other nodes
 // while the serving one is unavailable.
 
-import { poll, requestJson } from "./common/api.js";
+import { poll, reportRecovery, requestJson } from "./common/api.js";
 import {
   createBadge,
   createElement,
@@ -12,6 +12,8 @@ import {
   updateText,
 } from "./common/dom.js";
 
+// The banner appears within the sum of these two, which must stay below 6 s.
+const STATUS_INTERVAL_MS = 1000;
 const STATUS_TIMEOUT_MS = 4000;
 const MAX_SUGGESTED_NODE_COUNT = 5;
 
@@ -25,8 +27,7 @@ function showHealth(health, summary, problem) {
   updateText(getElement("cluster-summary"), `Cluster: ${summary}`);
   getElement("cluster-summary").dataset.health = health;
   const links = lastCluster.nodes
-    .filter((node) => node.id !== lastCluster.node_id)
-    .sort((left, right) => (right.state === "up") - (left.state === "up"))
+    .filter((node) => node.id !== lastCluster.node_id && node.state === "up")
     .slice(0, MAX_SUGGESTED_NODE_COUNT)
     .flatMap((node, index) => [index === 0 ? " Try another node: " : ", ", createNodeLink(node)]);
   updateChildren(getElement("cluster-error"), problem ? [problem, ...links] : []);
@@ -50,6 +51,7 @@ function showNodes({ nodes, workers = [], coordinator_id: coordinatorId }) {
 }
 
 function showCluster(cluster) {
+  if (cluster.is_healthy && lastCluster.is_healthy === false) reportRecovery();
   lastCluster = cluster;
   const upCount = cluster.nodes.filter((node) => node.state === "up").length;
   const nodeRatio = `${upCount} of ${cluster.nodes.length}`;
@@ -76,5 +78,5 @@ function showError(error) {
 export function watchCluster(signal) {
   const options = { signal, timeoutMs: STATUS_TIMEOUT_MS };
   const update = async () => showCluster(await requestJson("v1/cluster", options));
-  poll({ signal, intervalMs: 2000, update, showError });
+  poll({ signal, intervalMs: STATUS_INTERVAL_MS, update, showError });
 }

@@ -22,7 +22,7 @@ let viewController = new AbortController();
 function showRoute() {
   viewController.abort();
   viewController = new AbortController();
-  if (getToken() === null) return;
+  if (getElement("workspace").hidden) return;
 
   const { pattern, viewId, watch } = ROUTES.find((route) => route.pattern.test(location.hash));
   for (const view of document.querySelectorAll(".view")) view.hidden = view.id !== viewId;
@@ -36,7 +36,7 @@ function showRoute() {
 function restartSession(errorMessage = "") {
   sessionController.abort();
   sessionController = new AbortController();
-  const hasToken = getToken() !== null;
+  const hasToken = getToken() !== null && errorMessage === "";
   getElement("token-form").hidden = hasToken;
   getElement("workspace").hidden = !hasToken;
   getElement("navigation").hidden = !hasToken;
@@ -62,10 +62,7 @@ handleClicks("forget-token", () => {
   forgetToken();
   location.reload();
 });
-window.addEventListener("unauthorized", () => {
-  forgetToken();
-  restartSession("The node rejected the token.");
-});
+window.addEventListener("unauthorized", () => restartSession("The node rejected the token."));
 window.addEventListener("hashchange", showRoute);
 
 restartSession();

@@ -20,6 +20,53 @@ class AccessTest(PageTest):
         self.assertEqual(self.browser.get_text("#workspace"), "")
         self.browser.save_screenshot("token")
 
+    def test_wrong_token_does_not_sign_out_another_tab(self):
+        browser = self.browser
+        browser.click_element("#forget-token")
+        browser.find_visible("#token")
+        form_handle = browser.driver.current_window_handle
+        with browser.open_other_tab(self.urls[0]):
+            other_handle = browser.driver.current_window_handle
+            self.remember_token(self.token)
+            browser.wait_for_text("#cluster-summary", " up")
+            browser.driver.switch_to.window(form_handle)
+            for enter_token in (self.enter_token, self.remember_token):
+                enter_token("wrong")
+                browser.wait_for_text("#token-error", "rejected")
+            browser.driver.switch_to.window(other_handle)
+            browser.driver.refresh()
+            self.submit_text('start = "A."')
+            browser.click_element("#forget-token")
+            browser.find_visible("#token")
+
+    def test_banner_is_due_well_within_six_seconds(self):
+        # Without a token the page runs no other timer, so these are the watcher's.
+        self.browser.click_element("#forget-token")
+        self.browser.find_visible("#token")
+        script = """
+            const { watchCluster } = await import(`${origin}/cluster_view.js`);
+            const [controller, originalSetTimeout] = [new AbortController(), setTimeout];
+            let timeoutMs;
+            AbortSignal.timeout = (milliseconds) => ((timeoutMs = milliseconds), controller.signal);
+            window.fetch = async () => new Response('{"nodes":[],"is_healthy":true}');
+            const intervalMs = await new Promise((resolve) => {
+              window.setTimeout = (_, milliseconds) => resolve(milliseconds);
+              watchCluster(controller.signal);
+            });
+            window.setTimeout = originalSetTimeout;
+            return intervalMs + timeoutMs;"""
+        self.assertLessEqual(self.browser.run_script(f"return (async () => {{{script}}})()"), 5500)
+
+    def test_banner_has_no_link_to_a_node_that_is_down(self):
+        browser = self.browser
+        browser.wait_for_text("#cluster-summary", "healthy, 3 of 3 up")
+        self.signal_node(2, signal.SIGKILL)
+        browser.wait_for_text("#cluster-summary", "degraded, 2 of 3 up")
+        self.signal_node(0, signal.SIGKILL)
+        browser.wait_for_text("#cluster-error", "does not respond")
+        links = [link.get_property("href") for link in browser.find_all("#cluster-error a")]
+        self.assertEqual(links, [f"{self.urls[1]}/"])
+
     def test_link_has_no_token_and_opens_on_another_node(self):
         self.submit_text('name = "Shared"\nstart = "A..."')
         link = self.browser.find_visible("#job-link").get_property("href")

@@ -91,10 +91,26 @@ class Browser:
         self.driver.close()
         self.driver.switch_to.window(first_handle)
 
+    @contextmanager
+    def open_other_tab(self, url):
+        """Opens `url` in a new tab, which shares the local storage with the current one."""
+        first_handle = self.driver.current_window_handle
+        self.driver.switch_to.new_window("tab")
+        try:
+            self.driver.get(url)
+            yield
+        finally:
+            self.driver.close()
+            self.driver.switch_to.window(first_handle)
+
     def wait_until(self, get_value, description):
         """Returns the first true value of get_value()."""
         wait = WebDriverWait(self.driver, TIMEOUT_SECONDS, 0.05, [StaleElementReferenceException])
         return wait.until(lambda _: get_value(), f"timeout waiting for {description}")
+
+    def retry_if_stale(self, action, description):
+        """Returns action(), repeating it if the page replaces an element that it has found."""
+        return self.wait_until(lambda: [action()], description)[0]
 
     def find_all(self, selector):
         return self.driver.find_elements(By.CSS_SELECTOR, selector)
@@ -107,7 +123,9 @@ class Browser:
 
     def get_text(self, selector):
         """Returns the visible text of the matching elements."""
-        return "\n".join(element.text for element in self.find_all(selector))
+        return self.retry_if_stale(
+            lambda: "\n".join(element.text for element in self.find_all(selector)), selector
+        )
 
     def wait_for_text(self, selector, expected_text):
         self.wait_until(
@@ -124,10 +142,13 @@ class Browser:
         return self.driver.execute_script(script, *arguments)
 
     def click_element(self, selector):
-        element = self.find_visible(f"{selector}:not(:disabled, [aria-busy=true])")
-        # Unlike WebDriver, scrollIntoView also clears the sticky bars.
-        self.run_script("arguments[0].scrollIntoView({ block: 'nearest' })", element)
-        element.click()
+        def find_and_click():
+            element = self.find_visible(f"{selector}:not(:disabled, [aria-busy=true])")
+            # Unlike WebDriver, scrollIntoView also clears the sticky bars.
+            self.run_script("arguments[0].scrollIntoView({ block: 'nearest' })", element)
+            element.click()
+
+        self.retry_if_stale(find_and_click, selector)
 
     def select_option(self, selector, value):
         def find_option():
@@ -140,6 +161,10 @@ class Browser:
         """Replaces the control's value with the keyboard."""
         self.find_visible(selector).send_keys(Keys.CONTROL, "a")
         self.find_visible(selector).send_keys(text)
+
+    def press_keys(self, *keys):
+        """Types into the focused element, at its caret."""
+        ActionChains(self.driver).send_keys(*keys).perform()
 
     def drag_through(self, first_element, *other_elements):
         """Jumps from element to element, as a fast pointer does."""
@@ -154,6 +179,18 @@ class Browser:
             self.find_visible(selector),
             text,
         )
+
+    def paste_over_text(self, selector, text):
+        """Replaces the control's whole value from the clipboard, with the keyboard."""
+        self.run_script(
+            "const source = document.createElement('textarea');"
+            "Object.assign(source, { id: 'clipboard-source', value: arguments[0] });"
+            "document.querySelector('header').append(source)",
+            text,
+        )
+        self.find_visible("#clipboard-source").send_keys(Keys.CONTROL, "a", "c")
+        self.run_script("document.getElementById('clipboard-source').remove()")
+        self.find_visible(selector).send_keys(Keys.CONTROL, "a", "v")
 
     def take_script_errors(self):
         """Returns and clears the console's errors, except HTTP failures. Firefox has no log."""

@@ -1,7 +1,7 @@
 """The options of a job, the forecast, and what an unfinished job shows."""
 
 from page_case import PageTest
-from support import HUARONG_DAO, LARGE_PUZZLE, run_tests
+from support import HUARONG_DAO, LARGE_PUZZLE, PARKING, run_tests
 
 
 class OptionsTest(PageTest):
@@ -36,6 +36,30 @@ class OptionsTest(PageTest):
         for job in self.run_json("jobs", "--config", self.config_path):
             options = [job["representation"], job["max_positions"], job["hardest_start_requested"]]
             self.assertEqual(options, ["positions", 10, True])
+
+    def test_position_limit_above_double_precision_is_kept(self):
+        limit = 2**63 - 1
+        self.open_job(*self.submit_files(PARKING, "--max-positions", limit))
+        first_url = self.browser.driver.current_url
+        self.browser.click_element("#repeat-job")
+        self.browser.wait_until(lambda: self.browser.driver.current_url != first_url, "another job")
+        self.browser.click_element("#edit-job")
+        self.solve_design()
+        self.assertEqual([job["max_positions"] for job in self.list_jobs()], [limit] * 3)
+
+    def test_opened_job_replaces_the_options_of_the_previous_design(self):
+        browser = self.browser
+        browser.type_text("#job-options [name=tag]", "previous")
+        browser.type_text("[name=max_positions]", "10")
+        browser.click_element("#find-hardest-start")
+        options = ("--tag", "own", "--priority", "high", "--max-seconds", 500.5)
+        self.open_job(*self.submit_files(PARKING, *options))
+        browser.click_element("#edit-job")
+        self.assertEqual(browser.get_value("#job-options [name=tag]"), "own")
+        self.solve_design()
+        names = ("tag", "priority", "max_seconds", "max_positions", "hardest_start_requested")
+        new_job, old_job = self.list_jobs()
+        self.assertEqual(*([job.get(name) for name in names] for job in (new_job, old_job)))
 
     def test_growing_preview_does_not_move_the_solve_button(self):
         browser = self.browser

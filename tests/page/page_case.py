@@ -36,6 +36,10 @@ class PageTest(CommandTest):
     def enter_token(self, token):
         self.browser.find_visible("#token").send_keys(token, Keys.ENTER)
 
+    def remember_token(self, token):
+        self.browser.click_element("#remember-token")
+        self.enter_token(token)
+
     def solve_design(self, expected_state="complete"):
         self.browser.click_element("#submit-puzzle")
         self.browser.wait_for_text("#job-state", expected_state)
@@ -43,6 +47,10 @@ class PageTest(CommandTest):
     def submit_text(self, text, expected_state="complete"):
         self.browser.paste_text("#puzzle-text", text)
         self.solve_design(expected_state)
+
+    def open_file(self, path):
+        self.browser.find_visible("#open-file")
+        self.browser.find_all("#puzzle-file")[0].send_keys(str(path))
 
     def open_editor(self):
         self.browser.click_element("nav [href='#/']")
@@ -76,6 +84,18 @@ class PageTest(CommandTest):
         self.browser.click_element(button)
         path = self.browser.download_directory / expected_name
         return self.browser.wait_until(lambda: path.exists() and path.read_text(), expected_name)
+
+    def list_jobs(self):
+        return self.run_json("jobs", "--config", self.config_path, "--limit", 0)
+
+    def submit_files(self, *arguments):
+        """Returns the words of the output: for one puzzle, only its job's ID."""
+        return self.run_neroli("submit", *arguments, "--config", self.config_path).stdout.split()
+
+    def open_job(self, job_id, expected_state="complete"):
+        self.browser.run_script("location.hash = arguments[0]", f"#/jobs/{job_id}")
+        self.browser.find_visible(f"#job-link[href$='{job_id}']")
+        self.browser.wait_for_text("#job-state", expected_state)
 
     def rewrite_replies(self, url_pattern, text_pattern, replacement, status=200):
         """Until the next call or reload, edits the replies whose URL matches `url_pattern`."""

@@ -6,7 +6,7 @@ import re
 from xml.etree import ElementTree
 
 from page_case import PageTest
-from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver import Keys
 from selenium.webdriver.common.print_page_options import PrintOptions
 from support import HUARONG_DAO, REPOSITORY, WORKLOADS, run_tests
 
@@ -26,7 +26,7 @@ class ReuseTest(PageTest):
     def press_keys(self, label, *keys):
         piece = self.browser.find_visible(f"#play-board [data-label='{label}']")
         self.browser.run_script("arguments[0].focus()", piece)
-        ActionChains(self.browser.driver).send_keys(*keys).perform()
+        self.browser.press_keys(*keys)
 
     def test_reopened_puzzle_has_the_same_canonical_form(self):
         paths = [*WORKLOADS.glob("*.toml"), *REPOSITORY.glob("examples/*.toml")]

@@ -1,5 +1,7 @@
 """The job list, and the table of a pack."""
 
+import json
+
 from page_case import LOTS, PageTest
 from selenium.webdriver import Keys
 from support import HUARONG_DAO, LARGE_PUZZLE, PARKING, run_tests
@@ -16,8 +18,8 @@ class TableTest(PageTest):
             lambda: len(self.browser.find_all("#job-list li")), expected_count
         )
 
-    def submit_files(self, *arguments):
-        self.run_neroli("submit", *arguments, "--config", self.config_path)
+    def open_table(self, query):
+        self.browser.run_script("location.hash = arguments[0]", f"#/table?{query}")
 
     def test_pack_is_solved_into_a_sortable_table(self):
         browser = self.browser
@@ -84,6 +86,36 @@ class TableTest(PageTest):
         browser.wait_for_value(lambda: self.get_column("State"), ["cancelled"] * 2)
         jobs = self.run_json("jobs", "--config", self.config_path)
         self.assertEqual([job["tag"] for job in jobs if job["state"] != "cancelled"], ["other"])
+
+    def test_table_of_a_tag_lists_later_jobs(self):
+        self.submit_files(PARKING, "--tag", "t")
+        self.open_table("tag=t")
+        self.browser.wait_for_text("#table-summary", "1 of 1 complete")
+        self.submit_files(LOTS, "--tag", "t")
+        self.browser.wait_for_text("#table-summary", "4 of 4 complete")
+
+    def test_cancel_includes_jobs_that_the_table_does_not_show_yet(self):
+        self.submit_files(LARGE_PUZZLE, "--tag", "t")
+        self.open_table("tag=t")
+        self.browser.click_element("#cancel-table")
+        # The open dialog blocks the page, so the table cannot list this job.
+        self.submit_files(LARGE_PUZZLE, "--tag", "t", "--metric", "slide")
+        self.browser.driver.switch_to.alert.accept()
+        self.browser.wait_for_value(
+            lambda: [job["state"] for job in self.list_jobs()], ["cancelled"] * 2
+        )
+
+    def test_later_job_is_the_duplicate_in_every_order(self):
+        puzzles = [{"name": name, "start": "A..", "goal": "..A"} for name in "bca"]
+        self.submit_files(self.write_file("pack.json", json.dumps(puzzles)), "--analyze")
+        for query, names in (("", "acb"), ("order=asc", "bca"), ("sort=name", "abc")):
+            self.open_table(query)
+            self.browser.wait_for_value(
+                lambda: self.browser.get_text("#table-rows td:first-child").split(), list(names)
+            )
+            self.browser.wait_for_text("#table-summary", "3 of 3 complete, 2 duplicates")
+            expected_names = ["" if name == "b" else "b" for name in names]
+            self.assertEqual(self.get_column("Duplicate of"), expected_names)
 
     def test_job_list_is_paged(self):
         self.submit_files(*[PARKING] * 51)

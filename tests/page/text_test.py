@@ -68,9 +68,34 @@ class TextTest(PageTest):
         self.assertNotEqual(browser.get_text("#job-name"), "Lane")
         self.assertEqual(self.get_figures()["Optimal moves"], "25")
 
+    def test_similar_puzzle_pasted_over_the_text_inherits_nothing(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", 'kind = "parking"\nstart = "AA..\\nBB.."')
+        browser.type_text("[name=target]", "B")
+        browser.type_text("[name=textName]", "Lane")
+        browser.select_option("#metric", "step")
+        new_text = 'kind = "parking"\nstart = "AA..\\n.BB."'
+        browser.paste_over_text("#puzzle-text", new_text)
+        browser.wait_for_value(lambda: browser.get_value("#puzzle-text"), new_text)
+        values = [browser.get_value(f"[name={name}]") for name in ("target", "textName", "metric")]
+        self.assertEqual(values, [""] * 3)
+
+    def test_name_does_not_change_the_board_size_of_a_car_list(self):
+        self.open_file(self.write_file("lot-6x6.csv", "car,orientation,col,row,length\nX,H,1,1,2"))
+        self.browser.wait_for_text("#preview-summary", "6 × 6")
+        self.browser.type_text("[name=textName]", "Like the 9x9")
+        self.solve_design()
+        self.assertEqual(self.browser.get_text("#job-name"), "Like the 9x9")
+        self.assertEqual(self.get_figures()["Reachable positions"], "5")
+
+    def test_name_is_the_stem_of_the_names_in_a_pack(self):
+        self.browser.paste_text("#puzzle-text", '[{"start":"A."},{"name":"own","start":"A.."}]')
+        self.browser.type_text("[name=textName]", "Set")
+        self.browser.click_element("#submit-pack")
+        self.browser.wait_for_value(lambda: self.browser.get_text("#table-rows a"), "Set[1]\nown")
+
     def test_file_is_opened(self):
-        self.browser.find_visible("#open-file")
-        self.browser.find_all("#puzzle-file")[0].send_keys(str(LOTS))
+        self.open_file(LOTS)
         self.browser.wait_for_text("#submit-pack", "Solve all 3")
 
     def test_format_list_equals_that_of_the_command_line(self):

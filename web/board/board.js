@@ -61,10 +61,24 @@ function createAxisMarks(puzzle, piece) {
   ];
 }
 
+// Includes the cells that masks make gates: open only to pieces that a goal names. A start has that
+// form if a piece covers a gate.
+function listGateCells(puzzle) {
+  const placements = puzzle.goals.flatMap((goal) => goal.placements);
+  const isNamed = (piece) => placements.some((placement) => placement.class === piece.class);
+  const unnamedPieces = puzzle.pieces.filter((piece) => !isNamed(piece));
+  const isMaskedGate = (cell) => {
+    const isClosed = (piece) => piece.closed_cells.includes(cell);
+    return unnamedPieces.every(isClosed) && !puzzle.pieces.every(isClosed);
+  };
+  return [...puzzle.gates, ...(unnamedPieces[0]?.closed_cells.filter(isMaskedGate) ?? [])];
+}
+
 function createTerrain(puzzle) {
+  const gates = listGateCells(puzzle);
   return Array.from({ length: puzzle.row_count * puzzle.column_count }, (_, cell) => {
     const isWall = puzzle.walls.includes(cell);
-    const terrain = isWall ? "wall" : puzzle.gates.includes(cell) ? "gate" : "floor";
+    const terrain = isWall ? "wall" : gates.includes(cell) ? "gate" : "floor";
     const size = { width: CELL_SIZE, height: CELL_SIZE };
     return createSvgElement("rect", { ...getCellOrigin(puzzle, cell), ...size, class: terrain });
   });
@@ -88,10 +102,12 @@ function createGoalOutline(puzzle, cells) {
   return createSvgElement("path", { d: [...edges].join(""), class: "goal" });
 }
 
-// True if `goal` places most classes, as in a tile puzzle, where outlines would cover the board.
-function isDenseGoal(puzzle, goal) {
-  const classCount = new Set(puzzle.pieces.map((piece) => piece.class)).size;
-  return goal.placements.length > Math.max(1, classCount / 2);
+// True if `goal` fills most of the board with single cells, as in a tile puzzle, where outlines
+// would cover the board.
+function isDenseGoal(puzzle, { placements }) {
+  const cellCount = puzzle.row_count * puzzle.column_count - puzzle.walls.length;
+  const isTile = (placement) => placement.alternatives[0].length === 1;
+  return placements.filter(isTile).length > Math.max(2, cellCount / 2);
 }
 
 // Returns a small label in the corner of the cell where each piece of `goal` belongs.

@@ -22,6 +22,14 @@ export function formatGrid(rows) {
   return rows.map((tokens) => `${formatRow(tokens).trimEnd()}\n`).join("");
 }
 
+// Returns the first cell of each piece of `puzzle` in a grid's `text`.
+export function listGridAnchors(puzzle, text) {
+  const words = text.trim().split(/\s+/);
+  const isSpaced = words.length === puzzle.row_count * puzzle.column_count;
+  const tokens = isSpaced ? words : [...words.join("")];
+  return puzzle.pieces.map((piece) => tokens.indexOf(piece.label));
+}
+
 function formatGoal(puzzle, goal) {
   const unplacedLabels = new Map(
     goal.placements.map((placement) => [placement.class, listClassLabels(puzzle, placement.class)]),

@@ -8,13 +8,32 @@ export const BULK_TIMEOUT_MS = 60_000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? localStorage.getItem(TOKEN_KEY);
 
+// A token replaces the remembered one, which other tabs use, only once the node has accepted it.
+let tokenToRemember = null;
+
 export function storeToken(token, isPersistent) {
-  (isPersistent ? localStorage : sessionStorage).setItem(TOKEN_KEY, token);
+  sessionStorage.setItem(TOKEN_KEY, token);
+  tokenToRemember = isPersistent ? token : null;
 }
 
 export function forgetToken() {
   sessionStorage.removeItem(TOKEN_KEY);
   localStorage.removeItem(TOKEN_KEY);
+}
+
+function handleAcceptedToken(token) {
+  if (token === null || token !== tokenToRemember) return;
+  tokenToRemember = null;
+  localStorage.setItem(TOKEN_KEY, token);
+  sessionStorage.removeItem(TOKEN_KEY);
+}
+
+function handleRejectedToken(token) {
+  if (token !== getToken()) return;
+  for (const storage of [sessionStorage, localStorage]) {
+    if (storage.getItem(TOKEN_KEY) === token) storage.removeItem(TOKEN_KEY);
+  }
+  window.dispatchEvent(new Event("unauthorized"));
 }
 
 export class ApiError extends Error {
@@ -39,13 +58,13 @@ export function formatUrl(path, query = {}) {
 }
 
 // The timeout also covers the body, which a node that pauses never finishes.
-async function fetchWithTimeout(path, { query, headers, signal, timeoutMs, ...options }) {
+async function fetchWithTimeout(path, token, { query, headers, signal, timeoutMs, ...options }) {
   const timeoutSignal = AbortSignal.timeout(timeoutMs ?? DEFAULT_TIMEOUT_MS);
   try {
     const response = await fetch(formatUrl(path, query), {
       ...options,
       cache: "no-store",
-      headers: { ...headers, Authorization: `Bearer ${getToken()}` },
+      headers: { ...headers, Authorization: `Bearer ${token}` },
       signal: signal ? AbortSignal.any([signal, timeoutSignal]) : timeoutSignal,
     });
     return { response, text: await response.text() };
@@ -58,10 +77,14 @@ async function fetchWithTimeout(path, { query, headers, signal, timeoutMs, ...op
 // Returns the body of a successful response, or throws ApiError. Status 401 also dispatches the
 // window event "unauthorized". `options` are those of fetch, plus `query` and `timeoutMs`.
 export async function requestText(path, options = {}) {
-  const { response, text } = await fetchWithTimeout(path, options);
+  const token = getToken();
+  const { response, text } = await fetchWithTimeout(path, token, options);
   options.signal?.throwIfAborted();
-  if (response.ok) return text;
-  if (response.status === 401) window.dispatchEvent(new Event("unauthorized"));
+  if (response.ok) {
+    handleAcceptedToken(token);
+    return text;
+  }
+  if (response.status === 401) handleRejectedToken(token);
   const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
   const details = isJson ? JSON.parse(text).error : null;
   throw new ApiError(response.status, details ?? { message: `HTTP ${response.status}` });
@@ -72,14 +95,22 @@ export const requestJson = async (path, options) =>
 
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
+// Dispatches the window event "recovered": the node serves requests again after an outage.
+export const reportRecovery = () => window.dispatchEvent(new Event("recovered"));
+
 // Calls `update` every `intervalMs` until it returns true, throws an error that is not retryable,
 // or `signal` aborts. Passes each error to `showError`.
 export async function poll({ signal, intervalMs, update, showError }) {
+  let hasFailed = false;
   while (!signal.aborted) {
     try {
-      if (await update()) return;
+      const isDone = await update();
+      if (hasFailed) reportRecovery();
+      hasFailed = false;
+      if (isDone) return;
     } catch (error) {
       if (signal.aborted) return;
+      hasFailed = true;
       showError(error);
       if (error instanceof ApiError && !error.isRetryable) return;
     }

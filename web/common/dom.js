@@ -69,25 +69,6 @@ export function handleClicks(id, listener) {
   getElement(id).addEventListener("click", listener);
 }
 
-// Runs the asynchronous `action` on each click of the button `buttonId`, one at a time. Its error
-// stays in the element `errorId` until the next action that reports there.
-export function bindAction(buttonId, errorId, action) {
-  const [button, errorElement] = [getElement(buttonId), getElement(errorId)];
-  handleClicks(buttonId, async () => {
-    if (button.ariaBusy) return;
-    button.ariaBusy = "true";
-    errorElement.textContent = "";
-    try {
-      await action();
-    } catch (error) {
-      errorElement.textContent = error.message;
-      errorElement.scrollIntoView({ block: "nearest" });
-    } finally {
-      button.ariaBusy = null;
-    }
-  });
-}
-
 // Downloads `text` as a file that is named by the words of `name`, followed by `suffix`.
 export function downloadText(name, suffix, text) {
   const words = name.slice(0, 60).match(/[\p{L}\p{M}\p{N}]+/gu) ?? ["puzzle"];

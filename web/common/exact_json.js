@@ -2,8 +2,16 @@
 
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 const DIGITS_KEY = "$digits";
+// Cannot match within a string, whose quotes are escaped.
+const TAGGED_INTEGER = /\{"\$digits":"(\d+)"\}/g;
 
 const isUnsafeInteger = (token) => /^\d+$/.test(token) && !Number.isSafeInteger(Number(token));
+
+// Like JSON.stringify, but writes a BigInt as its digits.
+export const formatExactJson = (value) =>
+  JSON.stringify(value, (_, item) =>
+    typeof item === "bigint" ? { [DIGITS_KEY]: String(item) } : item,
+  ).replace(TAGGED_INTEGER, "$1");
 
 // Like JSON.parse, but returns a BigInt for each integer that a Number might round.
 export function parseExactJson(text) {

@@ -1,10 +1,25 @@
 // The editor's state, with its undo history. It is stored for this tab, and for tabs opened later.
 
-const STORAGE_KEY = "neroli-design";
-const MAX_HISTORY_LENGTH = 200;
-const MAX_STORED_CHARACTERS = 1_500_000;
+import {
+  MAX_HISTORY_LENGTH,
+  isSameDesign,
+  loadHistory,
+  storeSharedChange,
+  storeTabHistory,
+} from "./design_storage.js";
 
 export const DEFAULT_READ_OPTIONS = { format: "", kind: "", target: "", board_size: "" };
+export const DEFAULT_JOB_OPTIONS = {
+  hardest_start: false,
+  analyze: false,
+  solution_only: false,
+  force: false,
+  tag: "",
+  priority: "",
+  max_positions: "",
+  max_seconds: "",
+  representation: "",
+};
 
 // A key that is the name of a control of the editor holds that control's value.
 const DEFAULT_DESIGN = {
@@ -13,8 +28,9 @@ const DEFAULT_DESIGN = {
   text: "",
   textName: "",
   fileStem: "", // Of the opened file: the default name.
-  selectedLine: 0, // Of the selected puzzle of a pack.
+  selectedOffset: null, // In `text`, within the selected puzzle of a pack. Null selects the first.
   ...DEFAULT_READ_OPTIONS,
+  ...DEFAULT_JOB_OPTIONS,
   drawingName: "Drawing",
   drawingKind: "sliding",
   drawingMetric: "", // Of the puzzle that the drawing began as.
@@ -30,12 +46,14 @@ const DEFAULT_DESIGN = {
 // Dispatches "change" after each change of the design.
 export const designEvents = new EventTarget();
 
-const storedText = sessionStorage.getItem(STORAGE_KEY) ?? localStorage.getItem(STORAGE_KEY);
+const restoreDesign = (stored) =>
+  Object.fromEntries(
+    Object.entries(DEFAULT_DESIGN).map(([key, value]) => [key, stored[key] ?? value]),
+  );
+
 // The last one is the current design.
-const versions = JSON.parse(storedText ?? "[{}]").map((stored) => ({
-  ...DEFAULT_DESIGN,
-  ...stored,
-}));
+const versions = loadHistory().map(restoreDesign);
+if (versions.length === 0) versions.push(DEFAULT_DESIGN);
 let undoneVersions = [];
 let lastMergeKey = null;
 let isStored = true;
@@ -48,46 +66,49 @@ export const getHistoryStatus = () => ({
   isStored,
 });
 
-// Stores the design, and as many of its predecessors as MAX_STORED_CHARACTERS allows.
-function storeVersions() {
-  let text = JSON.stringify(getDesign());
-  for (const version of versions.slice(0, -1).reverse()) {
-    const versionText = JSON.stringify(version);
-    if (versionText.length + text.length > MAX_STORED_CHARACTERS) break;
-    text = `${versionText},${text}`;
-  }
+function attemptStorage(store) {
   try {
-    for (const storage of [sessionStorage, localStorage]) storage.setItem(STORAGE_KEY, `[${text}]`);
+    store();
     isStored = true;
   } catch {
     isStored = false;
   }
 }
 
-function publishChange(mergeKey = null) {
+// Makes a reload show this design, also if another tab changes its own before this one does.
+export const pinDesignToTab = () => attemptStorage(() => storeTabHistory(versions));
+
+function publishChange(previousDesign, mergeKey = null) {
   lastMergeKey = mergeKey;
-  storeVersions();
+  const keepsPrevious = [...versions, ...undoneVersions].some((version) =>
+    isSameDesign(previousDesign, version),
+  );
+  attemptStorage(() => {
+    storeTabHistory(versions);
+    storeSharedChange(previousDesign, getDesign(), { keepsPrevious });
+  });
   designEvents.dispatchEvent(new Event("change"));
 }
 
 // Consecutive updates with the same `mergeKey`, other than null, are undone together.
 export function updateDesign(changes, mergeKey = null) {
-  const design = { ...getDesign(), ...changes };
-  if (JSON.stringify(design) === JSON.stringify(getDesign())) return;
+  const previousDesign = getDesign();
+  const design = { ...previousDesign, ...changes };
+  if (isSameDesign(design, previousDesign)) return;
   if (mergeKey !== null && mergeKey === lastMergeKey) versions.pop();
   if (versions.push(design) > MAX_HISTORY_LENGTH) versions.shift();
   undoneVersions = [];
-  publishChange(mergeKey);
+  publishChange(previousDesign, mergeKey);
 }
 
 export function undoChange() {
   if (!getHistoryStatus().canUndo) return;
   undoneVersions.push(versions.pop());
-  publishChange();
+  publishChange(undoneVersions.at(-1));
 }
 
 export function redoChange() {
   if (!getHistoryStatus().canRedo) return;
   versions.push(undoneVersions.pop());
-  publishChange();
+  publishChange(versions.at(-2));
 }

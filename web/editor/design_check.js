@@ -4,6 +4,7 @@ import { formatToml } from "../board/native_puzzle.js";
 import { requestJson, sleep } from "../common/api.js";
 import { DEFAULT_READ_OPTIONS } from "./design.js";
 import { exportDrawing, findDrawingProblem, getGrids, listLabels } from "./drawing.js";
+import { locateEntries } from "./pack_selection.js";
 
 const CHECK_DELAY_MS = 150;
 
@@ -12,9 +13,9 @@ export function createCheckRequest(design) {
   const { metric } = design;
   if (design.mode === "paste") {
     const options = Object.keys(DEFAULT_READ_OPTIONS).map((key) => [key, design[key].trim()]);
-    const name = design.textName.trim();
-    const query = { ...Object.fromEntries(options), metric, name: name || design.fileStem };
-    return { body: design.text, query, name };
+    // The node reads a car list's board size from `name`, so that must not be the typed one.
+    const query = { ...Object.fromEntries(options), metric, name: design.fileStem };
+    return { body: design.text, query, name: design.textName.trim() };
   }
   const problem = findDrawingProblem(design);
   if (problem) return { problem };
@@ -22,20 +23,29 @@ export function createCheckRequest(design) {
   return { body: hasPiece ? formatToml(exportDrawing(design)) : "", query: { metric } };
 }
 
+// Gives `name` to a single puzzle, or to those of a pack that the node has named after `stem`.
+function renamePuzzles(entries, stem, name) {
+  for (const { puzzle } of entries.filter((entry) => entry.puzzle)) {
+    const suffix = puzzle.name.startsWith(stem) ? puzzle.name.slice(stem.length) : "";
+    if (entries.length === 1) puzzle.name = name;
+    else if (/^(:\d+|\[\d+\])$/.test(suffix)) puzzle.name = name + suffix;
+    puzzle.native.name = puzzle.name;
+  }
+}
+
 // Returns the entries of `request`, after a delay in which the next keystroke can abort `signal`.
 export async function fetchEntries({ problem, body, query, name }, signal) {
   if (problem) return [{ error: { message: problem } }];
   if (body.trim() === "") return [];
   await sleep(CHECK_DELAY_MS);
+  const stem = query.name || "Untitled";
   const { entries } = await requestJson("v1/check", {
     method: "POST",
-    query: { ...query, name: query.name || "Untitled" },
+    query: { ...query, name: stem },
     headers: { "Content-Type": "text/plain" },
     body,
     signal,
   });
-  // To the node, `query.name` is only a default for a text that has none.
-  const puzzle = entries.length === 1 && entries[0].puzzle;
-  if (puzzle && name) puzzle.name = puzzle.native.name = name;
-  return entries;
+  if (name) renamePuzzles(entries, stem, name);
+  return locateEntries(entries, body);
 }

@@ -8,6 +8,7 @@ const TYPING_PAUSE_MS = 1000;
 
 const form = getElement("design-form");
 let lastTyping = {}; // {control, inputType, timeStamp}; also the merge key of a run of keystrokes.
+let selectionBeforeInput = null; // {start, end} in the text, from "beforeinput" until "input".
 
 function getMergeKey({ target: control, inputType, timeStamp }) {
   if (!/^(insert(Composition)?Text|deleteContent)/.test(inputType)) return null;
@@ -20,12 +21,21 @@ function getMergeKey({ target: control, inputType, timeStamp }) {
   return lastTyping;
 }
 
+// Returns the {start, end} of the text that the current input event has replaced, or null.
+function takeReplacedRange({ target: textArea, inputType }) {
+  const selection = selectionBeforeInput;
+  selectionBeforeInput = null;
+  if (!selection || !inputType || inputType === "insertFromDrop") return null;
+  // Backspace deletes before the selection.
+  return { start: Math.min(selection.start, textArea.selectionStart), end: selection.end };
+}
+
 function readControl(event) {
   const { name, type, value, checked } = event.target;
   if (!name) return;
   const changes =
     name === "text"
-      ? createTextChanges(getDesign(), value)
+      ? createTextChanges(getDesign(), value, takeReplacedRange(event))
       : { [name]: type === "checkbox" ? checked : value };
   updateDesign(changes, getMergeKey(event));
 }
@@ -48,6 +58,10 @@ export function showDesignForm(design) {
   getElement("storage-warning").hidden = isStored;
 }
 
+// A Number could round an integer of 16 digits.
+const readNumber = ({ value, valueAsNumber }) =>
+  /^\d{16,}$/.test(value) ? BigInt(value) : valueAsNumber;
+
 // Returns the job options that are set, as keys of a batch entry. Throws if one is invalid.
 export function readJobOptions() {
   const options = {};
@@ -55,7 +69,7 @@ export function readJobOptions() {
     if (!control.validity.valid) {
       throw new Error(`${control.labels[0].textContent.trim()}: ${control.validationMessage}`);
     }
-    const typedValues = { checkbox: control.checked, number: control.valueAsNumber };
+    const typedValues = { checkbox: control.checked, number: readNumber(control) };
     const value = typedValues[control.type] ?? control.value.trim();
     if (value) options[control.name] = value;
   }
@@ -72,6 +86,9 @@ export function handleHistoryKey(event) {
 }
 
 for (const type of ["input", "change"]) form.addEventListener(type, readControl, { capture: true });
+getElement("puzzle-text").addEventListener("beforeinput", ({ target: textArea }) => {
+  selectionBeforeInput = { start: textArea.selectionStart, end: textArea.selectionEnd };
+});
 form.addEventListener("submit", (event) => event.preventDefault());
 handleClicks("undo-change", undoChange);
 handleClicks("redo-change", redoChange);

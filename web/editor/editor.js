@@ -2,15 +2,23 @@
 
 import { deriveNativePuzzle, downloadPuzzle, formatToml } from "../board/native_puzzle.js";
 import { openGame } from "../board/play.js";
+import { ActionGroup } from "../common/actions.js";
 import { poll } from "../common/api.js";
-import { bindAction, getElement, handleClicks } from "../common/dom.js";
-import { createIdempotencyKey, solvePack, solvePuzzle } from "../jobs/job_requests.js";
-import { designEvents, getDesign, updateDesign } from "./design.js";
+import { getElement, handleClicks } from "../common/dom.js";
+import { solvePack, solvePuzzle } from "../jobs/job_requests.js";
+import {
+  DEFAULT_JOB_OPTIONS,
+  designEvents,
+  getDesign,
+  pinDesignToTab,
+  updateDesign,
+} from "./design.js";
 import { createCheckRequest, fetchEntries } from "./design_check.js";
 import { handleHistoryKey, readJobOptions, showDesignForm } from "./design_form.js";
 import { exportDrawing, importDrawing } from "./drawing.js";
 import { showDrawing } from "./drawing_panel.js";
 import { showForecast } from "./forecast.js";
+import { findEntryAt } from "./pack_selection.js";
 import { showPreview } from "./preview.js";
 import { createFileChanges } from "./text_edits.js";
 
@@ -25,11 +33,9 @@ const PUZZLE_BUTTON_IDS = ["submit-puzzle", "play-design", "download-design", "e
 // The check of the current design: {requestText, controller, completion, entries}. `entries` is
 // null until the promise `completion` resolves.
 let check = null;
-// Equal for repeated attempts to submit one design, so that they create each job once.
-let idempotencyKey = null;
+const actions = new ActionGroup("editor-error");
 
-const getSelectedEntry = () =>
-  check.entries.find(({ line }) => line >= getDesign().selectedLine) ?? check.entries.at(-1);
+const getSelectedEntry = () => findEntryAt(check.entries, getDesign().selectedOffset ?? 0);
 
 // The buttons stay enabled during a check, so that no click is lost; their actions wait for it.
 function showCheck() {
@@ -62,8 +68,7 @@ function startCheck(request, requestText) {
 }
 
 function showDesign() {
-  idempotencyKey = createIdempotencyKey();
-  getElement("editor-error").textContent = "";
+  actions.resetActions();
   showDesignForm(getDesign());
   showDrawing(getDesign());
   const request = createCheckRequest(getDesign());
@@ -78,48 +83,62 @@ function showDesign() {
 export function watchDesign(signal) {
   designEvents.addEventListener("change", showDesign, { signal });
   window.addEventListener("keydown", handleHistoryKey, { signal });
-  signal.addEventListener("abort", () => check.controller.abort());
+  signal.addEventListener("abort", () => {
+    check.controller.abort();
+    actions.resetActions();
+  });
+  pinDesignToTab();
   showDesign();
 }
 
 const loadText = (text, changes = {}) => updateDesign({ ...createFileChanges(text), ...changes });
 
-// Opens a resolved puzzle in the editor: as a drawing if the tools can express it, or else as text.
-export function editPuzzle(puzzle) {
+// Returns the changes of a design that replace its job options with the keys of a batch entry.
+const createOptionChanges = (options) =>
+  Object.fromEntries(
+    Object.entries(DEFAULT_JOB_OPTIONS).map(([name, defaultValue]) => {
+      const value = options[name] ?? defaultValue;
+      return [name, typeof defaultValue === "string" ? String(value) : value];
+    }),
+  );
+
+// Opens a resolved puzzle in the editor, with the job options `options`: as a drawing if the tools
+// can express it, or else as text.
+export function editPuzzle(puzzle, options) {
   const native = deriveNativePuzzle(puzzle);
-  const drawingChanges = importDrawing(native);
-  if (drawingChanges) updateDesign(drawingChanges);
-  else loadText(formatToml(native));
+  const changes = importDrawing(native) ?? createFileChanges(formatToml(native));
+  updateDesign({ ...changes, ...createOptionChanges(options) });
   location.hash = "#/";
 }
 
-// Runs `action` on a click, once the design has been checked, unless it changes before that.
+// Runs `action(signal)` on a click, once the design is checked, unless it changes before that.
 function bindCheckedAction(buttonId, action) {
-  bindAction(buttonId, "editor-error", async () => {
-    const { completion, controller } = check;
-    await completion;
-    if (!controller.signal.aborted) await action();
+  actions.bindAction(buttonId, async (signal) => {
+    await check.completion;
+    if (!signal.aborted) await action(signal);
   });
 }
 
 function bindPuzzleAction(buttonId, action) {
-  bindCheckedAction(buttonId, async () => {
+  bindCheckedAction(buttonId, async (signal) => {
     const puzzle = getSelectedEntry()?.puzzle;
-    if (puzzle) await action(puzzle);
+    if (puzzle) await action(puzzle, signal);
   });
 }
 
-bindCheckedAction("submit-pack", () => {
+bindCheckedAction("submit-pack", (signal) => {
   const pack = {
     name: getDesign().textName.trim() || getDesign().fileStem || "Pack",
     entries: check.entries,
   };
-  return solvePack(pack, readJobOptions(), idempotencyKey);
+  return solvePack(pack, readJobOptions(), signal);
 });
-bindPuzzleAction("submit-puzzle", ({ native }) =>
-  solvePuzzle(native, readJobOptions(), idempotencyKey),
+bindPuzzleAction("submit-puzzle", ({ native }, signal) =>
+  solvePuzzle(native, readJobOptions(), signal),
 );
-bindPuzzleAction("play-design", (puzzle) => openGame(puzzle, { editPuzzle }));
+bindPuzzleAction("play-design", (puzzle) =>
+  openGame(puzzle, { editPuzzle: (position) => editPuzzle(position, getDesign()) }),
+);
 bindPuzzleAction("download-design", downloadPuzzle);
 bindPuzzleAction("edit-as-drawing", (puzzle) => {
   const changes = importDrawing(deriveNativePuzzle(puzzle));

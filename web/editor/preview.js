@@ -6,6 +6,10 @@ import { formatCount, formatQuantity } from "../common/format.js";
 import { getDesign, updateDesign } from "./design.js";
 import { markDrawingError } from "./drawing_panel.js";
 import { createErrorExcerpt } from "./error_excerpt.js";
+import { trackOffset } from "./text_edits.js";
+
+// The {entries, text} that the selector lists. During a check, the design has a newer text.
+let listedPack = null;
 
 function summarizePuzzle(puzzle) {
   return [
@@ -48,16 +52,20 @@ function showEntry({ puzzle, error, warnings = [] }) {
 
 // `entries` are those of a reply from /v1/check. `selectedEntry` is undefined if there are none.
 export function showPreview(entries, selectedEntry) {
-  const options = entries.map(({ line, puzzle }) => [
-    line,
+  listedPack = { entries, text: getDesign().text };
+  // The elements of a JSON array can share a line.
+  const options = entries.map(({ line, puzzle }, index) => [
+    line === entries[index - 1]?.line ? `${line}-${index}` : line,
     `line ${line}: ${puzzle?.name ?? "error"}`,
   ]);
-  updateOptions(getElement("pack-entry"), options, selectedEntry?.line);
+  updateOptions(getElement("pack-entry"), options, options[entries.indexOf(selectedEntry)]?.[0]);
   for (const id of ["pack-row", "submit-pack"]) getElement(id).hidden = entries.length <= 1;
   updateText(getElement("submit-pack"), `Solve all ${formatCount(entries.length)}`);
   showEntry(selectedEntry ?? {});
 }
 
-getElement("pack-entry").addEventListener("change", (event) =>
-  updateDesign({ selectedLine: Number(event.target.value) }, "selectedLine"),
-);
+getElement("pack-entry").addEventListener("change", (event) => {
+  const { offset } = listedPack.entries[event.target.selectedIndex];
+  const selectedOffset = trackOffset(offset, listedPack.text, getDesign().text);
+  updateDesign({ selectedOffset }, "selectedOffset");
+});

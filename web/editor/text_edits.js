@@ -2,26 +2,22 @@
 
 import { DEFAULT_READ_OPTIONS } from "./design.js";
 
-// Returns the lengths of the common prefix and the remaining common suffix of two sequences.
-function measureCommonEnds(left, right) {
+// Returns the lengths of the common prefix, up to `maxPrefix`, and of the remaining common suffix.
+function measureCommonEnds(left, right, maxPrefix) {
   const maxLength = Math.min(left.length, right.length);
   let [prefix, suffix] = [0, 0];
-  while (prefix < maxLength && left[prefix] === right[prefix]) ++prefix;
+  while (prefix < Math.min(maxLength, maxPrefix) && left[prefix] === right[prefix]) ++prefix;
   while (prefix + suffix < maxLength && left.at(-1 - suffix) === right.at(-1 - suffix)) ++suffix;
   return { prefix, suffix };
 }
 
-// Returns the number that the 1-based `line` of `oldText` has in `newText`.
-function trackLine(line, oldText, newText) {
-  const [oldLines, newLines] = [oldText.split("\n"), newText.split("\n")];
-  const { prefix, suffix } = measureCommonEnds(oldLines, newLines);
-  if (line <= prefix) return line;
-  if (line > oldLines.length - suffix) return line + newLines.length - oldLines.length;
-  const movedIndex = newLines
-    .slice(0, newLines.length - suffix)
-    .indexOf(oldLines[line - 1], prefix);
-  if (movedIndex >= 0) return movedIndex + 1;
-  return Math.max(prefix + 1, Math.min(line, newLines.length - suffix));
+// Returns the offset in `newText` of the character at `offset` of `oldText`. `editStart` locates an
+// edit among repeated text. An offset in replaced text stays within the replacement.
+export function trackOffset(offset, oldText, newText, editStart = Infinity) {
+  const { prefix, suffix } = measureCommonEnds(oldText, newText, editStart);
+  if (offset < prefix) return offset;
+  if (offset >= oldText.length - suffix) return offset + newText.length - oldText.length;
+  return Math.max(prefix, Math.min(offset, newText.length - suffix - 1));
 }
 
 // Returns the changes of a design that load another file, to which no earlier option applies.
@@ -32,13 +28,19 @@ export const createFileChanges = (text) => ({
   textName: "",
   fileStem: "",
   metric: "",
-  selectedLine: 0,
+  selectedOffset: null,
 });
 
-// Returns the changes of `design` for its edited `text`. Replacing most of it loads another file.
-export function createTextChanges(design, text) {
-  const { prefix, suffix } = measureCommonEnds(design.text, text);
-  const isMostlyNew = 2 * (prefix + suffix) <= Math.min(design.text.length, text.length);
-  if (isMostlyNew && design.text.trim() !== "") return createFileChanges(text);
-  return { text, selectedLine: trackLine(design.selectedLine, design.text, text) };
+// Returns the changes of `design` for its edited `text`. `range` is the {start, end} of the old
+// text that the edit replaced, or null if that is unknown. Replacing all of the text, or changing
+// most of it, loads another file.
+export function createTextChanges(design, text, range) {
+  const { text: oldText, selectedOffset } = design;
+  const isReplaced =
+    range !== null && (oldText.slice(0, range.start) + oldText.slice(range.end)).trim() === "";
+  const { prefix, suffix } = measureCommonEnds(oldText, text, Infinity);
+  const isMostlyNew = 2 * (prefix + suffix) <= Math.min(oldText.length, text.length);
+  if ((isReplaced || isMostlyNew) && oldText.trim() !== "") return createFileChanges(text);
+  if (selectedOffset === null) return { text };
+  return { text, selectedOffset: trackOffset(selectedOffset, oldText, text, range?.start) };
 }

@@ -119,7 +119,11 @@ export class Histogram {
 
   #updateTable() {
     const counts = this.#details.open ? this.#counts : [];
-    const rows = counts.map((count, index) => createTableRow([index, formatCount(count)]));
+    const formatIndex = (index) =>
+      index === this.#optimalIndex ? createElement("strong", {}, `${index} (optimal)`) : index;
+    const rows = counts.map((count, index) =>
+      createTableRow([formatIndex(index), formatCount(count)]),
+    );
     updateChildren(this.#tableBody, rows);
   }
 }

@@ -1,13 +1,19 @@
 // The buttons of the job view.
 
-import { deriveNativePuzzle, downloadPuzzle, formatPuzzle } from "../board/native_puzzle.js";
+import {
+  deriveNativePuzzle,
+  downloadPuzzle,
+  formatPuzzle,
+  listGridAnchors,
+} from "../board/native_puzzle.js";
 import { openGame } from "../board/play.js";
 import { replaceStart } from "../board/position.js";
+import { ActionGroup } from "../common/actions.js";
 import { BULK_TIMEOUT_MS, requestText } from "../common/api.js";
-import { bindAction, downloadText, getElement } from "../common/dom.js";
+import { downloadText } from "../common/dom.js";
 import { editPuzzle } from "../editor/editor.js";
 import { getProvenSolution, isActiveJob } from "./job_figures.js";
-import { createIdempotencyKey, getJobPath, solvePuzzle } from "./job_requests.js";
+import { getJobPath, solvePuzzle } from "./job_requests.js";
 
 // The options that a job reports under the name with which they are submitted.
 const REPORTED_OPTIONS = [
@@ -21,43 +27,44 @@ const REPORTED_OPTIONS = [
 ];
 
 let subject = null; // {job, puzzle}
-let idempotencyKey = null;
+const actions = new ActionGroup("job-action-error");
 
+const getJobOptions = (job) => ({
+  ...Object.fromEntries(REPORTED_OPTIONS.map((name) => [name, job[name]])),
+  hardest_start: job.hardest_start_requested,
+});
+
+// The labels are those of `start`; `position` does not tell identical pieces apart.
 export const getHardestPuzzle = ({ job, puzzle }) => ({
-  ...replaceStart(puzzle, job.hardest_start.position),
+  ...replaceStart(puzzle, listGridAnchors(puzzle, job.hardest_start.start)),
   name: `${puzzle.name}, hardest start`,
 });
 
-export function resetJobActions() {
-  idempotencyKey = createIdempotencyKey();
-  getElement("job-action-error").textContent = "";
-}
+export const resetJobActions = () => actions.resetActions();
 
 export function showJobActions(job, puzzle) {
   subject = { job, puzzle };
-  getElement("cancel-job").hidden = !isActiveJob(job);
-  getElement("repeat-job").hidden = isActiveJob(job);
-  getElement("download-solution").hidden = !job.result?.solvable;
-  getElement("download-histogram").hidden = !job.result?.depth_histogram;
+  actions.setAvailable("cancel-job", isActiveJob(job));
+  actions.setAvailable("repeat-job", !isActiveJob(job));
+  actions.setAvailable("download-solution", job.result?.solvable);
+  actions.setAvailable("download-histogram", job.result?.depth_histogram);
 }
 
-const bindJobAction = (id, action) => bindAction(id, "job-action-error", () => action(subject));
+const bindJobAction = (id, action) => actions.bindAction(id, (signal) => action(subject, signal));
 
 bindJobAction("cancel-job", async ({ job }) => {
   if (!confirm("Cancel this job? Its search cannot be resumed.")) return;
   await requestText(`${getJobPath(job.id)}/cancel`, { method: "POST" });
 });
-bindJobAction("repeat-job", ({ job, puzzle }) => {
-  const options = {
-    ...Object.fromEntries(REPORTED_OPTIONS.map((name) => [name, job[name]])),
-    hardest_start: job.hardest_start_requested,
-    force: true,
-  };
-  return solvePuzzle(deriveNativePuzzle(puzzle), options, idempotencyKey);
-});
-bindJobAction("edit-job", ({ puzzle }) => editPuzzle(puzzle));
+bindJobAction("repeat-job", ({ job, puzzle }, signal) =>
+  solvePuzzle(deriveNativePuzzle(puzzle), { ...getJobOptions(job), force: true }, signal),
+);
+bindJobAction("edit-job", ({ job, puzzle }) => editPuzzle(puzzle, getJobOptions(job)));
 bindJobAction("play-job", ({ job, puzzle }) =>
-  openGame(puzzle, { optimalMoves: getProvenSolution(job)?.optimal_moves, editPuzzle }),
+  openGame(puzzle, {
+    optimalMoves: getProvenSolution(job)?.optimal_moves,
+    editPuzzle: (position) => editPuzzle(position, getJobOptions(job)),
+  }),
 );
 bindJobAction("download-puzzle", ({ puzzle }) => downloadPuzzle(puzzle));
 for (const image of ["start", "solution", "histogram"]) {
@@ -69,11 +76,14 @@ for (const image of ["start", "solution", "histogram"]) {
   });
 }
 
+// Calls `action(puzzle, options, signal)`. The hardest start inherits only the job's tag.
 const bindHardestAction = (id, action) =>
-  bindJobAction(id, () => action(getHardestPuzzle(subject)));
+  bindJobAction(id, ({ job }, signal) =>
+    action(getHardestPuzzle(subject), { tag: job.tag }, signal),
+  );
 
-bindHardestAction("solve-hardest", (puzzle) =>
-  solvePuzzle(deriveNativePuzzle(puzzle), { tag: subject.job.tag }, idempotencyKey),
+bindHardestAction("solve-hardest", (puzzle, options, signal) =>
+  solvePuzzle(deriveNativePuzzle(puzzle), options, signal),
 );
 bindHardestAction("edit-hardest", editPuzzle);
 bindHardestAction("copy-hardest", (puzzle) => navigator.clipboard.writeText(formatPuzzle(puzzle)));

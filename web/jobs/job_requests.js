@@ -1,14 +1,14 @@
 // Requests that submit, read and cancel jobs, and the packs that this browser has submitted.
 
 import { ApiError, BULK_TIMEOUT_MS, formatUrl, requestJson } from "../common/api.js";
+import { formatExactJson } from "../common/exact_json.js";
+import { acquireIdempotencyKey, releaseIdempotencyKey } from "./idempotency_keys.js";
 
 const MAX_BATCH_SIZE = 1000;
 const PACKS_KEY = "neroli-packs";
 const MAX_STORED_PACK_COUNT = 10;
 
 export const getJobPath = (jobId) => `v1/jobs/${encodeURIComponent(jobId)}`;
-
-export const createIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 // Returns {jobs, cursor}: up to `maxCount` jobs from `cursor` on, and the cursor after them or null.
 export async function listJobs(filter, { cursor, maxCount, signal }) {
@@ -26,10 +26,11 @@ export async function listJobs(filter, { cursor, maxCount, signal }) {
 async function requestBatch(operation, key, items, signal) {
   const replies = [];
   while (replies.length < items.length) {
+    const batch = items.slice(replies.length, replies.length + MAX_BATCH_SIZE);
     const { entries } = await requestJson(`v1/batch/${operation}`, {
       method: "POST",
       headers: { "Content-Type": "application/json" },
-      body: JSON.stringify({ [key]: items.slice(replies.length, replies.length + MAX_BATCH_SIZE) }),
+      body: formatExactJson({ [key]: batch }),
       timeoutMs: items.length > 1 ? BULK_TIMEOUT_MS : undefined,
       signal,
     });
@@ -45,25 +46,31 @@ async function requestBatch(operation, key, items, signal) {
 export const readJobs = (jobIds, signal) => requestBatch("get", "ids", jobIds, signal);
 export const cancelJobs = (jobIds) => requestBatch("cancel", "ids", jobIds);
 
-async function submitPuzzles(nativePuzzles, options, idempotencyKey) {
+// Returns {key, replies}. Until the caller releases `key`, an equal call gives the same jobs.
+async function submitPuzzles(nativePuzzles, options) {
+  const key = await acquireIdempotencyKey(formatExactJson([nativePuzzles, options]));
   const entries = nativePuzzles.map((puzzle, index) => ({
     ...options,
     puzzle,
-    idempotency_key: `${idempotencyKey}-${index}`,
+    idempotency_key: `${key}-${index}`,
   }));
   try {
-    return await requestBatch("submit", "entries", entries);
+    return { key, replies: await requestBatch("submit", "entries", entries) };
   } catch (error) {
-    if (error.isRetryable) error.message += " The submission is not confirmed; try again.";
-    throw error;
+    if (!error.isRetryable) throw error;
+    // Not an ApiError, because this one still holds after the outage.
+    throw new Error(`${error.message} The submission is not confirmed; try again.`);
   }
 }
 
-// Submits a native JSON object and opens its job. `options` are keys of a batch entry.
-export async function solvePuzzle(nativePuzzle, options, idempotencyKey) {
-  const [{ status, job, error }] = await submitPuzzles([nativePuzzle], options, idempotencyKey);
+// Submits a native JSON object and opens its job, unless `signal` has aborted by then. `options`
+// are keys of a batch entry.
+export async function solvePuzzle(nativePuzzle, options, signal) {
+  const { key, replies } = await submitPuzzles([nativePuzzle], options);
+  releaseIdempotencyKey(key);
+  const [{ status, job, error }] = replies;
   if (error) throw new ApiError(status, error);
-  location.hash = `#/jobs/${job.id}`;
+  if (!signal.aborted) location.hash = `#/jobs/${job.id}`;
 }
 
 const listStoredPacks = () => JSON.parse(localStorage.getItem(PACKS_KEY) ?? "[]");
@@ -72,14 +79,17 @@ const listStoredPacks = () => JSON.parse(localStorage.getItem(PACKS_KEY) ?? "[]"
 export const findStoredPack = (key) => listStoredPacks().find((pack) => pack.key === key);
 
 // Submits the valid `entries` of a reply from /v1/check, and opens the table of all of them.
-export async function solvePack({ name, entries }, options, key) {
+// If `signal` has aborted by then, the next equal call opens that table.
+export async function solvePack({ name, entries }, options, signal) {
   const nativePuzzles = entries.flatMap((entry) => entry.puzzle?.native ?? []);
-  const replies = await submitPuzzles(nativePuzzles, options, key);
+  const { key, replies } = await submitPuzzles(nativePuzzles, options);
+  if (signal.aborted) return;
   const rows = entries.map((entry) => {
     const { job, error } = entry.puzzle ? replies.shift() : entry;
     return { line: entry.line, id: job?.id, error: error?.message };
   });
   const packs = [{ key, name, rows }, ...listStoredPacks()].slice(0, MAX_STORED_PACK_COUNT);
   localStorage.setItem(PACKS_KEY, JSON.stringify(packs));
+  releaseIdempotencyKey(key);
   location.hash = formatUrl("#/table", { pack: key });
 }

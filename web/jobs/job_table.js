@@ -1,8 +1,8 @@
 // One sortable table of a pack's jobs, or of the jobs that match a filter.
 
+import { ActionGroup } from "../common/actions.js";
 import { ApiError, poll } from "../common/api.js";
 import {
-  bindAction,
   createElement,
   createTableRow,
   getElement,
@@ -16,13 +16,26 @@ import { cancelJobs, findStoredPack, listJobs, readJobs } from "./job_requests.j
 import { COLUMNS, formatCell, hasValue, markDuplicates, sortRows } from "./table_columns.js";
 
 const MAX_ROW_COUNT = 2000;
+// A filter can make the node read every job, so only the unfinished rows are read more often.
+const LIST_INTERVAL_MS = 5000;
 
+const actions = new ActionGroup("table-action-error");
 let shownQuery = null;
-let table = null; // {name, rows, isTruncated}
+let table = null; // {name, rows, filter, isTruncated}; a pack has no filter.
 let ordering = null; // {column, isDescending}, or null for the order of table.rows.
 
 const listActiveRows = () =>
   table.rows.filter(({ job, error }) => !error && (!job || isActiveJob(job)));
+
+// Returns a function from one of `jobs` to its index in the order of submission. Jobs of one batch
+// can have the same `submitted_at`, so only the node's default order, newest first, tells that.
+async function loadSubmissionOrder(jobs, { sort, order, ...filter }, signal) {
+  const needsList = (sort || order) && jobs.some((job) => job.analyze);
+  const range = { maxCount: Infinity, signal };
+  const newestJobs = needsList ? (await listJobs(filter, range)).jobs : jobs;
+  const indices = new Map(newestJobs.toReversed().map((job, index) => [job.id, index]));
+  return (job) => indices.get(job.id) ?? indices.size;
+}
 
 async function loadTable({ pack: packKey, ...filter }, signal) {
   if (packKey) {
@@ -33,7 +46,16 @@ async function loadTable({ pack: packKey, ...filter }, signal) {
   }
   const { jobs, cursor } = await listJobs(filter, { maxCount: MAX_ROW_COUNT, signal });
   const name = filter.tag ? `Jobs tagged ${filter.tag}` : "Jobs";
-  return { name, rows: jobs.map((job) => ({ id: job.id, job })), isTruncated: cursor !== null };
+  const getIndex = await loadSubmissionOrder(jobs, filter, signal);
+  const rows = jobs.map((job) => ({ id: job.id, job, submissionIndex: getIndex(job) }));
+  return { name, rows, filter, isTruncated: cursor !== null };
+}
+
+// Includes the jobs that the table does not show, because they are newer or exceed MAX_ROW_COUNT.
+async function listActiveJobIds({ sort, order, ...filter }) {
+  const query = { ...filter, state: filter.state || "queued,running" };
+  const { jobs } = await listJobs(query, { maxCount: Infinity });
+  return jobs.filter(isActiveJob).map((job) => job.id);
 }
 
 function createHeading(column) {
@@ -68,20 +90,24 @@ function showTable() {
   updateText(getElement("table-summary"), rows.length > 0 ? summarizeTable(table) : "");
   updateChildren(getElement("table-headings"), columns.map(createHeading));
   updateChildren(getElement("table-rows"), rows.map(createRow));
-  getElement("cancel-table").hidden = listActiveRows().length === 0;
+  actions.setAvailable("cancel-table", table.isTruncated || listActiveRows().length > 0);
 }
 
-// Shows the table that the query string `query` selects, until its jobs end or `signal` aborts.
+// Shows the table that the query string `query` selects, and updates it until `signal` aborts or
+// the jobs of a pack have ended.
 export function watchJobTable(signal, query) {
   if (query !== shownQuery) ordering = null;
   shownQuery = query;
   table = { name: "Jobs", rows: [] };
-  for (const id of ["table-request-error", "table-action-error"]) updateText(getElement(id), "");
+  updateText(getElement("table-request-error"), "");
+  signal.addEventListener("abort", () => actions.resetActions());
   showTable();
-  let loadedTable = null;
+  let nextLoadTime = 0;
   const update = async () => {
-    loadedTable ??= await loadTable(Object.fromEntries(new URLSearchParams(query)), signal);
-    table = loadedTable;
+    if (performance.now() >= nextLoadTime) {
+      table = await loadTable(Object.fromEntries(new URLSearchParams(query)), signal);
+      nextLoadTime = table.filter ? performance.now() + LIST_INTERVAL_MS : Infinity;
+    }
     const rows = listActiveRows();
     const replies = await readJobs(
       rows.map((row) => row.id),
@@ -92,7 +118,7 @@ export function watchJobTable(signal, query) {
     );
     updateText(getElement("table-request-error"), "");
     showTable();
-    return listActiveRows().length === 0;
+    return !table.filter && listActiveRows().length === 0;
   };
   const showError = (error) => updateText(getElement("table-request-error"), error.message);
   poll({ signal, intervalMs: 1000, update, showError });
@@ -105,8 +131,11 @@ handleClicks("table-headings", (event) => {
   showTable();
   getElement("table-headings").querySelector("[aria-sort] button").focus();
 });
-bindAction("cancel-table", "table-action-error", async () => {
-  const jobIds = listActiveRows().map((row) => row.id);
-  if (confirm(`Cancel ${formatQuantity(jobIds.length, "unfinished job")}?`))
-    await cancelJobs(jobIds);
+actions.bindAction("cancel-table", async () => {
+  const { filter } = table;
+  const shownIds = listActiveRows().map((row) => row.id);
+  const question = filter
+    ? `Cancel all unfinished jobs that match this table? It shows ${formatCount(shownIds.length)}.`
+    : `Cancel ${formatQuantity(shownIds.length, "unfinished job")}?`;
+  if (confirm(question)) await cancelJobs(filter ? await listActiveJobIds(filter) : shownIds);
 });

@@ -123,13 +123,13 @@ function resetView(jobId) {
   getElement("job-link").href = `#/jobs/${jobId}`;
   for (const id of ["job-state", "job-request-error"]) getElement(id).replaceChildren();
   getElement("job-panels").hidden = true;
-  resetJobActions();
 }
 
 // Shows the job and updates it until it ends or `signal` aborts.
 export function watchJob(signal, jobId) {
   resetView(jobId);
   signal.addEventListener("abort", pauseReplay);
+  signal.addEventListener("abort", resetJobActions);
   let puzzle = null;
   let replayedMoveCount = null;
   let maxDepth = 0;

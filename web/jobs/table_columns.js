@@ -1,4 +1,5 @@
-// The columns of the job table. A row is {line, id, job, error, duplicatedJob}, each optional.
+// The columns of the job table. A row is {line, id, job, error, submissionIndex, duplicatedJob},
+// each optional.
 
 import { createBadge, createElement } from "../common/dom.js";
 import { formatCount } from "../common/format.js";
@@ -69,10 +70,12 @@ export function sortRows(rows, { column, isDescending }) {
   ];
 }
 
-// Sets `duplicatedJob` of each row to the first earlier job of the same component.
+// Sets `duplicatedJob` of each row to the first job of the same component, if that is another.
+// Rows without a `submissionIndex` are in the order of their submission.
 export function markDuplicates(rows) {
   const firstJobs = new Map();
-  for (const row of rows) {
+  const compareRows = (left, right) => (left.submissionIndex ?? 0) - (right.submissionIndex ?? 0);
+  for (const row of rows.toSorted(compareRows)) {
     const componentId = row.job?.analysis?.component_id;
     row.duplicatedJob = firstJobs.get(componentId);
     if (componentId && !row.duplicatedJob) firstJobs.set(componentId, row.job);

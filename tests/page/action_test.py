@@ -1,0 +1,115 @@
+"""Submissions and other actions whose replies are slow or lost."""
+
+from page_case import LOTS, PageTest
+from support import HUARONG_DAO, LARGE_PUZZLE, PARKING, run_tests
+
+
+class ActionTest(PageTest):
+    def hold_next_submission(self):
+        """Passes the next submission to the node, and holds its reply until release_reply."""
+        self.browser.run_script(
+            """const originalFetch = window.fetch;
+            window.releaseReply = null;
+            window.fetch = async (url, options) => {
+              if (!url.includes("submit")) return originalFetch(url, options);
+              window.fetch = originalFetch;
+              const text = await (await originalFetch(url, options)).text();
+              const isDelivered = await new Promise((resolve) => (window.releaseReply = resolve));
+              if (!isDelivered) throw new TypeError("the reply is lost");
+              return { ok: true, text: async () => text };
+            };"""
+        )
+
+    def click_and_hold_reply(self, button):
+        self.hold_next_submission()
+        self.browser.click_element(button)
+        self.browser.wait_until(
+            lambda: self.browser.run_script("return window.releaseReply !== null"), "the reply"
+        )
+
+    def release_reply(self, is_delivered):
+        """The page handles the reply in microtasks, which all run before the timer."""
+        script = "releaseReply(arguments[0]); return new Promise((resolve) => setTimeout(resolve))"
+        self.browser.run_script(script, is_delivered)
+
+    def open_cluster_view(self):
+        self.browser.click_element("#cluster-summary")
+        self.browser.find_visible("#cluster-view")
+
+    def test_retry_of_an_unconfirmed_pack_creates_each_job_once(self):
+        browser = self.browser
+        browser.paste_text("#puzzle-text", LOTS.read_text())
+        for interrupt in (browser.driver.refresh, self.open_cluster_view):
+            self.click_and_hold_reply("#submit-pack")
+            self.release_reply(is_delivered=False)
+            browser.wait_for_text("#editor-error", "not confirmed")
+            interrupt()
+            self.open_editor()
+        self.click_and_hold_reply("#submit-pack")
+        self.open_cluster_view()
+        self.release_reply(is_delivered=True)
+        for expected_job_count in (3, 6):  # Only the first is a retry.
+            self.open_editor()
+            browser.click_element("#submit-pack")
+            browser.wait_for_text("#table-summary", "3 of 3 complete")
+            self.assertEqual(len(self.list_jobs()), expected_job_count)
+
+    def check_slow_reply_leaves_another_job_alone(self, is_delivered):
+        [first_id], [second_id] = map(self.submit_files, (PARKING, HUARONG_DAO))
+        self.open_job(first_id)
+        self.click_and_hold_reply("#repeat-job")
+        self.open_job(second_id)
+        self.release_reply(is_delivered)
+        self.assertEqual(self.browser.get_text("#job-action-error"), "")
+        self.assertEqual(self.browser.run_script("return location.hash"), f"#/jobs/{second_id}")
+
+    def test_slow_error_is_not_shown_under_another_job(self):
+        self.check_slow_reply_leaves_another_job_alone(is_delivered=False)
+
+    def test_slow_reply_does_not_leave_another_job(self):
+        self.check_slow_reply_leaves_another_job_alone(is_delivered=True)
+
+    def test_slow_error_is_not_shown_under_another_design(self):
+        self.browser.paste_text("#puzzle-text", 'start = "A."')
+        self.click_and_hold_reply("#submit-puzzle")
+        self.browser.click_element("#load-example")
+        self.release_reply(is_delivered=False)
+        self.assertEqual(self.browser.get_text("#editor-error"), "")
+
+    def fail_cancel(self, view, url_pattern):
+        """`view` is "job" or "table". The requests that match `url_pattern` fail from now on."""
+        self.browser.find_visible(f"#cancel-{view}")
+        self.browser.run_script(
+            """window.originalFetch ??= window.fetch;
+            window.fetch = async (url, options) => {
+              if (url.match(arguments[0])) throw new TypeError("the node is unreachable");
+              return originalFetch(url, options);
+            };""",
+            url_pattern,
+        )
+        self.browser.click_element(f"#cancel-{view}")
+        self.browser.driver.switch_to.alert.accept()
+        self.browser.wait_for_text(f"#{view}-action-error", "does not respond")
+
+    def test_error_of_cancel_ends_with_the_outage(self):
+        browser = self.browser
+        [job_id] = self.submit_files(LARGE_PUZZLE)
+        for view, fragment in (("job", f"#/jobs/{job_id}"), ("table", "#/table")):
+            browser.run_script("location.hash = arguments[0]", fragment)
+            self.fail_cancel(view, "v1/")
+            browser.wait_for_text(f"#{view}-request-error", "does not respond")
+            browser.run_script("window.fetch = originalFetch")
+            browser.wait_for_value(lambda view=view: browser.get_text(f"#{view}-action-error"), "")
+            browser.wait_for_text("#cluster-summary", " up")
+
+    def test_error_of_cancel_ends_with_the_job(self):
+        [job_id] = self.submit_files(LARGE_PUZZLE)
+        self.open_job(job_id, "running")
+        self.fail_cancel("job", "cancel")
+        self.run_neroli("cancel", job_id, "--config", self.config_path)
+        self.browser.wait_for_text("#job-state", "cancelled")
+        self.assertEqual(self.browser.get_text("#job-action-error"), "")
+
+
+if __name__ == "__main__":
+    run_tests()
