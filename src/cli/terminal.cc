@@ -27,7 +27,7 @@ bool is_control_character(std::uint32_t code_point) {
 void print_diagnostic(std::string_view severity, std::string_view message) {
   clear_progress();
   std::fflush(stdout);
-  fmt::print(stderr, "{}: {}\n", severity, escape_for_terminal(message));
+  print_notice(fmt::format("{}: {}\n", severity, escape_for_terminal(message)));
 }
 
 }  // namespace
@@ -96,6 +96,8 @@ std::string format_byte_count(std::uint64_t byte_count) {
   return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
 }
 
+void print_notice(std::string_view text) { (void)std::fwrite(text.data(), 1, text.size(), stderr); }
+
 void print_error(std::string_view message) { print_diagnostic("error", message); }
 
 void print_warning(std::string_view message) { print_diagnostic("warning", message); }
@@ -108,12 +110,12 @@ void show_progress(std::string_view text) {
   // A line that wraps cannot be overwritten.
   const int column_count = window.ws_col > 0 ? window.ws_col : 80;
   std::fflush(stdout);
-  fmt::print(stderr, "\r{:.{}}\x1b[K", escape_for_terminal(text), column_count - 1);
+  print_notice(fmt::format("\r{:.{}}\x1b[K", escape_for_terminal(text), column_count - 1));
   has_progress_line = true;
 }
 
 void clear_progress() {
-  if (std::exchange(has_progress_line, false)) fmt::print(stderr, "\r\x1b[K");
+  if (std::exchange(has_progress_line, false)) print_notice("\r\x1b[K");
 }
 
 }  // namespace neroli::cli

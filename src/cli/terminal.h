@@ -39,4 +39,7 @@ bool is_progress_visible();
 void show_progress(std::string_view text);
 void clear_progress();
 
+// Writes `text` to standard error as it is. A failure of that stream does not end the command.
+void print_notice(std::string_view text);
+
 }  // namespace neroli::cli

@@ -40,11 +40,13 @@ FailoverClient::FailoverClient(ClusterAccess access)
 
 Json FailoverClient::send_request(const Request& request, milliseconds extra_timeout) {
   const Clock::time_point deadline = Clock::now() + extra_timeout + access_.retry_timeout;
-  const std::size_t attempts_per_pass = std::min(access_.endpoints.size(), kMaxAttemptsPerPass);
+  const std::size_t attempts_per_pass = get_attempts_per_pass();
   milliseconds response_timeout = kInitialResponseTimeout;
   milliseconds backoff{2};
   std::string last_failure;
   while (true) {
+    std::size_t refusal_count = 0;
+    std::string refusal;
     for (std::size_t attempt = 0; attempt < attempts_per_pass; ++attempt) {
       const Endpoint& endpoint = access_.endpoints[endpoint_index_];
       if (!connection_) {
@@ -54,24 +56,34 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
         const Response response =
             connection_->send_request(request, extra_timeout + response_timeout);
         if (response.status / 100 == 2) return Json::parse(response.body);
-        if (response.status == 400) throw BadRequestError(get_error_message(response));
-        const bool has_new_token = response.status == 401 && refresh_token();
-        if (!has_new_token && !is_retryable_status(response.status))
-          throw InputError(get_error_message(response));
         last_failure = get_error_message(response);
+        if (response.status == 400 || response.status == 413) throw BadRequestError(last_failure);
+        // One node can have an old token, or its address can now belong to another cluster.
+        const bool is_refusal = response.status == 401 || response.status == 421;
+        if (!is_refusal && !is_retryable_status(response.status)) throw InputError(last_failure);
+        if (is_refusal && !refresh_token()) {
+          refusal = last_failure;
+          if (2 * ++refusal_count > access_.endpoints.size()) throw InputError(refusal);
+        }
       } catch (const ConnectionError& error) {
         last_failure = error.what();
       }
       last_failure = fmt::format("{}: {}", format_network_address(endpoint.address), last_failure);
       switch_node();
     }
+    if (2 * refusal_count > attempts_per_pass) throw InputError(refusal);
     if (Clock::now() >= deadline) {
+      if (refusal_count > 0) throw InputError(refusal);
       throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_failure));
     }
     std::this_thread::sleep_for(backoff);
     backoff = std::min(2 * backoff, kMaxBackoff);
     response_timeout = std::min(2 * response_timeout, kMaxResponseTimeout);
   }
+}
+
+std::size_t FailoverClient::get_attempts_per_pass() const {
+  return std::min(access_.endpoints.size(), kMaxAttemptsPerPass);
 }
 
 bool FailoverClient::refresh_token() {

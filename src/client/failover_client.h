@@ -21,7 +21,7 @@ class UnavailableError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// A node has answered with status 400: the content of the request is at fault.
+// A node has answered with status 400 or 413: the content of the request is at fault.
 class BadRequestError : public InputError {
  public:
   using InputError::InputError;
@@ -33,6 +33,8 @@ struct ClusterAccess {
   std::function<std::string()> read_token;
   // How long a request is retried while no node answers it.
   std::chrono::milliseconds retry_timeout{10'000};
+  // True if every unfinished job is this client's, so that a full queue is no outage.
+  bool owns_queue = false;
 };
 
 // Returns true for an HTTP status that leaves the outcome of a request unknown.
@@ -45,9 +47,9 @@ class FailoverClient {
   explicit FailoverClient(ClusterAccess access);
 
   // Returns the JSON body of a 2xx response. `extra_timeout` allows for a long poll or a large
-  // request. Throws InputError with the server's message for a 4xx response other than 408 and 429,
-  // and UnavailableError once retry_timeout has passed without another answer. Precondition:
-  // `request` is idempotent.
+  // request. Throws InputError with the server's message for a 4xx response other than 408 and 429
+  // (for 401 and 421, only if most nodes agree or no other serves), and UnavailableError once
+  // retry_timeout has passed without another answer. Precondition: `request` is idempotent.
   Json send_request(const Request& request, std::chrono::milliseconds extra_timeout = {});
 
   // Makes the next request go to another node.
@@ -56,6 +58,11 @@ class FailoverClient {
   [[nodiscard]] std::chrono::milliseconds get_retry_timeout() const {
     return access_.retry_timeout;
   }
+
+  [[nodiscard]] bool owns_queue() const { return access_.owns_queue; }
+
+  // Returns how many nodes must fail in a row before the cluster counts as unavailable.
+  [[nodiscard]] std::size_t get_attempts_per_pass() const;
 
   // Raises retry_timeout to at least `retry_timeout`.
   void extend_retry_timeout(std::chrono::milliseconds retry_timeout);

@@ -23,7 +23,10 @@ constexpr std::chrono::minutes kWaitRetryTimeout{2};
 constexpr milliseconds kTimeoutPerItem{10};
 constexpr milliseconds kTimeoutPerMebibyte{1'000};
 constexpr milliseconds kPageTimeout{2'000};
+constexpr milliseconds kQueuePollInterval{50};
+constexpr int kStatusBadRequest = 400;
 constexpr int kStatusNotFound = 404;
+constexpr int kStatusQueueFull = 429;
 constexpr int kStatusUnavailable = 503;
 
 // Paces the retries of batch entries whose outcome is unknown.
@@ -32,13 +35,16 @@ class RetryPolicy {
   explicit RetryPolicy(FailoverClient& cluster) : cluster_(cluster) {}
 
   void record_progress() {
-    last_progress_time_ = Clock::now();
+    failure_count_ = 0;
     backoff_ = kInitialBackoff;
   }
 
-  // Throws UnavailableError if there was no progress for the client's retry_timeout.
+  // Throws UnavailableError once a pass over the nodes has failed, and the failures have lasted for
+  // the client's retry_timeout. The time before the first one can be that of a blocked output.
   void prepare_retry(const std::string& last_error) {
-    if (Clock::now() - last_progress_time_ > cluster_.get_retry_timeout()) {
+    if (failure_count_++ == 0) first_failure_time_ = Clock::now();
+    if (failure_count_ >= cluster_.get_attempts_per_pass() &&
+        Clock::now() - first_failure_time_ > cluster_.get_retry_timeout()) {
       throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_error));
     }
     cluster_.switch_node();
@@ -51,7 +57,8 @@ class RetryPolicy {
   static constexpr milliseconds kMaxBackoff{250};
 
   FailoverClient& cluster_;
-  Clock::time_point last_progress_time_ = Clock::now();
+  std::size_t failure_count_ = 0;
+  Clock::time_point first_failure_time_;
   milliseconds backoff_ = kInitialBackoff;
 };
 
@@ -91,47 +98,81 @@ std::vector<JobReply> JobClient::submit_jobs(std::span<const Json> submissions,
   std::vector<JobReply> replies(submissions.size(),
                                 JobReply{kStatusUnavailable, nullptr, outage_error_});
   if (!outage_error_.empty()) return replies;
-  RetryPolicy retry_policy(cluster_);
-  std::size_t resolved_count = 0;
   try {
-    while (resolved_count < submissions.size()) {
-      std::vector<std::size_t> indices;
-      std::vector<Json> items;
-      for (std::size_t index = 0; index < replies.size() && items.size() < kMaxBatchItemCount;
-           ++index) {
-        if (!is_retryable_status(replies[index].status)) continue;
-        indices.push_back(index);
-        items.push_back(submissions[index]);
-      }
-      std::vector<JobReply> batch =
-          send_batch("/v1/batch/submit", "entries", select_batch(items), {});
-      std::optional<std::string> retry_reason;
-      for (std::size_t index = 0; index < batch.size(); ++index) {
-        if (is_retryable_status(batch[index].status)) {
-          retry_reason = batch[index].error;
-        } else {
-          replies[indices[index]] = std::move(batch[index]);
-          ++resolved_count;
-          has_resolved_submission_ = true;
-          retry_policy.record_progress();
-        }
-      }
-      on_progress(resolved_count);
-      if (retry_reason) retry_policy.prepare_retry(*retry_reason);
-    }
+    resolve_entries("/v1/batch/submit", "entries", submissions, replies, on_progress);
   } catch (const UnavailableError& error) {
-    if (!has_resolved_submission_) throw;
+    if (!has_resolved_entry_) throw;
     outage_error_ = error.what();
-    for (JobReply& reply : replies) {
-      if (is_retryable_status(reply.status)) reply.error = error.what();
-    }
   }
   return replies;
 }
 
+void JobClient::resolve_entries(const std::string& path, const std::string& list_key,
+                                std::span<const Json> entries, std::span<JobReply> replies,
+                                const std::function<void(std::size_t)>& on_progress) {
+  RetryPolicy retry_policy(cluster_);
+  std::size_t resolved_count = 0;
+  std::size_t max_item_count = kMaxBatchItemCount;
+  try {
+    while (resolved_count < entries.size()) {
+      std::vector<std::size_t> indices;
+      std::vector<Json> items;
+      for (std::size_t index = 0; index < replies.size() && items.size() < max_item_count;
+           ++index) {
+        if (!is_retryable_status(replies[index].status)) continue;
+        indices.push_back(index);
+        items.push_back(entries[index]);
+      }
+      const std::span<const Json> batch_items = select_batch(items);
+      std::vector<JobReply> batch;
+      try {
+        batch = send_batch(path, list_key, batch_items, {});
+      } catch (const BadRequestError& error) {
+        if (batch_items.size() == 1) batch.push_back({kStatusBadRequest, nullptr, error.what()});
+      }
+      const auto is_queue_full = [](const JobReply& reply) {
+        return reply.status == kStatusQueueFull;
+      };
+      // A node refuses a request whole if it exceeds a limit, although a part of it may fit.
+      if (batch_items.size() > 1 && std::ranges::all_of(batch, is_queue_full)) {
+        max_item_count = batch_items.size() / 2;
+        continue;
+      }
+      std::optional<JobReply> failure;
+      for (std::size_t index = 0; index < batch.size(); ++index) {
+        if (is_retryable_status(batch[index].status)) {
+          failure = std::move(batch[index]);
+        } else {
+          replies[indices[index]] = std::move(batch[index]);
+          ++resolved_count;
+          has_resolved_entry_ = true;
+          retry_policy.record_progress();
+        }
+      }
+      on_progress(resolved_count);
+      if (!failure) {
+        max_item_count = std::min(kMaxBatchItemCount, max_item_count + 1 + (max_item_count / 4));
+      } else if (is_queue_full(*failure) && cluster_.owns_queue() && has_resolved_entry_) {
+        retry_policy.record_progress();
+        std::this_thread::sleep_for(kQueuePollInterval);
+      } else {
+        retry_policy.prepare_retry(failure->error);
+      }
+    }
+  } catch (const UnavailableError& error) {
+    for (JobReply& reply : replies) {
+      if (is_retryable_status(reply.status)) reply.error = error.what();
+    }
+    throw;
+  }
+}
+
 void JobClient::wait_for_jobs(std::span<JobReply> replies, milliseconds poll_interval,
                               const std::function<void()>& on_update) {
-  cluster_.extend_retry_timeout(kWaitRetryTimeout);
+  // A submission that has given up has already waited for a part of the outage.
+  cluster_.extend_retry_timeout(kWaitRetryTimeout - (outage_error_.empty()
+                                                         ? milliseconds::zero()
+                                                         : cluster_.get_retry_timeout()));
   RetryPolicy retry_policy(cluster_);
   while (true) {
     on_update();
@@ -175,11 +216,11 @@ Json JobClient::get_puzzle(const std::string& job_id) {
 }
 
 std::vector<JobReply> JobClient::cancel_jobs(std::span<const Json> job_ids) {
-  std::vector<JobReply> replies;
-  while (replies.size() < job_ids.size()) {
-    std::ranges::move(
-        send_batch("/v1/batch/cancel", "ids", select_batch(job_ids.subspan(replies.size())), {}),
-        std::back_inserter(replies));
+  std::vector<JobReply> replies(job_ids.size(), JobReply{kStatusUnavailable, nullptr, ""});
+  try {
+    resolve_entries("/v1/batch/cancel", "ids", job_ids, replies, [](std::size_t) {});
+  } catch (const UnavailableError&) {
+    if (!has_resolved_entry_) throw;
   }
   return replies;
 }

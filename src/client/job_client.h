@@ -51,7 +51,7 @@ class JobClient {
   Json get_job(const std::string& job_id);
   Json get_puzzle(const std::string& job_id);
 
-  // Returns one reply per ID or unique prefix, in order.
+  // Returns one reply per ID or unique prefix, in order. Retries like submit_jobs.
   std::vector<JobReply> cancel_jobs(std::span<const Json> job_ids);
 
   // Both pass each item to `on_item`, until it returns false or no item remains.
@@ -65,6 +65,11 @@ class JobClient {
   void import_records(std::span<const Json> records, const RefusalHandler& on_refusal);
 
  private:
+  // Posts each entry whose reply is retryable, until none is. If it throws UnavailableError, the
+  // remaining replies have that error.
+  void resolve_entries(const std::string& path, const std::string& list_key,
+                       std::span<const Json> entries, std::span<JobReply> replies,
+                       const std::function<void(std::size_t)>& on_progress);
   // Posts {list_key: items} and returns one reply per item.
   std::vector<JobReply> send_batch(const std::string& path, const std::string& list_key,
                                    std::span<const Json> items,
@@ -73,7 +78,7 @@ class JobClient {
                   const std::function<bool(const Json&)>& on_item);
 
   FailoverClient cluster_;
-  bool has_resolved_submission_ = false;
+  bool has_resolved_entry_ = false;
   std::string outage_error_;  // Why submissions have stopped; empty if they have not.
 };
 

@@ -1,3 +1,5 @@
+neroli_add_python_test(cli_solve_process solve_process_test.py)
+set_tests_properties(cli_solve_process PROPERTIES RESOURCE_LOCK loopback_ports)
 neroli_add_python_test(cli_design_output design_output_test.py)
 neroli_add_python_test(cli_invalid_pack invalid_pack_test.py)
 foreach(name IN ITEMS bench cluster credentials failover limits offline pack_design published render solution solve ssh upgrade worker)

@@ -91,7 +91,7 @@ class RunningClusterTest(CommandTest):
         self.assertEqual(len(list_names("--state", "queued,running")), 2)
         self.run_neroli("cancel", other_ids[0][:12], "0" * 64, other_ids[1], expected_status=2)
         self.assertEqual(list_names("--state", "queued,running"), [])
-        self.assertEqual(self.run_json("status", other_ids[0][:11])[0]["id"], other_ids[0])
+        self.assertEqual(self.get_job(other_ids[0][:11])["id"], other_ids[0])
         logs = "".join(path.read_text() for path in self.directory.glob("main/*.log"))
         self.assertIn(f'job {other_ids[0]} is cancelled with the token "main"', logs)
 

@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from support import PARKING, CommandTest, run_tests
@@ -25,6 +26,7 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         test.requests.append((self.server.server_port, self.client_address, body))
         status, reply = test.replies.pop(0) if test.replies else (503, ERROR)
+        time.sleep(test.delay_seconds)
         if status is None:
             self.close_connection = True
             return
@@ -43,6 +45,7 @@ class FailoverTest(CommandTest):
         super().setUp()
         self.requests = []
         self.replies = []
+        self.delay_seconds = 0
         self.run_neroli("cluster", "init", "--dir", "mock", "--local", 3)
         config = self.directory / "mock" / "cluster.toml"
         lines = config.read_text().splitlines()
@@ -80,9 +83,36 @@ class FailoverTest(CommandTest):
         self.assertEqual([row["state"] for row in rows], ["queued", "unknown"])
 
     def test_refusal_is_not_retried(self):
-        self.replies = [(401, ERROR)]
+        self.replies = [(405, ERROR)]
         self.assertIn("scripted", self.run_neroli("submit", PARKING, expected_status=2).stderr)
         self.assertEqual(len(self.requests), 1)
+
+    def test_token_is_wrong_only_if_most_nodes_refuse_it(self):
+        for status in (401, 421):
+            self.replies = [(status, ERROR), (503, ERROR), create_batch_reply(202)]
+            self.run_neroli("submit", PARKING)
+            self.replies = [(status, ERROR), (status, ERROR), create_batch_reply(202)]
+            self.assertIn("scripted", self.run_neroli("submit", PARKING, expected_status=2).stderr)
+
+    def test_slow_failures_of_entries_do_not_skip_the_last_node(self):
+        self.delay_seconds = 1.2
+        self.replies = [create_batch_reply(503)] * 2 + [create_batch_reply(202)]
+        self.run_neroli("submit", PARKING, "--timeout", 1)
+
+    def test_cancellation_retries_unresolved_entries(self):
+        self.replies = [
+            create_batch_reply(200, 503, state="cancelled"),
+            create_batch_reply(200, state="cancelled"),
+        ]
+        self.run_neroli("cancel", "aa", "bb")
+        self.assertEqual(self.requests[1][2], {"ids": ["bb"]})
+
+    def test_batch_that_is_refused_whole_is_split(self):
+        for refusal in (create_batch_reply(429, 429), (413, ERROR)):
+            self.requests.clear()
+            self.replies = [refusal, create_batch_reply(202), create_batch_reply(202)]
+            self.run_neroli("submit", PARKING, PARKING, "--timeout", 1)
+            self.assertEqual([len(body["entries"]) for _, _, body in self.requests], [2, 1, 1])
 
     def test_polling_reuses_the_connection(self):
         self.replies = [create_batch_reply(200)] * 3 + [create_batch_reply(200, state="cancelled")]

@@ -91,7 +91,7 @@ class LimitsTest(CommandTest):
         resource.prlimit(driver_process_id, resource.RLIMIT_FSIZE, (4 << 20, 4 << 20))
 
         def has_passed_driver_capacity():
-            [current_job] = self.run_json("status", job["id"])
+            current_job = self.get_job(job["id"])
             return current_job.get("progress", {}).get("positions_so_far", 0) > 20_000_000
 
         wait_until(has_passed_driver_capacity, "the other nodes have continued the search")

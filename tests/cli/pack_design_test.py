@@ -82,7 +82,7 @@ class PackDesignTest(CommandTest):
         (job,) = self.run_json("submit", LARGE_PUZZLE, *config)
 
         def has_remaining_time():
-            job.update(self.run_json("status", job["id"], *config)[0])
+            job.update(self.get_job(job["id"], *config))
             return job.get("progress", {}).get("estimated_remaining_seconds")
 
         wait_until(has_remaining_time, "the job has a forecast")

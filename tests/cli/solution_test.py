@@ -89,7 +89,8 @@ class SolutionTest(CommandTest):
         self.environment["NEROLI_CONFIG"] = str(config)
         submission = ("submit", self.puzzle, "--idempotency-key", "key", "--priority", "low")
         job_id = self.run_json(*submission)[0]["id"]
-        wait_until(lambda: "(proven)" in self.run_neroli("status", job_id).stdout, "it is solved")
+        wait_until(lambda: "proven_solution" in self.get_job(job_id), "it is solved")
+        self.assertIn("(proven)", self.run_neroli("status", job_id, expected_status=1).stdout)
         [job] = self.run_json("cancel", job_id)
         self.assertEqual((job["state"], job["priority"]), ("cancelled", "low"))
         self.assertEqual(job["proven_solution"], FIFTEEN_SOLUTION)
@@ -104,7 +105,7 @@ class SolutionTest(CommandTest):
 
         self.environment["NEROLI_CONFIG"] = str(self.start_cluster("second", 1))
         self.assertIn("Imported 1 jobs", self.run_neroli("import", "backup").stderr)
-        self.assertEqual(self.run_json("status", job_id), [job])
+        self.assertEqual(self.get_job(job_id), job)
         config = self.environment["NEROLI_CONFIG"]
         [searched] = self.run_json("solve", self.puzzle, "--solution-only", "--config", config)
         self.assertFalse(searched["from_stored_result"])

@@ -71,7 +71,8 @@ class CommandTest(unittest.TestCase):
             text=True,
             timeout=TIMEOUT_SECONDS,
         )
-        self.assertEqual(process.returncode, expected_status, f"{command}: {process.stderr}")
+        if expected_status is not None:
+            self.assertEqual(process.returncode, expected_status, f"{command}: {process.stderr}")
         return process
 
     def run_neroli(self, *arguments, expected_status=0):
@@ -86,6 +87,13 @@ class CommandTest(unittest.TestCase):
     def run_json(self, *arguments, expected_status=0):
         output = self.run_neroli(*arguments, "--json", expected_status=expected_status).stdout
         return [json.loads(line) for line in output.splitlines()]
+
+    def get_job(self, job_id, *arguments):
+        """Returns the job that `status` shows, after checking its exit status."""
+        process = self.run_neroli("status", job_id, *arguments, "--json", expected_status=None)
+        job = json.loads(process.stdout)
+        self.assertEqual(process.returncode, 0 if "result" in job else 1, process.stderr)
+        return job
 
     def write_file(self, name, text):
         path = self.directory / name

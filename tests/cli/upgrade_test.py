@@ -49,7 +49,7 @@ class UpgradeTest(CommandTest):
         lines = (self.old_directory / "ended-jobs.jsonl").read_text().splitlines()
         self.assertEqual(len(self.run_json("jobs")), len(lines) + 1)
         for expected in map(json.loads, lines):
-            status = 1 if expected["state"] == "failed" else 0
+            status = 0 if expected["state"] == "complete" else 1
             (job,) = self.run_json("status", expected["id"], expected_status=status)
             self.assertEqual(select_fields(job, expected), expected)
         (job,) = self.run_json("solve", UNFINISHED_PUZZLE, "--idempotency-key", "fixture")

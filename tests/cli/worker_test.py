@@ -58,7 +58,7 @@ class WorkerTest(CommandTest):
 
     def wait_for_width(self, job_id, width):
         def get_width():
-            return self.run_json("status", job_id)[0].get("progress", {}).get("node_count")
+            return self.get_job(job_id).get("progress", {}).get("node_count")
 
         wait_until(lambda: get_width() == width, f"the search has {width} members")
 

@@ -63,7 +63,7 @@ ExitStatus run_status(const Options& options) {
   const Json job = connect_to_cluster(options).get_job(options.job_id);
   print_job_state(job, options);
   if (options.output_format == OutputFormat::kText) fmt::print("{}", format_proven_solution(job));
-  return job.at("state") == "failed" ? ExitStatus::kFailure : ExitStatus::kSuccess;
+  return job.contains("result") ? ExitStatus::kSuccess : ExitStatus::kFailure;
 }
 
 ExitStatus run_result(const Options& options) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/uuid/name_generator_sha1.hpp>
 #include <boost/uuid/random_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
 #include <chrono>
@@ -21,6 +22,23 @@ using client::JobReply;
 using client::Json;
 using std::chrono::milliseconds;
 
+namespace {
+
+milliseconds get_retry_timeout(const Options& options) {
+  return std::chrono::duration_cast<milliseconds>(
+      std::chrono::duration<double>(options.retry_timeout_seconds));
+}
+
+// The index keeps equal puzzles with different names apart. A valid key gives a valid one.
+std::string derive_entry_key(const std::string& key, std::size_t index) {
+  constexpr std::size_t kMaxKeySize = 256;
+  std::string entry_key = fmt::format("{}:{}", key, index);
+  if (entry_key.size() <= kMaxKeySize || key.size() > kMaxKeySize) return entry_key;
+  return to_string(boost::uuids::name_generator_sha1(boost::uuids::ns::oid())(entry_key));
+}
+
+}  // namespace
+
 void require_config_file(const Options& options) {
   if (options.config_file.empty()) {
     throw InputError("no cluster is given: pass --config DIR/cluster.toml or set NEROLI_CONFIG");
@@ -30,8 +48,7 @@ void require_config_file(const Options& options) {
 client::JobClient connect_to_cluster(const Options& options) {
   require_config_file(options);
   client::ClusterAccess access = create_cluster_access(load_cluster_config(options.config_file));
-  access.retry_timeout = std::chrono::duration_cast<milliseconds>(
-      std::chrono::duration<double>(options.retry_timeout_seconds));
+  access.retry_timeout = get_retry_timeout(options);
   return client::JobClient(std::move(access));
 }
 
@@ -42,8 +59,11 @@ SolverSession::SolverSession(const Options& options) {
   }
   cluster_.emplace(options.node_count, options.resources);
   client::ClusterAccess access = create_cluster_access(cluster_->get_config());
-  // The supervisor reports a cluster that has stopped, so one that does not answer is only busy.
-  access.retry_timeout = std::chrono::hours(24);
+  // The nodes share this machine and have yet to start, and a full disk can stop them for good.
+  access.retry_timeout =
+      std::max<milliseconds>(get_retry_timeout(options),
+                             std::chrono::minutes(1) + std::chrono::seconds(options.node_count));
+  access.owns_queue = true;
   client_.emplace(std::move(access));
 }
 
@@ -101,11 +121,10 @@ std::vector<JobReply> submit_entries(client::JobClient& client,
     if (entries[index].error) continue;
     Json puzzle = encode_definition(entries[index].parsed->definition);
     puzzle["name"] = entries[index].name;
-    // The index keeps equal puzzles with different names apart.
     submissions.push_back(
         {{"puzzle", std::move(puzzle)},
          {"idempotency_key",
-          first_index + entries.size() == 1 ? key : fmt::format("{}:{}", key, first_index + index)},
+          first_index + entries.size() == 1 ? key : derive_entry_key(key, first_index + index)},
          {"max_positions", options.max_positions},
          {"hardest_start", options.finds_hardest_start},
          {"analyze", options.analyzes},
@@ -148,8 +167,9 @@ void wait_with_progress(client::JobClient& client, std::span<client::JobReply> r
     if (job_count == 1 && is_progress_visible() && job.contains("proven_solution") &&
         !std::exchange(has_shown_solution, true)) {
       clear_progress();
-      fmt::print(stderr, "{}\nThe search continues for the counts; --solution-only stops here.\n",
-                 format_proven_solution(job));
+      print_notice(
+          fmt::format("{}\nThe search continues for the counts; --solution-only stops here.\n",
+                      format_proven_solution(job)));
     }
     show_progress(fmt::format(
         "{:.1f} s  {}{}  {}", elapsed.count(),

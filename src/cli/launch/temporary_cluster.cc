@@ -6,11 +6,15 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
+#include <cerrno>
+#include <climits>
 #include <csignal>
 #include <cstdio>
 #include <map>
 #include <vector>
 
+#include "base/errors.h"
 #include "cli/exit_status.h"
 #include "cli/launch/loopback_ports.h"
 #include "cli/process.h"
@@ -21,10 +25,13 @@
 namespace neroli::cli {
 namespace {
 
+constexpr char kPathPrefix = '\0';
+
 volatile std::sig_atomic_t supervisor_process_id = 0;
 
 // Listeners 2i and 2i + 1 are the peer and HTTP ports of node i.
 struct ClusterPlan {
+  std::vector<NodeConfig> nodes;
   std::filesystem::path directory;
   ClusterConfig config;
   NodeResources resources;
@@ -88,12 +95,33 @@ void monitor_nodes(std::map<pid_t, NodeId>& running_nodes) {
   }
 }
 
+// Only the supervisor creates the directory, so that no signal to the command can leave it behind.
+// Writes its path, or else the error, to `report`, as one message. Returns true for a path.
+bool create_cluster_files(ClusterPlan& plan, UniqueDescriptor report) {
+  std::string message;
+  bool has_succeeded = false;
+  try {
+    plan.directory = create_temporary_directory();
+    plan.config = initialize_cluster_directory(plan.directory, plan.nodes);
+    resolve_node_options(create_node_options(plan.config, 0, plan.directory, plan.resources));
+    message = kPathPrefix + plan.directory.string();
+    has_succeeded = true;
+  } catch (const std::exception& error) {
+    message = error.what();
+  }
+  return write(report.get(), message.data(), message.size()) > 0 && has_succeeded;
+}
+
 // Precondition: the handled signals are blocked.
-void supervise_nodes(ClusterPlan& plan) {
+void supervise_nodes(ClusterPlan& plan, UniqueDescriptor report) {
   // A signal to the command's process group must not end the supervisor before its cleanup.
   setpgid(0, 0);
   for (const int signal_number : {SIGPIPE, SIGHUP, SIGTTOU}) std::signal(signal_number, SIG_IGN);
   dup2(STDERR_FILENO, STDOUT_FILENO);
+  if (!create_cluster_files(plan, std::move(report))) {
+    std::filesystem::remove_all(plan.directory);
+    return;
+  }
   std::map<pid_t, NodeId> running_nodes;
   try {
     for (const NodeConfig& node : plan.config.nodes) {
@@ -118,7 +146,17 @@ void stop_supervisor() {
   waitpid(supervisor_process_id, nullptr, 0);
 }
 
+// Async-signal-safe. The process can have other children, which it has inherited through exec.
+bool has_supervisor_ended() {
+  const int saved_errno = errno;
+  siginfo_t child{};
+  waitid(P_PID, supervisor_process_id, &child, WEXITED | WNOHANG | WNOWAIT);
+  errno = saved_errno;
+  return child.si_pid != 0;
+}
+
 void handle_signal(int signal_number) {
+  if (signal_number == SIGCHLD && !has_supervisor_ended()) return;
   stop_supervisor();
   if (signal_number != SIGCHLD) {
     std::raise(signal_number);  // Delivered when this handler returns.
@@ -133,7 +171,7 @@ void install_signal_handlers() {
   struct sigaction action{};
   action.sa_handler = handle_signal;
   action.sa_mask = get_handled_signals();
-  action.sa_flags = SA_NOCLDSTOP;
+  action.sa_flags = SA_NOCLDSTOP | SA_RESTART;
   for (const int signal_number : {SIGINT, SIGTERM, SIGCHLD}) {
     sigaction(signal_number, &action, nullptr);
   }
@@ -144,26 +182,35 @@ void install_signal_handlers() {
 TemporaryCluster::TemporaryCluster(std::size_t node_count, const NodeResources& resources) {
   ClusterPlan plan;
   plan.resources = resources;
-  std::vector<NodeConfig> nodes = create_local_node_configs(node_count, kDefaultBasePort);
-  for (NodeConfig& node : nodes) {
+  plan.nodes = create_local_node_configs(node_count, kDefaultBasePort);
+  for (NodeConfig& node : plan.nodes) {
     node.peer_address.port = plan.listeners.emplace_back(listen_on_loopback(0)).port;
     node.http_address.port = plan.listeners.emplace_back(listen_on_loopback(0)).port;
   }
 
+  std::array<int, 2> pipe_ends{};
+  check_system_call(pipe(pipe_ends.data()), "pipe");
+  const UniqueDescriptor reader(pipe_ends[0]);
+  UniqueDescriptor writer(pipe_ends[1]);
   mask_handled_signals(SIG_BLOCK);
-  plan.directory = create_temporary_directory();
+  std::fflush(stdout);
+  supervisor_process_id = fork_child(SIGTERM, [&] { supervise_nodes(plan, std::move(writer)); });
+  close(writer.release());
   try {
-    plan.config = initialize_cluster_directory(plan.directory, nodes);
-    resolve_node_options(create_node_options(plan.config, 0, plan.directory, resources));
-    std::fflush(stdout);
-    supervisor_process_id = fork_child(SIGTERM, [&] { supervise_nodes(plan); });
+    std::string message(PIPE_BUF, '\0');
+    message.resize(check_system_call(
+        static_cast<int>(read(reader.get(), message.data(), message.size())), "read"));
+    if (message.empty()) throw std::runtime_error("the temporary cluster has stopped");
+    if (message[0] != kPathPrefix) throw InputError(message);
+    config_ =
+        load_cluster_config(std::filesystem::path(message.substr(1)) / kClusterConfigFileName);
   } catch (...) {
-    std::filesystem::remove_all(plan.directory);
+    stop_supervisor();
+    mask_handled_signals(SIG_UNBLOCK);
     throw;
   }
   install_signal_handlers();
   mask_handled_signals(SIG_UNBLOCK);
-  config_ = std::move(plan.config);
 }
 
 TemporaryCluster::~TemporaryCluster() {

@@ -15,7 +15,7 @@ namespace neroli::cli {
 class TemporaryCluster {
  public:
   // The nodes' ports accept connections as soon as this returns. Throws InputError.
-  // Precondition: the process has one thread, no child and no other TemporaryCluster.
+  // Precondition: the process has one thread and no other TemporaryCluster.
   TemporaryCluster(std::size_t node_count, const NodeResources& resources);
   ~TemporaryCluster();
   TemporaryCluster(const TemporaryCluster&) = delete;

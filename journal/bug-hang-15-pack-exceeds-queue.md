@@ -1,0 +1,12 @@
+# HANG-15: a pack that exceeded the queue hung `solve`
+
+**Found by** a model that tested 0.4.0: `solve --memory 64MiB` of 1,000 easy puzzles printed nothing.
+
+**Cause.** A node admits a batch whole or not at all, and the client repeated the same batch, which never fits an empty queue.
+
+**Fix.** The client halves a batch that gets 429, 413 or 400 as a whole, and lets it grow by a quarter after each success. A single
+entry that is too large is reported as invalid.
+
+**Cost.** While the queue is full, a pack takes more and smaller requests.
+
+**Test.** `test_batch_that_is_refused_whole_is_split` in `tests/cli/failover_test.py`.

@@ -1,0 +1,46 @@
+"""`solve` and `status` as processes: other children, failing streams, signals and exit statuses."""
+
+import json
+import os
+import subprocess
+
+from support import BINARY, LARGE_PUZZLE, PARKING, CommandTest, run_tests, wait_until
+
+
+class SolveProcessTest(CommandTest):
+    def test_end_of_an_inherited_child_is_not_the_end_of_the_cluster(self):
+        command = (BINARY, "solve", LARGE_PUZZLE, "--max-seconds", 2, "--threads", 1)
+        script = 'sleep 1 & exec "$@"'
+        process = self.run_program("sh", "-c", script, "sh", *command, expected_status=1)
+        self.assertIn("max_seconds", process.stderr)
+
+    def test_warning_to_a_full_device_keeps_the_result(self):
+        puzzle = self.write_file("tiles.txt", "1 2 3\n4 0 5\n")
+        script = 'exec "$@" 2>/dev/full'
+        process = self.run_program("sh", "-c", script, "sh", BINARY, "solve", puzzle, "--json")
+        self.assertEqual(json.loads(process.stdout)["result"]["optimal_moves"], 1)
+
+    def test_sigkill_right_after_the_creation_of_the_directory_leaves_no_file(self):
+        for _ in range(5):
+            command = [BINARY, "solve", LARGE_PUZZLE, "--max-seconds", "60", "--threads", "1"]
+            with subprocess.Popen(command, env=self.environment) as process:
+                while process.poll() is None and not os.listdir(self.temporary_directory):
+                    pass
+                process.kill()
+            wait_until(lambda: not os.listdir(self.temporary_directory), "the files are removed")
+
+    def test_pack_accepts_the_longest_idempotency_key(self):
+        rows = self.run_json("solve", PARKING, PARKING, "--idempotency-key", "k" * 256)
+        self.assertEqual(len({row["id"] for row in rows}), 2)
+
+    def test_status_succeeds_only_with_a_result(self):
+        config = ("--config", self.start_cluster("cluster", 1))
+        job_id = self.run_json("submit", LARGE_PUZZLE, *config)[0]["id"]
+        self.run_neroli("status", job_id, *config, expected_status=1)
+        self.run_neroli("cancel", job_id, *config)
+        self.run_neroli("status", job_id, *config, expected_status=1)
+        self.run_neroli("status", self.run_json("solve", PARKING, *config)[0]["id"], *config)
+
+
+if __name__ == "__main__":
+    run_tests()
