@@ -7,6 +7,11 @@
 **Fix.** The client halves a batch that gets 429, 413 or 400 as a whole, and lets it grow by a quarter after each success. A single
 entry that is too large is reported as invalid.
 
-**Cost.** While the queue is full, a pack takes more and smaller requests.
+That did not end the hang: the node then answered 503, "cannot free 3 MiB", although the same pack passed on a running cluster. A
+temporary node is forked, and had inherited the parsed pack, which counts toward its `--memory`. The cluster now starts before any
+input is read.
 
-**Test.** `test_batch_that_is_refused_whole_is_split` in `tests/cli/failover_test.py`.
+**Cost.** `solve` starts its cluster even if no input is valid. While the queue is full, a pack takes more and smaller requests.
+
+**Tests.** `test_nodes_do_not_inherit_the_memory_of_the_inputs` in `tests/cli/solve_process_test.py`, and
+`test_batch_that_is_refused_whole_is_split` in `tests/cli/failover_test.py`.

@@ -29,6 +29,14 @@ class SolveProcessTest(CommandTest):
                 process.kill()
             wait_until(lambda: not os.listdir(self.temporary_directory), "the files are removed")
 
+    def test_nodes_do_not_inherit_the_memory_of_the_inputs(self):
+        goal = ["A" + "." * 31] + ["." * 32] * 31
+        row = json.dumps({"start": ["A#" + "#" * 30] + ["#" * 32] * 31, "goal": [goal] * 25})
+        pack = self.write_file("pack.jsonl", "\n".join([row] * 900))
+        command = ("solve", pack, "--memory", "64MiB", "--threads", 1)
+        rows = self.run_json(*command)
+        self.assertEqual(sum("result" in row for row in rows), 900)
+
     def test_pack_accepts_the_longest_idempotency_key(self):
         rows = self.run_json("solve", PARKING, PARKING, "--idempotency-key", "k" * 256)
         self.assertEqual(len({row["id"] for row in rows}), 2)

@@ -22,6 +22,7 @@ void require_config_file(const Options& options);
 client::JobClient connect_to_cluster(const Options& options);
 
 // A client of the cluster that --config names or, without that option, of a temporary cluster.
+// Create it before reading the inputs: forked nodes count the inherited heap toward --memory.
 class SolverSession {
  public:
   explicit SolverSession(const Options& options);

@@ -28,9 +28,8 @@ Options separate_result_path(Options options) {
 }
 
 // Sets the result of each card whose job completes, and prints the cause for each other one.
-void solve_cards(const std::vector<PuzzleEntry>& entries, const Options& options,
-                 std::vector<BookletCard>& cards) {
-  SolverSession session(options);
+void solve_cards(SolverSession& session, const std::vector<PuzzleEntry>& entries,
+                 const Options& options, std::vector<BookletCard>& cards) {
   std::vector<client::JobReply> replies = submit_entries(session.get_client(), entries, options);
   wait_with_progress(session.get_client(), replies, [&](std::size_t index) {
     const client::JobReply& reply = replies[index];
@@ -92,6 +91,8 @@ void write_booklet_file(const std::vector<BookletCard>& cards, const Options& op
 
 ExitStatus run_render(const Options& parsed_options) {
   const Options options = separate_result_path(parsed_options);
+  std::optional<SolverSession> session;
+  if (options.result_path.empty() && !options.draws_start_only) session.emplace(options);
   const std::vector<PuzzleEntry> entries = read_inputs(options);
   std::vector<BookletCard> cards;
   for (const PuzzleEntry& entry : entries) {
@@ -109,8 +110,9 @@ ExitStatus run_render(const Options& parsed_options) {
   if (!options.result_path.empty()) {
     if (cards.size() > 1) throw InputError("a result file applies to one puzzle, not to a pack");
     cards[0].result = read_verified_result(cards[0].puzzle, options.result_path);
-  } else if (!options.draws_start_only) {
-    solve_cards(entries, options, cards);
+  } else if (session) {
+    solve_cards(*session, entries, options, cards);
+    session.reset();
   }
   const auto lacks_result = [](const BookletCard& card) { return !card.result; };
   if (!options.draws_start_only && std::ranges::any_of(cards, lacks_result)) {

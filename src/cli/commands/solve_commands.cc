@@ -101,7 +101,7 @@ bool has_valid_entry(const std::vector<PuzzleEntry>& entries) {
 class PackPipeline {
  public:
   PackPipeline(const Options& options, bool awaits_results)
-      : options_(options), awaits_results_(awaits_results) {}
+      : options_(options), awaits_results_(awaits_results), session_(options) {}
 
   ExitStatus process_inputs() {
     std::vector<PuzzleEntry> entries;
@@ -128,7 +128,6 @@ class PackPipeline {
     std::vector<JobReply> replies;
   };
 
-  // Needs no cluster.
   void print_invalid_pack(const std::vector<PuzzleEntry>& entries) const {
     OutcomePrinter printer(entries, options_, /*shows_id=*/!awaits_results_);
     JobReply no_reply;
@@ -136,9 +135,8 @@ class PackPipeline {
   }
 
   void submit_chunk(std::vector<PuzzleEntry> entries) {
-    if (!session_) session_ = std::make_unique<SolverSession>(options_);
     std::vector<JobReply> replies =
-        submit_entries(session_->get_client(), entries, options_, submitted_count_);
+        submit_entries(session_.get_client(), entries, options_, submitted_count_);
     if (!printer_)
       printer_ = std::make_unique<OutcomePrinter>(entries, options_, /*shows_id=*/!awaits_results_);
     submitted_count_ += entries.size();
@@ -157,7 +155,7 @@ class PackPipeline {
     if (awaits_results_) {
       progress_.following_count =
           submitted_count_ - progress_.preceding_count - chunk.entries.size();
-      wait_with_progress(session_->get_client(), chunk.replies, print_entry, progress_);
+      wait_with_progress(session_.get_client(), chunk.replies, print_entry, progress_);
       progress_.preceding_count += chunk.entries.size();
     } else {
       for (std::size_t index = 0; index < chunk.entries.size(); ++index) print_entry(index);
@@ -167,8 +165,8 @@ class PackPipeline {
 
   const Options& options_;
   bool awaits_results_;
-  std::unique_ptr<SolverSession> session_;  // These two are null until the first chunk.
-  std::unique_ptr<OutcomePrinter> printer_;
+  SolverSession session_;
+  std::unique_ptr<OutcomePrinter> printer_;  // Null until the first chunk.
   std::deque<Chunk> chunks_;
   std::size_t submitted_count_ = 0;
   PackProgress progress_;
