@@ -74,9 +74,12 @@ RepresentationCheck check_representation(const Puzzle& puzzle, RepresentationKin
   job.submit_job(0, {.max_positions = seed % 3 == 0 ? 0 : expected.result.reachable_positions,
                      .find_hardest_start = true,
                      .representation = kind});
+  const std::uint64_t rejection_count = get_probe_counts()["engine.rejected_step"];
   const bool has_faults = seed % 2 == 1 && restart_members(job.cluster.simulator);
   const Job ended_job = job.wait_for_end(0);
   if (!ended_job.outcome) return {ended_job.error, ""};
+  if (get_probe_counts()["engine.rejected_step"] != rejection_count)
+    return {"", "a replay has not reproduced the digests"};
   return {"", find_difference(*ended_job.outcome, expected, has_faults) +
                   find_solution_only_difference(job, kind, expected.result)};
 }

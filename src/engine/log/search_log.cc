@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "engine/protocol/search_history.h"
+#include "jobs/job_record.h"
 
 namespace neroli {
 namespace {
@@ -304,11 +305,19 @@ std::string get_file_job_id(const std::string& file_name) {
   return file_name.substr(0, file_name.find('-'));
 }
 
-std::vector<LogEntry> read_log_files(FileSystem& file_system) {
+std::vector<std::string> list_log_files(FileSystem& file_system) {
   std::vector<std::string> names;
   capture_failure([&] { names = file_system.list_files(); });
+  std::erase_if(names, [](const std::string& name) {
+    const std::string job_id = get_file_job_id(name);
+    return job_id == name || !parse_job_id(job_id);
+  });
+  return names;
+}
+
+std::vector<LogEntry> read_log_files(FileSystem& file_system) {
   std::vector<LogEntry> entries;
-  for (const std::string& name : names) {
+  for (const std::string& name : list_log_files(file_system)) {
     const auto file = std::make_shared<SegmentFile>(file_system, name);
     capture_failure([&] {
       for (auto& [header, blocks] : file->read_footers()) {

@@ -102,7 +102,11 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
 // Returns the job that a file of a SearchLog belongs to.
 std::string get_file_job_id(const std::string& file_name);
 
-// Returns the entries of an earlier process, and removes the files that have none. Blocks.
+// Returns the files whose names start with a job ID and a hyphen, as those of every release do. Any
+// other file is the user's, and must not be removed. Blocks.
+std::vector<std::string> list_log_files(FileSystem& file_system);
+
+// Returns the entries of an earlier process, and removes the log files that have none. Blocks.
 std::vector<LogEntry> read_log_files(FileSystem& file_system);
 
 }  // namespace neroli

@@ -214,7 +214,7 @@ void SearchNode::remove_orphaned_files(std::function<bool(const std::string&)> i
   const auto names = std::make_shared<std::vector<std::string>>();
   FileSystem* file_system = environment_.file_system;
   environment_.file_executor->submit_work(
-      [names, file_system] { capture_failure([&] { *names = file_system->list_files(); }); },
+      [names, file_system] { *names = list_log_files(*file_system); },
       [this, names, file_system, is_ended = std::move(is_ended)] {
         for (const std::string& name : *names) {
           if (!is_ended(get_file_job_id(name))) continue;
