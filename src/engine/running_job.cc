@@ -23,17 +23,26 @@ SearchRequest apply_analysis_limit(SearchRequest request) {
 }  // namespace
 
 RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
-                       SearchRequest request, std::function<void()> handle_end)
+                       AnalysisLoad& analysis_load, SearchRequest request,
+                       std::function<void()> handle_end)
     : environment_(node.get_environment()),
       host_(host),
+      analysis_load_(analysis_load),
       request_(apply_analysis_limit(std::move(request))),
       handle_end_(std::move(handle_end)),
       driver_(std::make_shared<JobDriver>(node, host, exclusions, request_,
                                           std::bind_front(&RunningJob::handle_search_end, this))),
-      forecaster_(environment_, request_, [this] { return driver_->get_progress(); }) {
+      forecaster_(environment_, request_, [this] { return get_search_progress(); }) {
   if (request_.options.max_seconds > 0) {
     time_limit_timer_ = environment_.clock->start_timer({}, [this] { enforce_time_limit(); });
   }
+}
+
+SearchProgress RunningJob::get_search_progress() const {
+  SearchProgress progress = driver_->get_progress();
+  if (analysis_ && analysis_->is_waiting())
+    progress.waiting_reason = "other analyses are using the threads or the memory of its driver";
+  return progress;
 }
 
 // The search time stops while the job waits, so the timer can expire early.
@@ -69,7 +78,7 @@ void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outc
     analyzed.analysis = std::move(analysis);
     end_job(std::move(analyzed));
   };
-  analysis_.emplace(environment_, request_.canonical_puzzle, searched->result,
+  analysis_.emplace(environment_, analysis_load_, request_.canonical_puzzle, searched->result,
                     AnalysisTask::Callbacks{std::move(complete_job),
                                             std::bind_front(&RunningJob::end_job, this)});
 }

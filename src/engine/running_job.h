@@ -16,19 +16,21 @@ namespace neroli {
 class RunningJob {
  public:
   // `handle_end` runs just before the host learns the outcome, and may destroy this object.
-  RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions, SearchRequest request,
-             std::function<void()> handle_end);
+  RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
+             AnalysisLoad& analysis_load, SearchRequest request, std::function<void()> handle_end);
 
   [[nodiscard]] std::shared_ptr<JobDriver> get_driver() const { return driver_; }
   [[nodiscard]] SearchProgress get_progress() const;
 
  private:
+  [[nodiscard]] SearchProgress get_search_progress() const;
   void enforce_time_limit();
   void handle_search_end(std::variant<SearchOutcome, std::string> outcome);
   void end_job(std::variant<SearchOutcome, std::string> outcome);
 
   Environment& environment_;
   SearchHost& host_;
+  AnalysisLoad& analysis_load_;
   SearchRequest request_;
   std::function<void()> handle_end_;
   std::shared_ptr<JobDriver> driver_;

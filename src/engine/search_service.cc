@@ -76,7 +76,8 @@ class NodeSearchService : public SearchService {
       exclusions_.record_failed_links({{node_.get_resources().node_id, *lost_id}});
     }
     const auto erase_job = [this, job_id] { jobs_.erase(job_id); };
-    jobs_.try_emplace(job_id, node_, host_, exclusions_, std::move(request), erase_job);
+    jobs_.try_emplace(job_id, node_, host_, exclusions_, analysis_load_, std::move(request),
+                      erase_job);
     jobs_.at(job_id).get_driver()->start_job();
   }
 
@@ -100,6 +101,7 @@ class NodeSearchService : public SearchService {
   NodeMemberService members_;
   SearchNode& node_ = members_.get_node();
   ExclusionList exclusions_;
+  AnalysisLoad analysis_load_;
   std::map<std::string, RunningJob> jobs_;
 };
 

@@ -10,56 +10,93 @@ namespace neroli {
 namespace {
 
 constexpr std::uint64_t kPositionsPerSlice = 200'000;
-
-// One slice owns it at a time.
-struct AnalysisState {
-  std::string canonical_puzzle;
-  PuzzleResult result;
-  LocalSearchLimits limits;
-  AnalysisTask::Callbacks callbacks;
-  std::optional<PuzzleAnalyzer> analyzer{};
-  std::optional<PuzzleAnalysis> analysis{};
-  std::string error{};
-};
-
-void run_slice(AnalysisState& state) {
-  try {
-    if (!state.analyzer) {
-      state.analyzer.emplace(deserialize_puzzle(state.canonical_puzzle), state.result,
-                             state.limits);
-    }
-    state.analysis = state.analyzer->continue_analysis(kPositionsPerSlice);
-  } catch (const std::exception& error) {
-    state.error = error.what();
-  }
-}
-
-void submit_slice(Executor& executor, const std::shared_ptr<AnalysisState>& state) {
-  const auto finish_slice = [&executor, state] {
-    if (state->limits.stop_token.stop_requested()) return;
-    if (state->analysis) return state->callbacks.on_complete(std::move(*state->analysis));
-    if (!state->error.empty()) return state->callbacks.on_failure(std::move(state->error));
-    submit_slice(executor, state);
-  };
-  const auto work = [state] { run_slice(*state); };
-  if (!state->analyzer && state->result.reachable_positions <= kPositionsPerSlice) {
-    executor.submit_short_work(work, finish_slice);
-  } else {
-    executor.submit_work(work, finish_slice);
-  }
-}
+constexpr Duration kAdmissionInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
-AnalysisTask::AnalysisTask(const Environment& environment, std::string canonical_puzzle,
-                           PuzzleResult result, Callbacks callbacks) {
-  submit_slice(*environment.compute_executor,
-               std::make_shared<AnalysisState>(
-                   AnalysisState{.canonical_puzzle = std::move(canonical_puzzle),
-                                 .result = std::move(result),
-                                 .limits = {kMaxAnalysisPositions, environment.memory_accountant,
-                                            stop_source_.get_token()},
-                                 .callbacks = std::move(callbacks)}));
+// Belongs to a worker while a slice runs.
+struct AnalysisTask::State {
+  void run_slice() {
+    try {
+      if (!analyzer) analyzer.emplace(deserialize_puzzle(canonical_puzzle), result, limits);
+      analysis = analyzer->continue_analysis(kPositionsPerSlice);
+    } catch (const std::exception& exception) {
+      error = exception.what();
+      lacks_memory = dynamic_cast<const AnalysisMemoryError*>(&exception) != nullptr;
+      analyzer.reset();
+    }
+  }
+
+  std::string canonical_puzzle;
+  PuzzleResult result;
+  LocalSearchLimits limits;
+  std::optional<PuzzleAnalyzer> analyzer{};
+  std::optional<PuzzleAnalysis> analysis{};
+  std::string error{};
+  bool lacks_memory = false;
+};
+
+AnalysisTask::AnalysisTask(const Environment& environment, AnalysisLoad& load,
+                           std::string canonical_puzzle, PuzzleResult result, Callbacks callbacks)
+    : environment_(environment),
+      load_(load),
+      canonical_puzzle_(std::move(canonical_puzzle)),
+      result_(std::move(result)),
+      callbacks_(std::move(callbacks)) {
+  start_when_admitted();
+}
+
+AnalysisTask::~AnalysisTask() {
+  stop_source_.request_stop();
+  if (state_) --load_.running_count;
+  if (is_exclusive_) --load_.exclusive_count;
+}
+
+bool AnalysisTask::is_large() const { return result_.reachable_positions > kPositionsPerSlice; }
+
+void AnalysisTask::start_when_admitted() {
+  const bool has_free_thread =
+      load_.exclusive_count == 0 &&
+      load_.running_count < environment_.compute_executor->get_thread_count();
+  if (is_exclusive_ ? load_.running_count > 0 : is_large() && !has_free_thread) {
+    admission_timer_ =
+        environment_.clock->start_timer(kAdmissionInterval, [this] { start_when_admitted(); });
+    return;
+  }
+  ++load_.started_count;
+  if (load_.running_count++ == 0) sole_started_count_ = load_.started_count;
+  state_ = std::make_shared<State>(
+      State{canonical_puzzle_,
+            result_,
+            {kMaxAnalysisPositions, environment_.memory_accountant, stop_source_.get_token()}});
+  submit_slice();
+}
+
+void AnalysisTask::submit_slice() {
+  const auto work = [state = state_] { state->run_slice(); };
+  const auto completion = [this, stop_token = stop_source_.get_token()] {
+    if (!stop_token.stop_requested()) finish_slice();
+  };
+  if (!state_->analyzer && !is_large()) {
+    environment_.compute_executor->submit_short_work(work, completion);
+  } else {
+    environment_.compute_executor->submit_work(work, completion);
+  }
+}
+
+void AnalysisTask::finish_slice() {
+  if (state_->lacks_memory && !is_exclusive_ && sole_started_count_ != load_.started_count) {
+    state_ = nullptr;
+    --load_.running_count;
+    is_exclusive_ = true;
+    ++load_.exclusive_count;
+    return start_when_admitted();
+  }
+  if (!state_->analysis && state_->error.empty()) return submit_slice();
+  // The callback can destroy this object.
+  const Callbacks callbacks = std::move(callbacks_);
+  if (state_->analysis) return callbacks.on_complete(std::move(*state_->analysis));
+  callbacks.on_failure(std::move(state_->error));
 }
 
 }  // namespace neroli

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <stop_token>
@@ -10,8 +11,16 @@
 
 namespace neroli {
 
-// Runs a PuzzleAnalyzer on a node's compute threads, in slices between which other jobs run.
-// Destruction cancels it. Use it only on the event thread.
+// The analyses of one node. Only AnalysisTask accesses it.
+struct AnalysisLoad {
+  std::size_t running_count = 0;
+  std::size_t exclusive_count = 0;  // Those that run alone, or wait to.
+  std::uint64_t started_count = 0;
+};
+
+// Runs a PuzzleAnalyzer on a node's compute threads, in slices between which other jobs run. A
+// large analysis waits for a free thread. One that lacks memory beside others starts again, and
+// runs alone. Destruction cancels it. Use it only on the event thread.
 class AnalysisTask {
  public:
   // Exactly one runs, unless the task is destroyed first. It may destroy the task.
@@ -20,14 +29,33 @@ class AnalysisTask {
     std::function<void(std::string error)> on_failure;
   };
 
-  AnalysisTask(const Environment& environment, std::string canonical_puzzle, PuzzleResult result,
-               Callbacks callbacks);
+  // `environment` and `load` must outlive the task.
+  AnalysisTask(const Environment& environment, AnalysisLoad& load, std::string canonical_puzzle,
+               PuzzleResult result, Callbacks callbacks);
   AnalysisTask(const AnalysisTask&) = delete;
   AnalysisTask& operator=(const AnalysisTask&) = delete;
-  ~AnalysisTask() { stop_source_.request_stop(); }
+  ~AnalysisTask();
+
+  [[nodiscard]] bool is_large() const;
+  [[nodiscard]] bool is_waiting() const { return state_ == nullptr; }
 
  private:
+  struct State;
+
+  void start_when_admitted();
+  void submit_slice();
+  void finish_slice();
+
+  const Environment& environment_;
+  AnalysisLoad& load_;
+  std::string canonical_puzzle_;
+  PuzzleResult result_;
+  Callbacks callbacks_;
   std::stop_source stop_source_;
+  std::shared_ptr<State> state_;  // Null while it waits.
+  bool is_exclusive_ = false;
+  std::uint64_t sole_started_count_ = 0;  // load_.started_count, if it has started alone.
+  std::unique_ptr<Timer> admission_timer_;
 };
 
 }  // namespace neroli

@@ -84,7 +84,7 @@ bool PuzzleAnalyzer::complete_next_depth() {
   if (search_.get_state() == LocalSearchState::kStopped) {
     throw AnalysisLimitError("the analysis was stopped");
   }
-  throw AnalysisLimitError(fmt::format(
+  throw AnalysisMemoryError(fmt::format(
       "analyze cannot search {} in one node's memory; raise --memory or omit that option",
       subject));
 }

@@ -21,6 +21,12 @@ class AnalysisLimitError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// That limit is the memory, which other work may be using.
+class AnalysisMemoryError : public AnalysisLimitError {
+ public:
+  using AnalysisLimitError::AnalysisLimitError;
+};
+
 // Returns the error of a job whose `subject`, such as "the puzzle", is too large to analyze.
 std::string describe_analysis_limit(std::string_view subject, std::uint64_t max_positions);
 

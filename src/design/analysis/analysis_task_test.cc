@@ -1,0 +1,56 @@
+#include "design/analysis/analysis_task.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <vector>
+
+#include "puzzle/canonical_form.h"
+#include "puzzle/formats/test_helpers.h"
+#include "testing/simulation/simulator.h"
+
+namespace neroli {
+namespace {
+
+// Returns the errors of `task_count` concurrent analyses of four tokens on an open board.
+std::vector<std::string> run_analyses(std::size_t task_count, std::uint64_t capacity_bytes,
+                                      std::uint64_t& start_count) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  Environment& environment = simulator.get_environment(0);
+  environment.memory_accountant = MemoryAccountant(capacity_bytes);
+  const std::string puzzle = serialize_puzzle(parse_puzzle(R"({"distinct": true, "metric": "slide",
+      "start": ["ABCD..", "......", "......", "......", "......", "......"]})"));
+  AnalysisLoad load;
+  std::map<std::size_t, AnalysisTask> tasks;
+  std::vector<std::string> errors;
+  for (std::size_t index = 0; index < task_count; ++index) {
+    const auto record_error = [&, index](std::string error) {
+      errors.push_back(std::move(error));
+      tasks.erase(index);
+    };
+    // Without a position count, no analysis waits for a thread.
+    tasks.try_emplace(index, environment, load, puzzle, PuzzleResult{},
+                      AnalysisTask::Callbacks{
+                          [&, index](const PuzzleAnalysis&) { tasks.erase(index); }, record_error});
+  }
+  EXPECT_TRUE(simulator.run_until([&] { return tasks.empty(); }, std::chrono::hours(1)));
+  start_count = load.started_count;
+  return errors;
+}
+
+TEST(AnalysisTaskTest, RunsAloneIfOtherAnalysesUseItsMemory) {
+  constexpr std::size_t kTaskCount = 4;
+  std::uint64_t start_count = 0;
+  EXPECT_THAT(run_analyses(kTaskCount, 24 << 20, start_count), ::testing::IsEmpty());
+  EXPECT_GT(start_count, kTaskCount);
+}
+
+TEST(AnalysisTaskTest, FailsIfItLacksMemoryAlone) {
+  std::uint64_t start_count = 0;
+  EXPECT_THAT(run_analyses(2, 1 << 20, start_count),
+              ::testing::AllOf(::testing::SizeIs(2),
+                               ::testing::Each(::testing::HasSubstr("raise --memory"))));
+}
+
+}  // namespace
+}  // namespace neroli
