@@ -3,6 +3,7 @@
 #include <utility>
 #include "base/errors.h"
 #include "base/probe.h"
+#include "search/labels/column_automaton.h"
 #include "search/labels/label_choice.h"
 #include "search/labels/label_representation.h"
 #include "search/matrices/matrix_choice.h"
@@ -115,6 +116,13 @@ void RepresentationCatalog::charge_growing_tables(const Representation& represen
   table_budget_.restore_headroom();
 }
 
+std::uint64_t RepresentationCatalog::compute_min_capacity_bytes() {
+  const std::scoped_lock lock(plan_mutex_);
+  return std::min(accountant_.get_capacity_bytes(),
+                  std::max(labels::kCapacityPerTableByte * growing_table_memory_.get_byte_count(),
+                           matrix_plan_ ? compute_min_memory_bytes(*matrix_plan_) : 0));
+}
+
 bool RepresentationCatalog::exceeds_table_budget() {
   constexpr std::uint64_t kMinSignificantBytes = 256 << 10;
   if (table_budget_.get_reserved_bytes() <= table_budget_.get_capacity_bytes()) return false;
@@ -167,7 +175,7 @@ bool RepresentationCatalog::is_choice_due(std::span<const std::uint64_t> histogr
 
 RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uint64_t> histogram,
                                                         std::uint64_t max_position_count,
-                                                        std::size_t machine_count,
+                                                        std::size_t machine_count, bool awaits_goal,
                                                         const std::stop_token& stop_token) {
   if (!can_any_plan_break_even(histogram, max_position_count)) return {};
   const std::uint64_t position_count = std::reduce(histogram.begin(), histogram.end());
@@ -184,6 +192,9 @@ RepresentationChoice RepresentationCatalog::choose_next(std::span<const std::uin
     keep_matrix_plan(plan, memory);
   }
   if (!can_matrices_use_machines(*plan, static_cast<double>(machine_count))) return {};
+  if (compute_min_memory_bytes(*plan) > member_capacity_bytes_ ||
+      (awaits_goal && would_tables_delay_solution(*plan, position_count)))
+    return {};
   return are_matrices_faster(*plan, histogram, max_position_count, memory_bytes)
              ? RepresentationChoice{RepresentationKind::kMatrices, plan->orientation}
              : RepresentationChoice();

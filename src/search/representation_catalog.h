@@ -69,10 +69,17 @@ class RepresentationCatalog {
   [[nodiscard]] bool is_choice_due(std::span<const std::uint64_t> histogram,
                                    std::uint64_t position_count, std::size_t machine_count) const;
   // Returns the representation that such a search continues with, which can be the same. The search
-  // is assumed to end at `max_position_count` positions, at the latest.
+  // is assumed to end at `max_position_count` positions, at the latest. While it `awaits_goal`, it
+  // avoids tables that would delay the solution.
   RepresentationChoice choose_next(std::span<const std::uint64_t> histogram,
                                    std::uint64_t max_position_count, std::size_t machine_count,
-                                   const std::stop_token& stop_token);
+                                   bool awaits_goal, const std::stop_token& stop_token);
+  // Makes choose_next fit a member whose accountant has `capacity_bytes`.
+  void set_member_capacity(std::uint64_t capacity_bytes) {
+    member_capacity_bytes_ = capacity_bytes;
+  }
+  // Returns the least capacity with which a member can hold the tables so far. Never blocks.
+  [[nodiscard]] std::uint64_t compute_min_capacity_bytes();
 
   // Returns matrices if their plan is tiny, whether or not they are faster.
   RepresentationChoice choose_small_matrices();
@@ -121,6 +128,7 @@ class RepresentationCatalog {
   std::shared_ptr<PlanMemory> plan_memory_;
   MemoryReservation growing_table_memory_ = table_budget_.charge_bytes(0);
   std::atomic<std::uint64_t> failed_position_count_ = 0;  // For propose_matrix_plan.
+  std::atomic<std::uint64_t> member_capacity_bytes_ = UINT64_MAX;
   std::array<MemoryAccountant::EvictorHandle, 2> evictors_;
 };
 

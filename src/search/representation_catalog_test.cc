@@ -3,9 +3,13 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <ranges>
 #include <vector>
 
 #include "base/errors.h"
+#include "puzzle/formats/test_helpers.h"
+#include "search/matrices/block_builder.h"
+#include "search/matrices/matrix_choice.h"
 #include "tests/support/workloads.h"
 
 namespace neroli {
@@ -13,8 +17,7 @@ namespace {
 
 class RepresentationCatalogTest : public ::testing::Test {
  protected:
-  RepresentationCatalog& add_catalog() {
-    const Puzzle puzzle = read_workload("sliding-step-2g");
+  RepresentationCatalog& add_catalog(const Puzzle& puzzle = read_workload("sliding-step-2g")) {
     return catalogs_.emplace_back(puzzle, create_position_space(puzzle), accountant_, budget_);
   }
 
@@ -52,6 +55,43 @@ TEST_F(RepresentationCatalogTest, RefusesANewPlanWhilePinnedOnesFillTheBudget) {
   pins.erase(pins.begin(), pins.end() - 1);
   build_matrices(catalogs_.back());
   EXPECT_LE(budget_.get_reserved_bytes(), budget_.get_capacity_bytes());
+}
+
+TEST_F(RepresentationCatalogTest, RefusesMatricesWhoseBandsExceedTheMemory) {
+  RepresentationCatalog& catalog = add_catalog(
+      parse_puzzle(R"({"start": ["ABCDEFGH", "IJKLMNO."], "distinct": true, "metric": "step"})"));
+  const RepresentationCatalog::Pin pin = catalog.pin_representations();
+  EXPECT_THAT([&] { build_matrices(catalog); },
+              ::testing::ThrowsMessage<RepresentationError>(
+                  ::testing::HasSubstr("bands at this --memory")));
+}
+
+TEST_F(RepresentationCatalogTest, RefusesABlockWhoseTablesExceedTheMemory) {
+  const auto plan =
+      choose_matrix_plan(read_workload("sliding-step-2g"), get_matrix_plan_limits(1 << 30));
+  const auto build_all_tables = [&](std::size_t max_bytes) {
+    BlockBuilder builder(*plan, max_bytes);
+    for (const MatrixBlock& block : plan->blocks | std::views::take(200))
+      builder.build_tables(block);
+  };
+  build_all_tables(16 << 20);
+  EXPECT_THROW(build_all_tables(1 << 10), RepresentationError);
+}
+
+TEST_F(RepresentationCatalogTest, ConvertsOnlyIfNoMemberOrPendingGoalSuffers) {
+  accountant_ = MemoryAccountant(std::uint64_t{16} << 30);
+  budget_ = create_table_budget(accountant_);
+  RepresentationCatalog& catalog = add_catalog(parse_puzzle(
+      R"({"start": ["ABCDE", "FGHIJ", "KLMN."], "distinct": true, "metric": "step"})"));
+  const RepresentationCatalog::Pin pin = catalog.pin_representations();
+  const auto choose_kind = [&](bool awaits_goal) {
+    const std::vector<std::uint64_t> histogram{1, 1'000'000, 2'000'000, 4'000'000};
+    return catalog.choose_next(histogram, UINT64_MAX, 1, awaits_goal, {}).kind;
+  };
+  EXPECT_EQ(choose_kind(false), RepresentationKind::kMatrices);
+  EXPECT_EQ(choose_kind(true), RepresentationKind::kPositions);
+  catalog.set_member_capacity(1 << 20);
+  EXPECT_EQ(choose_kind(false), RepresentationKind::kPositions);
 }
 
 TEST_F(RepresentationCatalogTest, StopsBuildingAPlanOnRequest) {

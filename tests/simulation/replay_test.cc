@@ -13,11 +13,12 @@ namespace {
 constexpr std::size_t kLateDepth = 110;
 constexpr std::size_t kConversionDepth = 100;
 
-// Node 2 lacks the memory for the matrices that the driver chooses at kConversionDepth.
+// Node 2 lacks the memory for the matrices that the driver chooses at kConversionDepth. It has no
+// less than the driver, so the limit counts as the search's.
 Scenario create_fallback_scenario() {
   Scenario scenario = create_long_job_scenario(9, 1);
   scenario.tuning.conversion_depth = kConversionDepth;
-  scenario.memory_capacities[2] = 64 << 10;
+  scenario.memory_capacities = {{0, 64 << 10}, {2, 64 << 10}};
   return scenario;
 }
 

@@ -88,6 +88,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void handle_share(MachineShare share);
   void release_share();
   void wait_for_share(std::function<void()> action);
+  void update_memory_requirements();
   void invite_first_members();
   void invite_missing_nodes();
   // The nodes whose log entries an attempt can read, and those of them that it may give work.

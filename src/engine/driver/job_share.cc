@@ -68,7 +68,16 @@ void JobDriver::wait_for_share(std::function<void()> action) {
   waiting_reason_ = "other large jobs are using every machine, such as " + share->blocking_job_id;
 }
 
+// A node that cannot hold the search's tables stays out, and no later choice exceeds a member.
+void JobDriver::update_memory_requirements() {
+  RepresentationCatalog& catalog = attempt_->member->get_context()->prepared->catalog;
+  attempt_->selector->set_min_capacity(
+      state_.representation_id() == 0 ? 0 : catalog.compute_min_capacity_bytes());
+  catalog.set_member_capacity(attempt_->selector->get_member_capacity());
+}
+
 void JobDriver::invite_first_members() {
+  update_memory_requirements();
   const auto send_invitation = bind_to_attempt([this] {
     attempt_->continue_on_share = nullptr;
     attempt_->selector->invite_first_members(
@@ -87,6 +96,7 @@ void JobDriver::invite_first_members() {
 }
 
 void JobDriver::invite_missing_nodes() {
+  update_memory_requirements();
   const bool has_members = attempt_->stall_detector != nullptr && !attempt_->is_replaying;
   if (!share_.get_share() || share_.is_share_empty() || !has_members) return;
   // The attempt's exchange grids and buffers are planned for far fewer machines.

@@ -125,10 +125,12 @@ void MemberSelector::handle_replies(Invitation invitation, const GatherReplies& 
     if (!replies.contains(node_id)) return true;
     const wire::InviteReply& reply = invitation.selection.replies.at(node_id);
     const bool leaves = node_id != environment_.node_id &&
-                        (reply.is_leaving() || invitation.unusable_ids.contains(node_id) ||
+                        (reply.is_leaving() || reply.capacity_bytes() < min_capacity_bytes_ ||
+                         invitation.unusable_ids.contains(node_id) ||
                          (invitation.requires_entries && reply.entries().empty()));
     if (leaves && !reply.entries().empty())
       invitation.selection.leavers.push_back(get_member_id(node_id));
+    if (!leaves) member_capacity_bytes_ = std::min(member_capacity_bytes_, reply.capacity_bytes());
     return leaves;
   });
   for (const NodeId node_id : arrange_invited_nodes(invitation)) {

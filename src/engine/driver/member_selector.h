@@ -44,6 +44,10 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
 
   // Lets the next invite_missing_members act at once.
   void clear_invite_delay() { has_new_candidates_ = true; }
+  // Keeps later nodes with a smaller InviteReply.capacity_bytes from becoming members.
+  void set_min_capacity(std::uint64_t capacity_bytes) { min_capacity_bytes_ = capacity_bytes; }
+  // Returns the least capacity of the members so far.
+  [[nodiscard]] std::uint64_t get_member_capacity() const { return member_capacity_bytes_; }
 
  private:
   struct Invitation {
@@ -69,6 +73,8 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   ExclusionList& exclusions_;
   wire::SearchCall invite_call_;
   std::set<NodeId> added_node_ids_;
+  std::uint64_t min_capacity_bytes_ = 0;
+  std::uint64_t member_capacity_bytes_ = UINT64_MAX;
   int pending_invitation_count_ = 0;
   bool has_new_candidates_ = false;
   TimePoint next_invite_time_ = TimePoint::min();

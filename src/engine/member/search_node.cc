@@ -98,6 +98,7 @@ wire::Invite SearchNode::create_invite(const SearchRequest& request) {
   invite.set_attempt_number(++attempt_count_);
   invite.set_canonical_puzzle(request.canonical_puzzle);
   encode_options(request.options, *invite.mutable_options());
+  invite.set_driver_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   invite.set_roster_size(environment_.roster->get_size());
   return invite;
 }
@@ -288,6 +289,7 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (call.invite().retries_storage()) storage.detail.clear();
   const auto answer = std::make_shared<wire::InviteReply>();
   answer->set_storage_failure(disk_watchdog_.is_hung() ? kHungDiskDetail : storage.detail);
+  answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   answer->set_storage_failure_count(storage.count);
   answer->set_is_leaving(is_stopping_ || !answer->storage_failure().empty() ||
                          environment_.clock->get_time() < job.counters->retired_until);

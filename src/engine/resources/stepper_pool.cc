@@ -4,7 +4,23 @@
 #include <iterator>
 #include <utility>
 
+#include "base/errors.h"
+
 namespace neroli {
+
+void StepperInventory::evict_steppers(std::uint64_t byte_count) {
+  const std::scoped_lock lock(mutex);
+  std::uint64_t freed_bytes = 0;
+  std::erase_if(idle_entries, [&](const Entry& entry) {
+    if (freed_bytes >= byte_count) return false;
+    const std::uint64_t surplus_bytes =
+        std::min(surplus_memory.get_byte_count(), entry.scratch_bytes);
+    surplus_memory.set_byte_count(surplus_memory.get_byte_count() - surplus_bytes);
+    const std::uint64_t entry_bytes = surplus_bytes + entry.stepper->get_excess_bytes();
+    freed_bytes += entry_bytes;
+    return entry_bytes > 0;
+  });
+}
 
 StepperPool::StepperPool(std::shared_ptr<StepperInventory> inventory,
                          std::shared_ptr<PreparedPuzzle> puzzle, std::uint64_t representation_id,
@@ -50,6 +66,33 @@ std::unique_ptr<DepthStepper> StepperPool::acquire_stepper() {
   return nullptr;
 }
 
+std::shared_ptr<void> StepperPool::admit_task(const std::stop_token& stop_token) {
+  StepperInventory& inventory = *inventory_;
+  // The rest is for tables, and for an excess that grows from one depth to the next.
+  const std::uint64_t max_bytes = inventory.accountant.get_capacity_bytes() / 3;
+  std::unique_lock lock(inventory.mutex);
+  std::uint64_t byte_count = 0;
+  const auto has_room = [&] {
+    byte_count = max_input_excess_bytes_ + max_scratch_excess_bytes_;
+    return byte_count == 0 || inventory.admitted_excess_bytes == 0 ||
+           inventory.admitted_excess_bytes + byte_count <= max_bytes;
+  };
+  if (!inventory.admission_condition.wait(lock, stop_token, has_room)) throw TaskStoppedError();
+  if (byte_count == 0) return nullptr;
+  inventory.admitted_excess_bytes += byte_count;
+  return {&inventory, [inventory = inventory_, byte_count](void* /*pointer*/) {
+            const std::scoped_lock release_lock(inventory->mutex);
+            inventory->admitted_excess_bytes -= byte_count;
+            inventory->admission_condition.notify_all();
+          }};
+}
+
+void StepperPool::record_input_excess(std::uint64_t byte_count) {
+  if (byte_count == 0) return;
+  const std::scoped_lock lock(inventory_->mutex);
+  max_input_excess_bytes_ = std::max(max_input_excess_bytes_, byte_count);
+}
+
 StepOutput StepperPool::run_step(const StepInput& input) {
   std::unique_ptr<DepthStepper> stepper = acquire_stepper();
   try {
@@ -59,7 +102,8 @@ StepOutput StepperPool::run_step(const StepInput& input) {
     StepOutput output = stepper->run_step(input);
     puzzle_->catalog.charge_growing_tables(representation);
     const std::scoped_lock lock(inventory_->mutex);
-    inventory_->idle_entries.push_back({this, std::move(stepper)});
+    max_scratch_excess_bytes_ = std::max(max_scratch_excess_bytes_, stepper->get_excess_bytes());
+    inventory_->idle_entries.push_back({this, std::move(stepper), memory_.scratch_bytes});
     --inventory_->running_count;
     return output;
   } catch (...) {

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <condition_variable>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <mutex>
+#include <stop_token>
 #include <vector>
 
 #include "engine/resources/memory_plan.h"
@@ -17,15 +20,23 @@ struct StepperInventory {
   struct Entry {
     const StepperPool* pool = nullptr;
     std::unique_ptr<DepthStepper> stepper;
+    std::uint64_t scratch_bytes = 0;
   };
   explicit StepperInventory(const MemoryAccountant& accountant = MemoryAccountant())
       : accountant(accountant) {}
+
+  // Destroys idle steppers that hold memory beyond the MemoryPlan.
+  void evict_steppers(std::uint64_t byte_count);
 
   MemoryAccountant accountant;
   std::mutex mutex;
   MemoryReservation surplus_memory = accountant.charge_bytes(0);  // Beyond the MemoryPlan.
   std::vector<Entry> idle_entries;  // The least recently used is first.
   std::size_t running_count = 0;
+  std::uint64_t admitted_excess_bytes = 0;  // Of the running tasks.
+  std::condition_variable_any admission_condition;
+  MemoryAccountant::EvictorHandle evictor =
+      accountant.add_evictor([this](std::uint64_t byte_count) { evict_steppers(byte_count); });
 };
 
 // Keeps one search's steppers, and their scratch memory, between tasks. Unless half of the memory
@@ -37,6 +48,12 @@ class StepperPool {
   StepperPool(const StepperPool&) = delete;
   StepperPool& operator=(const StepperPool&) = delete;
   ~StepperPool();
+
+  // A task cannot have less than one prefix, so it can need more than the MemoryPlan grants. This
+  // blocks while the running tasks leave no room for the greatest excess of this pool so far. The
+  // task runs until the result is destroyed. Throws TaskStoppedError.
+  [[nodiscard]] std::shared_ptr<void> admit_task(const std::stop_token& stop_token);
+  void record_input_excess(std::uint64_t byte_count);
 
   StepOutput run_step(const StepInput& input);
 
@@ -50,7 +67,10 @@ class StepperPool {
   std::shared_ptr<PreparedPuzzle> puzzle_;
   std::uint64_t representation_id_;
   MemoryPlan memory_;
-  RepresentationCatalog::Pin pin_;  // From the first stepper on. The inventory's mutex guards it.
+  // The inventory's mutex guards these.
+  RepresentationCatalog::Pin pin_;  // From the first stepper on.
+  std::uint64_t max_input_excess_bytes_ = 0;
+  std::uint64_t max_scratch_excess_bytes_ = 0;
 };
 
 }  // namespace neroli

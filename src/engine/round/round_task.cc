@@ -205,8 +205,9 @@ void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& resul
   const RepresentationChoice choice =
       input.context->node.tuning.conversion_depth
           ? catalog.choose_small_matrices()
-          : catalog.choose_next(task.histogram, estimate_position_limit(input, task.histogram),
-                                task.machine_count, stop_token);
+          : catalog.choose_next(
+                task.histogram, estimate_position_limit(input, task.histogram), task.machine_count,
+                input.finds_smallest_goal && !input.context->puzzle.goals.empty(), stop_token);
   if (choice == RepresentationChoice()) return;
   result.summary.set_representation_id(choice.encode_id());
   const LoadProfile table_loads =
@@ -332,6 +333,10 @@ TaskResult execute_task(const RoundInput& input, RoundTask& task) {
   try {
     std::visit([&](auto& alternative) { run_task(input, alternative, result); }, task);
   } catch (const RepresentationError& error) {
+    // The limit may be this member's alone, so it leaves the search as if its disk were full.
+    if (input.context->node.memory_accountant.get_capacity_bytes() <
+        input.context->invite.driver_capacity_bytes())
+      throw StorageError(error.what());
     result.summary.set_representation_error(error.what());
   } catch (const PositionLimitError&) {
     result.summary.set_exceeds_position_limit(true);

@@ -30,6 +30,7 @@ class StepLoader {
   }
 
   [[nodiscard]] StepInput& get_step() { return step_; }
+  [[nodiscard]] std::uint64_t get_excess_bytes() const { return excess_memory_.get_byte_count(); }
   // Returns the digest of the candidates that the merges have removed as duplicates.
   [[nodiscard]] const KeyDigest& get_duplicate_digest() const { return duplicate_digest_; }
 
@@ -124,7 +125,10 @@ StepOutput run_stoppable_step(const RoundInput& input, StepInput step) {
 StepOutput run_step_task(const RoundInput& input, const StepTask& task,
                          const std::function<void(RunRole, std::vector<OwnedRun>&)>& drain_runs) {
   enforce_position_limit(input, 0, {});
+  const std::shared_ptr<void> admission =
+      input.steppers->admit_task(input.context->stopper.get_token());
   StepLoader loader(input, task);
+  input.steppers->record_input_excess(loader.get_excess_bytes());
   StepInput& step = loader.get_step();
   step.depth = input.depth;
   step.collect_sample = input.samples_neighbors;
@@ -134,7 +138,9 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.collect_goals = input.collects_goals;
   step.output_byte_limit = input.context->node.memory.task_buffer_bytes;
   step.drain_runs = drain_runs;
-  step.has_position_limit = input.position_limit != nullptr;
+  // Such a search may end before the depths of the positions that a step has not yet counted.
+  step.has_position_limit =
+      input.position_limit != nullptr && !input.context->invite.options().solution_only();
   StepOutput output = run_stoppable_step(input, std::move(step));
   output.read_digests[kCandidateRole] += loader.get_duplicate_digest();
   return output;

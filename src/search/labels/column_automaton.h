@@ -187,6 +187,8 @@ class ColumnAutomaton {
   boost::unordered_flat_map<std::pair<const Component*, GoalMask>, StateId> goal_states_;
 };
 
+inline constexpr std::uint64_t kCapacityPerTableByte = 3;
+
 // Makes runs spill as needed. Throws RepresentationError beyond a fixed share of the capacity, so
 // that the memory of running tasks cannot end a search with labels.
 void resize_table_memory(const MemoryAccountant& accountant, MemoryReservation& memory,

@@ -38,6 +38,7 @@ class LabelStepper final : public DepthStepper {
         automaton_(context.automaton),
         max_freed_diameter_(context.row_moves.max_freed_diameter),
         scratch_byte_limit_(scratch_byte_limit),
+        accountant_(context.accountant),
         excess_memory_(context.accountant.charge_bytes(0)),
         decoder_(automaton_),
         encoder_(automaton_),
@@ -65,11 +66,15 @@ class LabelStepper final : public DepthStepper {
     return std::move(task.output);
   }
 
+  [[nodiscard]] std::uint64_t get_excess_bytes() const override {
+    return excess_memory_.get_byte_count();
+  }
+
  private:
   static constexpr std::size_t kMaxUnsentBytes = std::size_t{1} << 20;
   static constexpr std::size_t kLabelsPerReport = 32768;
-  // Beside a label and its copy in a payload: the table, the filter and the views.
-  static constexpr std::size_t kScratchBytesPerLabel = (2 * sizeof(Label)) + 96;
+  // Beside a label, its candidate and its copy in a payload: the table, the filter and the views.
+  static constexpr std::size_t kScratchBytesPerLabel = (3 * sizeof(Label)) + 200;
 
   struct Task {
     explicit Task(const StepInput& step_input)
@@ -134,6 +139,7 @@ class LabelStepper final : public DepthStepper {
     const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
     if (scratch_bytes > (scratch_byte_limit_ / 2) + excess_memory_.get_byte_count()) {
       excess_memory_.set_byte_count(scratch_bytes);
+      accountant_.restore_headroom();
     }
     task.unreported_label_count += table_.labels.size();
     write_bucket(task, prefix);
@@ -267,6 +273,7 @@ class LabelStepper final : public DepthStepper {
   ColumnAutomaton& automaton_;
   int max_freed_diameter_;
   std::size_t scratch_byte_limit_;
+  MemoryAccountant accountant_;
   MemoryReservation excess_memory_;
   RoleArray<std::vector<RecordView>> input_records_;
   LabelDecoder decoder_;

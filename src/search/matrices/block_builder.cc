@@ -14,8 +14,9 @@
 
 namespace neroli {
 
-BlockBuilder::BlockBuilder(const MatrixPlan& plan)
+BlockBuilder::BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes)
     : plan_(plan),
+      max_bytes_(max_bytes),
       lines_{LineSet(plan.board, plan.graph, kPrefixSide),
              LineSet(plan.board, plan.graph, kSuffixSide)} {}
 
@@ -52,7 +53,12 @@ void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size) {
     edges_[lines.get_parity(source)][is_direct ? 1 : 0].push_back({source_rank, target_rank});
     edges_[lines.get_parity(target)][is_direct ? 1 : 0].push_back({target_rank, source_rank});
   };
-  visit_inner_moves(side, add_edges, [] {});
+  visit_inner_moves(side, add_edges, [&] {
+    std::size_t byte_count = 0;
+    for (const auto& [edges, direct_edges] : edges_)
+      byte_count += std::span(edges).size_bytes() + std::span(direct_edges).size_bytes();
+    enforce_table_limit(byte_count, max_bytes_);
+  });
   for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
     auto& [edges, direct_edges] = edges_[parity];
     if (edges.empty() && direct_edges.empty()) continue;
@@ -113,6 +119,12 @@ const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
   // Offset 0 means that there is no table.
   tables_ = {.words = std::move(tables_.words)};
   tables_.words.assign(1, 0);
+  constexpr std::size_t kBytesPerLine = 32;
+  const WordGraph::Node& node = plan_.graph.get_node(block.node);
+  const std::size_t line_bytes =
+      kBytesPerLine * (node.count_paths(kPrefixSide) + node.count_paths(kSuffixSide));
+  enforce_table_limit(line_bytes / 2, max_bytes_);
+  max_line_bytes_ = std::max(max_line_bytes_, line_bytes);
   for (const Side side : kSides) {
     lines_[side].load_node(block.node);
     tables_.line_counts[side] = lines_[side].get_line_counts();
@@ -121,8 +133,8 @@ const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
   if (block.layout.has_bands()) add_column_crossings(block);
   write_neighbors(kPrefixSide, kMaxBlockColumnCount);
   write_neighbors(kSuffixSide, block.layout.get_band_size());
-  write_goal_masks(plan_.rules.goals, lines_, tables_);
-  write_products(plan_, block, crossings_, get_vector_shape(), tables_);
+  write_goal_masks(plan_.rules.goals, lines_, max_bytes_, tables_);
+  write_products(plan_, block, crossings_, get_vector_shape(), max_bytes_, tables_);
   allocate_words(tables_, kPanelWordCount);
   return tables_;
 }

@@ -12,14 +12,14 @@ namespace neroli {
 // it visits. Owns scratch memory, so only one thread may use it at a time.
 class BlockBuilder {
  public:
-  // `plan` must outlive the builder.
-  explicit BlockBuilder(const MatrixPlan& plan);
+  // `plan` must outlive the builder. A block that needs more than about `max_bytes` is an error.
+  BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes);
 
   // The result is valid until the next call. Throws RepresentationError.
   const BlockTables& build_tables(const MatrixBlock& block);
   // The other arrays are about twice as large as the tables.
   [[nodiscard]] std::size_t estimate_byte_count() const {
-    return 3 * tables_.words.capacity() * sizeof(std::uint32_t);
+    return (3 * tables_.words.capacity() * sizeof(std::uint32_t)) + max_line_bytes_;
   }
 
  private:
@@ -30,7 +30,9 @@ class BlockBuilder {
   void add_column_crossings(const MatrixBlock& block);
 
   const MatrixPlan& plan_;
-  std::array<LineSet, 2> lines_;  // By side.
+  std::size_t max_bytes_;
+  std::size_t max_line_bytes_ = 0;  // Of lines_, over all blocks so far.
+  std::array<LineSet, 2> lines_;    // By side.
   std::array<LineSet::Bitmap, 2> bitmaps_;
   // By parity, then the indirect and the direct moves: source and target.
   std::array<std::array<std::vector<std::array<std::uint32_t, 2>>, 2>, 2> edges_;

@@ -15,6 +15,8 @@ namespace {
 
 // journal/matrix-choice.md has the measurements behind these constants.
 constexpr double kMinBreakEvenCount = 30e6;
+// The plan, its loads and each stepper have arrays by band.
+constexpr std::size_t kBytesPerBand = 128;
 
 // Returns the expansions that remain in a search of single positions, minus the conversion's cost.
 double estimate_saved_expansions(std::span<const std::uint64_t> histogram,
@@ -125,7 +127,9 @@ MatrixPlanLimits get_matrix_plan_limits(std::uint64_t memory_bytes) {
   // A larger graph would take seconds on every node.
   constexpr std::size_t kMaxNodeCount = 3'000'000;
   constexpr std::size_t kMaxMoveCount = 200'000;
-  return {std::min(kMaxNodeCount, memory_bytes / 2 / kGraphBytesPerNode), kMaxMoveCount};
+  return {.node_count = std::min(kMaxNodeCount, memory_bytes / 2 / kGraphBytesPerNode),
+          .move_count = kMaxMoveCount,
+          .band_count = memory_bytes / kBytesPerBand};
 }
 
 bool is_matrix_choice_due(std::span<const std::uint64_t> histogram, std::uint64_t position_count) {
@@ -171,6 +175,19 @@ std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle
                         std::min(plan->graph.count_words(), max_count) >=
                             kMinBreakEvenFactor * compute_break_even_count(*plan);
   return is_dense ? plan : nullptr;
+}
+
+std::uint64_t compute_min_memory_bytes(const MatrixPlan& plan) {
+  return std::max(2 * kGraphBytesPerNode * plan.graph.count_visited_nodes(),
+                  kBytesPerBand * plan.blocks_by_band.size());
+}
+
+bool would_tables_delay_solution(const MatrixPlan& plan, std::uint64_t position_count) {
+  // About five seconds of one thread.
+  constexpr double kMinDelayCount = 1 << 28;
+  constexpr double kMaxDelayFactor = 4;
+  return compute_break_even_count(plan) >
+         std::max(kMinDelayCount, kMaxDelayFactor * static_cast<double>(position_count));
 }
 
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,

@@ -38,6 +38,12 @@ std::shared_ptr<const MatrixPlan> propose_dense_matrix_plan(const Puzzle& puzzle
                                                             std::uint64_t memory_bytes,
                                                             const MatrixPlanLimits& limits);
 
+// Returns the least `memory_bytes` whose limits admit `plan`.
+std::uint64_t compute_min_memory_bytes(const MatrixPlan& plan);
+
+// Returns true if the tables take long, and several times longer than `position_count` positions.
+bool would_tables_delay_solution(const MatrixPlan& plan, std::uint64_t position_count);
+
 // Returns true if the rest of the search is likely to repay the plan's tables. The search is
 // assumed to end at `max_position_count` positions, at the latest.
 bool are_matrices_faster(const MatrixPlan& plan, std::span<const std::uint64_t> histogram,

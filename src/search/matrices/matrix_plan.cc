@@ -59,6 +59,9 @@ MatrixPlan::MatrixPlan(const Puzzle& puzzle, Orientation orientation,
     blocks_by_band.insert(blocks_by_band.end(), ((column_count - 1) >> block.layout.band_shift) + 1,
                           blocks.size());
     blocks_by_node[node - get_cut().first_node] = blocks.emplace_back(block);
+    if (blocks_by_band.size() > limits.band_count)
+      throw RepresentationError(fmt::format(
+          "bit matrices cannot hold more than {} bands at this --memory", limits.band_count));
   }
 }
 

@@ -23,6 +23,7 @@ struct MatrixPlanLimits {
   // At most 2^15. Moves between bands cost more than cache misses, so only large blocks are
   // divided.
   std::uint32_t matrix_panel_count = 1 << 15;
+  std::size_t band_count = SIZE_MAX;
   WordGraph::ProgressHandler report_progress = {};
 };
 

@@ -28,7 +28,7 @@ class MatrixStepper final : public DepthStepper {
         accountant_(accountant),
         excess_memory_(accountant.charge_bytes(0)),
         scratch_byte_limit_(scratch_byte_limit),
-        builder_(plan),
+        builder_(plan, std::max(accountant.get_capacity_bytes(), kMinBuilderBytes)),
         successors_(plan.blocks_by_band.size() * kMatricesPerBand) {}
 
   StepOutput run_step(const StepInput& input) override {
@@ -62,7 +62,14 @@ class MatrixStepper final : public DepthStepper {
     return std::move(task.output);
   }
 
+  [[nodiscard]] std::uint64_t get_excess_bytes() const override {
+    return excess_memory_.get_byte_count();
+  }
+
  private:
+  // The overhead of a worker and its scratch memory cover about this much.
+  static constexpr std::uint64_t kMinBuilderBytes = 16 << 20;
+
   // The state of one run_step call.
   struct Task {
     explicit Task(const StepInput& step_input) : input(step_input) {

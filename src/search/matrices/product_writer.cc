@@ -52,11 +52,12 @@ void clip_ranges(std::span<const RankRange> ranges, Side side, const BandPair& b
 class ProductWriter {
  public:
   ProductWriter(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
-                VectorShape shape, BlockTables& tables)
+                VectorShape shape, std::size_t max_builder_bytes, BlockTables& tables)
       : parity_count_(plan.move_parity + 1),
         layout_(block.layout),
         list_(list),
         shape_(shape),
+        max_builder_bytes_(max_builder_bytes),
         tables_(tables) {}
 
   void write_product_sets() {
@@ -198,6 +199,9 @@ class ProductWriter {
           {target_matrix, offset,
            write_shuffles(ranges_, side, layout_, first.target->layout, shape_, shuffle_words_)});
     }
+    enforce_table_limit(
+        std::span(tables_.words).size_bytes() + std::span(shuffle_words_).size_bytes(),
+        max_builder_bytes_);
   }
 
   [[nodiscard]] bool can_extend_window(const LineWindow& window, std::uint32_t crossing,
@@ -224,6 +228,7 @@ class ProductWriter {
   MatrixLayout layout_;
   const CrossingList& list_;
   VectorShape shape_;
+  std::size_t max_builder_bytes_;
   BlockTables& tables_;
   std::vector<RankRange> ranges_;
   std::vector<std::uint32_t> target_bands_;
@@ -237,8 +242,8 @@ class ProductWriter {
 }  // namespace
 
 void write_products(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
-                    VectorShape shape, BlockTables& tables) {
-  ProductWriter(plan, block, list, shape, tables).write_product_sets();
+                    VectorShape shape, std::size_t max_builder_bytes, BlockTables& tables) {
+  ProductWriter(plan, block, list, shape, max_builder_bytes, tables).write_product_sets();
 }
 
 }  // namespace neroli

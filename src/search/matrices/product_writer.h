@@ -7,6 +7,6 @@ namespace neroli {
 
 // Sets tables.product_sets to the products of `list`, which are moves from `block`.
 void write_products(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
-                    VectorShape shape, BlockTables& tables);
+                    VectorShape shape, std::size_t max_builder_bytes, BlockTables& tables);
 
 }  // namespace neroli

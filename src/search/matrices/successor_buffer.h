@@ -46,7 +46,8 @@ class SuccessorBuffer {
   }
 
   [[nodiscard]] std::size_t get_capacity_bytes() const {
-    return headers_.get_byte_count() + words_.get_byte_count() + record_.get_byte_count();
+    return headers_.get_byte_count() + words_.get_byte_count() + record_.get_byte_count() +
+           (last_batches_.size() * sizeof(std::uint32_t));
   }
 
   // Writes one record per matrix, finishes the writer's runs and empties the buffer.

@@ -5,9 +5,16 @@
 #include <span>
 #include <vector>
 
+#include "base/errors.h"
 #include "search/matrices/block_tables.h"
 
 namespace neroli {
+
+// A builder holds each part of a block's tables up to three times.
+inline void enforce_table_limit(std::size_t part_bytes, std::size_t max_builder_bytes) {
+  if (part_bytes > max_builder_bytes / 3)
+    throw RepresentationError("bit matrices cannot hold the tables of one block at this --memory");
+}
 
 // Appends zeros to tables.words, and returns their offset.
 inline TableOffset allocate_words(BlockTables& tables, std::size_t word_count) {

@@ -66,6 +66,7 @@ std::vector<WordGraph::Link> WordGraph::enumerate_prefixes(const ItemBoard& boar
     if (report_progress && (index + 1) % kReportInterval == 0) report_progress(prefixes.size());
   }
 
+  visited_node_count_ = prefixes.size();
   prefixes.back().has_suffix = true;
   for (const Link& link : std::views::reverse(links)) {
     prefixes[link.nodes[kPrefixSide]].has_suffix |= prefixes[link.nodes[kSuffixSide]].has_suffix;

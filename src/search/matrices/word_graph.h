@@ -88,6 +88,7 @@ class WordGraph {
   [[nodiscard]] double count_words() const { return levels_.back().path_counts[kPrefixSide]; }
 
   [[nodiscard]] std::size_t count_nodes() const { return nodes_.size(); }
+  [[nodiscard]] std::size_t count_visited_nodes() const { return visited_node_count_; }
   // Node 0 is the empty prefix.
   [[nodiscard]] const Node& get_node(NodeIndex node) const { return nodes_[node]; }
   // Precondition: some word has such a suffix.
@@ -125,6 +126,7 @@ class WordGraph {
   std::array<std::vector<Edge>, 2> edges_;
   std::vector<Level> levels_;
   NodeMap node_indices_;
+  std::size_t visited_node_count_ = 0;  // By the construction.
 };
 
 }  // namespace neroli

@@ -86,6 +86,9 @@ class DepthStepper {
   // candidates, the next step's kPreviousRole has the same digest. Throws CorruptDataError or
   // RepresentationError.
   virtual StepOutput run_step(const StepInput& input) = 0;
+
+  // Returns the scratch memory beyond its limit, which it has charged, and holds until destruction.
+  [[nodiscard]] virtual std::uint64_t get_excess_bytes() const { return 0; }
 };
 
 }  // namespace neroli

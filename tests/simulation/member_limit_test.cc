@@ -1,0 +1,55 @@
+#include <gmock/gmock.h>
+
+#include "puzzle/canonical_form.h"
+#include "puzzle/formats/test_helpers.h"
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+// The worker's memory holds runs, but not the matrix plan of get_large_job_puzzle().
+Scenario create_small_worker_scenario() {
+  Scenario scenario = create_large_job_scenario(4, 1);
+  scenario.options.worker_count = 1;
+  scenario.memory_capacities[3] = 100'000;
+  return scenario;
+}
+
+SearchStatistics solve_with_small_worker(const Scenario& scenario, RepresentationKind kind) {
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.submit_job(0, {.representation = kind});
+  const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+  EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
+  EXPECT_EQ(outcome.statistics.representation, RepresentationKind::kMatrices);
+  return outcome.statistics;
+}
+
+TEST(MemberLimitTest, AWorkerThatCannotHoldThePlanStaysOut) {
+  EXPECT_EQ(solve_with_small_worker(create_small_worker_scenario(), RepresentationKind::kMatrices)
+                .recoveries,
+            0);
+}
+
+TEST(MemberLimitTest, AMemberThatCannotHoldThePlanLeavesAtTheConversion) {
+  Scenario scenario = create_small_worker_scenario();
+  scenario.tuning.conversion_depth = kFaultDepth;
+  EXPECT_GT(solve_with_small_worker(scenario, RepresentationKind::kAuto).recoveries, 0);
+}
+
+TEST(MemberLimitTest, LabelsCountNoDepthBeyondTheSolutionTowardThePositionLimit) {
+  SolvedPuzzle lot;
+  lot.canonical_puzzle =
+      serialize_puzzle(parse_puzzle(R"({"kind": "parking", "target": "A", "start": [
+      "abcdefghij....", "abcdefghij....", ".............B", ".........#AA.B",
+      "..............", "..............", "..............", ".............."]})"));
+  LargeJob job(create_large_job_scenario(3, 1), lot);
+  job.submit_job(0, {.max_positions = 1'000'000,
+                     .representation = RepresentationKind::kLabels,
+                     .solution_only = true});
+  const Job ended = job.wait_for_end(0);
+  ASSERT_TRUE(ended.outcome) << ended.error;
+  EXPECT_EQ(ended.outcome->result.optimal_moves, 2);
+}
+
+}  // namespace
+}  // namespace neroli::simulation
