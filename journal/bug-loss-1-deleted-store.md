@@ -8,6 +8,6 @@
 
 **Fix.** `StoreFileMonitor` runs the transactions and, in place of SQLite, the checkpoints. A commit counts only if both inodes are unchanged, the database file is untouched and the log holds the committed frames. Timestamps cannot show an overwrite during the store's own write, so the [scrub](bug-loss-2-latent-corruption.md) checks the contents.
 
-**Cost.** One more `stat` and one unsynced write of 65 bytes per transaction.
+**Cost.** One more `stat` and one unsynced write of 73 bytes per transaction.
 
 **Tests.** `SqliteRecordStoreTest.FailsATransactionDuringWhichAFileIsDeletedReplacedOrTruncated` and `ScrubFindsAnOverwriteDuringAnyWriteAlsoOfACheckpoint` inject the faults from inside SQLite's `pwrite`.

@@ -6,10 +6,12 @@
 
 **Cause.** An old store still had its mark, so it counted toward the half of the stores that may start without the others.
 
-**Fix.** `jobs.db-meta` binds a store to the inode and birth time of its database, and names the last record written. A store that was restored by copying files, or whose database or log alone went back, loses its mark.
+**Fix.** `jobs.db-meta` binds a store to the inode and birth time of its database and to the status change time of a file that is never written, and names the last record written. A store that was restored by copying files, also in place, or whose database or log alone went back, loses its mark. So does one of which another node knows a later boot: in a start without a minority, a process compares its boot record with a majority before it raises it. A process that is outranked before its first catch-up no longer reports a second process.
 
-**What remains.** A rollback of a whole volume, or of the contents of all three files in place, leaves a store that the node really had. `spec/catch_up.pml` shows that no rule can help: with `OMIT_COPY_DETECTION`, `CHECK_DISTINGUISHABLE` finds a reported job while a majority has exactly the stores of the initial state. From that state, the majority must become ready without the others, and `OMIT_MARKED_QUORUM` shows that a rule which waits breaks that promise. The job is not lost: it returns with its holder.
+**Rejected.** Comparing the time of `jobs.db-meta` with a time inside it. A power loss can keep one without the other, and would unmark every store. Comparing boot records at every start: the further survey delayed ordinary restarts, whose catch-up does not depend on the mark. A start that loses its ready sources in its first survey therefore skips the comparison, which the model does not show.
 
-**Cost.** After half or more of the data directories were copied, the first start needs all nodes.
+**What remains.** A rollback of a whole volume to a time after the node's last start leaves a store that the node really had. `spec/catch_up.pml` shows that no rule can help: with `OMIT_COPY_DETECTION`, `CHECK_DISTINGUISHABLE` finds a reported job while a majority has exactly the stores of the initial state. From that state, the majority must become ready without the others, and `OMIT_MARKED_QUORUM` shows that a rule which waits breaks that promise. The job is not lost: it returns with its holder.
 
-**Tests.** `SqliteRecordStoreTest.CopyKeepsItsRecordsAndLosesItsReplicaState`; `test_restored_copy_does_not_count_toward_a_majority` in `tests/cli/store_damage_test.py`; `COPIED_DISKS` in the model.
+**Cost.** After half or more of the data directories were copied, or changed by `chown -R`, the first start needs all nodes. A start without a minority takes one more survey.
+
+**Tests.** `SqliteRecordStoreTest.CopyKeepsItsRecordsAndLosesItsReplicaState`; `test_restored_copy_does_not_count_toward_a_majority` in `tests/cli/store_damage_test.py`; `CatchUpTest.OldStoreLosesItsMarkIfAnotherNodeKnowsALaterBootOfIt`; `COPIED_DISKS` and `OUTRANKED_DISKS` in the model.

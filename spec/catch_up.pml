@@ -20,6 +20,8 @@
  *   SALVAGES      A node sets its store aside, and salvages the record or not.
  *   TOTAL_DAMAGE  All nodes do so at once. If none salvages the record, none may become ready.
  *   COPIED_DISKS  A node restarts with an earlier copy of its files, and clears its mark.
+ *   OUTRANKED_DISKS  A node restarts with an earlier, marked store, and the others know a later
+ *                 boot record of it.
  *   DROPS         A running node drops its corrupt record.
  *   OLD_DISKS     A node restarts with an earlier, marked store. Requires TIMELY_LINKS.
  *   GOSSIP        Records arrive by anti-entropy and in late offers.
@@ -38,6 +40,7 @@
 byte job_holders;
 byte boot_record_holders = INITIAL_NODES;
 byte marked_nodes = INITIAL_NODES;
+byte outranked_nodes;
 byte set_aside_nodes; /* They keep a damaged store beside the current one. */
 
 byte ready_nodes = INITIAL_NODES;
@@ -89,6 +92,13 @@ inline end_catch_up(catch_up) {
 
 /* The first survey is one step: late replies leave the least time to notice a new boot ID. */
 inline run_first_survey(catch_up) {
+#ifdef OUTRANKED_DISKS
+#ifdef OMIT_BOOT_RECORD_COMPARISON /* The owner's new boot record hides that it was outranked. */
+  REMOVE(outranked_nodes, BIT(node));
+#endif
+  WHEN(SIZE(node_set) >= MAJORITY,
+       REMOVE(marked_nodes, outranked_nodes & node_set); REMOVE(outranked_nodes, node_set));
+#endif
   catch_up.owner = BIT(node);
   catch_up.waits_for_silent_nodes = waits;
   catch_up.pending_sources = node_set & ~BIT(node);
@@ -335,6 +345,12 @@ active proctype Cluster() {
          d_step { for (node : 0 .. REPLICA_COUNT - 1) { set_store_aside() }; job_holders = node_set };
          /* A running node keeps its boot records in memory. */
          select(boot_record_holders : 0 .. ALL_NODES)
+#endif
+#ifdef OUTRANKED_DISKS
+      :: d_step {
+           MAY_FAIL -> restart_node(); lose_job(); ADD(marked_nodes, BIT(node));
+           ADD(outranked_nodes, BIT(node))
+         }
 #endif
 #ifdef COPIED_DISKS
       :: d_step {

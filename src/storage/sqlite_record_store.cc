@@ -23,21 +23,21 @@ struct StoreConnection {
       : database(open_job_store_file(path)),
         table(database.get()),
         monitor(database.get(), path),
-        identity(read_file_identity(path)) {
+        origin(establish_store_origin(path)) {
     const std::optional<StoreMetadata> metadata = read_store_metadata(path);
-    if (metadata && metadata->database_identity == identity) return;
+    if (metadata && metadata->origin == origin) return;
     if (metadata) {
       spdlog::warn("job store {} is a copy, so it may lack jobs until it has caught up",
                    path.string());
       monitor.run_transaction([&] { table.write_replica_state(""); });
     }
-    write_store_metadata(path, {identity}, /*is_synced=*/true);
+    write_store_metadata(path, {origin}, /*is_synced=*/true);
   }
 
   sqlite::Database database;
   JobTable table;
   StoreFileMonitor monitor;
-  FileIdentity identity;
+  StoreOrigin origin;
 };
 
 class SqliteRecordStore final : public RecordStore {
@@ -63,7 +63,7 @@ class SqliteRecordStore final : public RecordStore {
     connection.monitor.run_transaction([&] {
       for (const StoredRecord& record : records) connection.table.write_record(record);
     });
-    write_store_metadata(path_, {connection.identity, records.back().id, records.back().version},
+    write_store_metadata(path_, {connection.origin, records.back().id, records.back().version},
                          /*is_synced=*/false);
   }
 
@@ -81,7 +81,7 @@ class SqliteRecordStore final : public RecordStore {
 
   void erase_record(const JobId& id) override {
     StoreConnection& connection = get_connection();
-    write_store_metadata(path_, {connection.identity}, /*is_synced=*/false);
+    write_store_metadata(path_, {connection.origin}, /*is_synced=*/false);
     connection.monitor.run_transaction([&] { connection.table.erase_record(id); });
   }
 

@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <fstream>
 #include <limits>
+#include <thread>
 
 #include <spdlog/spdlog.h>
 
@@ -528,6 +529,23 @@ TEST_F(SqliteRecordStoreTest, CopyKeepsItsRecordsAndLosesItsReplicaState) {
     store->write_replica_state("marked again");
   }
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked again");
+}
+
+TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredInPlaceLosesItsReplicaState) {
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  std::map<std::filesystem::path, std::string> backup;
+  for (const auto& entry : std::filesystem::directory_iterator(path_.parent_path())) {
+    backup[entry.path()] = read_file(entry.path());
+  }
+  open_sqlite_record_store(path_)->write_records({create_record(1)});
+  // File times have the resolution of the kernel's tick.
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  for (const auto& [path, bytes] : backup) {
+    const auto time = std::filesystem::last_write_time(path);
+    std::ofstream(path, std::ios::binary) << bytes;
+    std::filesystem::last_write_time(path, time);
+  }
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
 }
 
 // Never regenerate the fixture: every later version must open it.

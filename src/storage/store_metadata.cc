@@ -26,26 +26,43 @@ struct EncodedMetadata {
 
   boost::endian::big_uint64_t inode;
   boost::endian::big_int64_t birth_time_ns;
+  boost::endian::big_int64_t change_time_ns;
   JobId id;
   std::uint8_t state;
   boost::endian::big_uint32_t generation;
   boost::endian::big_uint64_t digest;
   boost::endian::big_uint32_t checksum;
 };
-static_assert(sizeof(EncodedMetadata) == 65);
+static_assert(sizeof(EncodedMetadata) == 73);
 
 std::filesystem::path get_metadata_path(const std::filesystem::path& path) {
   return path.string() + "-meta";
 }
 
+struct statx read_file_status(const std::filesystem::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
+    throw_storage_error("stat", path, errno);
+  }
+  return status;
+}
+
+std::int64_t convert_to_nanoseconds(const statx_timestamp& time) {
+  return (time.tv_sec * 1'000'000'000) + time.tv_nsec;
+}
+
 }  // namespace
 
 FileIdentity read_file_identity(const std::filesystem::path& path) {
-  struct statx status{};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
-    throw_storage_error("stat", path, errno);
-  }
-  return {status.stx_ino, (status.stx_btime.tv_sec * 1'000'000'000) + status.stx_btime.tv_nsec};
+  const struct statx status = read_file_status(path);
+  return {status.stx_ino, convert_to_nanoseconds(status.stx_btime)};
+}
+
+StoreOrigin establish_store_origin(const std::filesystem::path& path) {
+  const std::filesystem::path origin_path = path.string() + "-origin";
+  if (!has_file(origin_path)) FileDescriptor(origin_path, O_WRONLY | O_CREAT, 0644).sync_file();
+  return {read_file_identity(path),
+          convert_to_nanoseconds(read_file_status(origin_path).stx_ctime)};
 }
 
 std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& path) {
@@ -57,7 +74,7 @@ std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& pa
               sizeof(encoded));
   if (encoded.checksum != encoded.compute_checksum()) return std::nullopt;
   return StoreMetadata{
-      {encoded.inode, encoded.birth_time_ns},
+      {{encoded.inode, encoded.birth_time_ns}, encoded.change_time_ns},
       encoded.id,
       {static_cast<RecordState>(encoded.state), encoded.generation, encoded.digest}};
 }
@@ -65,8 +82,9 @@ std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& pa
 void write_store_metadata(const std::filesystem::path& path, const StoreMetadata& metadata,
                           bool is_synced) {
   const RecordVersion& version = metadata.last_written_version;
-  EncodedMetadata encoded{metadata.database_identity.inode,
-                          metadata.database_identity.birth_time_ns,
+  EncodedMetadata encoded{metadata.origin.database_identity.inode,
+                          metadata.origin.database_identity.birth_time_ns,
+                          metadata.origin.change_time_ns,
                           metadata.last_written_id,
                           static_cast<std::uint8_t>(version.state),
                           version.generation,

@@ -122,6 +122,32 @@ TEST_F(CatchUpTest, MarkedStoresWaitForALateNode) {
   EXPECT_EQ(cluster_.get_stored_state(1, id), RecordState::kComplete);
 }
 
+TEST_F(CatchUpTest, OldStoreLosesItsMarkIfAnotherNodeKnowsALaterBootOfIt) {
+  const MemoryRecordStore old_store = cluster_.get_store(1);
+  cluster_.simulator.restart_node(1);
+  cluster_.wait_until_healthy();
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(1) = old_store;
+  start_nodes({1, 2});
+  EXPECT_FALSE(wait_for_health(1, 30s));
+  EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
+  start_nodes({0});
+  cluster_.wait_until_healthy();
+  EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
+}
+
+TEST_F(CatchUpTest, StoreFromBeforeAWipeIsNotTakenForASecondProcess) {
+  const MemoryRecordStore old_store = cluster_.get_store(1);
+  cluster_.wipe_node(1);
+  cluster_.wait_until_healthy();
+  cluster_.simulator.crash_node(1);
+  cluster_.get_store(1) = old_store;
+  const auto superseded_count = get_probe_counts()["records_process_superseded"];
+  start_nodes({1});
+  EXPECT_TRUE(wait_for_health(1, 3s));
+  EXPECT_EQ(get_probe_counts()["records_process_superseded"], superseded_count);
+}
+
 // Node 0 cannot sync a boot record, so only a relay merges its records.
 TEST_F(CatchUpTest, MarkedStoresMergeANodeThatTheSurveyCannotCount) {
   const MemoryRecordStore old_store = cluster_.get_store(1);

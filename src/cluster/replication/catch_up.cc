@@ -55,6 +55,14 @@ bool CatchUp::is_fenced() const {
                                      context_.environment.clock->get_time() < fence_end_time_);
 }
 
+// A store is old if another node knows a later boot record of it, and a new record would hide that.
+// Its mark matters only in a start without a minority.
+bool CatchUp::must_compare_boot_record() const {
+  const Replica& replica = context_.replica;
+  return !has_compared_boot_record_ && !replica.has_boot_record() && replica.is_marked() &&
+         !replica.is_empty() && has_waited_for_absent_nodes() && !has_ready_quorum_in_view();
+}
+
 void CatchUp::extend_fence() {
   fence_end_time_ = context_.environment.clock->get_time() + kFencePeriod;
 }
@@ -89,7 +97,8 @@ void CatchUp::update_attempt() {
 
 void CatchUp::start_attempt() {
   Replica& replica = context_.replica;
-  if (replica.has_boot_record() || replica.is_empty() || is_fenced()) return request_survey();
+  if (replica.has_boot_record() || must_compare_boot_record() || replica.is_empty() || is_fenced())
+    return request_survey();
   replica.write_boot_record(/*is_founder=*/false, bind_attempt([this](bool is_synced) {
                               is_synced ? request_survey() : schedule_retry();
                             }));
@@ -98,7 +107,7 @@ void CatchUp::start_attempt() {
 void CatchUp::request_survey() {
   const NodeId self = context_.environment.node_id;
   const std::size_t node_count = context_.environment.get_node_count();
-  const bool allows_relay = has_waited_for_absent_nodes();
+  const bool allows_relay = has_waited_for_absent_nodes() && !must_compare_boot_record();
   BootTable own_record(node_count);
   own_record.set_record(self, context_.replica.get_boot_table().get_record(self));
   wire::RecordRequest request;
@@ -135,6 +144,9 @@ void CatchUp::merge_survey(const SummaryResult& survey, bool has_tried_absent_no
     record_probe("catch_up_fenced");
     if (has_changed) spdlog::error("another process answers as node {}; this one is fenced", self);
     return schedule_retry();
+  }
+  if (survey.summaries.size() >= get_majority_size(context_.environment)) {
+    has_compared_boot_record_ = true;
   }
   const auto count_sources = [=, this](ReplicaSummaries sources) {
     const Replica& replica = context_.replica;

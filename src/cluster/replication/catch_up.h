@@ -39,6 +39,7 @@ class CatchUp {
   [[nodiscard]] bool has_ready_quorum_in_view() const;
   [[nodiscard]] bool has_waited_for_absent_nodes() const;
   [[nodiscard]] bool is_fenced() const;
+  [[nodiscard]] bool must_compare_boot_record() const;
   void extend_fence();
   void start_attempt();
   void request_survey();
@@ -54,6 +55,7 @@ class CatchUp {
   std::unique_ptr<Timer> absent_node_timer_;
   std::optional<BootId> surveyed_boot_id_;  // Of the replica that last answered for this node ID.
   std::optional<BootId> refused_boot_id_;   // Under which kRefuseNewCluster was last logged.
+  bool has_compared_boot_record_ = false;   // With a majority, since the start of the process.
   TimePoint fence_end_time_;
   Duration retry_delay_{};
 };

@@ -104,6 +104,7 @@ void Replica::reset_boot_id() {
 
 void Replica::mark_caught_up() {
   is_caught_up_ = true;
+  was_ever_caught_up_ = true;
   resume_dropped_jobs();
   listener_.on_readiness_changed();
 }
@@ -154,8 +155,9 @@ void Replica::merge_boot_table(const BootTable& table, SyncCallback callback) {
   const bool is_outranked = table.get_record(self) > state_.boot_table.get_record(self);
   state_.boot_table.merge_table(table);
   if (is_outranked) {
-    // Without a record of its own, the process has only found that of its predecessor.
-    is_superseded_ = recorded_boot_id_.has_value();
+    // Without a record of its own, the process has only found that of its predecessor. So has one
+    // that started on an old marked store, whose records cannot outrank those of a newer store.
+    is_superseded_ = recorded_boot_id_ && (was_ever_caught_up_ || !state_.is_marked);
     if (is_superseded_) {
       record_probe("records_process_superseded");
       spdlog::error("another process has used node ID {}; this one is fenced", self);

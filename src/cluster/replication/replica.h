@@ -130,6 +130,7 @@ class Replica {
   bool is_hung_ = false;
   bool has_failed_write_ = false;
   bool is_caught_up_ = false;
+  bool was_ever_caught_up_ = false;
   bool is_superseded_ = false;
   std::uint32_t reset_count_ = 0;
   std::optional<BootId> recorded_boot_id_;  // Under which the last boot record was written.
