@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "engine/protocol/message_codec.h"
 #include "engine/protocol/routed_run.h"
+#include "search/runs/record_run.h"
 
 namespace neroli {
 
@@ -44,11 +45,18 @@ RoundExchange::Peer& RoundExchange::add_peer(const wire::SearchState& state, Slo
 
 void RoundExchange::send_parcels(Slot destination, std::string_view parcels) {
   Peer& peer = peers_.at(grid_.get_next_hop(slot_, destination));
-  peer.unsent_parcels += parcels;
-  peer.sent_parcel_bytes += parcels.size();
-  if (peer.unsent_parcels.size() >= node_.memory.frame_size) {
-    send_frame(peer, FrameKind::kParcels, 0);
-  }
+  const auto append_parcels = [&](std::string_view bytes) {
+    peer.unsent_parcels += bytes;
+    peer.sent_parcel_bytes += bytes.size();
+    if (peer.unsent_parcels.size() >= node_.memory.frame_size)
+      send_frame(peer, FrameKind::kParcels, 0);
+  };
+  // Each record fits in a message, but several may not.
+  static_assert(kMaxSearchRecordBytes + (2 << 20) < kMaxMessageSize);
+  if (parcels.size() <= kMaxSearchRecordBytes) return append_parcels(parcels);
+  visit_parcels(parcels, [&](const ParcelTrailer& trailer, std::string_view run) {
+    append_parcels({run.data(), run.size() + sizeof(trailer)});
+  });
 }
 
 void RoundExchange::send_frame(Peer& peer, FrameKind kind, std::size_t summary_size) {

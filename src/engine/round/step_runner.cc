@@ -16,6 +16,7 @@ class StepLoader {
  public:
   StepLoader(const RoundInput& input, const StepTask& task)
       : representation_(input.get_representation()),
+        kind_(RepresentationChoice::decode_id(input.representation_id).kind),
         node_(input.context->node),
         bounds_{task.intervals.front().first, task.intervals.back().last} {
     step_.stop_token = input.context->stopper.get_token();
@@ -54,9 +55,12 @@ class StepLoader {
     // A merge, or the step's output, holds the input a second time.
     const std::uint64_t excess_bytes = 2 * (loaded_bytes_ - node_.memory.task_bytes);
     if (excess_bytes > node_.memory.max_run_bytes) {
-      throw StorageError(
+      const std::string message =
           fmt::format("one task needs more than the {} MiB that --memory leaves for it",
-                      node_.memory.max_run_bytes >> 20));
+                      node_.memory.max_run_bytes >> 20);
+      // Single positions have far more prefixes than labels have buckets.
+      if (kind_ == RepresentationKind::kLabels) throw RepresentationError(message);
+      throw StorageError(message);
     }
     excess_memory_.set_byte_count(excess_bytes);
     node_.memory_accountant.restore_headroom();
@@ -82,6 +86,7 @@ class StepLoader {
   }
 
   const Representation& representation_;
+  RepresentationKind kind_;
   const NodeResources& node_;
   PrefixInterval bounds_;
   StepInput step_;

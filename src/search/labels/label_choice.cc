@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
+#include <vector>
 
 #include "base/errors.h"
 #include "search/labels/label_layout.h"
@@ -34,12 +36,42 @@ double multiply_placement_counts(const Lot& lot) {
   return product;
 }
 
+// Returns, by row, the key bits that divide the records. Gridlocked cars have many placements that
+// they never reach.
+std::vector<int> count_varying_bits(const Puzzle& puzzle, const LabelLayout& layout,
+                                    bool is_transposed) {
+  constexpr std::size_t kSweepCount = 2048;
+  constexpr int kMinFixedBitCount = 3;
+  constexpr int kMaxSampledBitCount = 7;
+  std::vector<int> bit_counts;
+  bit_counts.reserve(layout.rows.size());
+  for (const KeyedLane& row : layout.rows) bit_counts.push_back(std::popcount(row.key_mask));
+  const Lot lot = describe_lot(puzzle).value();
+  if (multiply_placement_counts(lot) < kSmallPlacementProduct) return bit_counts;
+  const std::vector<std::size_t> counts = count_sampled_placements(lot, is_transposed, kSweepCount);
+  for (std::size_t row = 0; row < counts.size(); ++row) {
+    const auto sampled_count = static_cast<int>(std::bit_width(counts[row] - 1));
+    if (sampled_count == 0 || (sampled_count <= kMaxSampledBitCount &&
+                               sampled_count + kMinFixedBitCount <= bit_counts[row]))
+      bit_counts[row] = sampled_count;
+  }
+  return bit_counts;
+}
+
 std::uint32_t choose_prefix(const Puzzle& puzzle, bool is_transposed) {
   const LabelLayout layout(puzzle, {is_transposed, 0});
-  int row_bit_count = 0;
-  for (const KeyedLane& row : layout.rows) row_bit_count += std::popcount(row.key_mask);
+  const std::vector<int> varying_counts = count_varying_bits(puzzle, layout, is_transposed);
   // Fewer bits leave too few buckets for the threads; more enlarge the share of the dictionaries.
-  return LabelParameters{is_transposed, row_bit_count * kPrefixPercent / 100}.encode_bits();
+  int missing_count =
+      std::reduce(varying_counts.begin(), varying_counts.end()) * kPrefixPercent / 100;
+  int prefix_bit_count = 0;
+  for (std::size_t row = 0; missing_count > 0; ++row) {
+    const int taken_count = std::min(missing_count, varying_counts[row]);
+    prefix_bit_count +=
+        std::popcount(layout.rows[row].key_mask) - varying_counts[row] + taken_count;
+    missing_count -= taken_count;
+  }
+  return LabelParameters{is_transposed, prefix_bit_count}.encode_bits();
 }
 
 std::uint32_t choose_orientation(const Puzzle& puzzle, const std::array<double, 2>& record_sizes) {

@@ -137,6 +137,8 @@ class LabelStepper final : public DepthStepper {
     }
     if (task.input.has_position_limit) bound_uncounted_positions(task);
     const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
+    enforce_limit("bytes of one bucket at this --memory", scratch_bytes,
+                  accountant_.get_capacity_bytes() + scratch_byte_limit_);
     if (scratch_bytes > (scratch_byte_limit_ / 2) + excess_memory_.get_byte_count()) {
       excess_memory_.set_byte_count(scratch_bytes);
       accountant_.restore_headroom();

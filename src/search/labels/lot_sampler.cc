@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "search/labels/label_layout.h"
@@ -53,6 +54,10 @@ class LotSampler {
     return position_count;
   }
 
+  [[nodiscard]] CellMask get_covered_cells(std::size_t axis, std::size_t lane) const {
+    return covered_cells_[axis][lane];
+  }
+
  private:
   void visit_cars(const auto& visit) {
     for (std::size_t axis = 0; axis < 2; ++axis) {
@@ -93,6 +98,21 @@ std::array<double, 2> estimate_record_sizes(const Lot& lot, std::size_t sample_c
   }
   const auto position_count = static_cast<double>(sample_count);
   return {position_count / record_counts[0], position_count / record_counts[1]};
+}
+
+std::vector<std::size_t> count_sampled_placements(const Lot& lot, bool is_transposed,
+                                                  std::size_t sweep_count) {
+  LotSampler sampler(lot);
+  std::vector<std::set<CellMask>> placements((is_transposed ? lot.columns : lot.rows).size());
+  for (std::size_t sweep = 0; sweep < sweep_count; ++sweep) {
+    sampler.move_cars();
+    for (std::size_t row = 0; row < placements.size(); ++row)
+      placements[row].insert(sampler.get_covered_cells(is_transposed ? 0 : 1, row));
+  }
+  std::vector<std::size_t> counts;
+  counts.reserve(placements.size());
+  for (const std::set<CellMask>& row : placements) counts.push_back(row.size());
+  return counts;
 }
 
 }  // namespace neroli::labels

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <vector>
 
 #include "search/labels/lot.h"
 
@@ -10,5 +11,9 @@ namespace neroli::labels {
 // Estimates the positions per record from `sample_count` positions of a pseudorandom walk from the
 // start. The result is indexed by LabelParameters::is_transposed, and equal on every processor.
 std::array<double, 2> estimate_record_sizes(const Lot& lot, std::size_t sample_count);
+
+// Returns the number of distinct placements that each row of that layout has during such a walk.
+std::vector<std::size_t> count_sampled_placements(const Lot& lot, bool is_transposed,
+                                                  std::size_t sweep_count);
 
 }  // namespace neroli::labels

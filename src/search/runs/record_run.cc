@@ -71,6 +71,9 @@ std::vector<OwnedRun> split_record_run(const Run& run, const PartitionMap& parti
 void RecordWriter::append_record(KeyWord prefix, std::string_view payload,
                                  std::string_view payload_tail) {
   const std::size_t record_size = payload.size() + payload_tail.size();
+  if (record_size > kMaxSearchRecordBytes)
+    throw RepresentationError(fmt::format("a record of {} bytes exceeds the limit of {}",
+                                          record_size, kMaxSearchRecordBytes));
   const std::uint32_t owner = partition_map_.find_owner(prefix);
   Run& run = open_runs_[owner];
   const std::size_t size = run.payload.size() + record_size;

@@ -17,6 +17,8 @@ namespace neroli {
 // tasks, chooses the width and balances the members.
 
 inline constexpr std::size_t kRecordBytesPerKey = 16;
+// A record is never divided, so it must fit in one message.
+inline constexpr std::size_t kMaxSearchRecordBytes = std::size_t{60} << 20;
 // These bits of a checksum depend only on the records' prefixes and sizes, and the others also on
 // their payloads.
 inline constexpr std::uint64_t kRecordSizeChecksumMask = 0xffff'ffff;
@@ -42,7 +44,8 @@ class RecordWriter {
   RecordWriter(const PartitionMap& partition_map, std::vector<OwnedRun>& output)
       : partition_map_(partition_map), output_(output) {}
 
-  // The record has `payload` followed by `payload_tail`.
+  // The record has `payload` followed by `payload_tail`. Throws RepresentationError beyond
+  // kMaxSearchRecordBytes.
   // Precondition: `prefix` is not below any prefix since the last finish_runs.
   void append_record(KeyWord prefix, std::string_view payload, std::string_view payload_tail = {});
   // Moves the open runs to the output.

@@ -16,6 +16,11 @@ Run write_single_record(std::string_view payload, std::string_view payload_tail 
   return runs.at(0).run;
 }
 
+TEST(RecordRunTest, RefusesARecordThatFitsInNoMessage) {
+  EXPECT_THROW(write_single_record(std::string(kMaxSearchRecordBytes, 'a'), "b"),
+               RepresentationError);
+}
+
 TEST(RecordRunTest, DigestCoversThePayload) {
   const KeyDigest digest = write_single_record("abcd").digest;
   EXPECT_EQ(write_single_record("ab", "cd").digest, digest);

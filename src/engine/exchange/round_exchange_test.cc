@@ -1,0 +1,34 @@
+#include "engine/exchange/round_exchange.h"
+
+#include <gmock/gmock.h>
+
+#include <string>
+
+#include "engine/protocol/routed_run.h"
+#include "testing/simulation/simulator.h"
+
+namespace neroli {
+namespace {
+
+TEST(RoundExchangeTest, DividesParcelsThatExceedOneMessage) {
+  constexpr std::uint32_t kContentSize = 40 << 20;
+  simulation::Simulator simulator{{.node_count = 2}, [](Environment&) { return nullptr; }};
+  NodeResources node;
+  node.memory = plan_memory(kMinMemoryLimitBytes, 1, 2, node.tuning);
+  AttemptLinks links(simulator.get_environment(0), node, 1, std::make_shared<JobCounters>(),
+                     [](const wire::Failure&) {});
+  wire::SearchState state;
+  std::string parcels;
+  for (const NodeId node_id : {0, 1}) {
+    state.add_members()->set_node_id(node_id);
+    parcels.append(kContentSize, 'a');
+    append_trailer(parcels, ParcelTrailer{.size = kContentSize, .destination = 1});
+  }
+  RoundExchange exchange(links, node, state, ExchangeGrid({2}, 2), 0, nullptr);
+  exchange.send_parcels(1, parcels);
+  // The first frame has left, and the second waits for credit.
+  EXPECT_EQ(links.get_queued_bytes(), parcels.size() / 2);
+}
+
+}  // namespace
+}  // namespace neroli
