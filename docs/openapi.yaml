@@ -91,7 +91,8 @@ paths:
           in: query
           description: >-
             A job without that figure sorts below all others. A job that had not ended at the first
-            page keeps that position on all pages, so that it is listed once.
+            page keeps that position on all pages, so that it is listed once. Names are compared by
+            their first 128 bytes.
           schema:
             type: string
             enum: [submitted_at, name, optimal_moves, reachable_positions, id]
@@ -179,7 +180,7 @@ paths:
         "503": {$ref: "#/components/responses/Retry"}
   /v1/batch/submit:
     post:
-      summary: Submit up to 1,000 puzzles as one write
+      summary: Submit up to 1,000 puzzles
       description: The body is at most 4 MiB. A bad entry does not affect the others.
       parameters:
         - $ref: "#/components/parameters/wait"
@@ -273,7 +274,7 @@ paths:
         - $ref: "#/components/parameters/cursor"
       responses:
         "200":
-          description: One page of up to 500 records, or fewer if they are large.
+          description: One page of up to 500 jobs, or fewer if they are large, and their proven solutions.
           content:
             application/json:
               schema:

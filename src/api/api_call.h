@@ -15,6 +15,12 @@ namespace neroli {
 // A request with a larger body counts as work on many jobs, if its route allows several.
 inline constexpr std::size_t kMaxSmallBodySize = 4096;
 
+// A submission holds each stored result about this many times: as read, as written, in the store,
+// in messages and decoded.
+inline constexpr std::size_t kResultCopyCount = 12;
+// Results up to this size need no reservation, so that one job does not wait behind pages.
+inline constexpr std::size_t kMaxUnreservedResultBytes = std::size_t{16} << 10;
+
 struct ApiCall {
   JobService& service;
   Executor& executor;  // Parses and encodes, so that large bodies do not stall the event thread.

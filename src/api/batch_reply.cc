@@ -40,13 +40,24 @@ void resolve_entries(JobService& service,
                      const std::shared_ptr<std::vector<BatchReplyEntry>>& entries,
                      std::size_t index,
                      const std::function<void(std::vector<BatchReplyEntry>)>& callback) {
-  while (index < entries->size() && (*entries)[index].job_id.size() >= 2 * sizeof(JobId)) ++index;
+  while (index < entries->size() &&
+         ((*entries)[index].error || (*entries)[index].job_id.size() >= 2 * sizeof(JobId))) {
+    ++index;
+  }
   if (index == entries->size()) return callback(std::move(*entries));
   service.resolve_job_id(
       (*entries)[index].job_id, [=, &service](const ServiceResult<std::string>& result) {
         const auto* const error = std::get_if<ServiceError>(&result);
         (*entries)[index].job_id = error == nullptr ? std::get<std::string>(result) : "";
         if (error != nullptr) set_missing_errors(std::span(*entries).subspan(index, 1), *error);
+        // Each further prefix would wait for a timeout of its own.
+        for (std::size_t next = index + 1;
+             error != nullptr && error->code == ServiceErrorCode::kUnavailable &&
+             next < entries->size();
+             ++next) {
+          BatchReplyEntry& entry = (*entries)[next];
+          if (entry.job_id.size() < 2 * sizeof(JobId)) entry = {.error = (*entries)[index].error};
+        }
         resolve_entries(service, entries, index + 1, callback);
       });
 }
@@ -62,17 +73,27 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
         reads_jobs_(reads_jobs),
         entry_memory_(budget_.get_accountant().charge_bytes(count_entry_bytes(entries_))) {}
 
-  void produce_part(Responder respond) {
+  void produce_part(const Responder& respond) {
     const std::size_t byte_count = select_part(budget_.get_max_part_bytes());
-    budget_.reserve_bytes(byte_count, std::move(respond),
-                          [self = shared_from_this(), byte_count](const Responder& send_part) {
+    // A refused reservation fails only the entries of this part.
+    const auto send_part = [self = shared_from_this(), respond](HttpResponse part) {
+      if (part.status == 200) return respond(std::move(part));
+      set_missing_errors(
+          std::span(self->entries_).subspan(self->part_begin_, self->part_end_ - self->part_begin_),
+          {.message =
+               "this node cannot free the memory for the job; retry, or raise its --memory"});
+      self->encode_part(Jobs(self->part_end_ - self->part_begin_), respond);
+    };
+    budget_.reserve_bytes(byte_count, send_part,
+                          [self = shared_from_this(), byte_count](const Responder& release) {
                             self->select_part(byte_count);  // Jobs can end during the wait.
-                            self->read_part(send_part);
+                            self->read_part(release);
                           });
   }
 
+  // After the first error, only the jobs that need no majority are read.
   void stop_reading(const ServiceError& error) {
-    reads_jobs_ = false;
+    if (std::exchange(has_failed_read_, true)) reads_jobs_ = false;
     set_missing_errors(entries_, error);
   }
 
@@ -88,16 +109,25 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
   }
 
   void read_part(const Responder& send_part) {
-    if (!reads_jobs_) return encode_part(Jobs(part_end_ - part_begin_), send_part);
-    service_.get_jobs(
-        list_job_ids(std::span(entries_).subspan(part_begin_, part_end_ - part_begin_)), {},
-        [self = shared_from_this(), send_part](ServiceResult<Jobs> result) {
-          if (auto* const jobs = std::get_if<Jobs>(&result)) {
-            return self->encode_part(std::move(*jobs), send_part);
-          }
-          self->stop_reading(std::get<ServiceError>(result));
-          self->read_part(send_part);
-        });
+    std::vector<std::size_t> indices;
+    std::vector<std::string> job_ids;
+    for (std::size_t index = part_begin_; reads_jobs_ && index < part_end_; ++index) {
+      if (has_failed_read_ && !service_.has_committed_result(entries_[index].job_id)) continue;
+      indices.push_back(index - part_begin_);
+      job_ids.push_back(entries_[index].job_id);
+    }
+    if (job_ids.empty()) return encode_part(Jobs(part_end_ - part_begin_), send_part);
+    service_.get_jobs(std::move(job_ids), {},
+                      [self = shared_from_this(), indices, send_part](ServiceResult<Jobs> result) {
+                        if (auto* const jobs = std::get_if<Jobs>(&result)) {
+                          Jobs part_jobs(self->part_end_ - self->part_begin_);
+                          for (std::size_t index = 0; index < indices.size(); ++index)
+                            part_jobs[indices[index]] = std::move((*jobs)[index]);
+                          return self->encode_part(std::move(part_jobs), send_part);
+                        }
+                        self->stop_reading(std::get<ServiceError>(result));
+                        self->read_part(send_part);
+                      });
   }
 
   void encode_part(Jobs jobs, const Responder& send_part) {
@@ -131,6 +161,7 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
   ReplyBudget& budget_;
   std::vector<BatchReplyEntry> entries_;
   bool reads_jobs_;
+  bool has_failed_read_ = false;
   MemoryReservation entry_memory_;
   std::size_t part_begin_ = 0;
   std::size_t part_end_ = 0;

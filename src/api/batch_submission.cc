@@ -1,16 +1,14 @@
 #include "api/batch_submission.h"
 
+#include <algorithm>
 #include <memory>
+#include <span>
 #include <utility>
 
 #include "api/batch_reply.h"
 
 namespace neroli {
 namespace {
-
-// A step holds each result about this many times: as read, as written, in the store, in
-// messages and decoded.
-constexpr std::size_t kResultCopyCount = 12;
 
 // Pending callbacks keep the object alive.
 class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
@@ -26,6 +24,8 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
         byte_count += sizeof(JobSubmission) + submissions_.back().canonical_puzzle.size();
       }
     }
+    for (JobSubmission& submission : submissions_)
+      submission.is_in_pack = submissions_.size() > kMaxSingleBatchSize;
     submission_memory_ = call_->reply_budget.get_accountant().charge_bytes(byte_count);
   }
 
@@ -35,20 +35,26 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
                          : send_batch_reply(*call_, std::move(entries_));
     }
     const auto self = shared_from_this();
-    // One job does not wait behind pages and batches.
-    reserve_memory(create_step(call_, [self] { self->start_step(); }),
-                   entries_.size() == 1 ? 0 : call_->reply_budget.get_max_part_bytes(),
-                   [self](const ApiCallPointer& step) { self->run_step(step->respond); });
+    const std::size_t byte_count =
+        std::max(entries_.size() == 1 ? 0 : call_->reply_budget.get_max_part_bytes(),
+                 kResultCopyCount * std::exchange(required_result_bytes_, 0));
+    reserve_memory(create_step(call_, [self] { self->start_step(); }), byte_count,
+                   [self, byte_count](const ApiCallPointer& step) {
+                     self->run_step(byte_count / kResultCopyCount, step->respond);
+                   });
   }
 
  private:
-  void run_step(const Responder& end_step) {
+  void run_step(std::size_t max_result_bytes, const Responder& end_step) {
+    const std::span step_submissions =
+        std::span(submissions_)
+            .first(std::min(submissions_.size(), std::exchange(fitting_count_, SIZE_MAX)));
     call_->service.submit_jobs(
-        submissions_, call_->reply_budget.get_max_part_bytes() / kResultCopyCount,
+        {step_submissions.begin(), step_submissions.end()},
+        std::max(max_result_bytes, kMaxUnreservedResultBytes),
         [self = shared_from_this(), end_step](ServiceResult<std::vector<Job>> result) {
           if (const auto* error = std::get_if<ServiceError>(&result)) {
-            set_missing_errors(std::span(self->entries_).subspan(self->next_entry_index_), *error);
-            self->submissions_.clear();
+            self->handle_error(*error);
           } else {
             self->add_jobs(std::get<std::vector<Job>>(std::move(result)));
           }
@@ -56,12 +62,23 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
         });
   }
 
+  void handle_error(const ServiceError& error) {
+    if (error.fitting_count > 0) {
+      fitting_count_ = error.fitting_count;
+    } else if (error.required_result_bytes > 0) {
+      required_result_bytes_ = error.required_result_bytes;
+    } else {
+      set_missing_errors(std::span(entries_).subspan(next_entry_index_), error);
+      submissions_.clear();
+    }
+  }
+
   // Only the last step keeps its results. The response reads the others again.
   void add_jobs(std::vector<Job> jobs) {
     submissions_.erase(submissions_.begin(), submissions_.begin() + std::ssize(jobs));
     for (Job& job : jobs) {
       while (entries_.at(next_entry_index_).error) ++next_entry_index_;
-      const bool keeps_job = !job.outcome || submissions_.empty();
+      const bool keeps_job = (!job.outcome && !job.proven_solution) || submissions_.empty();
       needs_read_ |= !keeps_job || (!job.has_ended() && timeout_ > Duration::zero());
       BatchReplyEntry& entry = entries_[next_entry_index_++];
       entry = {.job_id = job.id, .is_submission = true};
@@ -75,6 +92,9 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
   std::vector<JobSubmission> submissions_;  // Those that no step has accepted yet.
   MemoryReservation submission_memory_;
   std::size_t next_entry_index_ = 0;
+  // What the next step must observe, after an error of the last one.
+  std::size_t fitting_count_ = SIZE_MAX;
+  std::size_t required_result_bytes_ = 0;
   bool needs_read_ = false;
 };
 

@@ -64,19 +64,58 @@ HttpResponse create_acceptance_response(const Job& job) {
   return response;
 }
 
-// Waits for `accepted_job` to end. A failed read returns it as it is, because an error would mean
-// "not known to be accepted".
-void respond_to_submission(const ApiCallPointer& call, const Job& accepted_job, Duration timeout) {
-  const auto read_job = [accepted_job](const ApiCallPointer& admitted) {
-    admitted->service.get_job(
-        accepted_job.id, {}, [accepted_job, admitted](ServiceResult<Job> job) {
-          if (std::holds_alternative<ServiceError>(job)) job = accepted_job;
-          bind_response<Job>(admitted, create_acceptance_response)(std::move(job));
-        });
+// Waits for the job to end. A failed read returns `accepted_job`, if there is one, because an error
+// would mean "not known to be accepted".
+void respond_to_submission(const ApiCallPointer& call, const std::string& job_id,
+                           const std::shared_ptr<const Job>& accepted_job, Duration timeout) {
+  const auto read_job = [=](const ApiCallPointer& admitted) {
+    admitted->service.get_job(job_id, {}, [=](ServiceResult<Job> job) {
+      if (accepted_job && std::holds_alternative<ServiceError>(job)) job = *accepted_job;
+      bind_response<Job>(admitted, create_acceptance_response)(std::move(job));
+    });
   };
-  call->service.wait_for_jobs({accepted_job.id}, timeout, [=](const auto& /*result*/) {
-    reserve_memory(call, estimate_job_bytes(*call, accepted_job.id), read_job);
+  call->service.wait_for_jobs({job_id}, timeout, [=](const auto& /*result*/) {
+    reserve_memory(call, estimate_job_bytes(*call, job_id), read_job);
   });
+}
+
+// `is_large` says that the request must not hold `job` while it waits for time or memory.
+void respond_with_accepted_job(const ApiCallPointer& call, Job job, bool is_large,
+                               Duration timeout) {
+  if (is_large) return respond_to_submission(call, job.id, nullptr, timeout);
+  const auto shared_job = std::make_shared<const Job>(std::move(job));
+  if (timeout > Duration::zero() && !shared_job->has_ended())
+    return respond_to_submission(call, shared_job->id, shared_job, timeout);
+  reserve_memory(call, estimate_job_bytes(*call, shared_job->id),
+                 [shared_job](const ApiCallPointer& admitted) {
+                   bind_response<Job>(admitted, create_acceptance_response)(*shared_job);
+                 });
+}
+
+// Starts again with a reservation if the job exists or repeats a result, and that is large.
+void submit_job(const ApiCallPointer& call, const std::shared_ptr<const JobSubmission>& submission,
+                Duration timeout, std::size_t max_result_bytes) {
+  const auto result = std::make_shared<ServiceResult<std::vector<Job>>>();
+  const auto handle_result = [=] {
+    const auto* const error = std::get_if<ServiceError>(result.get());
+    if (error == nullptr) {
+      respond_with_accepted_job(call, std::move(std::get<std::vector<Job>>(*result).at(0)),
+                                /*is_large=*/max_result_bytes > 0, timeout);
+    } else if (error->required_result_bytes > 0) {
+      submit_job(call, submission, timeout, error->required_result_bytes);
+    } else {
+      call->respond(convert_service_error(*error).create_response());
+    }
+  };
+  reserve_memory(create_step(call, handle_result), kResultCopyCount * max_result_bytes,
+                 [=](const ApiCallPointer& step) {
+                   step->service.submit_jobs({*submission},
+                                             std::max(max_result_bytes, kMaxUnreservedResultBytes),
+                                             [=](ServiceResult<std::vector<Job>> jobs) {
+                                               *result = std::move(jobs);
+                                               step->respond({});
+                                             });
+                 });
 }
 
 void serve_image(const ApiCallPointer& call, std::string (*render)(const Job&),
@@ -149,19 +188,11 @@ HttpResponse create_check_response(const HttpRequest& request, bool has_estimate
 }  // namespace
 
 void serve_job_submission(const ApiCallPointer& call) {
-  const auto on_accepted = [call, timeout = parse_wait_timeout(*call->request)](
-                               const std::vector<Job>& jobs) {
-    const Job& job = jobs.at(0);
-    if (timeout > Duration::zero() && !job.has_ended())
-      return respond_to_submission(call, job, timeout);
-    reserve_memory(call, estimate_job_bytes(*call, job.id), [job](const ApiCallPointer& admitted) {
-      bind_response<Job>(admitted, create_acceptance_response)(job);
-    });
-  };
-  parse_body(call, parse_submission, [call, on_accepted](JobSubmission submission) {
-    call->service.submit_jobs({std::move(submission)}, /*max_result_bytes=*/SIZE_MAX,
-                              require_value<std::vector<Job>>(call, on_accepted));
-  });
+  parse_body(call, parse_submission,
+             [call, timeout = parse_wait_timeout(*call->request)](JobSubmission submission) {
+               submit_job(call, std::make_shared<const JobSubmission>(std::move(submission)),
+                          timeout, /*max_result_bytes=*/0);
+             });
 }
 
 void serve_job_list(const ApiCallPointer& call) {
@@ -200,9 +231,14 @@ void serve_job_cancellation(const ApiCallPointer& call) {
 }
 
 void serve_job_puzzle(const ApiCallPointer& call) {
-  respond_with_job(call, [](const Job& job) {
-    return create_json_response(200, encode_resolved_puzzle(decode_job_puzzle(job)));
-  });
+  constexpr std::size_t kJsonBytesPerPuzzleByte = 20;
+  respond_with_job(
+      call,
+      [](const Job& job) {
+        return create_json_response(200, encode_resolved_puzzle(decode_job_puzzle(job)));
+      },
+      kJsonBytesPerPuzzleByte *
+          call->service.select_reply_part({&call->job_id, 1}, 0).puzzle_bytes);
 }
 
 void serve_start_image(const ApiCallPointer& call) {

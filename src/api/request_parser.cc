@@ -13,7 +13,10 @@
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/enum_names.h"
+#include "puzzle/formats/format_recognition.h"
 #include "puzzle/formats/native_format.h"
+#include "puzzle/formats/native_location.h"
+#include "puzzle/text.h"
 
 namespace neroli {
 namespace {
@@ -138,11 +141,18 @@ void check_delimiter_count(std::string_view text) {
   }
 }
 
+bool is_native_text(std::string_view text, PuzzleFormat format) {
+  if (format == PuzzleFormat::kAuto) {
+    const std::vector<TextLine> lines = split_lines(remove_byte_order_mark(text));
+    if (!lines.empty()) format = recognize_format(lines, /*path=*/"");
+  }
+  return format == PuzzleFormat::kToml || format == PuzzleFormat::kJson;
+}
+
 std::vector<PuzzleEntry> parse_text(std::string_view text, const ReadOptions& options) {
   check_delimiter_count(text);
-  const PuzzleFormat format = options.format;
-  if (format != PuzzleFormat::kToml && format != PuzzleFormat::kJson &&
-      std::ranges::count(text, '\n') > kMaxForeignLineCount) {
+  if (std::ranges::count(text, '\n') > kMaxForeignLineCount &&
+      !is_native_text(text, options.format)) {
     throw ApiError(ErrorCode::kTooLarge,
                    fmt::format("the text has more than {} lines; split it", kMaxForeignLineCount));
   }
@@ -191,8 +201,10 @@ JobPriority parse_priority(std::string_view name) {
 
 JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::string>& key,
                                 Parameters values) {
-  if (key && (key->empty() || key->size() > kMaxIdempotencyKeySize)) {
-    reject_request(fmt::format("an idempotency key has 1 to {} bytes, not {}",
+  constexpr std::size_t kMaxBytesPerCharacter = 4;
+  if (key && (key->empty() || key->size() > kMaxBytesPerCharacter * kMaxIdempotencyKeySize ||
+              split_characters(*key).size() > kMaxIdempotencyKeySize)) {
+    reject_request(fmt::format("an idempotency key has 1 to {} characters; this one has {} bytes",
                                kMaxIdempotencyKeySize, key->size()));
   }
   const std::string& tag = values["tag"];
@@ -265,15 +277,17 @@ void check_entry_count(std::size_t count) {
   }
 }
 
+// Leaves the check for duplicate keys inside the elements to the caller.
 json parse_list(const HttpRequest& request, const std::string& key) {
   check_delimiter_count(request.body);
   json body;
   try {
-    body = parse_json_text(request.body);
+    body = parse_json_text(request.body, /*allows_duplicate_keys=*/true);
   } catch (const PuzzleError& error) {
     reject_request(error.what());
   }
-  if (!body.is_object() || body.size() != 1 || !body[key].is_array()) {
+  if (!body.is_object() || list_json_children(remove_byte_order_mark(request.body)).size() != 1 ||
+      !body[key].is_array()) {
     reject_request(fmt::format("the body must be an object with the one key `{}`, a list", key));
   }
   check_entry_count(body[key].size());
@@ -351,12 +365,14 @@ JobSubmission parse_submission(const HttpRequest& request) {
 std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request) {
   std::vector<BatchEntry> entries;
   std::size_t puzzle_bytes = 0;
-  for (const json& entry : parse_list(request, "entries")) {
+  parse_list(request, "entries");
+  const JsonChild list = list_json_children(remove_byte_order_mark(request.body)).front();
+  for (const JsonChild& entry : list_json_children(list.text)) {
     try {
       if (puzzle_bytes > kMaxBatchPuzzleBytes) {
         throw ApiError(ErrorCode::kQueueFull, "the batch is full; submit this entry again");
       }
-      JobSubmission submission = parse_batch_entry(entry);
+      JobSubmission submission = parse_batch_entry(parse_json_text(entry.text));
       puzzle_bytes += submission.canonical_puzzle.size();
       entries.emplace_back(std::move(submission));
     } catch (const std::exception& exception) {

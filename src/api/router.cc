@@ -133,8 +133,12 @@ class Router final : public HttpHandler {
          .is_monitoring = true});
   }
 
+  static bool is_public_path(const std::string& path) {
+    return path == kHealthPath || find_web_asset(path);
+  }
+
   static bool is_public(const HttpRequest& request) {
-    return request.method == "GET" && (request.path == kHealthPath || find_web_asset(request.path));
+    return request.method == "GET" && is_public_path(request.path);
   }
 
   [[nodiscard]] HttpResponse create_public_response(const std::string& path) const {
@@ -164,6 +168,7 @@ class Router final : public HttpHandler {
     for (const Route& route : routes_) {
       if (route.path == path) methods.push_back(route.method);
     }
+    if (is_public_path(path)) methods.emplace_back("GET");
     if (methods.empty()) {
       const std::string message =
           fmt::format("no route for {} {}", quote_text(request.method), quote_text(request.path));

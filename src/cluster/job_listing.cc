@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "cluster/scheduling/admission.h"
@@ -52,19 +53,26 @@ std::pair<std::vector<ListKey>, std::vector<Record>> select_records(
 ReplyPart JobListing::select_reply_part(std::span<const JobId> ids, std::size_t max_bytes) const {
   constexpr std::size_t kFixedBytes = 2048;
   constexpr std::size_t kParsedBytesPerStoredByte = 10;
+  constexpr std::size_t kPuzzleCopyCount = 4;
   const RecordIndex& index = context_.replica.get_index();
   ReplyPart part;
   std::size_t parsed_bytes = 0;
   for (const JobId& id : ids) {
-    const std::size_t stored_bytes = index.get_record_size(id);
-    const bool has_result = index.get_version(id).state == RecordState::kComplete;
+    std::size_t puzzle_bytes = index.get_puzzle_size(id);
+    std::size_t other_bytes = index.get_record_size(id) - puzzle_bytes;
+    if (index.get_version(id).state < RecordState::kComplete) {
+      const JobId solution_id = compute_solution_record_id(id);
+      // Its copy of the puzzle is read, but not decoded.
+      puzzle_bytes += index.get_puzzle_size(solution_id) / 2;
+      other_bytes += index.get_record_size(solution_id) - index.get_puzzle_size(solution_id);
+    }
     const std::size_t new_parsed_bytes =
-        std::max(parsed_bytes, has_result ? stored_bytes * kParsedBytesPerStoredByte : 0);
-    const std::size_t job_bytes =
-        kFixedBytes + (stored_bytes * (has_result ? 16 : 8)) + new_parsed_bytes - parsed_bytes;
+        std::max(parsed_bytes, other_bytes * kParsedBytesPerStoredByte);
+    const std::size_t job_bytes = kFixedBytes + (puzzle_bytes * kPuzzleCopyCount) +
+                                  (other_bytes * 16) + new_parsed_bytes - parsed_bytes;
     if (part.job_count > 0 && part.byte_count + job_bytes > max_bytes) break;
     parsed_bytes = new_parsed_bytes;
-    part = {part.job_count + 1, part.byte_count + job_bytes};
+    part = {part.job_count + 1, part.byte_count + job_bytes, part.puzzle_bytes + puzzle_bytes};
   }
   return part;
 }
@@ -116,8 +124,7 @@ void JobListing::read_page(PageQuery page, std::size_t max_bytes,
                               records->end());
       callback(Page{std::move(selected_keys), std::move(selected_records), last_key});
     };
-    page.query.includes_solution_records ? replicator_.read_records(ids, select_page)
-                                         : reader_.read_records(ids, select_page);
+    reader_.read_records(ids, select_page);
   });
 }
 
@@ -206,12 +213,21 @@ void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std
 
 void JobListing::export_records(const PageQuery& page, std::size_t max_bytes,
                                 const ServiceCallback<RecordPage>& callback) {
-  read_page(page, max_bytes, forward_errors<Page>(callback, [callback](const Page& result) {
-              RecordPage exported{{}, format_next_cursor({}, result.last_key)};
-              for (const Record& record : result.records)
-                exported.records.push_back(format_exported_record(*clear_reusable_flag(record)));
-              callback(std::move(exported));
-            }));
+  // A solution record is read with its job. In the order of its own ID, an export could pass it
+  // before it is written, and then find the job failed.
+  const auto export_page = [callback](const Page& result) {
+    RecordPage exported{{}, format_next_cursor({}, result.last_key)};
+    std::set<JobId> solution_ids;
+    for (const Record& record : result.records) {
+      if (!record || (record->summary.is_solution_record && !solution_ids.contains(record->id)))
+        continue;
+      if (record->version.state < RecordState::kComplete)
+        solution_ids.insert(compute_solution_record_id(record->id));
+      exported.records.push_back(format_exported_record(*clear_reusable_flag(record)));
+    }
+    callback(std::move(exported));
+  };
+  read_page(page, max_bytes, forward_errors<Page>(callback, export_page));
 }
 
 }  // namespace neroli

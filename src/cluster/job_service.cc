@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -13,7 +14,6 @@
 #include "cluster/replication/catch_up.h"
 #include "cluster/replication/record_server.h"
 #include "cluster/scheduling/admission.h"
-#include "jobs/outcome_codec.h"
 #include "jobs/record_import.h"
 
 namespace neroli {
@@ -87,6 +87,13 @@ class ReplicatedJobService final : public JobService {
     return listing_.select_reply_part(parse_job_ids(job_ids), max_bytes);
   }
 
+  [[nodiscard]] bool has_committed_result(const std::string& job_id) const override {
+    const JobId id = parse_job_id(job_id).value_or(JobId{});
+    const RecordVersion version = replica_.get_stored_version(id);
+    return version.state >= RecordState::kComplete &&
+           replica_.get_index().is_committed(id, version);
+  }
+
   void resolve_job_id(const std::string& prefix, ServiceCallback<std::string> callback) override {
     listing_.resolve_job_id(prefix, callback);
   }
@@ -146,9 +153,11 @@ class ReplicatedJobService final : public JobService {
   void cancel_jobs(const std::vector<std::string>& job_ids,
                    ServiceCallback<std::vector<std::string>> callback) override {
     std::vector<JobId> ids = parse_job_ids(job_ids);
-    // Their results can be large.
-    std::erase_if(ids, [this](const JobId& id) {
-      return replica_.get_stored_version(id).state >= RecordState::kComplete;
+    // Each element is read and copied, and records can be large.
+    std::set<JobId> unique_ids;
+    std::erase_if(ids, [&](const JobId& id) {
+      return replica_.get_stored_version(id).state > RecordState::kSubmitted ||
+             !unique_ids.insert(id).second;
     });
     replicator_.read_records(
         ids, require_majority(callback, [this, callback](const std::vector<Record>& records) {
@@ -169,8 +178,7 @@ class ReplicatedJobService final : public JobService {
 
   void export_records(std::string cursor, std::size_t max_bytes,
                       ServiceCallback<RecordPage> callback) override {
-    PageQuery page{.query = {.order = JobOrder::kId, .includes_solution_records = true},
-                   .max_count = kMaxPageSize};
+    PageQuery page{.query = {.order = JobOrder::kId}, .max_count = kMaxPageSize};
     if (continue_page(cursor, page, callback)) listing_.export_records(page, max_bytes, callback);
   }
 
@@ -273,9 +281,8 @@ class ReplicatedJobService final : public JobService {
       std::vector<std::string> ids;
       for (const Record& record : records) {
         const std::string& id = ids.emplace_back(format_job_id(record->id));
-        stored::JobRecord fields = parse_fields(*record);
-        if (progress_by_id.contains(id)) set_last_progress(progress_by_id.at(id), fields);
-        cancellations.push_back(encode_record(std::move(fields), RecordState::kCancelled));
+        cancellations.push_back(create_cancellation(
+            *record, progress_by_id.contains(id) ? progress_by_id.at(id) : SearchProgress{}));
       }
       replicator_.write_records(cancellations, {},
                                 require_majority(callback, [=](const auto&) { callback(ids); }));

@@ -13,6 +13,8 @@
 namespace neroli {
 
 inline constexpr std::size_t kMaxTagBytes = 128;
+// The jobs of a larger batch form a pack, and other jobs of their priority precede them.
+inline constexpr std::size_t kMaxSingleBatchSize = 8;
 
 enum class JobPriority : std::int8_t { kLow = -1, kNormal = 0, kHigh = 1 };
 // From kLow to kHigh.
@@ -30,6 +32,7 @@ struct JobSubmission {
   JobOptions options;
   std::string tag{};  // Empty: none. Like the name, it does not enter the ID.
   JobPriority priority = JobPriority::kNormal;  // Does not enter the ID.
+  bool is_in_pack = false;  // The submission is one of a pack that takes several calls.
 };
 
 // Only kComplete is final: a search that races with a failure or a cancellation can overtake it.

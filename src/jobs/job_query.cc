@@ -67,7 +67,7 @@ void PageSelector::add_job(const ListedJob& job) {
   const JobQuery& query = page_.query;
   if (!includes_record_state(query, job.state) || (!query.tag.empty() && job.tag != query.tag))
     return;
-  if (job.is_solution_record && !query.includes_solution_records) return;
+  if (job.is_solution_record) return;
   const KeyView key = compute_key(query, job);
   if (last_key_ && !is_before(query, key, view_key(*last_key_))) return;
   if (precedes_page(job) || job.name.find(query.name_part) == std::string_view::npos) return;

@@ -27,7 +27,6 @@ struct JobQuery {
   std::bitset<kJobStateNames.size()> states{};  // Indexed by JobState.
   JobOrder order = JobOrder::kSubmittedAt;
   bool is_descending = true;
-  bool includes_solution_records = false;
   // Ascending; each pair is a half-open interval, and a last single bound starts an unbounded one.
   // Jobs that were submitted in an interval sort as if they had no result. The intervals cover the
   // jobs that were unfinished at a list's first page, so that no result moves a job to another

@@ -35,6 +35,7 @@ JobId compute_sha256(std::string_view bytes) {
 JobSummary summarize_job(const stored::JobRecord& fields) {
   JobSummary summary{convert_to_lowercase(fields.name().substr(0, kMaxNameBytes)),
                      fields.tag().substr(0, kMaxTagBytes)};
+  summary.puzzle_size = fields.canonical_puzzle().size();
   summary.is_solution_record = !fields.solved_job_id().empty();
   if (static_cast<RecordState>(fields.state()) != RecordState::kComplete) return summary;
   const stored::Result& result = fields.outcome().result();
@@ -46,15 +47,15 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
 }
 
 Record index_record(const stored::JobRecord& fields, std::string bytes) {
-  return std::make_shared<const StoredRecord>(
-      StoredRecord{.id = decode_job_id(fields.id()),
-                   .version = {static_cast<RecordState>(fields.state()), fields.generation(),
-                               compute_record_digest(bytes)},
-                   .submitted_at_us = fields.submitted_at_us(),
-                   .puzzle_hash = compute_puzzle_hash(fields.canonical_puzzle(),
-                                                      decode_options(fields), fields.is_reusable()),
-                   .bytes = std::move(bytes),
-                   .summary = summarize_job(fields)});
+  return std::make_shared<const StoredRecord>(StoredRecord{
+      .id = decode_job_id(fields.id()),
+      .version = {static_cast<RecordState>(fields.state()), fields.generation(),
+                  compute_record_digest(bytes)},
+      .submitted_at_us = fields.submitted_at_us(),
+      .puzzle_hash = compute_puzzle_hash(compute_record_digest(fields.canonical_puzzle()),
+                                         decode_options(fields), fields.is_reusable()),
+      .bytes = std::move(bytes),
+      .summary = summarize_job(fields)});
 }
 
 }  // namespace
@@ -77,10 +78,10 @@ JobId compute_job_id(const JobSubmission& submission) {
                                     submission.idempotency_key, submission.canonical_puzzle));
 }
 
-std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options,
+std::uint64_t compute_puzzle_hash(std::uint64_t puzzle_digest, const JobOptions& options,
                                   bool is_reusable) {
-  return compute_record_digest(canonical_puzzle) ^ (options.find_hardest_start ? 1U : 0U) ^
-         (options.analyze ? 2U : 0U) ^ (options.solution_only ? 4U : 0U) ^ (is_reusable ? 8U : 0U);
+  return puzzle_digest ^ (options.find_hardest_start ? 1U : 0U) ^ (options.analyze ? 2U : 0U) ^
+         (options.solution_only ? 4U : 0U) ^ (is_reusable ? 8U : 0U);
 }
 
 std::uint64_t compute_record_digest(std::string_view bytes) {
@@ -189,6 +190,13 @@ Record merge_record_pair(const Record& first, const Record& second) {
       fields.driver_id(), fields.outcome().result().reachable_positions(),
       parse_fields(*lower).driver_id(), other_outcome.result().reachable_positions()));
   return encode_record(std::move(fields), RecordState::kQuarantined);
+}
+
+Record create_cancellation(const StoredRecord& record, const SearchProgress& progress) {
+  stored::JobRecord fields = parse_fields(record);
+  set_last_progress(progress, fields);
+  if (fields.has_last_progress()) fields.set_generation(fields.generation() + 1);
+  return encode_record(std::move(fields), RecordState::kCancelled);
 }
 
 JobId compute_solution_record_id(const JobId& job_id) {

@@ -28,7 +28,8 @@ inline RecordVersion get_version(const Record& record) {
 // Returns the SHA-256 of the key, the puzzle and the options.
 JobId compute_job_id(const JobSubmission& submission);
 // Returns the hash under which the store finds the results of such a submission.
-std::uint64_t compute_puzzle_hash(std::string_view canonical_puzzle, const JobOptions& options,
+// `puzzle_digest` is the compute_record_digest of its canonical puzzle.
+std::uint64_t compute_puzzle_hash(std::uint64_t puzzle_digest, const JobOptions& options,
                                   bool is_reusable);
 std::uint64_t compute_record_digest(std::string_view bytes);
 
@@ -54,6 +55,9 @@ bool have_equal_results(const stored::Outcome& first, const stored::Outcome& sec
 // Returns the higher of two records of one job, or a quarantined record if both are complete and
 // their results differ. Commutative; either record may be null.
 Record merge_record_pair(const Record& first, const Record& second);
+
+// Returns the cancelled record of the job. One with `progress` outranks one without.
+Record create_cancellation(const StoredRecord& record, const SearchProgress& progress);
 
 // A solution record holds the proven solution of one job. It is complete from its creation and has
 // an ID of its own, so no change of the job's record can replace it.

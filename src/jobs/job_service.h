@@ -34,6 +34,9 @@ enum class ServiceErrorCode : std::uint8_t {
 struct ServiceError {
   ServiceErrorCode code = ServiceErrorCode::kUnavailable;
   std::string message;
+  // Each says how a refused submit_jobs can succeed at once, unless it is 0.
+  std::size_t fitting_count = 0;          // The queue has room for this many of the submissions.
+  std::size_t required_result_bytes = 0;  // The max_result_bytes that the first one needs.
 };
 
 template <typename Value>
@@ -66,6 +69,7 @@ struct ReplyPart {
   std::size_t job_count = 0;
   // The memory to read them and to encode them as JSON, estimated from this node's replica.
   std::size_t byte_count = 0;
+  std::size_t puzzle_bytes = 0;  // About the size of their canonical puzzles.
 };
 
 struct NodeStatus {
@@ -110,8 +114,8 @@ class JobService {
 
   // Returns the jobs in input order once a majority has synced all of them. A batch that would
   // exceed a queue limit is refused as a whole.
-  // Each job that repeats a stored result copies it, so only a prefix is submitted and returned if
-  // those results exceed `max_result_bytes`.
+  // Each job that exists or repeats a stored result copies that, so only the prefix whose
+  // results fit into `max_result_bytes` is submitted and returned. An empty one is an error.
   virtual void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                            ServiceCallback<std::vector<Job>> callback) = 0;
 
@@ -123,6 +127,9 @@ class JobService {
   // Returns the longest prefix of `job_ids` that fits into `max_bytes`, but at least one job.
   [[nodiscard]] virtual ReplyPart select_reply_part(std::span<const std::string> job_ids,
                                                     std::size_t max_bytes) const = 0;
+
+  // Returns true if this node can report the job without a majority.
+  [[nodiscard]] virtual bool has_committed_result(const std::string& job_id) const = 0;
 
   // Returns the ID of the only job that starts with `prefix`. Unlike the other methods, it runs
   // `callback` inside the call if `prefix` is a whole ID or is not hexadecimal, with that text.

@@ -39,6 +39,7 @@ struct JobSummary {
   std::int64_t optimal_moves = -1;  // Both are -1 if the job has none.
   std::int64_t reachable_positions = -1;
   bool is_solution_record = false;
+  std::size_t puzzle_size = 0;  // Of the canonical puzzle, in bytes.
 };
 
 // An immutable encoded record. Every other field is derived from `bytes`.

@@ -31,11 +31,17 @@ void require_valid(bool is_valid, std::string_view cause) {
 
 class TokenReader {
  public:
-  explicit TokenReader(std::string_view text) : tokens_(split_fields(text, " \n")) {}
+  explicit TokenReader(std::string_view text) : remaining_text_(text) {}
 
   std::string_view read_token() {
-    require_valid(next_index_ < tokens_.size(), "the text is truncated");
-    return tokens_[next_index_++];
+    std::size_t size = 0;
+    while (size < remaining_text_.size() && remaining_text_[size] != ' ' &&
+           remaining_text_[size] != '\n')
+      ++size;
+    require_valid(size < remaining_text_.size(), "the text is truncated");
+    const std::string_view token = remaining_text_.substr(0, size);
+    remaining_text_.remove_prefix(size + 1);
+    return token;
   }
 
   int read_integer(std::int64_t minimum, std::int64_t maximum) {
@@ -47,7 +53,7 @@ class TokenReader {
   // Reads a value in [0, size).
   int read_index(std::size_t size) { return read_integer(0, static_cast<std::int64_t>(size) - 1); }
 
-  int read_length(int minimum) { return read_integer(minimum, std::ssize(tokens_)); }
+  int read_length(int minimum) { return read_integer(minimum, std::ssize(remaining_text_)); }
 
   std::vector<CellIndex> read_cells(const Puzzle& puzzle, int min_count) {
     std::vector<CellIndex> cells;
@@ -58,8 +64,7 @@ class TokenReader {
   }
 
  private:
-  std::vector<std::string_view> tokens_;
-  std::size_t next_index_ = 0;
+  std::string_view remaining_text_;  // A list of all tokens would take several times its size.
 };
 
 PieceClass read_class(TokenReader& reader, const Puzzle& puzzle) {

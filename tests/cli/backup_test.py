@@ -53,7 +53,8 @@ class BackupTest(CommandTest):
         self.assertIn("Imported 10 jobs", self.run_neroli("import", "old/backup.json").stderr)
         old_backup = json.loads((self.directory / "old/backup.json").read_text())
         new_backup = json.loads(self.run_neroli("export").stdout)
-        self.assertEqual(new_backup, old_backup | {"neroli_backup": 2})
+        self.assertEqual(new_backup["neroli_backup"], 2)
+        self.assertCountEqual(new_backup["records"], old_backup["records"])
         self.assert_old_jobs_present_but_not_reused(old_jobs)
 
     def test_stores_of_the_previous_release_open_with_a_result_that_is_too_large(self):

@@ -69,6 +69,19 @@ TEST(ResultReuseTest, ReusesNeitherAQuarantinedResultNorItsCopyNorItsSolution) {
   }
 }
 
+TEST(ResultReuseTest, ReusesAResultWithMoreFieldsWithoutThem) {
+  TestCluster cluster(1);
+  const JobOptions options{.find_hardest_start = true, .analyze = true};
+  const Job source = get_value(cluster.submit_jobs(0, {{"", "held", "", options}})).at(0);
+  cluster.get_host(0).complete_search(
+      source.id, {compute_scripted_result("held"), HardestStart{}, {}, PuzzleAnalysis{}});
+  cluster.simulator.run_for(1s);
+  const Job job = get_value(cluster.submit_jobs(0, {{"", "held", "", {.analyze = true}}})).at(0);
+  EXPECT_EQ(job.reused_job_id, source.id);
+  EXPECT_TRUE(job.outcome.value().analysis);
+  EXPECT_FALSE(job.outcome->hardest_start);
+}
+
 TEST(ResultReuseTest, ReusesItsOwnSearchButNoImportedResult) {
   TestCluster source(1);
   const Job imported = source.solve_job(0, "small");

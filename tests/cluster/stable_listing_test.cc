@@ -1,4 +1,4 @@
-// A job keeps its position in a paged list, and a refused submission is listed if it runs.
+// What lists and exports show of jobs that change meanwhile.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -86,6 +86,44 @@ TEST(StableListingTest, ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordi
       EXPECT_EQ(job.submitted_at, final_job.submitted_at) << "seed=" << seed;
     EXPECT_EQ(cluster.searches.size(), 1) << "seed=" << seed;
   }
+}
+
+TEST(StableListingTest, ExportHasTheSolutionOfEachJobThatItShowsAsFailed) {
+  TestCluster cluster(1);
+  std::vector<std::string> ids;
+  for (const Job& job : get_value(cluster.submit_jobs(0, create_pack("held", 40))))
+    ids.push_back(job.id);
+  std::vector<Record> records;
+  RecordPage page;
+  do {
+    page = get_value(
+        cluster.call_service<RecordPage>(0, &JobService::export_records, page.next_cursor, 0));
+    std::ranges::transform(page.records, std::back_inserter(records), parse_exported_record);
+    if (records.size() != ids.size() / 2) continue;
+    for (const std::string& id : ids) {
+      cluster.get_host(0).report_solution(id, {{"A", "L"}});
+      cluster.get_host(0).fail_search(id, "limit", {});
+      cluster.simulator.run_for(1s);
+    }
+  } while (!page.next_cursor.empty());
+
+  std::size_t failed_count = 0;
+  for (const Job& job : convert_to_jobs(records)) {
+    if (job.state != JobState::kFailed) continue;
+    ++failed_count;
+    EXPECT_TRUE(job.proven_solution) << job.id;
+  }
+  EXPECT_EQ(failed_count, ids.size() / 2);
+}
+
+TEST(StableListingTest, JobThatIsCancelledWhileItsDriverIsPausedKeepsItsProgress) {
+  TestCluster cluster(3);
+  const std::string id = cluster.submit_job(0, "held").id;
+  cluster.simulator.pause_node(0);
+  ASSERT_FALSE(get_value(cluster.cancel_job(1, id)).progress);
+  cluster.simulator.resume_node(0);
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(get_value(cluster.get_job(2, id)).progress.value().positions_so_far, kScriptedProgress);
 }
 
 TEST(StableListingTest, RefusedPackLeavesNoUnlistedJobInTheQueue) {

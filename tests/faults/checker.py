@@ -257,10 +257,12 @@ def check_expansions(history: History) -> Iterator[Violation]:
         checked.add((observation.job["id"], expanded, recoveries))
         reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
         minimum = reachable * (2 if history.has_second_search(submission) else 1)
+        # A reused result has the counters of its source, which can have had a second search.
+        maximum = 2 * reachable if observation.job.get("from_stored_result") else minimum
         is_bounded = (
             (0 if submission["solution_only"] else minimum)
             <= expanded
-            <= minimum * (recoveries + 1)
+            <= maximum * (recoveries + 1)
         )
         if not is_bounded or (is_fault_free and recoveries):
             figures = f"{expanded=}, {minimum=}, {recoveries=}, {is_fault_free=}"

@@ -54,13 +54,16 @@ void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& 
 
 // Promise 5. Each attempt expands a position at most once per search.
 void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& job,
-                      const SearchOutcome& outcome) {
+                      const Job& reply) {
+  const SearchOutcome& outcome = *reply.outcome;
   const SearchStatistics& statistics = outcome.statistics;
   const std::uint64_t whole_count =
       job.puzzle->result.reachable_positions * (outcome.hardest_start ? 2 : 1);
   const std::uint64_t minimum = job.submission.options.solution_only ? 0 : whole_count;
+  // A reused result has the counters of its source, which can have had a second search.
   const std::uint64_t maximum =
-      whole_count * (statistics.recoveries * (cluster.has_lost_parcel ? 2 : 1) + 1);
+      (reply.reused_job_id.empty() ? whole_count : 2 * job.puzzle->result.reachable_positions) *
+      (statistics.recoveries * (cluster.has_lost_parcel ? 2 : 1) + 1);
   cluster.expect_true(
       statistics.positions_expanded >= minimum && statistics.positions_expanded <= maximum,
       "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
@@ -164,7 +167,7 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job, Reported
   if (reply->progress) check_progress(cluster, job, *reply->progress);
   if (reply->outcome) {
     check_result(cluster, job, *reply->outcome);
-    check_expansions(cluster, is_fault_free, job, *reply->outcome);
+    check_expansions(cluster, is_fault_free, job, *reply);
   }
 }
 

@@ -85,7 +85,6 @@ inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
   encoded.set_states(page.query.states.to_ulong());
   encoded.set_order(static_cast<std::uint32_t>(page.query.order));
   encoded.set_is_descending(page.query.is_descending);
-  encoded.set_includes_solution_records(page.query.includes_solution_records);
   encoded.mutable_unranked_bounds_us()->Add(page.query.unranked_bounds_us.begin(),
                                             page.query.unranked_bounds_us.end());
 }
@@ -97,7 +96,6 @@ inline PageQuery decode_page_query(const wire::PageQuery& encoded) {
            encoded.states(),
            static_cast<JobOrder>(encoded.order()),
            encoded.is_descending(),
-           encoded.includes_solution_records(),
            {encoded.unranked_bounds_us().begin(), encoded.unranked_bounds_us().end()}},
           encoded.has_previous_key() ? std::optional(decode_list_key(encoded.previous_key()))
                                      : std::nullopt,

@@ -26,6 +26,8 @@ class RecordIndex {
   [[nodiscard]] RecordVersion get_version(const JobId& id) const;
   // Returns the size of the record in bytes, or 0.
   [[nodiscard]] std::size_t get_record_size(const JobId& id) const;
+  // Returns the part of that size that is the puzzle, rounded down by less than 1% of the record.
+  [[nodiscard]] std::size_t get_puzzle_size(const JobId& id) const;
   [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
   // Returns the allocated size of the entries.
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
@@ -59,6 +61,7 @@ class RecordIndex {
     std::uint32_t text_offset = 0;  // Of the name, which the tag follows, in Bucket::text.
     std::uint8_t name_size = 0;
     std::uint8_t tag_size = 0;
+    std::uint8_t puzzle_share = 0;  // Of record_size, in 256ths.
     bool is_name_truncated : 1 = false;
     bool is_committed : 1 = false;
     bool is_solution_record : 1 = false;

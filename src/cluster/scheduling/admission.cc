@@ -19,19 +19,28 @@ constexpr Duration kAdmissionRetryDelay = std::chrono::milliseconds(250);
 // each job store.
 constexpr std::size_t kJobsPerBlock = 16;
 
-// The jobs of a larger batch form a pack, and other jobs of their priority precede them.
-constexpr std::size_t kMaxSingleBatchSize = 8;
+bool has_requested_fields(const JobOptions& source, const JobOptions& requested) {
+  return (source.find_hardest_start || !requested.find_hardest_start) &&
+         (source.analyze || !requested.analyze) &&
+         (!source.solution_only || (requested.solution_only && requested.max_positions == 0));
+}
 
 // Returns the hashes of the stored results that can answer `submission`, the most useful first.
 std::vector<std::uint64_t> list_puzzle_hashes(const JobSubmission& submission) {
-  if (submission.options.needs_search()) return {};
-  JobOptions counting_options = submission.options;
-  counting_options.solution_only = false;
-  std::vector hashes{
-      compute_puzzle_hash(submission.canonical_puzzle, counting_options, /*is_reusable=*/true)};
-  if (submission.options.solution_only) {
-    hashes.push_back(
-        compute_puzzle_hash(submission.canonical_puzzle, submission.options, /*is_reusable=*/true));
+  const JobOptions& requested = submission.options;
+  std::vector<std::uint64_t> hashes;
+  if (requested.needs_search()) return hashes;
+  const std::uint64_t puzzle_digest = compute_record_digest(submission.canonical_puzzle);
+  for (const bool solution_only : {false, true}) {
+    for (const bool find_hardest_start : {false, true}) {
+      for (const bool analyze : {false, true}) {
+        const JobOptions options{.find_hardest_start = find_hardest_start,
+                                 .analyze = analyze,
+                                 .solution_only = solution_only};
+        if (!(solution_only && find_hardest_start) && has_requested_fields(options, requested))
+          hashes.push_back(compute_puzzle_hash(puzzle_digest, options, /*is_reusable=*/true));
+      }
+    }
   }
   return hashes;
 }
@@ -39,9 +48,7 @@ std::vector<std::uint64_t> list_puzzle_hashes(const JobSubmission& submission) {
 bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& submission) {
   const JobOptions& options = submission.options;
   return source.is_reusable() && source.canonical_puzzle() == submission.canonical_puzzle &&
-         source.find_hardest_start() == options.find_hardest_start &&
-         source.analyze() == options.analyze &&
-         (!source.solution_only() || (options.solution_only && options.max_positions == 0)) &&
+         has_requested_fields(decode_options(source), options) &&
          (options.max_positions == 0 ||
           source.outcome().result().reachable_positions() <= options.max_positions);
 }
@@ -50,6 +57,8 @@ void copy_stored_result(const stored::JobRecord& source, stored::JobRecord& fiel
   stored::Outcome& outcome = *fields.mutable_outcome();
   outcome = source.outcome();
   outcome.mutable_statistics()->clear_timeline();
+  if (!fields.find_hardest_start()) outcome.clear_hardest_start();
+  if (!fields.analyze()) outcome.clear_analysis();
   if (fields.solution_only()) {
     outcome.mutable_result()->clear_reachable_positions();
     outcome.mutable_result()->clear_goal_positions();
@@ -87,19 +96,24 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
   }
   const Environment& environment = context_.environment;
   std::vector<std::vector<std::uint64_t>> puzzle_hashes;
+  std::vector<JobId> ids;
   bool has_client_key = false;
   for (JobSubmission& submission : submissions) {
+    submission.is_in_pack |= submissions.size() > kMaxSingleBatchSize;
     has_client_key |= !submission.idempotency_key.empty();
     if (submission.idempotency_key.empty()) {
       const std::uint64_t first_half = environment.generate_random();
       submission.idempotency_key = fmt::format("{:x}-{:x}-{:x}", environment.boot_id, first_half,
                                                environment.generate_random());
     }
-    puzzle_hashes.push_back(list_puzzle_hashes(submission));
+    ids.push_back(compute_job_id(submission));
+    const bool is_new = context_.replica.get_index().get_record_size(ids.back()) == 0;
+    puzzle_hashes.push_back(is_new ? list_puzzle_hashes(submission) : std::vector<std::uint64_t>{});
   }
   const auto wall_time = std::chrono::floor<std::chrono::microseconds>(
       environment.clock->get_wall_time().time_since_epoch());
   const auto batch = std::make_shared<Batch>(Batch{std::move(submissions),
+                                                   std::move(ids),
                                                    std::move(callback),
                                                    environment.clock->get_time(),
                                                    wall_time.count(),
@@ -108,12 +122,37 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
                                                    {}});
   context_.replica.find_complete_records(
       std::move(puzzle_hashes), max_result_bytes,
-      [this, batch](std::vector<Record> stored_results) {
-        batch->submissions.resize(stored_results.size());
-        batch->stored_results = std::move(stored_results);
-        assignments_.choose_drivers(batch->submissions.size(),
-                                    std::bind_front(&Admission::propose_batch, this, batch));
-      });
+      std::bind_front(&Admission::select_submissions, this, batch, max_result_bytes));
+}
+
+void Admission::select_submissions(const std::shared_ptr<Batch>& batch,
+                                   std::size_t max_result_bytes,
+                                   std::vector<Record> stored_results) {
+  const RecordIndex& record_index = context_.replica.get_index();
+  std::size_t count = 0;
+  std::size_t byte_count = 0;
+  for (; count < stored_results.size(); ++count) {
+    const JobId& id = batch->ids[count];
+    // The caller holds the puzzle whether or not the job is new.
+    const std::size_t puzzle_size = batch->submissions[count].canonical_puzzle.size();
+    const auto add_record = [&](std::size_t size) {
+      byte_count += size - std::min(size, puzzle_size);
+    };
+    if (const std::size_t record_size = record_index.get_record_size(id); record_size > 0) {
+      add_record(record_size);
+      add_record(record_index.get_record_size(compute_solution_record_id(id)));
+    }
+    if (stored_results[count]) add_record(stored_results[count]->bytes.size());
+    if (byte_count > max_result_bytes) break;
+  }
+  if (count == 0 && !stored_results.empty()) {
+    return batch->callback(ServiceError{.message = "the stored job exceeds max_result_bytes",
+                                        .required_result_bytes = byte_count});
+  }
+  batch->submissions.resize(count);
+  stored_results.resize(count);
+  batch->stored_results = std::move(stored_results);
+  assignments_.choose_drivers(count, std::bind_front(&Admission::propose_batch, this, batch));
 }
 
 Record Admission::create_record(const Batch& batch, std::size_t index, const JobId& id,
@@ -126,7 +165,7 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   fields.set_canonical_puzzle(submission.canonical_puzzle);
   encode_options(submission.options, fields);
   fields.set_priority(static_cast<int>(submission.priority));
-  fields.set_is_in_pack(batch.submissions.size() > kMaxSingleBatchSize);
+  fields.set_is_in_pack(submission.is_in_pack);
   // The offset keeps a batch in its input order, in the queue and in the list.
   fields.set_submitted_at_us(batch.submitted_at_us + static_cast<std::int64_t>(index));
   fields.set_driver_id(driver.node_id);
@@ -164,8 +203,12 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
   std::set<JobId> new_ids;
   std::size_t job_count = 0;
   std::size_t byte_count = 0;
+  const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
+  const std::size_t queued_bytes = assignments_.get_byte_count() + claiming_byte_count_;
+  const std::size_t max_byte_count = assignments_.get_max_byte_count();
+  std::optional<std::size_t> fitting_count;  // Set if the queue has no room for all.
   for (std::size_t index = 0; index < batch->submissions.size(); ++index) {
-    const JobId id = compute_job_id(batch->submissions[index]);
+    const JobId& id = batch->ids[index];
     const auto* assignment = assignments_.find_assignment(id);
     batch->proposals.push_back({id, assignment != nullptr ? assignment->record : nullptr});
     // An ended record that has arrived here but is synced nowhere yet would read as absent.
@@ -179,20 +222,20 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
     if (new_records.back()->version.state == RecordState::kSubmitted) {
       ++job_count;
       byte_count += estimate_queued_bytes(*new_records.back());
+      // An empty queue takes a job of any size.
+      const bool is_full =
+          queued_count + job_count > kMaxQueuedJobCount ||
+          (queued_count + job_count > 1 && queued_bytes + byte_count > max_byte_count);
+      if (is_full && !fitting_count) fitting_count = index;
     }
   }
-  const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
-  // Queued jobs cannot be evicted, and finish only if searches have memory.
-  const std::size_t max_byte_count =
-      std::min(kMaxQueuedBytes, context_.environment.memory_accountant.get_capacity_bytes() / 4);
-  if (job_count > 0 &&
-      (queued_count + job_count > kMaxQueuedJobCount ||
-
-       assignments_.get_byte_count() + claiming_byte_count_ + byte_count > max_byte_count)) {
+  if (fitting_count) {
     return batch->callback(ServiceError{
-        ServiceErrorCode::kQueueFull,
-        fmt::format("{} unfinished jobs and {} new ones exceed the limit of {} jobs or {} MiB",
-                    queued_count, job_count, kMaxQueuedJobCount, max_byte_count >> 20)});
+        .code = ServiceErrorCode::kQueueFull,
+        .message =
+            fmt::format("{} unfinished jobs and {} new ones exceed the limit of {} jobs or {} MiB",
+                        queued_count, job_count, kMaxQueuedJobCount, max_byte_count >> 20),
+        .fitting_count = *fitting_count});
   }
   if (!batch->has_client_key) return commit_batch(*batch, new_records, new_records);
   claiming_job_count_ += job_count;

@@ -31,6 +31,7 @@ class Admission {
  private:
   struct Batch {
     std::vector<JobSubmission> submissions;
+    std::vector<JobId> ids;  // Of the submissions.
     ServiceCallback<std::vector<Record>> callback;
     TimePoint submission_time;
     std::int64_t submitted_at_us = 0;
@@ -39,6 +40,9 @@ class Admission {
     std::vector<Proposal> proposals;     // One per submission.
   };
 
+  // Shortens the batch to fit `max_result_bytes`, and proposes it.
+  void select_submissions(const std::shared_ptr<Batch>& batch, std::size_t max_result_bytes,
+                          std::vector<Record> stored_results);
   void propose_batch(const std::shared_ptr<Batch>& batch, const std::vector<ProcessId>& drivers);
   // Each of `selected_records` is the same element of `new_records`, or an earlier record.
   void commit_batch(Batch& batch, const std::vector<Record>& new_records,

@@ -54,7 +54,7 @@ void Assignments::observe_record(const Record& record) {
     const auto jobs = jobs_by_driver_.find(previous.driver);
     jobs->second.erase(record->id);
     if (jobs->second.empty()) jobs_by_driver_.erase(jobs);
-    memory_.set_byte_count(get_byte_count() - estimate_queued_bytes(*previous.record));
+    byte_count_ -= estimate_queued_bytes(*previous.record);
     assignments_.erase(found);
   }
   if (record->version.state == RecordState::kSubmitted &&
@@ -63,9 +63,17 @@ void Assignments::observe_record(const Record& record) {
     const ProcessId driver{fields.driver_id(), fields.driver_boot_id()};
     assignments_.emplace(record->id, Assignment{record, driver});
     jobs_by_driver_[driver].insert(record->id);
-    memory_.set_byte_count(get_byte_count() + estimate_queued_bytes(*record));
+    byte_count_ += estimate_queued_bytes(*record);
   }
+  // An import, an upgrade or a larger node can exceed the limit. Charging that excess would leave
+  // no memory for the requests and searches that empty the queue.
+  memory_.set_byte_count(std::min(byte_count_, get_max_byte_count()));
   context_.metrics.unfinished_job_count = assignments_.size();
+}
+
+// Queued jobs cannot be evicted, and finish only if searches have memory.
+std::size_t Assignments::get_max_byte_count() const {
+  return std::min(kMaxQueuedBytes, context_.environment.memory_accountant.get_capacity_bytes() / 4);
 }
 
 const Assignments::Assignment* Assignments::find_assignment(const JobId& id) const {

@@ -44,7 +44,9 @@ class Assignments {
   [[nodiscard]] const Assignment* find_assignment(const JobId& id) const;
   [[nodiscard]] std::size_t get_job_count() const { return assignments_.size(); }
   // Returns the sum of estimate_queued_bytes over the jobs.
-  [[nodiscard]] std::size_t get_byte_count() const { return memory_.get_byte_count(); }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  // Submissions are refused beyond this get_byte_count().
+  [[nodiscard]] std::size_t get_max_byte_count() const;
 
   // Passes the drivers for `job_count` new jobs: this node, and some of its grid neighbors if the
   // jobs are many or this node cannot store records. The callback may run inside the call.
@@ -66,6 +68,7 @@ class Assignments {
   Replicator& replicator_;
   std::map<JobId, Assignment> assignments_;
   std::map<ProcessId, std::set<JobId>> jobs_by_driver_;
+  std::size_t byte_count_ = 0;
   MemoryReservation memory_ = context_.environment.memory_accountant.charge_bytes(0);
   std::size_t next_neighbor_index_ = 0;  // Successive batches go to different neighbors.
   bool is_reassigning_ = false;

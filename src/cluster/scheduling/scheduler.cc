@@ -75,6 +75,13 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   share_client_.release_share(id);
   if (running_ids_.erase(id) == 0) return;
   record_probe("scheduler_search_stopped");
+  // The node that has cancelled the job may have had no answer from this one.
+  if (record->version.state == RecordState::kCancelled &&
+      !parse_fields(*record).has_last_progress()) {
+    const Record cancellation =
+        create_cancellation(*record, get_progress(format_job_id(id)).value_or(SearchProgress{}));
+    if (cancellation->version > record->version) commit_record(cancellation, {});
+  }
   search_->stop_search(format_job_id(id));
   schedule_starts();
 }

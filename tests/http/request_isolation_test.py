@@ -1,0 +1,114 @@
+"""One entry of a batch does not decide another's status, and no request exhausts a node."""
+
+import json
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from api_case import JOB_PATH, PARKING_LINE, SMALL_PUZZLE, ClusterTestCase
+from support import LARGE_PUZZLE, REPOSITORY, read_peak_mebibytes, run_tests
+
+SIDE = 32
+
+
+def format_grid(cell_index, background):
+    cells = background * cell_index + "A" + background * (SIDE * SIDE - cell_index - 1)
+    return [cells[index : index + SIDE] for index in range(0, len(cells), SIDE)]
+
+
+class RequestIsolationTest(ClusterTestCase):
+    def post_batch(self, operation, body):
+        text = body if isinstance(body, str) else json.dumps(body)
+        response, content = self.send_request("POST", f"/v1/batch/{operation}", text)
+        self.assertEqual(response.status, 200, content)
+        return json.loads(content)["entries"]
+
+    def list_statuses(self, operation, body):
+        return [entry["status"] for entry in self.post_batch(operation, body)]
+
+    def test_entries_have_their_own_statuses(self):
+        self.start_cluster(1, "--memory=64MiB")
+        entry = json.dumps({"puzzle": SMALL_PUZZLE, "idempotency_key": "é" * 256})
+        body = f'{{"entries": [{entry}, {{"puzzle": {{"start": "A.", "start": "B."}}}}]}}'
+        self.assertEqual(self.list_statuses("submit", body), [202, 400])
+        duplicate_list = f'{{"entries": [], "entries": [{entry}]}}'
+        self.assertEqual(
+            self.send_request("POST", "/v1/batch/submit", duplicate_list)[0].status, 400
+        )
+
+        wide_puzzle = {"start": ["ABCDEF" + "#" * 26] + ["#" * 32] * 31, "distinct": True}
+        statuses = self.list_statuses("submit", {"entries": [{"puzzle": wide_puzzle}] * 1000})
+        self.assertEqual(statuses[:100], [202] * 100, "the queue has room for these")
+
+    def test_batch_without_a_majority_has_committed_results_and_one_timeout_for_all_prefixes(self):
+        self.start_cluster(3)
+        job_id = self.submit_job(SMALL_PUZZLE, wait=60)["id"]
+        for process in self.processes[1:]:
+            process.send_signal(signal.SIGSTOP)
+            self.addCleanup(process.send_signal, signal.SIGCONT)
+        start_time = time.monotonic()
+        statuses = self.list_statuses("get", {"ids": [job_id, "xyz", *["abc"] * 100]})
+        self.assertEqual(statuses, [200] + [503] * 101)
+        self.assertLess(time.monotonic() - start_time, 60)
+
+    def test_public_path_and_long_json_text(self):
+        self.start_cluster(1)
+        response, _ = self.send_request("POST", "/healthz")
+        self.assertEqual((response.status, response.headers["Allow"]), (405, "GET"))
+        pack = json.dumps([{"start": ["AB.", "..."], "name": "x"}] * 900, indent=1)
+        self.assertEqual(len(self.call_api("POST", "/v1/check", 200, pack)["entries"]), 900)
+        self.call_api("POST", "/v1/check", 413, f"{PARKING_LINE}\n" * 4001)
+
+    def test_repeated_submissions_and_cancellations_stay_within_the_memory_limit(self):
+        self.start_cluster(1, "--memory=128MiB")
+        deep_text = (REPOSITORY / "tests/fixtures/ring16.toml").read_text()
+        headers = {"Idempotency-Key": "deep"}
+        self.assertEqual(self.submit_job(deep_text, headers=headers, wait=60)["state"], "complete")
+        with ThreadPoolExecutor(100) as pool:
+            responses = pool.map(
+                lambda index: self.send_request(
+                    "POST", "/v1/jobs", deep_text, headers if index % 2 else None
+                )[0],
+                range(200),
+            )
+            self.assertEqual({response.status for response in responses}, {202})
+
+        cells = [f"P{index}" if index < 255 else "." for index in range(SIDE * SIDE)]
+        rows = [cells[index : index + SIDE] for index in range(0, len(cells), SIDE)]
+        job_id = self.submit_job({"metric": "step", "distinct": True, "start": rows})["id"]
+        self.assertEqual(self.list_statuses("cancel", {"ids": [job_id] * 1000}), [200] * 1000)
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 128)
+
+    def test_largest_puzzle_is_read_on_the_smallest_node(self):
+        self.start_cluster(1, "--memory=64MiB")
+        goals = ["\n".join(format_grid(SIDE * SIDE - 1 - index, "_")) for index in range(950)]
+        body = json.dumps({"start": format_grid(0, "."), "goal": goals})
+        status = 503  # The search can hold the memory that the reply needs.
+        deadline = time.monotonic() + 120
+        while status == 503 and time.monotonic() < deadline:
+            response, content = self.send_request(
+                "POST", "/v1/jobs?wait=60", body, {"Idempotency-Key": "large"}
+            )
+            status = response.status
+        self.assertEqual(status, 202, content)
+        job = self.call_api("GET", JOB_PATH, 200, id=json.loads(content)["id"], wait=60)
+        self.assertEqual(job["result"]["reachable_positions"], SIDE * SIDE)
+
+    def test_imported_queue_beyond_the_limit_can_be_listed(self):
+        self.start_cluster(1, "--memory=1GiB")
+        entries = [{"text": LARGE_PUZZLE.read_text()}] * 1000
+        for _ in range(20):
+            self.assertEqual(set(self.list_statuses("submit", {"entries": entries})), {202})
+        pages = [self.call_api("GET", "/v1/records", 200)]
+        while pages[-1]["next_cursor"]:
+            pages.append(self.call_api("GET", "/v1/records", 200, cursor=pages[-1]["next_cursor"]))
+        self.processes[0].terminate()
+
+        self.start_cluster(1, "--memory=64MiB")
+        for page in pages:
+            self.call_api("POST", "/v1/records", 200, {"records": page["records"]})
+        self.assertEqual(len(self.call_api("GET", "/v1/jobs", 200, limit=10)["jobs"]), 10)
+
+
+if __name__ == "__main__":
+    run_tests()
