@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <string>
 #include <system_error>
 #include <vector>
@@ -24,7 +25,7 @@ namespace {
 constexpr std::int64_t kApplicationId = 0x6e726c69;  // "nrli"
 
 // Element v converts format version v to v + 1; version 0 is the empty database. Never edit a
-// released element: its text identifies the stores of its version.
+// released element: its text identifies the stores of its version, so each must change the schema.
 constexpr std::array kMigrations = {R"sql(
   CREATE TABLE jobs (
     id BLOB NOT NULL UNIQUE,
@@ -66,7 +67,8 @@ std::vector<std::string> list_known_schemas() {
 }
 
 // The header and the schema each identify the format, and damage makes them disagree. A later
-// version can have the same schema, so its number alone decides.
+// version is refused whatever its schema, unless it is one flipped bit away from that schema's
+// version.
 std::int64_t identify_format_version(sqlite3* database) {
   const std::int64_t application_id =
       std::stoll(sqlite::query_text(database, "PRAGMA application_id"));
@@ -84,7 +86,9 @@ std::int64_t identify_format_version(sqlite3* database) {
     throw UnknownStoreFormatError(
         fmt::format("application_id={} is not that of a job store", application_id));
   }
-  if (application_id == kApplicationId && version > kFormatVersion) {
+  const bool has_flipped_bit =
+      is_schema_known && std::has_single_bit(static_cast<std::uint32_t>(version ^ schema_version));
+  if (application_id == kApplicationId && version > kFormatVersion && !has_flipped_bit) {
     throw UnknownStoreFormatError(fmt::format(
         "format version {} is later than the supported version {}; run a later release or, if "
         "none has written this store, move it away so that the node fetches the jobs from the "

@@ -244,9 +244,18 @@ TEST_F(SqliteRecordStoreTest, RefusesALaterFormatVersionWithTheSameSchema) {
 TEST_F(SqliteRecordStoreTest, SalvagesAStoreWhoseFormatVersionChangesWhileItIsOpen) {
   open_sqlite_record_store(path_)->write_records({create_record(1)});
   const auto store = open_sqlite_record_store(path_);
+  flip_bit(path_, 62);
   flip_bit(path_, 63);
   store->reopen_files();
   EXPECT_THAT(list_rows(*store), ElementsAre(create_record(1)));
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesAStoreWithAFlippedBitInItsFormatVersion) {
+  open_sqlite_record_store(path_)->write_records({create_record(1)});
+  for (std::size_t offset = 60; offset < 64; ++offset) {
+    flip_bit(path_, offset);
+    EXPECT_THAT(list_rows(*open_sqlite_record_store(path_)), ElementsAre(create_record(1)));
+  }
 }
 
 TEST_F(SqliteRecordStoreTest, RefusesAnotherProgramsDatabase) {

@@ -192,6 +192,33 @@ TEST_F(StoreFaultTest, CatchUpReadsEachRecordOnceAndWritesItInParts) {
   EXPECT_LE(cluster_.get_store(2).get_max_write_count() * kRecordBytes, 1 << 20);
 }
 
+TEST_F(StoreFaultTest, NodeCatchesUpOverASlowLink) {
+  cluster_.simulator.crash_node(2);
+  std::vector<JobSubmission> jobs = create_pack(std::string(50'000, 'x'), 40);
+  jobs.back().canonical_puzzle.resize(900'000, 'x');
+  for (const JobSubmission& job : jobs) cluster_.solve_job(0, job.canonical_puzzle);
+  cluster_.simulator.get_network().set_message_hook([](const simulation::Message& message) {
+    // 2 Mbit/s.
+    return simulation::MessageAction{
+        .extra_delay = message.receiver == 2 ? 4us * std::ssize(message.payload) : 0us};
+  });
+  cluster_.simulator.start_node(2);
+  EXPECT_TRUE(cluster_.wait_until([&] { return cluster_.get_service(2).is_healthy(); }, 60s));
+  EXPECT_EQ(cluster_.get_service(2).get_metrics().record_count, jobs.size());
+}
+
+TEST_F(StoreFaultTest, DamageThatAStartRepairsCountsAsAStoreError) {
+  solve_on_all_nodes();
+  for (const NodeId node : {0, 1}) {
+    cluster_.simulator.crash_node(node);
+    node == 0 ? cluster_.get_store(node).corrupt_store()
+              : cluster_.get_store(node).corrupt_record(0);
+    cluster_.simulator.start_node(node);
+    cluster_.wait_until_healthy();
+    EXPECT_EQ(cluster_.get_service(node).get_metrics().store_errors, 1);
+  }
+}
+
 TEST_F(StoreFaultTest, PauseDuringAWriteIsNotAHang) {
   cluster_.set_store_hung(1, true);
   solve_on_all_nodes();

@@ -1,6 +1,7 @@
 #include "cluster/replication/record_exchange.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -12,60 +13,113 @@
 namespace neroli {
 namespace {
 
-constexpr Duration kPeerTimeout = std::chrono::seconds(2);
 constexpr std::size_t kMaxFetchCount = 512;
-
-using PartHandler = std::function<void(std::vector<Record>, const SyncCallback&)>;
+constexpr std::size_t kMinPartBytes = std::size_t{64} << 10;
+// A gather sends its request again by another route after this time.
+constexpr Duration kMaxPartTime = std::chrono::milliseconds(500);
+// Both extend the timeout for one record that is larger than a part. The rate is 0.5 Mbit/s.
+constexpr Duration kMaxTimePerByte = std::chrono::microseconds(16);
+constexpr Duration kMaxTransferTime = std::chrono::minutes(2);
 
 struct Fetch {
   NodeId peer = 0;
   std::vector<VersionedId> entries;
-  PartHandler on_part;  // Receives the records of one reply. The next request awaits its callback.
-  SyncCallback callback;
-  std::size_t fetched_count = 0;
+  RecordsCallback callback;
+  Duration timeout{};
+  std::vector<Record> records{};
 };
 
-// Returns no record unless `reply` continues the fetch with records of sufficient versions.
-std::vector<Record> decode_fetched_records(const Fetch& fetch, const wire::RecordReply& reply) {
-  std::vector<Record> records;
+// Returns false unless `reply` continues the fetch with records of sufficient versions.
+bool append_fetched_records(Fetch& fetch, const wire::RecordReply& reply) {
   for (const std::string& bytes : reply.records()) {
-    const std::size_t index = fetch.fetched_count + records.size();
-    if (index == fetch.entries.size()) return {};
+    if (fetch.records.size() == fetch.entries.size()) return false;
+    const VersionedId& expected = fetch.entries[fetch.records.size()];
     try {
-      records.push_back(decode_record(bytes));
+      fetch.records.push_back(decode_record(bytes));
     } catch (const CorruptDataError&) {
-      return {};
+      return false;
     }
-    const VersionedId& expected = fetch.entries[index];
-    if (records.back()->id != expected.id || records.back()->version < expected.version) return {};
+    const Record& record = fetch.records.back();
+    if (record->id != expected.id || record->version < expected.version) return false;
   }
-  return records;
+  return !reply.records().empty();
 }
 
 void continue_fetch(Gatherer& gatherer, const std::shared_ptr<Fetch>& fetch) {
-  if (fetch->fetched_count == fetch->entries.size()) return fetch->callback(true);
   wire::RecordRequest request;
-  const std::size_t end = std::min(fetch->entries.size(), fetch->fetched_count + kMaxFetchCount);
-  for (std::size_t index = fetch->fetched_count; index < end; ++index) {
+  const std::size_t end = std::min(fetch->entries.size(), fetch->records.size() + kMaxFetchCount);
+  for (std::size_t index = fetch->records.size(); index < end; ++index) {
     request.mutable_fetch()->add_ids(encode_job_id(fetch->entries[index].id));
   }
   send_record_request(
-      gatherer, fetch->peer, request, [&gatherer, fetch](const std::optional<PeerReply>& reply) {
-        if (!reply) return fetch->callback(false);
-        std::vector<Record> records = decode_fetched_records(*fetch, reply->message);
-        if (records.empty()) return fetch->callback(false);
-        fetch->fetched_count += records.size();
-        fetch->on_part(std::move(records), [&gatherer, fetch](bool is_handled) {
-          is_handled ? continue_fetch(gatherer, fetch) : fetch->callback(false);
-        });
-      });
+      gatherer, fetch->peer, request,
+      [&gatherer, fetch](const std::optional<PeerReply>& reply) {
+        if (!reply || !append_fetched_records(*fetch, reply->message)) {
+          fetch->callback(std::nullopt);
+        } else if (fetch->records.size() < fetch->entries.size()) {
+          continue_fetch(gatherer, fetch);
+        } else {
+          fetch->callback(std::move(fetch->records));
+        }
+      },
+      fetch->timeout);
 }
 
-void merge_peer_records(RecordContext context, NodeId peer, std::vector<VersionedId> entries,
-                        const SyncCallback& callback) {
-  const PartHandler merge_part = std::bind_front(&Replica::merge_records, &context.replica);
-  continue_fetch(context.gatherer,
-                 std::make_shared<Fetch>(Fetch{peer, std::move(entries), merge_part, callback}));
+struct Pull {
+  RecordContext context;
+  NodeId peer = 0;
+  SyncCallback callback;
+  std::deque<std::pair<VersionedId, std::size_t>> entries{};  // With the sizes of their records.
+  std::size_t max_part_bytes = kMinPartBytes;
+};
+
+// Each part is synced before the next is requested. Its size follows the speed of the link.
+void continue_pull(const std::shared_ptr<Pull>& pull) {
+  if (pull->entries.empty()) return pull->callback(true);
+  std::vector<VersionedId> part;
+  std::size_t byte_count = 0;
+  for (; !pull->entries.empty(); pull->entries.pop_front()) {
+    const auto& [entry, size] = pull->entries.front();
+    if (!part.empty() && byte_count + size > pull->max_part_bytes) break;
+    part.push_back(entry);
+    byte_count += size;
+  }
+  const Clock& clock = *pull->context.environment.clock;
+  const auto merge_part =
+      [pull, &clock, start_time = clock.get_time()](std::optional<std::vector<Record>> records) {
+        if (!records) return pull->callback(false);
+        const Duration elapsed_time = clock.get_time() - start_time;
+        std::size_t& max_bytes = pull->max_part_bytes;
+        if (elapsed_time < kMaxPartTime / 2)
+          max_bytes = std::min(2 * max_bytes, kMaxRecordBytesPerMessage);
+        if (elapsed_time > kMaxPartTime) max_bytes = std::max(max_bytes / 2, kMinPartBytes);
+        pull->context.replica.merge_records(std::move(*records), [pull](bool is_synced) {
+          is_synced ? continue_pull(pull) : pull->callback(false);
+        });
+      };
+  const auto excess_bytes =
+      static_cast<std::int64_t>(byte_count - std::min(byte_count, pull->max_part_bytes));
+  continue_fetch(pull->context.gatherer,
+                 std::make_shared<Fetch>(Fetch{
+                     pull->peer, std::move(part), merge_part,
+                     kPeerTimeout + std::min(excess_bytes * kMaxTimePerByte, kMaxTransferTime)}));
+}
+
+// Merges the records that `reply` lists with a version above get_known_version(id).
+void pull_listed_records(RecordContext context, NodeId peer, const wire::RecordReply& reply,
+                         const std::function<RecordVersion(const JobId&)>& get_known_version,
+                         const SyncCallback& callback) {
+  const auto pull = std::make_shared<Pull>(Pull{context, peer, callback});
+  std::map<JobId, std::size_t> sizes;
+  for (const wire::VersionedId& entry : reply.versions()) {
+    if (entry.id().size() == sizeof(JobId)) sizes[decode_job_id(entry.id())] = entry.record_size();
+  }
+  for (const VersionedId& entry : decode_versioned_ids(reply.versions())) {
+    if (entry.version > get_known_version(entry.id))
+      pull->entries.emplace_back(entry, sizes[entry.id]);
+  }
+  if (!pull->entries.empty()) record_probe("anti_entropy_fetched");
+  continue_pull(pull);
 }
 
 void pull_buckets(RecordContext context, NodeId peer, BootId boot_id, std::uint32_t first_bucket,
@@ -82,22 +136,18 @@ void pull_buckets(RecordContext context, NodeId peer, BootId boot_id, std::uint3
     const auto pull_remainder = [=, bucket = reply->message.next_bucket()](bool is_merged) {
       is_merged ? pull_buckets(context, peer, boot_id, bucket, callback) : callback(false);
     };
-    std::vector<VersionedId> entries = decode_versioned_ids(reply->message.versions());
-    std::erase_if(entries, [&](const VersionedId& entry) {
-      return entry.version <= context.replica.get_stored_version(entry.id);
-    });
-    if (entries.empty()) return pull_remainder(true);
-    record_probe("anti_entropy_fetched");
-    merge_peer_records(context, peer, std::move(entries), pull_remainder);
+    pull_listed_records(context, peer, reply->message,
+                        std::bind_front(&Replica::get_stored_version, &context.replica),
+                        pull_remainder);
   });
 }
 
 }  // namespace
 
 void send_record_request(Gatherer& gatherer, NodeId peer, const wire::RecordRequest& request,
-                         std::function<void(std::optional<PeerReply>)> callback) {
+                         std::function<void(std::optional<PeerReply>)> callback, Duration timeout) {
   gatherer.gather_replies(
-      {GatherService::kRecords, {peer}, request.SerializeAsString(), kPeerTimeout},
+      {GatherService::kRecords, {peer}, request.SerializeAsString(), timeout},
       [callback = std::move(callback)](const GatherReplies& replies) {
         if (replies.empty()) return callback(std::nullopt);
         const GatherReply& reply = replies.begin()->second;
@@ -108,16 +158,8 @@ void send_record_request(Gatherer& gatherer, NodeId peer, const wire::RecordRequ
 
 void fetch_records(Gatherer& gatherer, NodeId peer, std::vector<VersionedId> entries,
                    RecordsCallback callback) {
-  const auto records = std::make_shared<std::vector<Record>>();
-  const auto append_part = [records](const std::vector<Record>& part, const SyncCallback& proceed) {
-    records->insert(records->end(), part.begin(), part.end());
-    proceed(true);
-  };
-  const auto finish_fetch = [records, callback = std::move(callback)](bool is_complete) {
-    callback(is_complete ? std::optional(std::move(*records)) : std::nullopt);
-  };
   continue_fetch(gatherer, std::make_shared<Fetch>(
-                               Fetch{peer, std::move(entries), append_part, finish_fetch}));
+                               Fetch{peer, std::move(entries), std::move(callback), kPeerTimeout}));
 }
 
 void pull_records(RecordContext context, NodeId peer, BootId boot_id,
@@ -135,12 +177,11 @@ void pull_higher_records(RecordContext context, NodeId peer,
   }
   send_record_request(context.gatherer, peer, request, [=](const std::optional<PeerReply>& reply) {
     if (!reply) return callback(false);
-    std::vector<VersionedId> higher_entries = decode_versioned_ids(reply->message.versions());
-    std::erase_if(higher_entries, [&](const VersionedId& entry) {
-      const auto known = known_versions.find(entry.id);
-      return known == known_versions.end() || entry.version <= known->second;
-    });
-    merge_peer_records(context, peer, std::move(higher_entries), callback);
+    const auto get_known_version = [&](const JobId& id) {
+      const auto known = known_versions.find(id);
+      return known == known_versions.end() ? RecordVersion{} : known->second;
+    };
+    pull_listed_records(context, peer, reply->message, get_known_version, callback);
   });
 }
 

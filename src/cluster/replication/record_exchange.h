@@ -13,6 +13,8 @@ namespace neroli {
 // Upper bound on the record bytes in one message, unless a single record is larger.
 inline constexpr std::size_t kMaxRecordBytesPerMessage = std::size_t{1} << 20;
 
+inline constexpr Duration kPeerTimeout = std::chrono::seconds(2);
+
 struct PeerReply {
   BootId boot_id = 0;  // Of the replica.
   wire::RecordReply message;
@@ -20,7 +22,8 @@ struct PeerReply {
 
 // Passes std::nullopt if `peer` does not reply.
 void send_record_request(Gatherer& gatherer, NodeId peer, const wire::RecordRequest& request,
-                         std::function<void(std::optional<PeerReply>)> callback);
+                         std::function<void(std::optional<PeerReply>)> callback,
+                         Duration timeout = kPeerTimeout);
 
 // Fetches the records of `entries` from `peer`. Fails unless each has at least the given version.
 // Precondition: `entries` is not empty.

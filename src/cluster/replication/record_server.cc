@@ -14,6 +14,13 @@ constexpr int kMaxInventorySize = 4096;
 
 using SendReply = std::function<void(wire::RecordReply)>;
 
+void add_stored_version(const RecordIndex& index, const VersionedId& entry,
+                        wire::RecordReply& reply) {
+  wire::VersionedId& encoded = *reply.add_versions();
+  encode_versioned_id(entry, encoded);
+  encoded.set_record_size(index.get_record_size(entry.id));
+}
+
 void answer_offer(Replica& replica, const wire::Offer& offer, const SendReply& send_reply) {
   // After a failed write the replica is not ready, so its reply acknowledges nothing.
   auto send_differences = [&replica, entries = decode_versioned_ids(offer.versions()),
@@ -21,7 +28,7 @@ void answer_offer(Replica& replica, const wire::Offer& offer, const SendReply& s
     wire::RecordReply reply;
     for (const auto& [id, version] : entries) {
       const RecordVersion stored = replica.get_stored_version(id);
-      if (stored != version) encode_versioned_id({id, stored}, *reply.add_versions());
+      if (stored != version) add_stored_version(replica.get_index(), {id, stored}, reply);
     }
     send_reply(std::move(reply));
   };
@@ -66,9 +73,8 @@ wire::RecordReply list_inventory(const RecordIndex& index, const wire::Inventory
   for (; bucket < RecordIndex::kBucketCount && reply.versions_size() < kMaxInventorySize;
        ++bucket) {
     if (inventory.bucket_digests(bucket) == index.get_bucket_digests()[bucket]) continue;
-    for (const VersionedId& entry : index.list_bucket(bucket)) {
-      encode_versioned_id(entry, *reply.add_versions());
-    }
+    for (const VersionedId& entry : index.list_bucket(bucket))
+      add_stored_version(index, entry, reply);
   }
   reply.set_next_bucket(bucket);
   return reply;

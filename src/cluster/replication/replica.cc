@@ -47,6 +47,8 @@ void Replica::finish_load(StoreContents contents) {
   const bool has_lost_data = !contents.corrupt_ids.empty() ||
                              !contents.index.contains_versions(index_) ||
                              contents.state.boot_table != expected_table;
+  // A start repairs damage without a failed operation.
+  if (!has_index_ && (has_lost_data || contents.has_set_aside_store)) ++metrics_.store_errors;
   if (has_lost_data) {
     record_probe("records_store_lost_data");
     spdlog::error("job store has lost records; fetching them from the other nodes");
