@@ -25,6 +25,7 @@ class UsedDirectoryTest(CommandTest):
         self.remove_data(1, 2)
         process = self.run_cluster("up", "--id", "1,2", expected_status=2)
         self.assertIn("node 1, 2 has no job store", process.stderr)
+        self.run_cluster("up", "--id", "1,2", "--this-host", expected_status=2)
         self.assertEqual(find_processes(self.directory / "main"), [])
         self.run_cluster("up")
         self.run_neroli("result", self.job_id)

@@ -3,10 +3,11 @@
 import os
 import shutil
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from service_case import ServiceCase
-from support import run_tests, wait_until
+from support import BINARY, run_tests, wait_until
 
 
 class RevocationCase(ServiceCase):
@@ -97,6 +98,20 @@ class OwnCertificateTest(RevocationCase):
             self.assertIn("not a pair that neroli generated", process.stderr)
             self.assertEqual({name: self.read_file(name) for name in files}, files)
             (self.directory / "main/http.crt").unlink(missing_ok=True)
+
+    def test_rotation_creates_a_certificate_if_the_directory_has_none(self):
+        """Runs in a private network namespace, because loopback addresses use no TLS."""
+        namespace = ("unshare", "--user", "--map-root-user", "--net")
+        if subprocess.run([*namespace, "true"], capture_output=True).returncode != 0:
+            self.skipTest("cannot create a network namespace")
+        script = """
+            ip link set lo up && ip address add 192.0.2.1/32 dev lo
+            sed -i '/http_address/s/127.0.0.1/192.0.2.1/' main/cluster.toml
+            "$0" cluster rotate token certificate --dir main
+            trap '"$0" cluster down --dir main' EXIT
+            "$0" cluster up --dir main --threads 1 --memory 256MiB
+        """
+        self.assertIn("https://", self.run_program(*namespace, "sh", "-ec", script, BINARY).stdout)
 
     def test_rotation_refuses_a_certificate_that_the_configuration_would_not_use(self):
         config_text = self.read_file("cluster.toml")

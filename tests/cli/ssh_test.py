@@ -100,6 +100,17 @@ class SshTest(SshCase):
         self.run_cluster("up", *new_option)
         self.assert_job_exists(job_id)
 
+    def test_hosts_without_stores_start_after_the_explicit_setting(self):
+        self.start_hosts(HOSTS)
+        self.run_cluster("down")
+        for identity in list(self.remote_directory.glob("*/node-*/identity")):
+            shutil.rmtree(identity.parent)
+        self.run_cluster("up", expected_status=2)
+        settings = json.loads((self.directory / "main/launch.json").read_text())
+        self.write_file("main/launch.json", json.dumps(settings | {"has_started": False}))
+        self.run_cluster("up")
+        self.assert_cluster_solves()
+
     def test_second_cluster_leaves_a_shared_remote_directory_alone(self):
         self.start_hosts(HOSTS)
         process_ids = find_processes(self.remote_directory)

@@ -64,10 +64,7 @@ std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeI
 bool start_nodes(const ManagedCluster& cluster, NodeLauncher& launcher, const Options& options,
                  std::span<const NodeId> node_ids) {
   const UniqueDescriptor lock = lock_cluster_directory(options);
-  // With --this-host, the command on the operator's machine has checked the job stores.
-  return report_failures(options.cluster.is_this_host
-                             ? launcher.start_nodes(node_ids)
-                             : start_stopped_nodes(cluster, launcher, node_ids));
+  return report_failures(start_stopped_nodes(cluster, launcher, node_ids));
 }
 
 // Prints the causes if a node does not stop.

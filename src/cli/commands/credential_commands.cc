@@ -55,10 +55,15 @@ ExitStatus run_cluster_reload(const Options& options) {
 
 ExitStatus run_cluster_rotate(const Options& options) {
   const UniqueDescriptor lock = lock_cluster_directory(options);
-  const ManagedCluster cluster = open_reloadable_cluster(options);
+  const ManagedCluster cluster = open_managed_cluster(options);
   const ClusterConfig& config = cluster.config;
   const std::set<std::string>& credentials = options.cluster.rotated_credentials;
-  if (credentials.contains("certificate")) require_generated_certificate(cluster.directory, config);
+  if (credentials.contains("certificate")) {
+    require_generated_certificate(cluster.directory, config);
+    // No node can be probed without a certificate to trust.
+    if (!exists(config.http_ca_file)) write_new_certificate(cluster.directory, config.nodes);
+  }
+  require_compatible_nodes(config);
   if (credentials.contains("token")) rotate_main_token(cluster);
   if (credentials.contains("secret")) write_credential(config.secret_file, generate_credential());
   if (credentials.contains("certificate")) write_new_certificate(cluster.directory, config.nodes);

@@ -27,11 +27,15 @@ LaunchSettings load_launch_settings(const std::filesystem::path& directory) {
   }
 }
 
-void save_launch_settings(const std::filesystem::path& directory, const LaunchSettings& settings) {
+std::string format_launch_settings(const LaunchSettings& settings) {
   nlohmann::json json = settings;
   if (!settings.hosts.empty()) json["hosts"] = settings.hosts;
   if (settings.has_started) json["has_started"] = *settings.has_started;
-  replace_file(directory / kLaunchSettingsFileName, json.dump(2) + "\n");
+  return json.dump(2) + "\n";
+}
+
+void save_launch_settings(const std::filesystem::path& directory, const LaunchSettings& settings) {
+  replace_file(directory / kLaunchSettingsFileName, format_launch_settings(settings));
 }
 
 }  // namespace neroli::cli

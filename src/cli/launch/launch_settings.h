@@ -28,6 +28,8 @@ inline constexpr const char* kLaunchSettingsFileName = "launch.json";
 // Returns the defaults if the directory has no such file. Throws InputError.
 LaunchSettings load_launch_settings(const std::filesystem::path& directory);
 
+std::string format_launch_settings(const LaunchSettings& settings);
+
 void save_launch_settings(const std::filesystem::path& directory, const LaunchSettings& settings);
 
 }  // namespace neroli::cli

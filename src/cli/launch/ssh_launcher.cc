@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -71,18 +72,25 @@ class SshLauncher final : public NodeLauncher {
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
     std::vector<std::string> arguments = {"up"};
     append_resource_arguments(cluster_.settings.resources, arguments);
+    // Only this machine can tell whether a node may start without a job store, and it has done so.
+    LaunchSettings remote_settings;
+    remote_settings.has_started = false;
+    const std::string settings_script = fmt::format(
+        "echo {0} >.staging/{1}; mv -f .staging/{1} {1}; ",
+        quote_for_shell(boost::erase_all_copy(format_launch_settings(remote_settings), "\n")),
+        kLaunchSettingsFileName);
     return visit_hosts(node_ids, [&](const HostNodes& nodes) {
       nodes.remote_nodes.require_own_directory();
-      std::string move_script;
+      std::string script = settings_script;
       for (const NodeId node_id : nodes.node_ids) {
         const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
         if (node == nullptr || node->host == nodes.host) continue;
         require_current_address(*node, nodes.host);
-        move_script +=
+        script +=
             fmt::format("mv -T ../{1}/node-{0} node-{0}; ", node_id, quote_for_shell(node->host));
       }
-      copy_files_and_run(
-          nodes.host, move_script + format_cluster_command("./neroli", arguments, nodes.node_ids));
+      copy_files_and_run(nodes.host,
+                         script + format_cluster_command("./neroli", arguments, nodes.node_ids));
     });
   }
 
