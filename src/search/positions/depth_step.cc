@@ -39,8 +39,9 @@ constexpr std::size_t kExpandKeyCount = 16;
 constexpr std::size_t kRemoteWordLimit = 128 << 10;
 // An upper estimate of all scratch memory per input word of a block.
 constexpr std::size_t kScratchBytesPerWord = 128;
-// The same per successor word of a batch, mostly in the generator.
-constexpr std::size_t kScratchBytesPerSuccessorWord = 64;
+// The same per successor word of a batch, mostly in the generator. A pass can double the words of
+// a full batch, and a buffer's growth can double them again.
+constexpr std::size_t kScratchBytesPerSuccessorWord = 160;
 // Above this many successors per position, a step writes many candidate runs that overlap.
 constexpr std::uint64_t kMaxUnmergedSuccessorCount = 64;
 
