@@ -15,7 +15,8 @@ at a time. If they do not fit, and the outward search has cost as much as the jo
 retains every depth.
 
 **Rejected.** Better samples cannot see behind a bottleneck. Retaining every depth of every job would write up to 8 times
-as much to the logs.
+as much to the logs. The first version also charged local lookups like queries to other nodes, and so restarted searches
+whose trace needed a second.
 
 **Cost.** None for other puzzles. A new search repeats the work done so far, and counts as a recovery.
 

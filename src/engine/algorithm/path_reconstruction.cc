@@ -244,12 +244,13 @@ std::span<const KeyWord> PathReconstruction::prepare_query() {
     } else if (layers_.empty()) {
       apply_query_result(space_->get_start_key());
     } else {
-      successor_count_ += kQueryCost;
       return distance_layer.keys;
     }
   }
   return {};
 }
+
+void PathReconstruction::record_remote_query() { successor_count_ += kQueryCost; }
 
 void PathReconstruction::apply_query_result(std::vector<KeyWord> found_keys) {
   DistanceLayer& distance_layer = distance_layers_.back();

@@ -59,6 +59,8 @@ class PathReconstruction {
   // TraceLimitError, and TaskStoppedError.
   std::span<const KeyWord> prepare_query();
   [[nodiscard]] const wire::TraceLayer& get_query_layer() const { return layers_.back(); }
+  // Counts a query that needs other nodes toward TraceLimits::max_successor_count.
+  void record_remote_query();
   // Takes those of the keys that the layer contains, in any order.
   void apply_query_result(std::vector<KeyWord> found_keys);
 

@@ -142,6 +142,13 @@ TEST(PathReconstructionTest, ThrowsAtItsSuccessorLimitAndOnAStopRequest) {
   EXPECT_THROW(trace_positions(searched, limits, max_query_bytes), TaskStoppedError);
 }
 
+TEST(PathReconstructionTest, LocalQueriesDoNotCountTowardItsSuccessorLimit) {
+  const SearchedPuzzle searched(read_workload("small-parking"), 2);
+  std::size_t max_query_bytes = 0;
+  EXPECT_NO_THROW(
+      trace_positions(searched, {.max_bytes = 64, .max_successor_count = 10'000}, max_query_bytes));
+}
+
 TEST(PathReconstructionTest, ThrowsIfTheRetainedDepthHasNoneOfTheQueriedKeys) {
   std::uint64_t seed = 0;
   while (SearchedPuzzle(seed, 1).state.goal_depth() < 2) ++seed;

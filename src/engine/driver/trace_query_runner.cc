@@ -63,6 +63,7 @@ struct TraceQueryRunner::Work {
         trace.apply_query_result({answer.keys().begin(), answer.keys().end()});
         continue;
       }
+      trace.record_remote_query();
       query.clear_run();
       *query.mutable_layer() = layer;
       query.set_history_id(history_ids.at(layer.step()));
