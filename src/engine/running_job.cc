@@ -74,6 +74,7 @@ SearchProgress RunningJob::get_progress() const {
 void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outcome) {
   const SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
   if (searched == nullptr || !request_.options.analyze) return end_job(std::move(outcome));
+  is_analyzing_distributed_search_ = !searched->statistics.timeline.empty();
   auto complete_job = [this, analyzed = *searched](PuzzleAnalysis analysis) mutable {
     analyzed.analysis = std::move(analysis);
     end_job(std::move(analyzed));

@@ -21,6 +21,9 @@ class RunningJob {
 
   [[nodiscard]] std::shared_ptr<JobDriver> get_driver() const { return driver_; }
   [[nodiscard]] SearchProgress get_progress() const;
+  [[nodiscard]] bool is_analyzing_distributed_search() const {
+    return is_analyzing_distributed_search_;
+  }
 
  private:
   [[nodiscard]] SearchProgress get_search_progress() const;
@@ -37,6 +40,7 @@ class RunningJob {
   JobForecaster forecaster_;
   std::optional<AnalysisTask> analysis_;
   std::unique_ptr<Timer> time_limit_timer_;
+  bool is_analyzing_distributed_search_ = false;
 };
 
 }  // namespace neroli

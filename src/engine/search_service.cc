@@ -1,6 +1,8 @@
 #include "engine/search_service.h"
 
+#include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "engine/driver/planned_stop.h"
@@ -10,6 +12,7 @@ namespace neroli {
 namespace {
 
 constexpr Duration kSweepInterval = std::chrono::seconds(1);
+constexpr Duration kAnalysisPollInterval = std::chrono::milliseconds(50);
 constexpr std::uint64_t kSweepsPerFileListing = 10;
 
 class NodeMemberService : public MemberService {
@@ -82,11 +85,17 @@ class NodeSearchService : public SearchService {
   }
 
   void stop_search(const std::string& job_id) override {
+    awaited_job_ids_.erase(job_id);
     if (const auto job = jobs_.extract(job_id)) job.mapped().get_driver()->stop_job();
   }
 
   void hand_over_searches(std::function<void()> completion) override {
-    members_.hand_over_searches(std::move(completion));
+    members_.hand_over_searches([this, completion = std::move(completion)] {
+      for (const auto& [job_id, job] : jobs_) {
+        if (job.is_analyzing_distributed_search()) awaited_job_ids_.insert(job_id);
+      }
+      wait_for_analyses(completion);
+    });
   }
 
   [[nodiscard]] std::optional<SearchProgress> get_progress(
@@ -97,12 +106,28 @@ class NodeSearchService : public SearchService {
   }
 
  private:
+  // An analysis cannot move, and its successor would repeat the search. Without a majority, its
+  // result could not be stored.
+  void wait_for_analyses(const std::function<void()>& completion) {
+    std::erase_if(awaited_job_ids_, std::bind_front(&SearchHost::is_job_ended, &host_));
+    Environment& environment = node_.get_environment();
+    const std::size_t node_count = environment.get_node_count();
+    const std::size_t live_count = std::ranges::count_if(
+        host_.list_live_nodes(), [&](NodeId node_id) { return node_id < node_count; });
+    if (awaited_job_ids_.empty() || node_count == 1 || 2 * live_count <= node_count)
+      return completion();
+    analysis_timer_ = environment.clock->start_timer(
+        kAnalysisPollInterval, [this, completion] { wait_for_analyses(completion); });
+  }
+
   SearchHost& host_;
   NodeMemberService members_;
   SearchNode& node_ = members_.get_node();
   ExclusionList exclusions_;
   AnalysisLoad analysis_load_;
   std::map<std::string, RunningJob> jobs_;
+  std::set<std::string> awaited_job_ids_;  // By a node that stops.
+  std::unique_ptr<Timer> analysis_timer_;
 };
 
 }  // namespace

@@ -23,6 +23,16 @@ bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count) 
   return unreachable_count >= kLostPeerCountToResign && unreachable_count > member_count;
 }
 
+bool has_successor(const InviteReplies& replies, NodeId driver_id, std::size_t node_count) {
+  const auto get_rank = [](const wire::InviteReply& reply) {
+    return std::pair(reply.is_stopping() || !reply.storage_failure().empty(), reply.is_leaving());
+  };
+  // A worker cannot drive.
+  return std::any_of(replies.begin(), replies.lower_bound(node_count), [&](const auto& entry) {
+    return get_rank(entry.second) < get_rank(replies.at(driver_id));
+  });
+}
+
 bool FailurePolicy::record_progress(std::uint64_t progress) {
   if (progress <= max_progress_) return false;
   max_progress_ = progress;

@@ -30,6 +30,10 @@ struct FailureResponse {
 // one, whose link check has found `unreachable_count` failed links of its own.
 bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count);
 
+// Returns true if the driver is leaving, and another node of `replies` should drive
+// instead: one that stays, or for a driver that stops, one that is only retired.
+bool has_successor(const InviteReplies& replies, NodeId driver_id, std::size_t node_count);
+
 // Returns the response of a driver that cannot store its part of the search: it hands over if
 // another node can, and otherwise retries once. `replies` include its own.
 FailureResponse respond_to_storage_failure(const InviteReplies& replies, const NodeResources& node);

@@ -179,7 +179,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   }
   update_demand();
   invite_missing_nodes();
-  if (!share_.must_wait(state)) return true;
+  if (!share_.must_wait(state) || !leaving_ids_.empty()) return true;
   wait_for_share([this] { attempt_->member->resume(); });
   return false;
 }
@@ -220,6 +220,7 @@ void JobDriver::retire_straggler(const wire::RoundSummary& summary, Duration ela
     const Duration timeout = node_id == environment_.node_id ? tuning_.driver_straggler_timeout
                                                              : tuning_.straggler_timeout;
     if (duration < timeout || state_.suspension() != wire::SUSPENSION_NONE) continue;
+    if (node_id == environment_.node_id && attempt_->is_driver_irreplaceable) continue;
     spdlog::info("job {}: node {} delays every depth, and leaves the search", request_.job_id,
                  node_id);
     record_probe("engine.retire_member");

@@ -58,7 +58,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     std::size_t holder_count = 1;  // The members in later slots hold no trace entry.
     bool omits_outputs = false;
     bool is_replaying = false;
-    bool may_need_leavers = false;  // Until the round after the replay has ended.
+    bool is_driver_irreplaceable = false;  // It is leaving, but so are all other nodes.
+    bool may_need_leavers = false;         // Until the round after the replay has ended.
     std::function<void()> continue_on_share;
     std::size_t roster_size = 1;
     bool has_failed = false;

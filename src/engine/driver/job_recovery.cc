@@ -88,27 +88,42 @@ void JobDriver::request_handover() {
 
 bool JobDriver::handle_leave(NodeId node_id) {
   leaving_ids_.insert(node_id);
-  const auto is_leaving = [this](NodeId other_id) { return leaving_ids_.contains(other_id); };
+  const auto can_drive_on = [this](NodeId other_id) {
+    return other_id < environment_.get_node_count() && !leaving_ids_.contains(other_id);
+  };
   if (!attempt_ || is_every_node_leaving_ ||
-      std::ranges::all_of(list_reachable_nodes(), is_leaving))
+      std::ranges::none_of(list_reachable_nodes(), can_drive_on))
     return false;
-  if (!attempt_->stall_detector || attempt_->is_replaying || attempt_->may_need_leavers)
-    return waiting_reason_.empty();
-  if (!share_.get_share() || attempt_->continue_on_share ||
-      std::ranges::count(list_member_node_ids(state_), node_id) == 0) {
-    leaving_ids_.erase(node_id);
-    return false;
+  if (attempt_->stall_detector && !attempt_->is_replaying && !attempt_->may_need_leavers) {
+    // A search that has never had a share is cheap to repeat.
+    const bool is_small = state_.members_size() == 1 && state_.share_size() == 0 &&
+                          (!share_.get_share() || attempt_->continue_on_share);
+    const bool is_member = std::ranges::count(list_member_node_ids(state_), node_id) > 0 ||
+                           attempt_->selector->has_added_member(node_id);
+    if ((is_small && node_id == environment_.node_id) || !is_member) {
+      leaving_ids_.erase(node_id);
+      // The node can have accepted an invitation before it began to stop.
+      return !is_member && attempt_->selector->has_pending_invitation();
+    }
+    request_handover();
   }
-  request_handover();
-  return true;
+  // A handover does not wait for a share.
+  if (const auto action = std::exchange(attempt_->continue_on_share, nullptr)) {
+    waiting_reason_.clear();
+    action();
+  }
+  return waiting_reason_.empty();
 }
 
 bool JobDriver::declines_to_drive(const MemberSelection& selection) {
   const wire::InviteReply& own_reply = selection.replies.at(environment_.node_id);
-  is_every_node_leaving_ = own_reply.is_leaving() && selection.members.size() == 1;
+  const bool hands_over =
+      has_successor(selection.replies, environment_.node_id, environment_.get_node_count());
+  is_every_node_leaving_ = own_reply.is_stopping() && !hands_over;
+  attempt_->is_driver_irreplaceable = own_reply.is_leaving() && !hands_over;
   if (!own_reply.storage_failure().empty()) {
     apply_response(respond_to_storage_failure(selection.replies, node_.get_resources()));
-  } else if (own_reply.is_leaving() && !is_every_node_leaving_) {
+  } else if (hands_over) {
     apply_response({.retry_delay = kResignationDelay, .hands_over = true});
   } else if (is_driver_cut_off(selection.members.size(), selection.unreachable_ids.size())) {
     resign_job(/*is_planned=*/false);
@@ -190,6 +205,7 @@ void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
   own_id.set_node_id(environment_.node_id);
   own_id.set_boot_id(environment_.boot_id);
   state_ = std::move(state);
+  leaving_ids_.clear();
   start_stall_detector();
   attempt_->member->start_search(state_);
 }

@@ -82,10 +82,12 @@ void JobDriver::invite_first_members() {
     attempt_->continue_on_share = nullptr;
     attempt_->selector->invite_first_members(
         list_reachable_nodes(),
-        share_.get_share() ? std::optional(list_usable_nodes()) : std::nullopt,
+        share_.get_share() && !share_.is_share_empty() ? std::optional(list_usable_nodes())
+                                                       : std::nullopt,
         bind_to_attempt(std::bind_front(&JobDriver::plan_resumption, this)));
   });
-  if (!share_.get_share() || !list_usable_nodes().empty()) return send_invitation();
+  if (!share_.get_share() || !list_usable_nodes().empty() || !leaving_ids_.empty())
+    return send_invitation();
   // The replay would run on this node, which belongs to another job.
   wait_for_share(send_invitation);
   timer_ = environment_.clock->start_timer(

@@ -49,6 +49,12 @@ class MemberSelector : public std::enable_shared_from_this<MemberSelector> {
   // Returns the least capacity of the members so far.
   [[nodiscard]] std::uint64_t get_member_capacity() const { return member_capacity_bytes_; }
 
+  // Returns true if invite_missing_members has selected the node, or found it among the members.
+  [[nodiscard]] bool has_added_member(NodeId node_id) const {
+    return added_node_ids_.contains(node_id);
+  }
+  [[nodiscard]] bool has_pending_invitation() const { return pending_invitation_count_ > 0; }
+
  private:
   struct Invitation {
     std::vector<NodeId> node_ids = {};

@@ -199,6 +199,7 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters, d
     keep_newer(reply.counters());
     for (const wire::EntryHeader& entry : reply.entries()) keep_newer(entry.state().counters());
     logged_count = std::max(logged_count, reply.logged_expanded_count());
+    recovery_count = std::max(recovery_count, reply.logged_recovery_count());
   }
   add_sum(known_counters, kRecoveryCounter,
           recovery_count - get_sum(known_counters, kRecoveryCounter));

@@ -19,6 +19,9 @@ void encode_listing(const EntryList& entries, wire::InviteReply& reply) {
     }
     *listed.mutable_covered() = coder.encode_next(decode_intervals(header.covered()));
     listed.clear_expanded_count();
+    listed.clear_recovery_count();
+    reply.set_logged_recovery_count(
+        std::max(reply.logged_recovery_count(), header.recovery_count()));
     reply.set_logged_expanded_count(
         std::max(reply.logged_expanded_count(), header.expanded_count()));
   }

@@ -16,6 +16,7 @@ wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchSt
   header.set_step(state.step());
   header.set_slot(slot);
   header.set_expanded_count(get_sum(state.counters(), kExpandedCounter));
+  header.set_recovery_count(get_sum(state.counters(), kRecoveryCounter));
   *header.mutable_covered() = encode_intervals(covered);
   if (kind == wire::ENTRY_KIND_SNAPSHOT && !state.is_replay()) {
     *header.mutable_state() = state;

@@ -291,6 +291,7 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   answer->set_storage_failure(disk_watchdog_.is_hung() ? kHungDiskDetail : storage.detail);
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   answer->set_storage_failure_count(storage.count);
+  answer->set_is_stopping(is_stopping_);
   answer->set_is_leaving(is_stopping_ || !answer->storage_failure().empty() ||
                          environment_.clock->get_time() < job.counters->retired_until);
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())

@@ -1,0 +1,138 @@
+// Planned stops at moments other than an ordinary round. Durations are simulated time.
+
+#include <gtest/gtest.h>
+
+#include "tests/simulation/large_job.h"
+
+namespace neroli::simulation {
+namespace {
+
+// Sends SIGTERM, and returns the time until the last of the nodes has stopped.
+Duration terminate_nodes(LargeJob& job, const std::vector<NodeId>& node_ids) {
+  Simulator& simulator = job.cluster.simulator;
+  const Duration start_time = simulator.get_time();
+  for (const NodeId node_id : node_ids) {
+    job.cluster.get_service(node_id).hand_over_searches([&simulator, node_id] {
+      simulator.schedule_action({}, [&simulator, node_id] { simulator.crash_node(node_id); });
+    });
+  }
+  const auto is_running = [&](NodeId node_id) { return simulator.is_running(node_id); };
+  EXPECT_TRUE(simulator.run_until([&] { return std::ranges::none_of(node_ids, is_running); }, 60s));
+  return simulator.get_time() - start_time;
+}
+
+void restart_node_gracefully(LargeJob& job, NodeId node_id) {
+  terminate_nodes(job, {node_id});
+  job.cluster.simulator.start_node(node_id);
+  ASSERT_TRUE(
+      job.cluster.simulator.run_until([&] { return job.cluster.is_healthy(node_id); }, 60s));
+}
+
+void expect_no_repeated_work(LargeJob& job, NodeId node_id) {
+  const SearchOutcome outcome = job.wait_for_end(node_id).outcome.value();
+  EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
+  EXPECT_EQ(outcome.statistics.recoveries, 0);
+  EXPECT_EQ(outcome.statistics.positions_expanded, outcome.result.reachable_positions);
+}
+
+TEST(PlannedStopTest, AllNodesStopAtOnceAlthoughAWorkerStays) {
+  Scenario scenario = create_long_job_scenario(4, 1);
+  scenario.options.worker_count = 1;
+  RunningJob job(scenario);
+  EXPECT_LT(terminate_nodes(job, {0, 1, 2}) / 1ms, 1000);
+}
+
+TEST(PlannedStopTest, NewDriverWithoutAShareAlsoWaitsForAHandover) {
+  // Only a coordinator grants shares, and no election follows its stop.
+  Scenario scenario = create_large_job_scenario(7, 1);
+  scenario.options.work_duration = {5ms, 10ms, 0, 10ms};
+  LargeJob job(scenario, get_large_job_puzzle());
+  Simulator& simulator = job.cluster.simulator;
+  const NodeId coordinator_id = job.get_coordinator_id();
+  const NodeId first_driver_id = (coordinator_id + 6) % 7;
+  job.submit_job(first_driver_id);
+  job.wait_for_depth(first_driver_id, kFaultDepth);
+  simulator.get_network().set_message_hook([](const Message& message) {
+    return MessageAction{.copy_count = message.channel == Channel::kMembership ? 0U : 1U};
+  });
+  terminate_nodes(job, {coordinator_id});
+  terminate_nodes(job, {first_driver_id});
+  const NodeId reader_id = (coordinator_id + 1) % 7;
+  const NodeId driver_id = job.wait_for_depth(reader_id, 50).driver_id.value();
+  const NodeId member_id = (reader_id + (driver_id == (reader_id + 1) % 7 ? 2 : 1)) % 7;
+  terminate_nodes(job, {member_id});
+  simulator.get_network().set_message_hook(nullptr);
+  expect_no_repeated_work(job, reader_id);
+}
+
+TEST(PlannedStopTest, RollingRestartKeepsTheWorkOfAPausedJob) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  const std::string paused_id = job.submit_job(0, {}, JobPriority::kLow);
+  job.wait_for_depth(0, 45);
+  for (NodeId node_id = 0; node_id < 3; ++node_id)
+    job.submit_job(node_id, {.max_positions = 100'000 + node_id}, JobPriority::kHigh);
+  job.select_job(paused_id);
+  const auto is_paused = [](const Job& shown) {
+    return shown.waiting_reason.starts_with("other large jobs");
+  };
+  job.wait_for_job(0, is_paused);
+  for (const NodeId node_id : {2, 1, 0}) restart_node_gracefully(job, node_id);
+  expect_no_repeated_work(job, 0);
+}
+
+TEST(PlannedStopTest, NodeThatHasJustAcceptedAnInvitationCausesNoRecovery) {
+  RunningJob job(create_long_job_scenario(4, 1));
+  terminate_nodes(job, {3});
+  job.wait_for_depth(0, 40);
+  const std::uint64_t addition_count = job.count_probes("engine.add_members");
+  job.simulator.start_node(3);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.add_members") > addition_count; }, 60s));
+  terminate_nodes(job, {3});
+  expect_no_repeated_work(job, 0);
+}
+
+TEST(PlannedStopTest, DriverFinishesTheAnalysisOfADistributedSearch) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  job.submit_job(0, {.analyze = true});
+  // The search ends with this empty depth, before a handover could.
+  const std::size_t last_depth = get_large_job_puzzle().result.depth_histogram.size();
+  Simulator& simulator = job.cluster.simulator;
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return simulator.get_environment(0).search_metrics.depth == last_depth; }, 1h));
+  terminate_nodes(job, {0});
+  expect_no_repeated_work(job, 1);
+}
+
+TEST(PlannedStopTest, RecoveriesAreCountedAcrossAStopOfAllNodes) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.snapshot_interval = 1h;
+  RunningJob job(scenario);
+  job.simulator.restart_node(2);
+  job.wait_for_depth(0, 60);
+  terminate_nodes(job, {0, 1, 2});
+  for (NodeId node_id = 0; node_id < 3; ++node_id) job.simulator.start_node(node_id);
+  EXPECT_GE(job.verify_result(0).recoveries, 2);
+}
+
+TEST(RetirementTest, SearchContinuesWhenAllNodesAreFarFromTheWorkers) {
+  Scenario scenario = create_large_job_scenario(16, 1);
+  scenario.options.worker_count = 13;
+  scenario.tuning.retirement_duration = 1h;
+  RunningJob job(scenario, 20);
+  job.network.set_message_hook([](const Message& message) {
+    return MessageAction{.extra_delay =
+                             (message.sender < 3) != (message.receiver < 3) ? 60ms : 0ms};
+  });
+  const Duration start_time = job.simulator.get_time();
+  job.wait_for_job(0, [&](const Job& shown) {
+    return shown.has_ended() || job.simulator.get_time() > start_time + 2min;
+  });
+  ASSERT_LT((job.simulator.get_time() - start_time) / 1s, 120);
+  EXPECT_GE(job.count_probes("engine.retire_member"), 3);
+  EXPECT_LT(job.count_probes("handover_after_resignation"), 10);
+  job.verify_result(0);
+}
+
+}  // namespace
+}  // namespace neroli::simulation
