@@ -13,7 +13,11 @@ data from its previous name. That needs no record, so it also works for director
 records `has_started`. In such a directory, nodes with a job store start first, and one without starts only beside a running
 node (`cluster_start.cc`). A new `--remote-dir` is stored only if it has a majority of the stores.
 
-**Cost.** Two more ssh sessions per host and start. A replaced node cannot be the first to start. An ssh directory that
+**Failed attempts.** A model that tested the first fix found that it moved the directory of a node that still ran on another
+machine of a shared file system, and that only `up` set `has_started`. Now every `cluster` command that sees a running node sets it.
+A directory whose nodes only systemd has run, unseen by any such command, still counts as new.
+
+**Cost.** Two more ssh sessions per host and start. Hosts need `flock`. A replaced node cannot be the first to start. An ssh directory that
 an earlier release initialized but never started counts as used, and needs `"has_started": false`.
 
 **Tests.** `UsedDirectoryTest` of `tests/cli/launch_test.py`; the tests of new addresses and of the remote directory in

@@ -19,6 +19,7 @@ A review found two more cases: `rotate token` kept an old main token that was al
 a token that had a second name.
 
 **Failed attempts.** A lock for the whole restart delayed an urgent revocation. The first confirmation verified the certificate's dates, so no reload succeeded with an expired one.
+It also required `http.key` in the directory, although only the hosts need it.
 
 **Cost.** `rotate secret` is a short partition: running searches recover, and requests can get 503 until a majority has the
 new secret.

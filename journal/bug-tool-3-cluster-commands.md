@@ -15,6 +15,9 @@
 A review also found that a node whose process ID could not be written kept running, and that the package did not require
 `procps`, whose `kill` the unit's `ExecReload` runs.
 
+**Failed attempts.** A model that tested the first fix found that it took a node that refused the token for stopped, that a
+full cluster directory left an upgrade's nodes stopped, and that ssh users did not follow machines that took each other's addresses.
+
 **Cost.** A host needs room for two copies of the program during a copy.
 
-**Tests.** `RestartTest` of `tests/cli/launch_test.py`, and `tests/cli/ssh_test.py`.
+**Tests.** `ServiceTest` of `tests/cli/launch_test.py`, and `tests/cli/ssh_test.py`.

@@ -42,6 +42,16 @@ class UsedDirectoryTest(CommandTest):
             self.assertIn("node 2 did not start", self.run_cluster("up", expected_status=3).stderr)
         self.run_neroli("result", self.job_id)
 
+    def test_up_needs_no_write_of_the_settings(self):
+        path = self.directory / "main/launch.json"
+        settings = json.loads(path.read_text())
+        del settings["has_started"]
+        path.unlink()
+        # Even root cannot replace the target, because no suffix for a temporary file fits its name.
+        path.symlink_to(self.write_file("x" * 255, json.dumps(settings)))
+        self.assertIn("cannot write", self.run_cluster("up").stderr)
+        self.run_neroli("result", self.job_id)
+
     def test_empty_start_needs_an_explicit_setting(self):
         self.remove_data(0, 1, 2)
         self.assertIn('"has_started": false', self.run_cluster("up", expected_status=2).stderr)
@@ -60,12 +70,25 @@ class UsedDirectoryTest(CommandTest):
         self.assertIn("resize", self.run_cluster("up", "--id", "3,4,5,6", expected_status=2).stderr)
 
 
-class RestartTest(ServiceCase):
+class ServiceTest(ServiceCase):
     def test_restart_fails_for_nodes_that_it_did_not_start(self):
         self.start_service_nodes()
         process = self.run_cluster("restart", expected_status=1)
         self.assertIn("node 0 is still running", process.stderr)
         self.assertEqual(process.stdout, "")
+
+    def test_down_fails_for_nodes_that_have_other_credentials(self):
+        self.start_service_nodes()
+        self.run_cluster("rotate", "token", expected_status=3)
+        self.assertIn("may still be running", self.run_cluster("down", expected_status=1).stderr)
+
+    def test_up_does_not_replace_stopped_services_by_an_empty_cluster(self):
+        self.addCleanup(self.run_cluster, "down")
+        self.start_service_nodes()
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """`neroli cluster` on hosts that it reaches by ssh."""
 
+import fcntl
 import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -87,6 +88,23 @@ class SshTest(SshCase):
         self.assert_job_exists(job_id)
         settings = json.loads((self.directory / "main/launch.json").read_text())
         self.assertEqual(settings["ssh_users"]["127.0.0.5"], user)
+
+    def test_ssh_users_follow_machines_that_take_each_other_s_addresses(self):
+        hosts = self.write_file("hosts", "anna@127.0.0.1\nben@127.0.0.2\n127.0.0.3")
+        self.run_cluster("init", "--hosts", hosts, "--base-port", self.select_base_port(1))
+        self.replace_hosts({f"127.0.0.{index}": f"127.0.0.{index + 1}" for index in (3, 2, 1)})
+        self.run_cluster("status", expected_status=3)
+        settings = json.loads((self.directory / "main/launch.json").read_text())
+        self.assertEqual(settings["ssh_users"], {"127.0.0.2": "anna", "127.0.0.3": "ben"})
+
+    def test_replacement_leaves_a_directory_that_another_machine_uses(self):
+        self.start_hosts(HOSTS)
+        self.run_cluster("down")
+        self.replace_hosts({"127.0.0.1": "127.0.0.4"})
+        with (self.remote_directory / "127.0.0.1/node-0.pid").open("w") as pid_file:
+            fcntl.flock(pid_file, fcntl.LOCK_EX)
+            self.run_cluster("up")
+        self.assertTrue((self.remote_directory / "127.0.0.1/node-0/jobs.db").exists())
 
     def test_remote_directory_changes_only_with_the_data(self):
         self.start_hosts(HOSTS)

@@ -68,24 +68,37 @@ bool start_nodes(const ManagedCluster& cluster, NodeLauncher& launcher, const Op
 }
 
 // Prints the causes if a node does not stop.
-ExitStatus stop_nodes(const ClusterConfig& config, NodeLauncher& launcher,
+ExitStatus stop_nodes(const ManagedCluster& cluster, NodeLauncher& launcher,
                       std::span<const NodeId> node_ids) {
   if (!report_failures(launcher.stop_nodes(node_ids))) return ExitStatus::kUnavailable;
-  const std::vector<NodeId> running_ids = find_running_nodes(config, node_ids);
-  for (const NodeId node_id : running_ids) {
+  // Only a refusal shows a stop: a running node can be paused, or have other credentials.
+  std::vector<NodeStatus> statuses = probe_nodes(cluster.config, node_ids);
+  if (std::ranges::all_of(statuses, &NodeStatus::has_refused_connection))
+    return ExitStatus::kSuccess;
+  // A killed process can release its pid file before its port.
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  statuses = probe_nodes(cluster.config, node_ids);
+  record_running_nodes(cluster);
+  ExitStatus exit_status = ExitStatus::kSuccess;
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    const NodeStatus& status = statuses[index];
+    if (status.has_refused_connection) continue;
     print_error(
-        fmt::format("node {0} is still running: `cluster up` did not start its process, or "
-                    "node-{0}.pid is lost",
-                    node_id));
+        fmt::format("node {0} {1}: `cluster up` did not start its process, or node-{0}.pid is lost",
+                    node_ids[index],
+                    status.state == NodeState::kUnreachable
+                        ? fmt::format("may still be running ({})", status.detail)
+                        : "is still running"));
+    exit_status = ExitStatus::kFailure;
   }
-  return running_ids.empty() ? ExitStatus::kSuccess : ExitStatus::kFailure;
+  return exit_status;
 }
 
 // Prints the causes if a node does not stop or start.
 ExitStatus restart_nodes(const ManagedCluster& cluster, NodeLauncher& launcher,
                          const Options& options, std::span<const NodeId> node_ids) {
   // One unreachable host must not leave the nodes of the others stopped.
-  const ExitStatus stop_status = stop_nodes(cluster.config, launcher, node_ids);
+  const ExitStatus stop_status = stop_nodes(cluster, launcher, node_ids);
   if (!start_nodes(cluster, launcher, options, node_ids)) return ExitStatus::kUnavailable;
   if (stop_status != ExitStatus::kSuccess) return stop_status;
   wait_until_healthy(cluster.config, {node_ids.begin(), node_ids.end()});
@@ -185,7 +198,7 @@ ExitStatus run_cluster_up(const Options& options) {
 ExitStatus run_cluster_down(const Options& options) {
   const ManagedCluster cluster = open_managed_cluster(options);
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
-  return stop_nodes(cluster.config, *create_launcher(cluster), node_ids);
+  return stop_nodes(cluster, *create_launcher(cluster), node_ids);
 }
 
 ExitStatus run_cluster_restart(const Options& options) {
@@ -232,7 +245,9 @@ ExitStatus run_cluster_restart(const Options& options) {
 }
 
 ExitStatus run_cluster_status(const Options& options) {
-  const ClusterConfig config = open_managed_cluster(options).config;
+  const ManagedCluster managed_cluster = open_managed_cluster(options);
+  record_running_nodes(managed_cluster);
+  const ClusterConfig& config = managed_cluster.config;
   const std::vector<NodeStatus> statuses = probe_all_nodes(config);
   Json cluster = {{"coordinator_id", nullptr}, {"healthy_count", 0}, {"nodes", Json::array()}};
   std::size_t healthy_count = 0;

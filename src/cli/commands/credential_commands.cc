@@ -4,6 +4,7 @@
 #include "cli/cluster_access.h"
 #include "cli/commands/commands.h"
 #include "cli/launch/cluster_setup.h"
+#include "cli/launch/cluster_start.h"
 #include "cli/launch/credential_reload.h"
 #include "node/api_tokens.h"
 #include "node/cluster_directory.h"
@@ -17,7 +18,9 @@ constexpr const char* kNextTokenName = "main.next";
 // SIGHUP ends a node of an earlier release.
 ManagedCluster open_reloadable_cluster(const Options& options) {
   ManagedCluster cluster = open_managed_cluster(options);
-  if (!options.cluster.is_this_host) require_compatible_nodes(cluster.config);
+  if (options.cluster.is_this_host) return cluster;
+  require_compatible_nodes(cluster.config);
+  record_running_nodes(cluster);
   return cluster;
 }
 
@@ -35,6 +38,7 @@ void erase_token(ApiTokens& tokens, const std::string& token) {
 
 void rotate_main_token(const ManagedCluster& cluster) {
   const ClusterConfig& config = cluster.config;
+  validate_credentials(cluster);
   ApiTokens tokens = read_client_tokens(config);
   erase_token(tokens, read_api_token(config));
   tokens[kNextTokenName] = generate_credential();
@@ -64,6 +68,7 @@ ExitStatus run_cluster_rotate(const Options& options) {
     if (!exists(config.http_ca_file)) write_new_certificate(cluster.directory, config.nodes);
   }
   require_compatible_nodes(config);
+  record_running_nodes(cluster);
   if (credentials.contains("token")) rotate_main_token(cluster);
   if (credentials.contains("secret")) write_credential(config.secret_file, generate_credential());
   if (credentials.contains("certificate")) write_new_certificate(cluster.directory, config.nodes);

@@ -91,11 +91,15 @@ bool update_ssh_users(const std::vector<NodeConfig>& nodes, LaunchSettings& sett
   if (previous_hosts == hosts) return false;
   auto& users = settings.ssh_users;
   if (previous_hosts.size() == hosts.size()) {
+    const auto previous_users = std::exchange(users, {});
     for (std::size_t index = 0; index < hosts.size(); ++index) {
-      const auto user = users.find(previous_hosts[index]);
-      if (user != users.end() && std::ranges::count(previous_hosts, hosts[index]) == 0) {
-        users.try_emplace(hosts[index], user->second);
-      }
+      const std::string& host = hosts[index];
+      const auto first_index = std::ranges::find(previous_hosts, host) - previous_hosts.begin();
+      // A host that still has its first node, or that the operator has entered, keeps its user.
+      const bool keeps_user = first_index < std::ssize(hosts) ? hosts[first_index] == host
+                                                              : previous_users.contains(host);
+      const auto user = previous_users.find(keeps_user ? host : previous_hosts[index]);
+      if (user != previous_users.end()) users.try_emplace(host, user->second);
     }
     return true;
   }
@@ -110,6 +114,8 @@ bool update_ssh_users(const std::vector<NodeConfig>& nodes, LaunchSettings& sett
       std::set(removed_users.begin(), removed_users.end()).size() == 1) {
     for (const std::string& host : new_hosts) users[host] = removed_users.front();
   }
+  std::erase_if(users,
+                [&](const auto& entry) { return std::ranges::count(hosts, entry.first) == 0; });
   return true;
 }
 
@@ -143,9 +149,9 @@ ManagedCluster open_managed_cluster(const Options& options) {
       std::filesystem::weakly_canonical(std::filesystem::absolute(options.cluster.directory));
   cluster.config = load_cluster_config(cluster.directory / kClusterConfigFileName);
   cluster.settings = load_launch_settings(cluster.directory);
+  const bool has_new_hosts = update_ssh_users(cluster.config.nodes, cluster.settings);
   check_stored_nodes(options.cluster, cluster);
   const std::string previous_directory = cluster.settings.remote_directory;
-  const bool has_new_hosts = update_ssh_users(cluster.config.nodes, cluster.settings);
   const bool has_option = apply_launch_options(options, cluster.settings);
   const LaunchSettings new_settings = cluster.settings;
   cluster.settings.uses_ssh |= std::ranges::any_of(cluster.config.nodes, [](const auto& node) {
@@ -155,9 +161,10 @@ ManagedCluster open_managed_cluster(const Options& options) {
   if (new_settings.remote_directory != previous_directory) {
     check_remote_directory_change(cluster, previous_directory);
   }
-  // A command without options also works on a read-only directory.
-  if (has_option || (has_new_hosts && access(cluster.directory.c_str(), W_OK) == 0)) {
+  if (has_option) {
     save_launch_settings(cluster.directory, new_settings);
+  } else if (has_new_hosts) {
+    try_save_launch_settings(cluster.directory, new_settings);
   }
   return cluster;
 }

@@ -24,7 +24,7 @@ bool may_have_started(const ManagedCluster& cluster) {
 void record_start(const ManagedCluster& cluster) {
   LaunchSettings settings = load_launch_settings(cluster.directory);
   if (std::exchange(settings.has_started, true) != true) {
-    save_launch_settings(cluster.directory, settings);
+    try_save_launch_settings(cluster.directory, settings);
   }
 }
 
@@ -88,6 +88,11 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
       "its jobs. Start a node that has its data as well, or restore the previous hosts, ssh users "
       "or data directories. If nodes were added or removed, {}. If no node has data, {}",
       fmt::join(survey.empty_ids, ", "), kResizeAdvice, format_empty_start_advice(cluster)));
+}
+
+void record_running_nodes(const ManagedCluster& cluster) {
+  if (cluster.settings.has_started == false && has_running_node(cluster.config))
+    record_start(cluster);
 }
 
 void check_remote_directory_change(const ManagedCluster& cluster,

@@ -16,6 +16,9 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
                                                NodeLauncher& launcher,
                                                std::span<const NodeId> node_ids);
 
+// Records that the directory is used if a node runs, also one that systemd has started.
+void record_running_nodes(const ManagedCluster& cluster);
+
 // Throws InputError if the change from `previous_directory` to the remote directory of `cluster`
 // would abandon job stores or running nodes.
 void check_remote_directory_change(const ManagedCluster& cluster,

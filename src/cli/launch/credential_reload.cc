@@ -14,10 +14,11 @@ namespace {
 std::string read_confirmation_token(const ManagedCluster& cluster) {
   const ClusterConfig& config = cluster.config;
   CertificateFiles certificate_files;
-  // Outside the directory, each host can have a certificate of its own.
+  // Hosts can have a certificate of their own outside the directory, or the only copy of the key.
   const bool is_shared =
-      !cluster.settings.uses_ssh || (cluster.contains_file(config.http_certificate_file) &&
-                                     cluster.contains_file(config.http_key_file));
+      !cluster.settings.uses_ssh ||
+      (cluster.contains_file(config.http_certificate_file) &&
+       cluster.contains_file(config.http_key_file) && exists(config.http_key_file));
   if (is_shared && std::ranges::any_of(config.nodes, uses_https)) {
     certificate_files = read_certificate_files(config);
     if (!is_key_pair(certificate_files)) {
@@ -52,7 +53,14 @@ std::vector<NodeId> find_unconfirmed_nodes(const ManagedCluster& cluster,
 
 std::vector<LaunchFailure> apply_credentials(const ManagedCluster& cluster, NodeLauncher& launcher,
                                              std::span<const NodeId> node_ids) {
-  validate_credentials(cluster);
+  try {
+    validate_credentials(cluster);
+  } catch (const InputError& error) {
+    throw InputError(
+        fmt::format("{}; the nodes accept their previous credentials until you correct that and "
+                    "run `cluster reload`",
+                    error.what()));
+  }
   std::vector<LaunchFailure> failures = launcher.reload_nodes(node_ids);
   if (const auto ids = find_unconfirmed_nodes(cluster, node_ids); !ids.empty()) {
     failures.push_back(fmt::format(

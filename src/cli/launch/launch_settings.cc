@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "cli/files.h"
+#include "cli/terminal.h"
 
 namespace neroli::cli {
 
@@ -36,6 +37,15 @@ std::string format_launch_settings(const LaunchSettings& settings) {
 
 void save_launch_settings(const std::filesystem::path& directory, const LaunchSettings& settings) {
   replace_file(directory / kLaunchSettingsFileName, format_launch_settings(settings));
+}
+
+void try_save_launch_settings(const std::filesystem::path& directory,
+                              const LaunchSettings& settings) {
+  try {
+    save_launch_settings(directory, settings);
+  } catch (const InputError& error) {
+    print_warning(error.what());
+  }
 }
 
 }  // namespace neroli::cli

@@ -32,4 +32,9 @@ std::string format_launch_settings(const LaunchSettings& settings);
 
 void save_launch_settings(const std::filesystem::path& directory, const LaunchSettings& settings);
 
+// For a change that the operator did not request. It only warns if the file cannot be written, so
+// that a full or read-only directory keeps no node from stopping or starting.
+void try_save_launch_settings(const std::filesystem::path& directory,
+                              const LaunchSettings& settings);
+
 }  // namespace neroli::cli

@@ -25,17 +25,21 @@ std::string format_pid_file_test(std::string_view process_id, std::string_view p
 
 // Each line is PREFIX/HOST/node-ID/PROCESS_ID/STORE_COUNT/IDENTITY. A node can have two equal
 // lines.
-std::string format_listing_script(const std::string& remote_directory) {
+std::string format_listing_script(const std::string& remote_directory, const std::string& host,
+                                  std::span<const NodeId> node_ids) {
   return fmt::format(
       R"(test -e {0} || exit 0; cd -- {0}; for node in */node-*; do node=${{node%.pid}}; )"
       R"(pid=0; store=0; identity=none; )"
       R"(if test -r "$node.pid"; then read -r pid <"$node.pid" || :; fi; {1} || pid=0; )"
+      R"(case $pid:$node in 0:{3}/*) ;; 0:*/node-{4}) )"
+      R"(if test -e "$node.pid"; then flock -nsE 75 "$node.pid" true || test $? -ne 75 || continue; )"
+      R"(fi;; esac; )"
       R"(if test -s "$node/jobs.db"; then store=1; fi; )"
       R"(if test -s "$node/identity"; then read -r identity <"$node/identity" || :; fi; )"
       R"(if test -d "$node" || test "$pid" -gt 0; then )"
       R"(printf '\n{2}/%s/%s/%s/%s\n' "$node" "$pid" "$store" "$identity"; fi; done)",
       quote_for_shell(remote_directory), format_pid_file_test(R"("$pid")", R"("$node.pid")"),
-      kListingPrefix);
+      kListingPrefix, quote_for_shell(host), fmt::join(node_ids, "|0:*/node-"));
 }
 
 std::string format_process_test(const RemoteNode& node) {

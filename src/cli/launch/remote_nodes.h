@@ -27,8 +27,10 @@ struct RemoteNode {
   bool has_store = false;
 };
 
-// Returns a shell script that prints the listing for RemoteNodes, and changes nothing.
-std::string format_listing_script(const std::string& remote_directory);
+// Returns a shell script that prints the listing for RemoteNodes, and changes nothing. It omits a
+// directory of `node_ids` under another name than `host` that a process of another machine uses.
+std::string format_listing_script(const std::string& remote_directory, const std::string& host,
+                                  std::span<const NodeId> node_ids);
 
 // Returns a shell condition, for the remote directory, that holds while `node` has its process_id.
 std::string format_process_test(const RemoteNode& node);

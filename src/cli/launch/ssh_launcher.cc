@@ -237,14 +237,14 @@ class SshLauncher final : public NodeLauncher {
 
   // Throws HostError. A host that has failed is not tried again, so that the later steps of a
   // command do not wait for it while nodes are stopped.
-  RemoteNodes list_remote_nodes(const std::string& host) {
+  RemoteNodes list_remote_nodes(const std::string& host, std::span<const NodeId> node_ids) {
     if (const std::lock_guard lock(mutex_); host_errors_.contains(host)) {
       throw HostError(host_errors_.at(host));
     }
     const std::string directory = get_remote_directory();
     try {
-      return {run_script(host, format_listing_script(directory), kListTimeout), directory, host,
-              cluster_.config.cluster_id};
+      return {run_script(host, format_listing_script(directory, host, node_ids), kListTimeout),
+              directory, host, cluster_.config.cluster_id};
     } catch (const HostError& error) {
       const std::lock_guard lock(mutex_);
       host_errors_[host] = error.what();
@@ -264,7 +264,7 @@ class SshLauncher final : public NodeLauncher {
     run_indexed_tasks(ids_by_host.size(), [&](std::size_t index) {
       const auto& [host, host_node_ids] = *std::next(ids_by_host.begin(), index);
       try {
-        visit({host, host_node_ids, list_remote_nodes(host)});
+        visit({host, host_node_ids, list_remote_nodes(host, host_node_ids)});
       } catch (const HostError& error) {
         failures[index] = fmt::format("host {} failed: {}", host, error.what());
       }
