@@ -25,7 +25,7 @@ std::filesystem::path get_salvaged_path(const std::filesystem::path& path) {
 }
 
 // Returns the number of jobs.
-std::size_t copy_intact_records(const std::filesystem::path& path,
+std::size_t copy_intact_records(const std::filesystem::path& path, const StoreFiles& unlinked_files,
                                 const std::filesystem::path& destination_path) {
   remove_existing_file(sqlite::get_log_path(destination_path));
   remove_existing_file(destination_path);
@@ -35,11 +35,13 @@ std::size_t copy_intact_records(const std::filesystem::path& path,
   sqlite::execute_sql(database.get(), "PRAGMA journal_mode = MEMORY; BEGIN");
   table.write_replica_state("");
   std::size_t job_count = 0;
-  find_intact_records(path, [&](const StoredRecord& record) {
+  const auto copy_record = [&](const StoredRecord& record) {
     const RecordVersion version = table.read_version(record.id);
     if (version.state == RecordState::kAbsent) ++job_count;
     if (record.version > version) table.write_record(record);
-  });
+  };
+  find_intact_records(open_store_files(path), copy_record);
+  find_intact_records(unlinked_files, copy_record);
   sqlite::execute_sql(database.get(), "COMMIT");
   return job_count;
 }
@@ -56,10 +58,10 @@ std::filesystem::path choose_set_aside_path(const std::filesystem::path& path, b
 
 }  // namespace
 
-void salvage_job_store(const std::filesystem::path& path) {
+void salvage_job_store(const std::filesystem::path& path, const StoreFiles& unlinked_files) {
   const std::filesystem::path temporary_path = path.string() + ".salvaging";
   try {
-    const std::size_t job_count = copy_intact_records(path, temporary_path);
+    const std::size_t job_count = copy_intact_records(path, unlinked_files, temporary_path);
     spdlog::warn("salvaged {} job records of {}", job_count, path.string());
   } catch (const std::runtime_error& error) {
     remove_existing_file(temporary_path);

@@ -2,13 +2,16 @@
 
 #include <filesystem>
 
+#include "storage/record_salvage.h"
+
 namespace neroli {
 
 // Each function takes the path of a job store that is closed, and throws StorageError.
 
-// Replaces a damaged store by one with its intact records and an empty replica state. The damaged
-// database and its log are set aside as `*.corrupt` and `*.corrupt-wal`, under an unused name.
-void salvage_job_store(const std::filesystem::path& path);
+// Replaces a damaged store by one with its intact records, those of `unlinked_files`, and an empty
+// replica state. The damaged database and its log are set aside as `*.corrupt` and `*.corrupt-wal`,
+// under an unused name.
+void salvage_job_store(const std::filesystem::path& path, const StoreFiles& unlinked_files);
 
 // Completes a salvage_job_store that was interrupted after it had copied the records, if any.
 void finish_job_store_salvage(const std::filesystem::path& path);

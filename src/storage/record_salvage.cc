@@ -83,17 +83,16 @@ std::uint64_t decode_row_integer(std::string_view bytes) {
   return value;
 }
 
-std::optional<FileDescriptor> open_existing_file(const std::filesystem::path& path) {
-  if (!has_file(path)) return std::nullopt;
-  return std::make_optional<FileDescriptor>(path, O_RDONLY);
+std::unique_ptr<FileDescriptor> open_existing_file(const std::filesystem::path& path) {
+  if (!has_file(path)) return nullptr;
+  return std::make_unique<FileDescriptor>(path, O_RDONLY);
 }
 
 class RecordSalvager {
  public:
-  RecordSalvager(const std::filesystem::path& path,
-                 const std::function<void(const StoredRecord&)>& on_record)
-      : database_(open_existing_file(path)),
-        log_(open_existing_file(sqlite::get_log_path(path))),
+  RecordSalvager(const StoreFiles& files, const std::function<void(const StoredRecord&)>& on_record)
+      : database_(files.database),
+        log_(files.log),
         database_size_(database_ ? database_->get_size() : 0),
         log_size_(log_ ? log_->get_size() : 0),
         on_record_(on_record) {}
@@ -165,8 +164,8 @@ class RecordSalvager {
     }
   }
 
-  std::optional<FileDescriptor> database_;
-  std::optional<FileDescriptor> log_;
+  const std::unique_ptr<FileDescriptor>& database_;
+  const std::unique_ptr<FileDescriptor>& log_;
   std::uint64_t database_size_;
   std::uint64_t log_size_;
   const std::function<void(const StoredRecord&)>& on_record_;
@@ -175,9 +174,13 @@ class RecordSalvager {
 
 }  // namespace
 
-void find_intact_records(const std::filesystem::path& path,
+StoreFiles open_store_files(const std::filesystem::path& path) {
+  return {open_existing_file(path), open_existing_file(sqlite::get_log_path(path))};
+}
+
+void find_intact_records(const StoreFiles& files,
                          const std::function<void(const StoredRecord&)>& on_record) {
-  RecordSalvager(path, on_record).search_files();
+  RecordSalvager(files, on_record).search_files();
 }
 
 }  // namespace neroli

@@ -2,15 +2,26 @@
 
 #include <filesystem>
 #include <functional>
+#include <memory>
 
 #include "jobs/record_store.h"
+#include "storage/file_descriptor.h"
 
 namespace neroli {
 
-// Passes every record in the closed job store at `path` and in its log that matches its digest.
-// Searches each page by itself, so it depends on no header, schema or tree. A job can occur many
-// times, also in outdated versions. Either file may be absent. Throws StorageError.
-void find_intact_records(const std::filesystem::path& path,
+// The database and the log of a job store, which need not have names any more. Either can be null.
+struct StoreFiles {
+  std::unique_ptr<FileDescriptor> database;
+  std::unique_ptr<FileDescriptor> log;
+};
+
+// Opens those files of the closed job store at `path` that exist. Throws StorageError.
+StoreFiles open_store_files(const std::filesystem::path& path);
+
+// Passes every record in `files` that matches its digest. Searches each page by itself, so it
+// depends on no header, schema or tree. A job can occur many times, also in outdated versions.
+// Throws StorageError.
+void find_intact_records(const StoreFiles& files,
                          const std::function<void(const StoredRecord&)>& on_record);
 
 }  // namespace neroli

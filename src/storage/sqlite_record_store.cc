@@ -98,6 +98,7 @@ class SqliteRecordStore final : public RecordStore {
   void scrub_files() override { get_connection().monitor.scrub_files(); }
 
   void reopen_files() override {
+    if (connection_) unlinked_files_ = connection_->monitor.take_unlinked_files();
     connection_.reset();
     restore_directory_();
     open_connection(/*was_opened=*/true);
@@ -105,7 +106,8 @@ class SqliteRecordStore final : public RecordStore {
 
   void salvage_files() override {
     connection_.reset();
-    salvage_job_store(path_);
+    salvage_job_store(path_, unlinked_files_);
+    unlinked_files_ = {};
     connection_.emplace(path_);
   }
 
@@ -118,7 +120,8 @@ class SqliteRecordStore final : public RecordStore {
     };
     try {
       finish_job_store_salvage(path_);
-      if (was_opened && !has_file(path_)) throw CorruptDataError("the database is missing");
+      if (unlinked_files_.database || (was_opened && !has_file(path_)))
+        throw CorruptDataError("a file was deleted or replaced");
       connection_.emplace(path_);
       return;
     } catch (const CorruptDataError& error) {
@@ -140,6 +143,7 @@ class SqliteRecordStore final : public RecordStore {
 
   std::filesystem::path path_;
   std::function<void()> restore_directory_;
+  StoreFiles unlinked_files_;                  // Of the last connection, until they are salvaged.
   std::optional<StoreConnection> connection_;  // Absent after a failure to reopen the files.
 };
 

@@ -318,6 +318,7 @@ TEST_F(SqliteRecordStoreTest, FailsATransactionDuringWhichAFileIsDeletedReplaced
       [](const std::string& path) { std::filesystem::remove(path); },
       [](const std::string& path) {
         std::filesystem::copy_file(path, path + ".copy");
+        std::filesystem::resize_file(path + ".copy", 1 << 20);
         std::filesystem::rename(path + ".copy", path);
       },
       [](const std::string& path) { std::filesystem::resize_file(path, 0); }};
@@ -456,11 +457,19 @@ TEST_F(SqliteRecordStoreTest, DetectsAtItsStartThatEitherFileIsDeletedOrEmpty) {
   }
 }
 
-TEST_F(SqliteRecordStoreTest, RecordsTheLossOfAllFilesWhileOpen) {
-  const auto store = open_sqlite_record_store(path_);
-  remove_all_files();
-  store->reopen_files();
-  EXPECT_TRUE(store->has_set_aside_files());
+TEST_F(SqliteRecordStoreTest, SalvagesFilesThatAreDeletedWhileOpen) {
+  for (const std::string& deleted_path : {get_path(""), get_path("-wal"), std::string()}) {
+    remove_all_files();
+    open_sqlite_record_store(path_)->write_records(create_records(0, 20));
+    const auto store = open_sqlite_record_store(path_);
+    store->write_records(create_records(20, 20));
+    if (deleted_path.empty()) remove_all_files();
+    std::filesystem::remove(deleted_path);
+    store->reopen_files();
+    EXPECT_TRUE(store->has_set_aside_files());
+    EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 40)))
+        << deleted_path;
+  }
 }
 
 TEST_F(SqliteRecordStoreTest, NeverOverwritesAStoreThatItHasSetAside) {

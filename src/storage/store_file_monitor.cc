@@ -104,6 +104,15 @@ void StoreFileMonitor::run_transaction(const std::function<void()>& write_rows) 
   }
 }
 
+StoreFiles StoreFileMonitor::take_unlinked_files() {
+  if (read_stamp(path_).inode == database_stamp_.inode &&
+      read_stamp(log_path_).inode == log_stamp_.inode) {
+    return {};
+  }
+  return {std::make_unique<FileDescriptor>(std::move(database_file_)),
+          std::make_unique<FileDescriptor>(std::move(log_file_))};
+}
+
 void StoreFileMonitor::prepare_close() {
   verify_stamps();
   if (frame_count_ > 0) run_checkpoint();

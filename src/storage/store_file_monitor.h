@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "storage/file_descriptor.h"
+#include "storage/record_salvage.h"
 
 namespace neroli {
 
@@ -34,6 +35,9 @@ class StoreFileMonitor {
   void verify_stamps() const;
   // Verifies the log if it has changed, and the next 4 MiB of the database.
   void scrub_files();
+  // Returns both open files if either has lost its name, and otherwise none. Ends the use of the
+  // monitor.
+  StoreFiles take_unlinked_files();
   // Moves the log into the database, and lets the connection delete it when it closes.
   void prepare_close();
 
