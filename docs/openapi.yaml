@@ -408,8 +408,8 @@ components:
       name: limit
       in: query
       description: >-
-        The most jobs of a page. Values over 500 count as 500. A page of large jobs has fewer, so
-        only a null `next_cursor` marks the last page.
+        The most jobs of a page. Values over 500 count as 500. A page of large jobs has fewer, and
+        a filtered one can be empty, so only a null `next_cursor` marks the last page.
       schema: {type: integer, minimum: 1, default: 100}
     cursor:
       name: cursor

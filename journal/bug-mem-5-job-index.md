@@ -6,10 +6,12 @@
 
 **Cause.** The index held whole names, in strings that doubled, and was not accounted.
 
-**Fix.** It holds the 128 bytes by which names are sorted. A job with a longer name passes every name filter of the index, and the list selects its record again, as it does for stale keys. The index is charged to the memory accountant, up to half of the evictable capacity.
+**Fix.** It holds the 128 bytes by which names are sorted, and the remainders only within a budget. A job with a truncated name passes every name filter of the index, and the list selects its record again, as it does for stale keys. The index is charged to the memory accountant, up to half of the evictable capacity.
+
+**Rejected.** Truncating every long name. A testing model showed that a name filter then timed out on 150,000 jobs, although the node had the memory. A request now also returns an empty page with a cursor after it has skipped 20 pages.
 
 **What remains.** Jobs are never deleted, so enough of them exceed any limit. Refusing submissions at that point would stop a cluster that works.
 
-**Cost.** A name filter reads every record with a long name. Searches spill earlier on a node with many jobs.
+**Cost.** A name filter reads every record with a truncated name. Searches spill earlier on a node with many jobs.
 
 **Tests.** `RecordIndexTest.KeepsAPrefixOfALongNameAndPassesItsJobToEveryNameFilter`; `JobServiceTest.NameFilterReadsTheWholeOfALongName`.

@@ -188,7 +188,7 @@ void JobListing::list_remaining_keys(PageQuery page,
 }
 
 void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std::size_t max_bytes,
-                           const ServiceCallback<JobPage>& callback) {
+                           const ServiceCallback<JobPage>& callback, std::size_t max_page_count) {
   // Only its driver knows whether a job is queued or running.
   const auto filter_jobs = [=, this](const std::vector<ListKey>& keys,
                                      std::optional<ListKey> last_key, std::vector<Job> jobs) {
@@ -199,8 +199,9 @@ void JobListing::find_jobs(const PageQuery& page, std::size_t max_job_count, std
         selected_jobs.push_back(std::move(jobs[index]));
     }
     if (index < jobs.size()) last_key = keys[index - 1];
-    if (selected_jobs.empty() && last_key) {
-      return find_jobs({page.query, last_key, kMaxPageSize}, max_job_count, max_bytes, callback);
+    if (selected_jobs.empty() && last_key && max_page_count > 1) {
+      return find_jobs({page.query, last_key, kMaxPageSize}, max_job_count, max_bytes, callback,
+                       max_page_count - 1);
     }
     callback(JobPage{std::move(selected_jobs), format_next_cursor(page.query, last_key)});
   };

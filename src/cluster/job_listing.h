@@ -42,9 +42,9 @@ class JobListing {
                            const ServiceCallback<std::vector<ListKey>>& callback);
   void read_page(PageQuery page, std::size_t max_bytes, const ServiceCallback<Page>& callback);
   // Returns the first `max_job_count` jobs that have a state of the query, from as many pages as it
-  // takes to find one.
+  // takes to find one. After `max_page_count` pages without one, it returns only their cursor.
   void find_jobs(const PageQuery& page, std::size_t max_job_count, std::size_t max_bytes,
-                 const ServiceCallback<JobPage>& callback);
+                 const ServiceCallback<JobPage>& callback, std::size_t max_page_count = 20);
 
   RecordContext context_;
   Replicator& replicator_;

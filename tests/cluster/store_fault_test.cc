@@ -219,6 +219,19 @@ TEST_F(StoreFaultTest, DamageThatAStartRepairsCountsAsAStoreError) {
   }
 }
 
+TEST_F(StoreFaultTest, SlowStoreQueuesABoundedPartOfTheOffers) {
+  constexpr std::size_t kRecordBytes = 500'000;
+  cluster_.simulator.get_environment(2).memory_limit_bytes = 32 * kRecordBytes;
+  cluster_.set_store_hung(2, true);
+  for (const JobSubmission& job : create_pack(std::string(kRecordBytes, 'x'), 20)) {
+    cluster_.solve_job(0, job.canonical_puzzle);
+  }
+  cluster_.set_store_hung(2, false);
+  EXPECT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_service(2).get_metrics().record_count == 20; }, 10s));
+  EXPECT_LE(cluster_.get_store(2).get_max_write_count(), 3);
+}
+
 TEST_F(StoreFaultTest, PauseDuringAWriteIsNotAHang) {
   cluster_.set_store_hung(1, true);
   solve_on_all_nodes();

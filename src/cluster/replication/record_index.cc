@@ -82,8 +82,12 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   byte_count_ -= bucket.count_allocated_bytes();
   Entry& entry = bucket.find_or_add_entry(record.id);
   const JobSummary& summary = record.summary;
-  const std::string_view name = std::string_view(summary.name).substr(0, kIndexedNameBytes);
-  if (const ListedJob job = bucket.view_entry(entry); job.name != name || job.tag != summary.tag) {
+  const std::string_view prefix = std::string_view(summary.name).substr(0, kIndexedNameBytes);
+  if (const ListedJob job = bucket.view_entry(entry);
+      job.name != (entry.is_name_truncated ? prefix : summary.name) || job.tag != summary.tag) {
+    const bool keeps_suffix = summary.name.size() - prefix.size() <= free_name_suffix_bytes_;
+    const std::string_view name = keeps_suffix ? summary.name : prefix;
+    free_name_suffix_bytes_ -= name.size() - prefix.size();
     entry.text_offset = bucket.text.size();
     entry.name_size = name.size();
     entry.tag_size = summary.tag.size();
@@ -92,7 +96,7 @@ void RecordIndex::insert_record(const StoredRecord& record) {
     bucket.text.insert(bucket.text.end(), summary.tag.begin(), summary.tag.end());
   }
   byte_count_ += bucket.count_allocated_bytes();
-  entry.is_name_truncated = name.size() < summary.name.size();
+  entry.is_name_truncated = entry.name_size < summary.name.size();
   entry.submitted_at_us = record.submitted_at_us;
   entry.reachable_positions = summary.reachable_positions;
   entry.optimal_moves = static_cast<std::int32_t>(summary.optimal_moves);

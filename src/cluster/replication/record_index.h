@@ -20,6 +20,11 @@ class RecordIndex {
   // Records are grouped by the leading bits of their ID, with one digest per bucket.
   static constexpr std::size_t kBucketCount = 1024;
 
+  // The index keeps the first 128 bytes of every name, and `max_name_suffix_bytes` of the
+  // remainders in total.
+  explicit RecordIndex(std::size_t max_name_suffix_bytes = 0)
+      : free_name_suffix_bytes_(max_name_suffix_bytes) {}
+
   // Replaces the entry of the record's job.
   void insert_record(const StoredRecord& record);
 
@@ -46,8 +51,8 @@ class RecordIndex {
   [[nodiscard]] std::vector<VersionedId> list_bucket(std::size_t bucket) const;
   // Passes some tens of thousands of jobs to `selector`, so that one call takes about a
   // millisecond. `position` is 0 or the previous return value; kBucketCount means the end. The
-  // index may change between two calls. It keeps only a prefix of a long name, and such a job
-  // passes any name filter: the caller must select its record again.
+  // index may change between two calls. A job whose name is truncated passes any name filter: the
+  // caller must select its record again.
   [[nodiscard]] std::size_t scan_jobs(std::size_t position, PageSelector& selector) const;
 
  private:
@@ -59,9 +64,9 @@ class RecordIndex {
     std::int32_t optimal_moves = 0;
     std::uint32_t record_size = 0;
     std::uint32_t text_offset = 0;  // Of the name, which the tag follows, in Bucket::text.
-    std::uint8_t name_size = 0;
     std::uint8_t tag_size = 0;
     std::uint8_t puzzle_share = 0;  // Of record_size, in 256ths.
+    std::uint16_t name_size : 12 = 0;
     bool is_name_truncated : 1 = false;
     bool is_committed : 1 = false;
     bool is_solution_record : 1 = false;
@@ -91,6 +96,7 @@ class RecordIndex {
   std::vector<Bucket> buckets_ = std::vector<Bucket>(kBucketCount);
   std::size_t record_count_ = 0;
   std::size_t byte_count_ = 0;
+  std::size_t free_name_suffix_bytes_;
   std::array<std::uint64_t, kBucketCount> bucket_digests_{};  // XOR of the records' digests.
   std::uint64_t root_digest_ = 0;
   std::size_t quarantined_count_ = 0;

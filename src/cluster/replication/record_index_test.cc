@@ -86,5 +86,17 @@ TEST(RecordIndexTest, KeepsAPrefixOfALongNameAndPassesItsJobToEveryNameFilter) {
             kJobCount / 100 * 99);
 }
 
+TEST(RecordIndexTest, KeepsWholeNamesWithinItsLimit) {
+  std::mt19937 random(1);
+  RecordIndex index(/*max_name_suffix_bytes=*/7000);
+  for (int count = 0; count < 100; ++count) {
+    StoredRecord record = create_random_record(random);
+    record.summary.name = std::string(228, 'n');
+    index.insert_record(record);
+    index.insert_record(record);
+  }
+  EXPECT_EQ(list_all_pages(index, {.name_part = "absent"}).size(), 30);
+}
+
 }  // namespace
 }  // namespace neroli

@@ -119,6 +119,9 @@ void RecordServer::answer_request(const wire::RecordRequest& request,
   // A node with a hung or damaged store still receives offers: they stop the searches that it no
   // longer drives.
   if (!(request.has_offer() ? replica.has_index() : replica.is_readable())) return reply({});
+  // A slow store would otherwise queue without a bound. The sender offers again if it needs this
+  // node, and anti-entropy fetches the rest.
+  if (!request.offer().records().empty() && replica.is_write_queue_full()) return reply({});
   const SendReply send_reply =
       [&replica, reply, was_caught_up = replica.is_caught_up(), boot_id = replica.get_boot_id(),
        boot_digest = request.has_boot_digest() ? std::optional(request.boot_digest())

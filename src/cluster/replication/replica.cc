@@ -32,9 +32,10 @@ Replica::Replica(Environment& environment, RecordStore& store, JobMetrics& metri
 void Replica::start_load(bool is_reload) {
   store_queue_.submit_work(
       StoreAccess::kLoad,
-      [is_reload, node_count = environment_.get_node_count()](RecordStore& store) {
+      [is_reload, node_count = environment_.get_node_count(),
+       max_name_suffix_bytes = get_evictable_capacity() / 4](RecordStore& store) {
         if (is_reload) store.reopen_files();
-        return load_store(store, node_count);
+        return load_store(store, node_count, max_name_suffix_bytes);
       },
       [this](std::optional<StoreContents> contents) {
         if (contents) finish_load(std::move(*contents));
@@ -187,6 +188,7 @@ bool Replica::is_job_ended(const JobId& id) const {
 
 void Replica::merge_records(std::vector<Record> records, SyncCallback callback) {
   for (const Record& record : records) {
+    queued_bytes_ += record->bytes.size() + sizeof(StoredRecord);
     if (record->version > get_stored_version(record->id)) {
       if (record->version.state > RecordState::kSubmitted) unsynced_ended_ids_.insert(record->id);
       listener_.on_record_received(record);
@@ -197,9 +199,14 @@ void Replica::merge_records(std::vector<Record> records, SyncCallback callback) 
   start_write();
 }
 
+bool Replica::is_write_queue_full() const {
+  return queued_bytes_ > environment_.memory_limit_bytes / 16;
+}
+
 void Replica::start_write() {
   if (is_writing_ || queued_callbacks_.empty()) return;
   is_writing_ = true;
+  queued_bytes_ = 0;
   const auto update = std::make_shared<StoreUpdate>();
   // Records without a state would be loaded as a marked store of release 0.3.0.
   if (state_ != synced_state_ || !is_state_stored_ || !is_writable()) update->state = state_;
@@ -282,12 +289,15 @@ void Replica::schedule_write_retry() {
   });
 }
 
+std::uint64_t Replica::get_evictable_capacity() const {
+  const MemoryAccountant& accountant = environment_.memory_accountant;
+  return accountant.get_capacity_bytes() - accountant.get_headroom_bytes();
+}
+
 void Replica::update_metrics() {
   // Searches and requests keep the other half, however many jobs are stored.
-  const MemoryAccountant& accountant = environment_.memory_accountant;
-  index_memory_.set_byte_count(std::min<std::uint64_t>(
-      index_.get_byte_count(),
-      (accountant.get_capacity_bytes() - accountant.get_headroom_bytes()) / 2));
+  index_memory_.set_byte_count(
+      std::min<std::uint64_t>(index_.get_byte_count(), get_evictable_capacity() / 2));
   metrics_.record_count = index_.get_record_count();
   metrics_.quarantined_job_count = index_.get_quarantined_count();
 }

@@ -96,6 +96,8 @@ class Replica {
   // with 1 MiB of the records of ended jobs: the next catch-up fetches the others.
   // Precondition: has_index().
   void merge_records(std::vector<Record> records, SyncCallback callback);
+  // True if the records that wait for the current write take their share of the memory.
+  [[nodiscard]] bool is_write_queue_full() const;
   void read_records(const std::vector<JobId>& ids, RecordsCallback callback);
   // Passes one complete record, or null, per list: that of its first hash that has one. Stops after
   // the list at which the records exceed `max_bytes` in total.
@@ -118,6 +120,7 @@ class Replica {
   void handle_failed_write(const std::vector<Record>& records);
   void resume_dropped_jobs();
   void schedule_write_retry();
+  [[nodiscard]] std::uint64_t get_evictable_capacity() const;
   void update_metrics();
 
   Environment& environment_;
@@ -152,6 +155,7 @@ class Replica {
   std::map<JobId, Record> unwritten_records_;
   std::size_t unwritten_ended_bytes_ = 0;  // Since the last retry, with the dropped ones.
   std::vector<Record> queued_records_;
+  std::size_t queued_bytes_ = 0;
   std::vector<SyncCallback> queued_callbacks_;
   std::unique_ptr<Timer> write_retry_timer_;
 };

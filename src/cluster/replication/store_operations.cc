@@ -36,9 +36,11 @@ ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_cou
   return {message.is_marked(), BootTable(node_count).overlay_records(message.boot_records())};
 }
 
-StoreContents read_contents(RecordStore& store, std::size_t node_count, bool is_salvaged) {
+StoreContents read_contents(RecordStore& store, std::size_t node_count,
+                            std::size_t max_name_suffix_bytes, bool is_salvaged) {
   StoreContents contents{.state = {false, BootTable(node_count)},
-                         .has_set_aside_store = store.has_set_aside_files()};
+                         .has_set_aside_store = store.has_set_aside_files(),
+                         .index = RecordIndex(max_name_suffix_bytes)};
   store.scan_records([&](const StoredRecord& row) {
     contents.state.is_marked = true;
     const JobId id = row.id;
@@ -65,13 +67,14 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count, bool is_
 
 }  // namespace
 
-StoreContents load_store(RecordStore& store, std::size_t node_count) {
+StoreContents load_store(RecordStore& store, std::size_t node_count,
+                         std::size_t max_name_suffix_bytes) {
   try {
-    return read_contents(store, node_count, /*is_salvaged=*/false);
+    return read_contents(store, node_count, max_name_suffix_bytes, /*is_salvaged=*/false);
   } catch (const CorruptDataError& error) {
     spdlog::error("job store is corrupt: {}", error.what());
     store.salvage_files();
-    return read_contents(store, node_count, /*is_salvaged=*/true);
+    return read_contents(store, node_count, max_name_suffix_bytes, /*is_salvaged=*/true);
   }
 }
 

@@ -26,14 +26,16 @@ struct StoreContents {
   ReplicaState state;
   bool is_state_stored = false;
   bool has_set_aside_store = false;
-  RecordIndex index{};  // Omits the corrupt records.
+  RecordIndex index = RecordIndex();  // Omits the corrupt records.
   std::vector<Record> unfinished_records{};
   std::vector<JobId> corrupt_ids{};
 };
 
 // Reads and verifies the whole store, and salvages it if its structure is corrupt.
 // A store with records but no replica state was written by release 0.3.0, and is marked.
-StoreContents load_store(RecordStore& store, std::size_t node_count);
+// `max_name_suffix_bytes` is passed to the index.
+StoreContents load_store(RecordStore& store, std::size_t node_count,
+                         std::size_t max_name_suffix_bytes = 0);
 
 // Returns null unless `row` is exactly what its bytes encode.
 Record verify_row(const std::optional<StoredRecord>& row);
