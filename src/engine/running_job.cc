@@ -41,7 +41,7 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
 SearchProgress RunningJob::get_search_progress() const {
   SearchProgress progress = driver_->get_progress();
   if (analysis_ && analysis_->is_waiting())
-    progress.waiting_reason = "other analyses are using the threads or the memory of its driver";
+    progress.waiting_reason = "other jobs are using the threads or the memory of its driver";
   return progress;
 }
 

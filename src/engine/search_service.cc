@@ -124,7 +124,7 @@ class NodeSearchService : public SearchService {
   NodeMemberService members_;
   SearchNode& node_ = members_.get_node();
   ExclusionList exclusions_;
-  AnalysisLoad analysis_load_;
+  AnalysisLoad analysis_load_{[this] { return node_.get_resources().steppers->has_steppers(); }};
   std::map<std::string, RunningJob> jobs_;
   std::set<std::string> awaited_job_ids_;  // By a node that stops.
   std::unique_ptr<Timer> analysis_timer_;

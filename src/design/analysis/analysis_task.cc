@@ -55,10 +55,11 @@ AnalysisTask::~AnalysisTask() {
 bool AnalysisTask::is_large() const { return result_.reachable_positions > kPositionsPerSlice; }
 
 void AnalysisTask::start_when_admitted() {
+  const bool has_search = load_.has_active_search();
   const bool has_free_thread =
-      load_.exclusive_count == 0 &&
+      (load_.exclusive_count == 0 || has_search) &&
       load_.running_count < environment_.compute_executor->get_thread_count();
-  if (is_exclusive_ ? load_.running_count > 0 : is_large() && !has_free_thread) {
+  if (is_exclusive_ ? load_.running_count > 0 || has_search : is_large() && !has_free_thread) {
     admission_timer_ =
         environment_.clock->start_timer(kAdmissionInterval, [this] { start_when_admitted(); });
     return;
@@ -85,11 +86,11 @@ void AnalysisTask::submit_slice() {
 }
 
 void AnalysisTask::finish_slice() {
-  if (state_->lacks_memory && !is_exclusive_ && sole_started_count_ != load_.started_count) {
+  const bool has_met_analysis = !is_exclusive_ && sole_started_count_ != load_.started_count;
+  if (state_->lacks_memory && (has_met_analysis || load_.has_active_search())) {
     state_ = nullptr;
     --load_.running_count;
-    is_exclusive_ = true;
-    ++load_.exclusive_count;
+    if (!std::exchange(is_exclusive_, true)) ++load_.exclusive_count;
     return start_when_admitted();
   }
   if (!state_->analysis && state_->error.empty()) return submit_slice();

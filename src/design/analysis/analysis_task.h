@@ -11,15 +11,17 @@
 
 namespace neroli {
 
-// The analyses of one node. Only AnalysisTask accesses it.
+// The analyses of one node.
 struct AnalysisLoad {
+  // Returns true while any search takes part in rounds on this node.
+  std::function<bool()> has_active_search = [] { return false; };
   std::size_t running_count = 0;
   std::size_t exclusive_count = 0;  // Those that run alone, or wait to.
   std::uint64_t started_count = 0;
 };
 
 // Runs a PuzzleAnalyzer on a node's compute threads, in slices between which other jobs run. A
-// large analysis waits for a free thread. One that lacks memory beside others starts again, and
+// large analysis waits for a free thread. One that lacks memory beside other work starts again, and
 // runs alone. Destruction cancels it. Use it only on the event thread.
 class AnalysisTask {
  public:

@@ -14,13 +14,18 @@ namespace {
 
 // Returns the errors of `task_count` concurrent analyses of four tokens on an open board.
 std::vector<std::string> run_analyses(std::size_t task_count, std::uint64_t capacity_bytes,
-                                      std::uint64_t& start_count) {
+                                      std::uint64_t& start_count, Duration search_duration = {}) {
   simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
   Environment& environment = simulator.get_environment(0);
   environment.memory_accountant = MemoryAccountant(capacity_bytes);
   const std::string puzzle = serialize_puzzle(parse_puzzle(R"({"distinct": true, "metric": "slide",
       "start": ["ABCD..", "......", "......", "......", "......", "......"]})"));
-  AnalysisLoad load;
+  // A search holds most of the memory until `search_duration` has passed.
+  MemoryReservation search_memory =
+      environment.memory_accountant.charge_bytes(search_duration > Duration() ? capacity_bytes : 0);
+  const auto search_timer =
+      environment.clock->start_timer(search_duration, [&] { search_memory = {}; });
+  AnalysisLoad load{[&] { return search_memory.get_byte_count() > 0; }};
   std::map<std::size_t, AnalysisTask> tasks;
   std::vector<std::string> errors;
   for (std::size_t index = 0; index < task_count; ++index) {
@@ -43,6 +48,13 @@ TEST(AnalysisTaskTest, RunsAloneIfOtherAnalysesUseItsMemory) {
   std::uint64_t start_count = 0;
   EXPECT_THAT(run_analyses(kTaskCount, 24 << 20, start_count), ::testing::IsEmpty());
   EXPECT_GT(start_count, kTaskCount);
+}
+
+TEST(AnalysisTaskTest, WaitsForASearchThatUsesItsMemory) {
+  std::uint64_t start_count = 0;
+  EXPECT_THAT(run_analyses(1, 24 << 20, start_count, std::chrono::minutes(1)),
+              ::testing::IsEmpty());
+  EXPECT_EQ(start_count, 2);
 }
 
 TEST(AnalysisTaskTest, FailsIfItLacksMemoryAlone) {

@@ -15,7 +15,7 @@ namespace neroli {
 
 class StepperPool;
 
-// The steppers of all searches on a node. Only StepperPool accesses it.
+// The steppers of all searches on a node. Only StepperPool accesses its fields.
 struct StepperInventory {
   struct Entry {
     const StepperPool* pool = nullptr;
@@ -25,6 +25,10 @@ struct StepperInventory {
   explicit StepperInventory(const MemoryAccountant& accountant = MemoryAccountant())
       : accountant(accountant) {}
 
+  [[nodiscard]] bool has_steppers() {
+    const std::scoped_lock lock(mutex);
+    return running_count > 0 || !idle_entries.empty();
+  }
   // Destroys idle steppers that hold memory beyond the MemoryPlan.
   void evict_steppers(std::uint64_t byte_count);
 
