@@ -14,3 +14,6 @@ memory. The arrays by band and by line count as scratch memory.
 
 **Tests.** `RepresentationCatalogTest.RefusesMatricesWhoseBandsExceedTheMemory` and
 `RefusesABlockWhoseTablesExceedTheMemory`.
+
+An independent model then showed that concurrent jobs each used the whole limit. A node now builds only one large block
+at a time.

@@ -44,7 +44,7 @@ void BlockBuilder::visit_inner_moves(Side side, const auto& visit, const auto& f
   }
 }
 
-void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size) {
+void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size, TableLimit& limit) {
   const LineSet& lines = lines_[side];
   const auto add_edges = [&](std::uint32_t source, std::uint32_t target, bool is_direct) {
     const std::uint32_t source_rank = lines.get_rank(source);
@@ -57,7 +57,7 @@ void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size) {
     std::size_t byte_count = 0;
     for (const auto& [edges, direct_edges] : edges_)
       byte_count += std::span(edges).size_bytes() + std::span(direct_edges).size_bytes();
-    enforce_table_limit(byte_count, max_bytes_);
+    limit.admit_part(byte_count);
   });
   for (std::uint32_t parity = 0; parity <= plan_.move_parity; ++parity) {
     auto& [edges, direct_edges] = edges_[parity];
@@ -116,6 +116,7 @@ void BlockBuilder::add_column_crossings(const MatrixBlock& block) {
 }
 
 const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
+  TableLimit limit(max_bytes_);
   // Offset 0 means that there is no table.
   tables_ = {.words = std::move(tables_.words)};
   tables_.words.assign(1, 0);
@@ -123,7 +124,7 @@ const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
   const WordGraph::Node& node = plan_.graph.get_node(block.node);
   const std::size_t line_bytes =
       kBytesPerLine * (node.count_paths(kPrefixSide) + node.count_paths(kSuffixSide));
-  enforce_table_limit(line_bytes / 2, max_bytes_);
+  limit.admit_part(line_bytes / 2);
   max_line_bytes_ = std::max(max_line_bytes_, line_bytes);
   for (const Side side : kSides) {
     lines_[side].load_node(block.node);
@@ -131,10 +132,10 @@ const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
   }
   list_crossings(plan_, block.node, lines_, crossings_);
   if (block.layout.has_bands()) add_column_crossings(block);
-  write_neighbors(kPrefixSide, kMaxBlockColumnCount);
-  write_neighbors(kSuffixSide, block.layout.get_band_size());
-  write_goal_masks(plan_.rules.goals, lines_, max_bytes_, tables_);
-  write_products(plan_, block, crossings_, get_vector_shape(), max_bytes_, tables_);
+  write_neighbors(kPrefixSide, kMaxBlockColumnCount, limit);
+  write_neighbors(kSuffixSide, block.layout.get_band_size(), limit);
+  write_goal_masks(plan_.rules.goals, lines_, limit, tables_);
+  write_products(plan_, block, crossings_, get_vector_shape(), limit, tables_);
   allocate_words(tables_, kPanelWordCount);
   return tables_;
 }

@@ -8,6 +8,8 @@
 
 namespace neroli {
 
+class TableLimit;
+
 // Derives the tables of any block from the plan alone, so that a node pays only for the blocks that
 // it visits. Owns scratch memory, so only one thread may use it at a time.
 class BlockBuilder {
@@ -26,7 +28,7 @@ class BlockBuilder {
   // Calls visit(source line, target line, is_direct) for the lines of each move inside `side`, in
   // ascending order, and then finish_move(). It omits one of each move and its reverse.
   void visit_inner_moves(Side side, const auto& visit, const auto& finish_move);
-  void write_neighbors(Side side, std::uint32_t band_size);
+  void write_neighbors(Side side, std::uint32_t band_size, TableLimit& limit);
   void add_column_crossings(const MatrixBlock& block);
 
   const MatrixPlan& plan_;

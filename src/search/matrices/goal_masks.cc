@@ -35,7 +35,7 @@ ByParity write_column_mask(const LineSet& columns, const LineSet::Bitmap& select
 }  // namespace
 
 void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>& lines,
-                      std::size_t max_builder_bytes, BlockTables& tables) {
+                      TableLimit& limit, BlockTables& tables) {
   const auto& [rows, columns] = lines;
   std::vector<LineSet::Bitmap> masks(1);
   std::vector<std::uint32_t> mask_indices;  // By row.
@@ -51,7 +51,7 @@ void write_goal_masks(std::span<const Word> goals, const std::array<LineSet, 2>&
       const auto [entry, is_new] = extended_indices.try_emplace(mask_indices[row], masks.size());
       mask_indices[row] = entry->second;
       if (!is_new) return;
-      enforce_table_limit(masks.size() * std::span(goal_columns).size_bytes(), max_builder_bytes);
+      limit.admit_part(masks.size() * std::span(goal_columns).size_bytes());
       LineSet::Bitmap& mask = masks.emplace_back(goal_columns);
       std::ranges::transform(masks[entry->first], mask, mask.begin(), std::bit_or());
     });

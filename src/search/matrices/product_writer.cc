@@ -52,12 +52,12 @@ void clip_ranges(std::span<const RankRange> ranges, Side side, const BandPair& b
 class ProductWriter {
  public:
   ProductWriter(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
-                VectorShape shape, std::size_t max_builder_bytes, BlockTables& tables)
+                VectorShape shape, TableLimit& limit, BlockTables& tables)
       : parity_count_(plan.move_parity + 1),
         layout_(block.layout),
         list_(list),
         shape_(shape),
-        max_builder_bytes_(max_builder_bytes),
+        limit_(limit),
         tables_(tables) {}
 
   void write_product_sets() {
@@ -199,9 +199,8 @@ class ProductWriter {
           {target_matrix, offset,
            write_shuffles(ranges_, side, layout_, first.target->layout, shape_, shuffle_words_)});
     }
-    enforce_table_limit(
-        std::span(tables_.words).size_bytes() + std::span(shuffle_words_).size_bytes(),
-        max_builder_bytes_);
+    limit_.admit_part(std::span(tables_.words).size_bytes() +
+                      std::span(shuffle_words_).size_bytes());
   }
 
   [[nodiscard]] bool can_extend_window(const LineWindow& window, std::uint32_t crossing,
@@ -228,7 +227,7 @@ class ProductWriter {
   MatrixLayout layout_;
   const CrossingList& list_;
   VectorShape shape_;
-  std::size_t max_builder_bytes_;
+  TableLimit& limit_;
   BlockTables& tables_;
   std::vector<RankRange> ranges_;
   std::vector<std::uint32_t> target_bands_;
@@ -242,8 +241,8 @@ class ProductWriter {
 }  // namespace
 
 void write_products(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
-                    VectorShape shape, std::size_t max_builder_bytes, BlockTables& tables) {
-  ProductWriter(plan, block, list, shape, max_builder_bytes, tables).write_product_sets();
+                    VectorShape shape, TableLimit& limit, BlockTables& tables) {
+  ProductWriter(plan, block, list, shape, limit, tables).write_product_sets();
 }
 
 }  // namespace neroli

@@ -5,8 +5,10 @@
 
 namespace neroli {
 
+class TableLimit;
+
 // Sets tables.product_sets to the products of `list`, which are moves from `block`.
 void write_products(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
-                    VectorShape shape, std::size_t max_builder_bytes, BlockTables& tables);
+                    VectorShape shape, TableLimit& limit, BlockTables& tables);
 
 }  // namespace neroli

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -10,11 +11,27 @@
 
 namespace neroli {
 
-// A builder holds each part of a block's tables up to three times.
-inline void enforce_table_limit(std::size_t part_bytes, std::size_t max_builder_bytes) {
-  if (part_bytes > max_builder_bytes / 3)
-    throw RepresentationError("bit matrices cannot hold the tables of one block at this --memory");
-}
+// Bounds the memory of one block's construction. A process builds only one large block at a time.
+class TableLimit {
+ public:
+  // A builder holds each part of a block's tables up to three times.
+  explicit TableLimit(std::size_t max_builder_bytes) : max_part_bytes_(max_builder_bytes / 3) {}
+
+  // Can block. Throws RepresentationError.
+  void admit_part(std::size_t byte_count) {
+    constexpr std::size_t kLargeBlockDivisor = 16;
+    static std::mutex large_block_mutex;
+    if (byte_count > max_part_bytes_)
+      throw RepresentationError(
+          "bit matrices cannot hold the tables of one block at this --memory");
+    if (byte_count > max_part_bytes_ / kLargeBlockDivisor && !lock_)
+      lock_ = std::unique_lock(large_block_mutex);
+  }
+
+ private:
+  std::size_t max_part_bytes_;
+  std::unique_lock<std::mutex> lock_;
+};
 
 // Appends zeros to tables.words, and returns their offset.
 inline TableOffset allocate_words(BlockTables& tables, std::size_t word_count) {
