@@ -11,7 +11,8 @@ depth 0.
 and converts only to a plan that all members can hold. If a member with less memory than the driver still meets a
 limit, it leaves like one with a full disk.
 
-**Cost.** A small member can keep a search from converting. A limit on the driver itself still ends the representation.
+**Cost.** A small member can keep a search from converting. The first fix missed a small node that succeeds the
+driver. A successor now compares itself with the largest node, which costs unequal nodes one more invitation.
 
 **Tests.** `MemberLimitTest` and `RepresentationCatalogTest.ConvertsOnlyIfNoMemberOrPendingGoalSuffers`. The two
 fallback tests of `ReplayTest` relied on the bug, so their driver now has as little memory as the member.

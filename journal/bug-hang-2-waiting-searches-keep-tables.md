@@ -19,3 +19,6 @@ attempt bounded only plans and tables, and the pack of parking lots still took t
 labels or matrices at once.
 
 **Tests.** `RepresentationCatalogTest`, `StepperPoolTest` and `ReplyBudgetTest.AdmitsSmallResponsesOnAFullNode`.
+
+An independent model then showed that a forced job which waited for the budget ignored priorities, kept its slot and used
+up `max_seconds`. It now requests a share, may exceed the budget once it has one, and counts as waiting throughout.

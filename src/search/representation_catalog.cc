@@ -1,4 +1,5 @@
 #include "search/representation_catalog.h"
+#include <cmath>
 #include <numeric>
 #include <utility>
 #include "base/errors.h"
@@ -37,15 +38,16 @@ class RepresentationCatalog::PlanMemory {
   explicit PlanMemory(const RepresentationCatalog& catalog)
       : accountant_(catalog.accountant_), budget_(catalog.table_budget_) {}
 
-  // Returns the limits of a construction that charges this object as it grows. Unless a search
-  // already depends on the plan, the construction fails when the budget is exhausted.
-  MatrixPlanLimits create_limits(const std::stop_token& stop_token, bool is_required = false) {
+  // Returns the limits of a construction that charges this object as it grows. It fails when all
+  // tables exceed `budget_count` budgets.
+  MatrixPlanLimits create_limits(const std::stop_token& stop_token, double budget_count = 1) {
     MatrixPlanLimits limits = get_matrix_plan_limits(accountant_.get_capacity_bytes());
-    limits.report_progress = [this, stop_token, is_required](std::size_t node_count) {
+    limits.report_progress = [this, stop_token, budget_count](std::size_t node_count) {
       if (stop_token.stop_requested()) throw TaskStoppedError();
       set_node_count(node_count);
       budget_.restore_headroom();
-      if (!is_required && budget_.get_reserved_bytes() > budget_.get_capacity_bytes()) {
+      if (static_cast<double>(budget_.get_reserved_bytes()) >
+          budget_count * static_cast<double>(budget_.get_capacity_bytes())) {
         record_probe("search.table_budget_exhausted");
         was_refused_ = true;
         throw RepresentationError(kTableBudgetError);
@@ -150,7 +152,8 @@ RepresentationChoice RepresentationCatalog::choose_first(RepresentationKind requ
   // Another job with this puzzle may pin the plan, which would then count twice.
   if (const auto plan = get_kept_plan()) return {requested_kind, plan->orientation};
   const auto memory = std::make_shared<PlanMemory>(*this);
-  return keep_matrix_plan(choose_matrix_plan(puzzle_, memory->create_limits(stop_token)), memory);
+  return keep_matrix_plan(
+      choose_matrix_plan(puzzle_, memory->create_limits(stop_token, has_share_ ? 2 : 1)), memory);
 }
 
 bool RepresentationCatalog::expects_matrices(std::uint64_t max_position_count,
@@ -230,8 +233,8 @@ std::shared_ptr<const Representation> RepresentationCatalog::create_matrices(
   std::shared_ptr<const MatrixPlan> plan = get_kept_plan();
   if (!plan || plan->orientation != orientation) {
     const auto memory = std::make_shared<PlanMemory>(*this);
-    plan = std::make_shared<MatrixPlan>(puzzle_, orientation,
-                                        memory->create_limits(stop_token, /*is_required=*/true));
+    plan = std::make_shared<MatrixPlan>(
+        puzzle_, orientation, memory->create_limits(stop_token, /*budget_count=*/INFINITY));
     keep_matrix_plan(plan, memory);
   }
   return create_matrix_representation(std::move(plan), space_, accountant_);

@@ -78,6 +78,8 @@ class RepresentationCatalog {
   void set_member_capacity(std::uint64_t capacity_bytes) {
     member_capacity_bytes_ = capacity_bytes;
   }
+  // With a share, the plan of forced matrices may bring the tables to twice their budget.
+  void set_has_share(bool has_share) { has_share_ = has_share; }
   // Returns the least capacity with which a member can hold the tables so far. Never blocks.
   [[nodiscard]] std::uint64_t compute_min_capacity_bytes();
 
@@ -129,6 +131,7 @@ class RepresentationCatalog {
   MemoryReservation growing_table_memory_ = table_budget_.charge_bytes(0);
   std::atomic<std::uint64_t> failed_position_count_ = 0;  // For propose_matrix_plan.
   std::atomic<std::uint64_t> member_capacity_bytes_ = UINT64_MAX;
+  std::atomic<bool> has_share_ = false;
   std::array<MemoryAccountant::EvictorHandle, 2> evictors_;
 };
 

@@ -52,6 +52,9 @@ TEST_F(RepresentationCatalogTest, RefusesANewPlanWhilePinnedOnesFillTheBudget) {
   };
   EXPECT_THAT(fill_budget, ::testing::ThrowsMessage<RepresentationError>(kTableBudgetError));
   ASSERT_GT(pins.size(), 1);
+  catalogs_.back().set_has_share(true);
+  build_matrices(catalogs_.back());
+  EXPECT_THAT(fill_budget, ::testing::ThrowsMessage<RepresentationError>(kTableBudgetError));
   pins.erase(pins.begin(), pins.end() - 1);
   build_matrices(catalogs_.back());
   EXPECT_LE(budget_.get_reserved_bytes(), budget_.get_capacity_bytes());

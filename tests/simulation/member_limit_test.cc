@@ -36,6 +36,20 @@ TEST(MemberLimitTest, AMemberThatCannotHoldThePlanLeavesAtTheConversion) {
   EXPECT_GT(solve_with_small_worker(scenario, RepresentationKind::kAuto).recoveries, 0);
 }
 
+TEST(MemberLimitTest, ASuccessorThatCannotHoldThePlanPassesTheJobOn) {
+  for (const NodeId small_id : {1, 2}) {
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.memory_capacities[small_id] = 100'000;
+    LargeJob job(scenario, get_large_job_puzzle());
+    job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+    job.wait_for_depth(0, kFaultDepth);
+    job.cluster.simulator.crash_node(0);
+    const Job ended = job.wait_for_end(3 - small_id);
+    ASSERT_TRUE(ended.outcome) << ended.error;
+    EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
+  }
+}
+
 TEST(MemberLimitTest, LabelsCountNoDepthBeyondTheSolutionTowardThePositionLimit) {
   SolvedPuzzle lot;
   lot.canonical_puzzle =

@@ -67,7 +67,7 @@ SearchProgress JobDriver::get_progress() const {
   progress.node_count = width_;
   progress.elapsed_seconds =
       static_cast<double>(get_sum(state_.counters(), kElapsedMicrosecondCounter)) / 1e6;
-  progress.waiting_reason = waiting_reason_;
+  progress.waiting_reason = is_waiting_for_tables_ ? kTableBudgetError : waiting_reason_;
   return progress;
 }
 
@@ -76,6 +76,8 @@ void JobDriver::begin_attempt(bool is_recovery) {
   waiting_reason_.clear();
   attempt_ = std::make_shared<Attempt>(SnapshotSchedule(tuning_, environment_.clock->get_time()));
   wire::Invite invite = node_.create_invite(request_);
+  invite.set_driver_capacity_bytes(
+      std::max(invite.driver_capacity_bytes(), max_node_capacity_bytes_));
   invite.set_retries_storage(std::exchange(is_waiting_for_storage_, false));
   attempt_->omits_outputs = state_.suspension() == wire::SUSPENSION_COMPLETE;
   invite.set_omits_outputs(attempt_->omits_outputs);
@@ -136,6 +138,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
     spdlog::info("job {}: converting to matrices at depth {}", request_.job_id, state.depth());
   retire_straggler(summary, elapsed);
   state_ = state;
+  is_waiting_for_tables_ = false;
   if (std::exchange(attempt_->may_need_leavers, attempt_->is_replaying)) leaving_ids_.clear();
   if (std::exchange(attempt_->is_replaying, false)) {
     spdlog::info("job {}: the replay took {} ms", request_.job_id,
@@ -192,10 +195,14 @@ void JobDriver::handle_representation_error(const std::string& error) {
     return restart_search();
   }
   if (error == kTableBudgetError) {
-    waiting_reason_ = error;
+    // With a share, the job competes by its priority, and leaves its slot to small jobs.
+    is_waiting_for_tables_ = true;
+    update_demand();
     attempt_->has_failed = true;
-    timer_ = environment_.clock->start_timer(kPlanRetryDelay,
-                                             [this] { begin_attempt(/*is_recovery=*/false); });
+    timer_ = environment_.clock->start_timer(kPlanRetryDelay, [this] {
+      update_memory_requirements();
+      begin_attempt(/*is_recovery=*/false);
+    });
     return;
   }
   if (request_.options.representation != RepresentationKind::kAuto) {

@@ -79,6 +79,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void plan_resumption(MemberSelection selection);
   // Returns true if another node should drive, or none can.
   bool declines_to_drive(const MemberSelection& selection);
+  // Returns true if a node with more memory can have chosen the representation, and the invitation
+  // must therefore be repeated.
+  bool raise_node_capacity(const InviteReplies& replies);
   void resume_search(RecoveryPlan plan);
   void start_at_depth_zero(std::uint64_t epoch);
   void start_replay(const wire::Join& join);
@@ -128,7 +131,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;
-  std::set<NodeId> leaving_ids_;  // Since the last replay.
+  bool is_waiting_for_tables_ = false;
+  std::uint64_t max_node_capacity_bytes_ = 0;  // Only known to a driver that succeeds another.
+  std::set<NodeId> leaving_ids_;               // Since the last replay.
   bool is_every_node_leaving_ = false;
   std::optional<TimePoint> outage_start_time_;  // Until the next attempt's members start.
   TimePoint recovery_time_ = TimePoint::min();  // When they last did.

@@ -131,9 +131,19 @@ bool JobDriver::declines_to_drive(const MemberSelection& selection) {
   return attempt_->has_failed;
 }
 
+bool JobDriver::raise_node_capacity(const InviteReplies& replies) {
+  if (request_.earlier_driver_count == 0) return false;
+  for (const auto& [node_id, reply] : replies) {
+    if (node_id < environment_.get_node_count())
+      max_node_capacity_bytes_ = std::max(max_node_capacity_bytes_, reply.capacity_bytes());
+  }
+  return max_node_capacity_bytes_ > attempt_->member->get_invite().driver_capacity_bytes();
+}
+
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
   if (declines_to_drive(selection)) return;
+  if (raise_node_capacity(selection.replies)) return schedule_recovery({});
   selection.members.insert(selection.members.end(), selection.leavers.begin(),
                            selection.leavers.end());
   RecoveryInput input{.replies = std::move(selection.replies),

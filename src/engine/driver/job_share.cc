@@ -34,7 +34,8 @@ std::vector<NodeId> JobDriver::list_usable_nodes() const {
 
 void JobDriver::update_demand() {
   const std::optional<ShareDemand> demand = share_.update_demand(
-      state_, attempt_->member->get_context()->prepared->catalog.exceeds_table_budget());
+      state_, is_waiting_for_tables_ ||
+                  attempt_->member->get_context()->prepared->catalog.exceeds_table_budget());
   if (!demand) return;
   host_.request_share(request_.job_id, *demand, [weak_self = weak_from_this()](MachineShare share) {
     if (const auto self = weak_self.lock()) self->handle_share(std::move(share));
@@ -74,6 +75,7 @@ void JobDriver::update_memory_requirements() {
   attempt_->selector->set_min_capacity(
       state_.representation_id() == 0 ? 0 : catalog.compute_min_capacity_bytes());
   catalog.set_member_capacity(attempt_->selector->get_member_capacity());
+  catalog.set_has_share(share_.get_share() && !share_.is_share_empty());
 }
 
 void JobDriver::invite_first_members() {
