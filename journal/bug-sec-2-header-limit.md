@@ -10,9 +10,12 @@ after a field, the parser consumes that field and the count starts again. The st
 **Fix.** The session feeds the parser itself and adds up what it consumes. It also allows at most 256 fields: a parsed
 field takes about 80 bytes, so 4,000 empty ones on each of 128 connections would take 40 MiB within the byte limit.
 
+A second model passed that limit with 15,000 trailer fields, and reached 90 of 64 MiB. The fields are now freed when the body ends.
+
 **Rejected.** Reading up to the empty line before parsing is shorter, but a client that sends TLS to a plain port then
 waits 30 s instead of getting 400.
 
 **Cost.** A request with over 256 header fields gets 413.
 
-**Tests.** `HttpServerTest.LimitsTheWholeHeaderHoweverItIsSplit` and `LimitsTheNumberOfHeaderFields`.
+**Tests.** `HttpServerTest.LimitsTheWholeHeaderHoweverItIsSplit` and `LimitsTheNumberOfHeaderFields`;
+`tests/cli/request_memory_test.py`.

@@ -232,6 +232,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void dispatch_request() {
     timer_.expires_at(std::chrono::steady_clock::time_point::max());
     request_.body = std::move(parser_->get().body());
+    parser_->get().clear();  // Trailer fields have no limit on their count.
     set_reserved_body_size(request_.body.size());
     server_.handler->handle_request(std::move(request_),
                                     [self = shared_from_this()](HttpResponse response) {

@@ -1,3 +1,5 @@
+neroli_add_python_test(cli_request_memory request_memory_test.py)
+set_tests_properties(cli_request_memory PROPERTIES RESOURCE_LOCK loopback_ports)
 neroli_add_python_test(cli_solve_process solve_process_test.py)
 set_tests_properties(cli_solve_process PROPERTIES RESOURCE_LOCK loopback_ports)
 neroli_add_python_test(cli_design_output design_output_test.py)
