@@ -7,8 +7,10 @@
 
 **Cause.** Labels counted whole records toward the limit, including depths that such a search never reaches.
 
-**Fix.** With `solution_only`, only counted positions count toward the limit.
+**Fix.** With `solution_only` and a limit of at most 2^30, `auto` starts with single positions. The first attempt made
+labels count only retired records. The simulator's seed 673 then showed a job that completed beyond its limit.
 
-**Cost.** Such a job notices its limit some depths later.
+**Cost.** Such jobs lose the speed of labels. With a greater limit or forced labels, the limit still includes positions
+beyond the solution's depth.
 
-**Tests.** `MemberLimitTest.LabelsCountNoDepthBeyondTheSolutionTowardThePositionLimit`.
+**Tests.** `MemberLimitTest.AutoCountsNoDepthBeyondTheSolutionTowardThePositionLimit`.

@@ -143,9 +143,7 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.collect_goals = input.collects_goals;
   step.output_byte_limit = input.context->node.memory.task_buffer_bytes;
   step.drain_runs = drain_runs;
-  // Such a search may end before the depths of the positions that a step has not yet counted.
-  step.has_position_limit =
-      input.position_limit != nullptr && !input.context->invite.options().solution_only();
+  step.has_position_limit = input.position_limit != nullptr;
   StepOutput output = run_stoppable_step(input, std::move(step));
   output.read_digests[kCandidateRole] += loader.get_duplicate_digest();
   return output;
