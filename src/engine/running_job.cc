@@ -82,6 +82,7 @@ void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outc
   analysis_.emplace(environment_, analysis_load_, request_.canonical_puzzle, searched->result,
                     AnalysisTask::Callbacks{std::move(complete_job),
                                             std::bind_front(&RunningJob::end_job, this)});
+  if (analysis_->is_large()) host_.release_slot(request_.job_id);
 }
 
 void RunningJob::end_job(std::variant<SearchOutcome, std::string> outcome) {

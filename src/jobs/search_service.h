@@ -110,6 +110,8 @@ class SearchHost : public MemberHost {
   virtual void request_share(const std::string& job_id, ShareDemand demand,
                              ShareHandler on_share) = 0;
   virtual void release_share(const std::string& job_id) = 0;
+  // Lets another search start, because the rest of this one is a large analysis.
+  virtual void release_slot(const std::string& job_id) = 0;
   // Publishes the optimal solution of a search that continues. Only the first call counts.
   virtual void report_solution(const std::string& job_id, std::vector<Move> solution) = 0;
   // Exactly one of these two ends each search that is not stopped.

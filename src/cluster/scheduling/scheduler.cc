@@ -15,8 +15,8 @@ using std::chrono::milliseconds;
 // Searches beyond one per thread keep the threads busy between two depths.
 constexpr std::size_t kSearchesPerThread = 2;
 constexpr std::size_t kMinSearchCount = 4;
-// This many large jobs, which hold a frontier in memory while they wait, leave their slots to
-// others.
+// Large jobs leave their slots to others. Each keeps a frontier while it waits, so the jobs of a
+// pack get only this many of those slots.
 constexpr std::size_t kMaxExemptSearchCount = 64;
 // The state and the tasks of a started search, and its tables, which grow with the puzzle.
 constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
@@ -124,7 +124,7 @@ bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
   for (const JobId& id : running_ids_) {
     if (jobs_.at(id).rank.scheduling_class > scheduling_class) continue;
     ++running_count;
-    if (share_client_.has_request(id))
+    if (share_client_.has_request(id) || jobs_.at(id).has_released_slot)
       ++(share_client_.has_machines(id) ? granted_count : waiting_count);
   }
   const Environment& environment = context_.environment;
@@ -133,8 +133,8 @@ bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
     return false;
   const std::size_t slot_count = std::max(
       kMinSearchCount, kSearchesPerThread * environment.compute_executor->get_thread_count());
-  return running_count <
-         slot_count + granted_count + std::min(waiting_count, kMaxExemptSearchCount);
+  if (scheduling_class.is_in_pack) waiting_count = std::min(waiting_count, kMaxExemptSearchCount);
+  return running_count < slot_count + granted_count + waiting_count;
 }
 
 void Scheduler::start_searches() {
@@ -179,6 +179,13 @@ void Scheduler::request_share(const std::string& job_id, ShareDemand demand,
 
 void Scheduler::release_share(const std::string& job_id) {
   if (const std::optional<JobId> id = parse_job_id(job_id)) share_client_.release_share(*id);
+}
+
+void Scheduler::release_slot(const std::string& job_id) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  if (!id || !running_ids_.contains(*id)) return;
+  jobs_.at(*id).has_released_slot = true;
+  schedule_starts();
 }
 
 void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,

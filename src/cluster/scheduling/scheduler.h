@@ -44,6 +44,7 @@ class Scheduler final : public SearchHost {
   std::vector<NodeId> list_live_nodes() override;
   void request_share(const std::string& job_id, ShareDemand demand, ShareHandler on_share) override;
   void release_share(const std::string& job_id) override;
+  void release_slot(const std::string& job_id) override;
   void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
                       bool is_planned) override;
   bool is_job_ended(const std::string& job_id) override;
@@ -62,6 +63,7 @@ class Scheduler final : public SearchHost {
     Record pending_outcome{};   // Waits for `committed_record`.
     std::optional<std::vector<Move>> solution{};
     std::unique_ptr<Timer> solution_timer{};  // Until the commit of `solution` starts.
+    bool has_released_slot = false;
   };
 
   void handle_request(NodeId origin, const std::string& payload,
