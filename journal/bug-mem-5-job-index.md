@@ -14,4 +14,4 @@
 
 **Cost.** A name filter reads every record with a truncated name. Searches spill earlier on a node with many jobs.
 
-**Tests.** `RecordIndexTest.KeepsAPrefixOfALongNameAndPassesItsJobToEveryNameFilter`; `JobServiceTest.NameFilterReadsTheWholeOfALongName`.
+**Tests.** `RecordIndexTest.KeepsAPrefixOfALongNameAndPassesItsJobToEveryNameFilter`; `KeepsWholeNamesWithinItsLimit`; `tests/cli/job_index_test.py`.

@@ -366,23 +366,5 @@ TEST(JobServiceTest, EndsAnImportedJobWithAnyDriverAndGeneration) {
   }
 }
 
-TEST(JobServiceTest, NameFilterReadsTheWholeOfALongName) {
-  TestCluster cluster(3);
-  std::vector<JobSubmission> submissions = create_pack("small", 20);
-  for (JobSubmission& submission : submissions) {
-    submission.name = std::string(500, 'n') + submission.canonical_puzzle;
-  }
-  cluster.solve_pack(0, submissions);
-  const JobQuery query{.name_part = "small7", .order = JobOrder::kName};
-  std::vector<std::string> names;
-  JobPage page;
-  do {
-    page = get_value(cluster.call_service<JobPage>(2, &JobService::list_jobs, query,
-                                                   page.next_cursor, 2, SIZE_MAX));
-    for (const Job& job : page.jobs) names.push_back(job.name);
-  } while (!page.next_cursor.empty());
-  EXPECT_EQ(names, std::vector{submissions[7].name});
-}
-
 }  // namespace
 }  // namespace neroli
