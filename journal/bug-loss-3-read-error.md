@@ -6,8 +6,8 @@
 
 **Cause.** `PRAGMA quick_check` reports a failed read as a row of its result, which the node took for corruption. A second damaged store also overwrote the first `*.corrupt`.
 
-**Fix.** The databases use a VFS that records every failed read, of the database or its log and with any `errno`. `check_result` then throws `StorageError`, whatever SQLite has returned. A store is set aside under an unused name, and a failed open writes no checkpoint. A later `user_version` is refused even if the schema is known. A first version refused one flipped bit in it too, which a testing model found; that is now salvaged. Damage that a start repairs counts as a store error.
+**Fix.** The databases use a VFS that records every failed read, of the database or its log and with any `errno`. `check_result` then throws `StorageError`, whatever SQLite has returned. A store is set aside under an unused name, and a failed open writes no checkpoint. The next `user_version` is refused even if the schema is known. A first version refused every later one, so that one flipped bit kept a node from starting; a testing model found that. Damage that a start repairs counts as a store error.
 
-**Cost.** A node whose stored `user_version` is raised by damage to several bits while it is stopped refuses to start.
+**Cost.** A node whose start meets a read error exits, and must be started again.
 
 **Tests.** `SqliteRecordStoreTest.StaysWholeIfAnyOneReadFailsAtItsStart` fails each read in turn; `NeverOverwritesAStoreThatItHasSetAside`.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <string>
 #include <system_error>
 #include <vector>
@@ -67,8 +66,7 @@ std::vector<std::string> list_known_schemas() {
 }
 
 // The header and the schema each identify the format, and damage makes them disagree. A later
-// version is refused whatever its schema, unless it is one flipped bit away from that schema's
-// version.
+// version has an unknown schema; the next one is refused even without that.
 std::int64_t identify_format_version(sqlite3* database) {
   const std::int64_t application_id =
       std::stoll(sqlite::query_text(database, "PRAGMA application_id"));
@@ -86,9 +84,8 @@ std::int64_t identify_format_version(sqlite3* database) {
     throw UnknownStoreFormatError(
         fmt::format("application_id={} is not that of a job store", application_id));
   }
-  const bool has_flipped_bit =
-      is_schema_known && std::has_single_bit(static_cast<std::uint32_t>(version ^ schema_version));
-  if (application_id == kApplicationId && version > kFormatVersion && !has_flipped_bit) {
+  if (application_id == kApplicationId && version > kFormatVersion &&
+      (!is_schema_known || version == kFormatVersion + 1)) {
     throw UnknownStoreFormatError(fmt::format(
         "format version {} is later than the supported version {}; run a later release or, if "
         "none has written this store, move it away so that the node fetches the jobs from the "

@@ -232,20 +232,22 @@ TEST_F(SqliteRecordStoreTest, RefusesALaterFormatVersion) {
               ThrowsMessage<StorageError>(HasSubstr("format version 99")));
 }
 
-TEST_F(SqliteRecordStoreTest, RefusesALaterFormatVersionWithTheSameSchema) {
+TEST_F(SqliteRecordStoreTest, RefusesTheNextFormatVersionWithTheSameSchema) {
   open_sqlite_record_store(path_)->write_records({create_record(1)});
-  execute_sql("PRAGMA user_version = 99");
+  const int next_version = read_file(path_)[63] + 1;
+  execute_sql(fmt::format("PRAGMA user_version = {}", next_version).c_str());
   const std::string bytes = read_file(path_);
-  EXPECT_THAT([&] { open_sqlite_record_store(path_); },
-              ThrowsMessage<StorageError>(HasSubstr("format version 99")));
+  EXPECT_THAT(
+      [&] { open_sqlite_record_store(path_); },
+      ThrowsMessage<StorageError>(HasSubstr(fmt::format("format version {}", next_version))));
   EXPECT_EQ(read_file(path_), bytes);
 }
 
 TEST_F(SqliteRecordStoreTest, SalvagesAStoreWhoseFormatVersionChangesWhileItIsOpen) {
   open_sqlite_record_store(path_)->write_records({create_record(1)});
   const auto store = open_sqlite_record_store(path_);
-  flip_bit(path_, 62);
-  flip_bit(path_, 63);
+  const char next_version = static_cast<char>(read_file(path_)[63] + 1);
+  FileDescriptor(path_, O_WRONLY).write_bytes(63, {&next_version, 1});
   store->reopen_files();
   EXPECT_THAT(list_rows(*store), ElementsAre(create_record(1)));
 }
@@ -287,11 +289,6 @@ TEST_F(SqliteRecordStoreTest, KeepsItsRecordsAfterDamageToAnyByteOfTheHeaderOrSc
     bytes[offset] ^= 0x14;
     remove_all_files();
     std::ofstream(path_, std::ios::binary) << bytes;
-    if (offset >= 60 && offset < 64) {  // The format version is a later one.
-      EXPECT_THROW(open_sqlite_record_store(path_), StorageError);
-      EXPECT_EQ(read_file(path_), bytes);
-      continue;
-    }
     const auto store = open_sqlite_record_store(path_);
     EXPECT_EQ(store->read_record(row.id), row);
     EXPECT_NO_THROW(store->write_records({create_row(2, RecordState::kSubmitted)}));
