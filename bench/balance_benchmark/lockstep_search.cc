@@ -43,7 +43,7 @@ LockstepSearch::LockstepSearch(const Puzzle& puzzle, std::size_t member_count,
   invite.set_canonical_puzzle(serialize_puzzle(puzzle));
   context_ = std::make_shared<AttemptContext>(node, "lockstep", invite);
 
-  wire::SearchState state = create_initial_state();
+  wire::SearchState state = create_initial_state(invite);
   state.set_thread_count(1);
   for (NodeId id = 0; id < member_count; ++id) state.add_members()->set_node_id(id);
   members_[0].table = std::make_unique<MemberTable>(context_, 0, std::move(state), PartitionPlan{});
