@@ -30,7 +30,9 @@ DOCUMENTED_STATUSES = {
     "import": (200, 503),
     "health": (200, 503),
 }
-# Heartbeats detect a partition within 2.4 s; /healthz may lag by this much.
+# Heartbeats detect a partition within this time.
+PARTITION_DETECTION_SECONDS = 2.4
+# /healthz may lag behind a partition by this much.
 HEALTH_DETECTION_SECONDS = 5.0
 # With up to this many nodes, a submission reads its job from a majority before it stores anything.
 SMALL_CLUSTER_SIZE = 32
@@ -200,13 +202,31 @@ def check_hardest_starts(history: History) -> Iterator[Violation]:
 def check_progress(history: History) -> Iterator[Violation]:
     for observation, submission in history.iterate_observations():
         progress = observation.job.get("progress", {})
-        if "histogram_digest" in progress and not history.has_second_search(submission):
+        if "histogram_digest" in progress:
             histogram = history.get_expected_result(submission["puzzle"])["depth_histogram"]
             prefix = histogram[: progress["depth"] + 1]
             actual = (progress["histogram_digest"], progress["positions_so_far"])
             if actual != (compute_digest(prefix), sum(prefix)):
                 message = f"{observation} with {progress=}, expected the histogram {prefix}"
                 yield Violation(Promise.EXACT_RESULT, message)
+
+
+def check_distance_progress(history: History) -> Iterator[Violation]:
+    """A second search shows a prefix of its final histogram, which starts with the goals."""
+    final_histograms = {
+        submission["puzzle"]: hardest_start["distance_histogram"]
+        for observation, submission in history.iterate_observations()
+        if (hardest_start := observation.job.get("hardest_start"))
+    }
+    for observation, submission in history.iterate_observations():
+        histogram = observation.job.get("progress", {}).get("unfinished_distance_histogram")
+        if not histogram:
+            continue
+        goal_count = history.get_expected_result(submission["puzzle"])["goal_positions"]
+        expected = final_histograms.get(submission["puzzle"], [goal_count, *histogram[1:]])
+        if not history.has_second_search(submission) or histogram != expected[: len(histogram)]:
+            message = f"{observation} of {submission} with distances {histogram}, {expected=}"
+            yield Violation(Promise.EXACT_RESULT, message)
 
 
 def check_job_fields(history: History) -> Iterator[Violation]:
@@ -287,6 +307,13 @@ def is_isolated(request: Record, isolation: Record) -> bool:
     )
 
 
+def overlaps_partition_detection(request: Record, isolation: Record) -> bool:
+    return (
+        request["node_id"] in isolation["node_ids"]
+        and request["start"] - PARTITION_DETECTION_SECONDS < isolation["start"] < request["end"]
+    )
+
+
 def find_contested_ids(history: History) -> set[str]:
     """Returns the jobs whose `submitted_at` may change, by the limits of docs/guarantees.md."""
     submit_requests: dict[str, list[Record]] = collections.defaultdict(list)
@@ -294,16 +321,25 @@ def find_contested_ids(history: History) -> set[str]:
         if request["operation"] == "submit" and not history.is_fault_free:
             submit_requests[request["name"]].append(request)
     is_large_cluster = any(item["node_id"] >= SMALL_CLUSTER_SIZE for item in history.requests)
+    isolations = history.records["isolation"]
+    # A history of load.py does not record its faults.
+    first_fault_time = min((item["time"] for item in history.records["fault"]), default=-math.inf)
     contested_ids = set()
     for job_id, (first, *_) in history.observations.items():
         requests = submit_requests[first.job["name"]]
-        racing_count = sum(
-            request["start"] < first.request["end"]
-            and not any(is_isolated(request, item) for item in history.records["isolation"])
+        racing_ends = [
+            request["end"]
             for request in requests
+            if request["start"] < first.request["end"]
+            and not any(is_isolated(request, item) for item in isolations)
+        ]
+        is_racing = len(racing_ends) > 1 and max(racing_ends) > first_fault_time
+        is_cut_off = len(requests) > 1 and any(
+            overlaps_partition_detection(request, item)
+            for request in requests
+            for item in isolations
         )
-        is_refused = len(requests) > 1 and any(item["status"] in (None, 503) for item in requests)
-        if racing_count > 1 or (is_large_cluster and is_refused):
+        if is_racing or (is_large_cluster and is_cut_off):
             contested_ids.add(job_id)
     return contested_ids
 
@@ -316,9 +352,8 @@ def check_submission_times(history: History) -> Iterator[Violation]:
             message = f"{observations[0]}, and the job's submitted_at has values {sorted(times)}"
             yield Violation(Promise.IDEMPOTENCY, message)
     for request in history.requests:
-        jobs = [job for job in request["jobs"] if job["id"] in stable_ids]
-        list_times = [datetime.datetime.fromisoformat(job["submitted_at"]) for job in jobs]
-        if list_times != sorted(list_times, reverse=True):
+        times = [datetime.datetime.fromisoformat(job["submitted_at"]) for job in request["jobs"]]
+        if times != sorted(times, reverse=True):
             message = f"{format_request(request)} is not ordered by submitted_at"
             yield Violation(Promise.DOCUMENTED_REPLY, message)
 
@@ -426,6 +461,7 @@ CHECKS = (
     check_proven_solutions,
     check_hardest_starts,
     check_progress,
+    check_distance_progress,
     check_job_fields,
     check_state_order,
     check_expansions,

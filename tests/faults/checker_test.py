@@ -172,6 +172,28 @@ class CheckerTest(unittest.TestCase):
                 request = create_request("get", 20, 200, create_job("running", progress=progress))
                 self.assert_violations([request], *expected)
 
+    def test_checks_both_unfinished_histograms_of_a_second_search(self):
+        hardest_start = {"optimal_moves": 2, "distance_histogram": [1, 1, 1], "start": "A.."}
+        complete_job = create_job("complete", "b", 6, hardest_start=hardest_start)
+        for depths, distances, expected in (
+            ([1, 1, 1], [1, 1], []),
+            ([1, 2, 0], [1, 1], [Promise.EXACT_RESULT]),
+            ([1, 1, 1], [1, 2], [Promise.EXACT_RESULT]),
+        ):
+            with self.subTest(depths=depths, distances=distances):
+                progress = {
+                    "depth": 2,
+                    "positions_so_far": 3,
+                    "histogram_digest": compute_digest(depths),
+                    "unfinished_distance_histogram": distances,
+                }
+                records = [
+                    create_submission("b", hardest_start=True),
+                    create_request("get", 20, 200, create_job("running", "b", progress=progress)),
+                    create_request("get", 60, 200, complete_job),
+                ]
+                self.assert_violations(records, *expected)
+
     def test_rejects_retracted_result(self):
         request = create_request("get", 52, 200, create_job("running"))
         self.assert_violations([request], Promise.FINAL_RESULT)
@@ -216,6 +238,7 @@ class CheckerTest(unittest.TestCase):
         changed = create_request("get", 70, 200, create_job("complete", submitted_at=LATE_TIME))
         overlapping = create_request("submit", 10.5, 202, create_job("running"))
         refused = create_request("submit", 5, 503)
+        large_cluster_refusal = create_request("submit", 20, 503, node_id=32)
         for records, is_valid in (
             ([], False),
             ([overlapping], True),
@@ -224,7 +247,11 @@ class CheckerTest(unittest.TestCase):
             ([refused], True),
             ([refused, ISOLATION | {"start": 4, "end": 7}], False),
             ([create_request("submit", 20, 503)], False),
-            ([create_request("submit", 20, 503, node_id=32)], True),
+            ([overlapping, {"type": "fault", "time": 11}], True),
+            ([overlapping, {"type": "fault", "time": 12}], False),
+            ([large_cluster_refusal], False),
+            ([large_cluster_refusal, ISOLATION | {"node_ids": [32], "start": 18}], True),
+            ([large_cluster_refusal, ISOLATION | {"node_ids": [32], "start": 17}], False),
         ):
             with self.subTest(records=records):
                 expected = [] if is_valid else [Promise.IDEMPOTENCY]
@@ -235,6 +262,8 @@ class CheckerTest(unittest.TestCase):
         self.assert_violations([create_request("list", 60, 200, jobs=jobs)])
         request = create_request("list", 60, 200, jobs=jobs[::-1])
         self.assert_violations([request], Promise.DOCUMENTED_REPLY)
+        overlapping = create_request("submit", 10.5, 202, create_job("running"))
+        self.assert_violations([overlapping, request], Promise.DOCUMENTED_REPLY)
 
     def test_rejects_two_jobs_for_one_key(self):
         request = create_request("submit", 20, 202, create_job("complete", id="duplicate"))
