@@ -113,7 +113,7 @@ std::size_t Clients::create_job() {
   spdlog::info("CLIENT creates {} with id={}: {} positions, {} depths, find_hardest_start={}",
                submission.name, id, puzzle.result.reachable_positions,
                puzzle.result.depth_histogram.size(), submission.options.find_hardest_start);
-  jobs_.push_back({&puzzle, std::move(submission), id});
+  jobs_.push_back({&puzzle, std::move(submission), id, cluster_.simulator.get_time()});
   return index;
 }
 

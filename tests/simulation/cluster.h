@@ -44,9 +44,9 @@ class Cluster {
   // The nodes that have lost records and are not known to have caught up.
   std::set<NodeId> stale_nodes;
   std::map<NodeId, Duration> record_loss_times;  // The last one of each node.
-  bool have_all_disks_failed = false;  // At one time. Only then may a job fail for capacity.
-  // A round that lacks a run of known positions expands some again before its digests differ.
-  bool has_lost_parcel = false;
+  // The latest time at which all disks were full or faulty at once, and Duration::max() while they
+  // are. Only a job that existed by then may fail for capacity.
+  Duration total_disk_failure_time = Duration::min();
   std::vector<MemoryRecordStore> stores;
   std::vector<std::unique_ptr<SuspendableExecutor>> record_executors;  // Of the current processes.
   Simulator simulator;  // Last, because its nodes use `stores` and `record_executors`.

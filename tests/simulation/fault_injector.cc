@@ -114,10 +114,7 @@ MessageAction FaultInjector::intercept_message(Message& message) {
   }
   if (message.channel == Channel::kSearchData) {
     action.copy_count = std::exchange(next_frame_copy_count_, std::nullopt).value_or(1);
-    if (is_parcel_loss_due_ && remove_parcel(message.payload)) {
-      is_parcel_loss_due_ = false;
-      cluster_.has_lost_parcel = true;
-    }
+    is_parcel_loss_due_ = is_parcel_loss_due_ && !remove_parcel(message.payload);
   }
   return action;
 }
@@ -290,11 +287,15 @@ std::function<void()> FaultInjector::start_node_fault(FaultKind kind, NodeId nod
     case FaultKind::kFaultyDisk:
       disk.set_capacity(disk.get_used_bytes() + draw_log_uniform(random_, 1, 2000));
       disk.set_faulty(kind == FaultKind::kFaultyDisk);
-      cluster_.have_all_disks_failed |= ++failed_disk_count_ == cluster_.get_node_count();
+      if (++failed_disk_count_ == cluster_.get_node_count()) {
+        cluster_.total_disk_failure_time = Duration::max();
+      }
       return [this, &disk] {
         disk.set_capacity(Disk::kUnlimitedCapacity);
         disk.set_faulty(false);
-        --failed_disk_count_;
+        if (failed_disk_count_-- == cluster_.get_node_count()) {
+          cluster_.total_disk_failure_time = simulator_.get_time();
+        }
       };
     case FaultKind::kRecordDamage:
     case FaultKind::kFaultyRecordStore:
@@ -370,7 +371,9 @@ std::function<void()> FaultInjector::cut_links(const std::vector<NodeId>& side,
 void FaultInjector::zero_log_files(NodeId node_id) {
   for (const auto& [name, contents] : simulator_.get_disk(node_id).take_snapshot()) {
     if (random_.draw_boolean(0.7)) continue;
-    simulator_.get_disk(node_id).zero_file(name);
+    for (NodeId holder_id = 0; holder_id < cluster_.get_node_count(); ++holder_id) {
+      simulator_.get_disk(holder_id).zero_file(name);
+    }
   }
 }
 

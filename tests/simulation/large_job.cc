@@ -9,15 +9,14 @@
 namespace neroli::simulation {
 namespace {
 
-constexpr Duration kWaitTimeout = 2h;
 constexpr Duration kPollInterval = 10ms;
 
 // Runs the simulation until `call` has passed a result to its callback.
 template <typename Value, typename Call>
-ServiceResult<Value> wait_for_result(Simulator& simulator, Call call) {
+ServiceResult<Value> wait_for_result(Simulator& simulator, Duration timeout, Call call) {
   const auto result = std::make_shared<std::optional<ServiceResult<Value>>>();
   call([result](ServiceResult<Value> value) { *result = std::move(value); });
-  simulator.run_until([&] { return result->has_value(); }, kWaitTimeout);
+  simulator.run_until([&] { return result->has_value(); }, timeout);
   if (!*result) throw std::runtime_error("the job service does not answer");
   return std::move(**result);
 }
@@ -41,23 +40,25 @@ Scenario create_long_job_scenario(std::size_t node_count, std::uint64_t seed) {
 
 const SolvedPuzzle& get_large_job_puzzle() { return get_workload("small-huarong-dao-piece"); }
 
-LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle)
-    : cluster(scenario), puzzle_(puzzle) {
+LargeJob::LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle, LargeJobTimeouts timeouts)
+    : cluster(scenario), puzzle_(puzzle), wait_timeout_(timeouts.wait_timeout) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): a simulation has one thread.
   spdlog::set_level(std::getenv("NEROLI_TEST_LOG") != nullptr ? spdlog::level::info
                                                               : spdlog::level::off);
   cluster.simulator.run_for(5s);
   for (NodeId node_id = 0; node_id < cluster.get_node_count(); ++node_id) {
     const auto is_healthy = [&] { return cluster.get_service(node_id).is_healthy(); };
-    if (!cluster.simulator.run_until(is_healthy, 60s)) {
-      throw std::runtime_error(fmt::format("node {} does not become healthy", node_id));
+    if (!cluster.simulator.run_until(is_healthy,
+                                     timeouts.health_timeout - cluster.simulator.get_time())) {
+      throw std::runtime_error(fmt::format("node {} is not healthy after health_timeout={} s",
+                                           node_id, timeouts.health_timeout / 1s));
     }
   }
 }
 
 std::string LargeJob::submit_job(NodeId node_id, const JobOptions& options, JobPriority priority) {
-  const auto result =
-      wait_for_result<std::vector<Job>>(cluster.simulator, [&](const auto& callback) {
+  const auto result = wait_for_result<std::vector<Job>>(
+      cluster.simulator, wait_timeout_, [&](const auto& callback) {
         cluster.get_service(node_id).submit_jobs(
             {{puzzle_.name, puzzle_.canonical_puzzle, "", options, "", priority}}, SIZE_MAX,
             callback);
@@ -68,11 +69,11 @@ std::string LargeJob::submit_job(NodeId node_id, const JobOptions& options, JobP
 
 Job LargeJob::wait_for_job(NodeId node_id, const std::function<bool(const Job&)>& predicate) {
   Simulator& simulator = cluster.simulator;
-  const Duration deadline = simulator.get_time() + kWaitTimeout;
+  const Duration deadline = simulator.get_time() + wait_timeout_;
   for (; simulator.get_time() < deadline; simulator.run_for(kPollInterval)) {
-    const ServiceResult<Job> result = wait_for_result<Job>(simulator, [&](const auto& callback) {
-      cluster.get_service(node_id).get_job(job_id_, {}, callback);
-    });
+    const ServiceResult<Job> result = wait_for_result<Job>(
+        simulator, wait_timeout_,
+        [&](const auto& callback) { cluster.get_service(node_id).get_job(job_id_, {}, callback); });
     const Job* job = std::get_if<Job>(&result);
     if (job != nullptr && predicate(*job)) return *job;
   }

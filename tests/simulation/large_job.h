@@ -18,12 +18,17 @@ Scenario create_long_job_scenario(std::size_t node_count, std::uint64_t seed);
 // Returns a puzzle that uses many nodes for about a hundred depths in that scenario.
 const SolvedPuzzle& get_large_job_puzzle();
 
+struct LargeJobTimeouts {
+  Duration health_timeout = 5s;  // From the start of the cluster.
+  Duration wait_timeout = 10min;
+};
+
 // One job on a simulated cluster, for tests that inject a particular fault. A method that waits
 // throws std::runtime_error at its timeout.
 class LargeJob {
  public:
   // Returns once every node is healthy.
-  LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle);
+  LargeJob(const Scenario& scenario, const SolvedPuzzle& puzzle, LargeJobTimeouts timeouts = {});
 
   // Returns once the job is accepted. `node_id` becomes its driver.
   // The other methods read the job that was last submitted or selected.
@@ -40,6 +45,7 @@ class LargeJob {
 
  private:
   const SolvedPuzzle& puzzle_;
+  Duration wait_timeout_;
   std::string job_id_;
 };
 

@@ -53,7 +53,8 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_NodeCounts, LongDepthTest, testing::Values(100
 TEST_P(LongDepthTest, PowerLossInADepthOfMinutesCostsOneRecovery) {
   const Scenario scenario = create_long_job_scenario(GetParam(), 1);
   const SolvedPuzzle& puzzle = get_workload("small-shapes");
-  LargeJob job(scenario, puzzle);
+  // Each piece of work takes over 100 ms, also while up to 1,000 nodes found the cluster.
+  LargeJob job(scenario, puzzle, {.health_timeout = 65s, .wait_timeout = 2h});
   Simulator& simulator = job.cluster.simulator;
   job.submit_job(0);
   const Job wide_job = job.wait_for_job(0, [](const Job& read) {
@@ -69,6 +70,27 @@ TEST_P(LongDepthTest, PowerLossInADepthOfMinutesCostsOneRecovery) {
   const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
   EXPECT_EQ(outcome.result, puzzle.result);
   EXPECT_EQ(outcome.statistics.recoveries, 1);
+}
+
+TEST(OverloadTest, PowerLossAfterADepthOfMinutesCostsOneRecovery) {
+  constexpr std::size_t kNodeCount = 80;
+  const SolvedPuzzle& puzzle = get_workload("small-shapes");
+  LargeJob job(create_large_job_scenario(kNodeCount, 1), puzzle);
+  Simulator& simulator = job.cluster.simulator;
+  job.submit_job(0);
+  const Job wide_job = job.wait_for_job(0, [](const Job& read) {
+    return read.has_ended() || (read.progress && read.progress->node_count > kNodeCount * 9 / 10);
+  });
+  simulator.block_executor(50, ExecutorKind::kCompute, 2min);
+  simulator.run_for(2min);
+  job.wait_for_depth(0, wide_job.progress.value().depth_histogram.size() + 2);
+  simulator.power_off_node(3);
+  const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+  EXPECT_EQ(outcome.result, puzzle.result);
+  EXPECT_EQ(outcome.statistics.recoveries, 1);
+  EXPECT_GE(std::ranges::max(outcome.statistics.timeline, {}, &DepthTiming::elapsed_seconds)
+                .elapsed_seconds,
+            119);
 }
 
 TEST(OverloadTest, EventThreadThatStallsForASecondIsNotSuspected) {

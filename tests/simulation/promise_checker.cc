@@ -63,7 +63,7 @@ void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& jo
   // A reused result has the counters of its source, which can have had a second search.
   const std::uint64_t maximum =
       (reply.reused_job_id.empty() ? whole_count : 2 * job.puzzle->result.reachable_positions) *
-      (statistics.recoveries * (cluster.has_lost_parcel ? 2 : 1) + 1);
+      (statistics.recoveries + 1);
   cluster.expect_true(
       statistics.positions_expanded >= minimum && statistics.positions_expanded <= maximum,
       "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
@@ -159,7 +159,7 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job, Reported
                       "state: {} is cancelled without a request", name);
   cluster.expect_true(state != RecordState::kFailed ||
                           exceeds_position_limit(job, /*stops_at_goal=*/false) ||
-                          cluster.have_all_disks_failed,
+                          job.creation_time <= cluster.total_disk_failure_time,
                       "state: {} has failed: {}", name, reply->error);
   check_proven_solution(cluster, job, at_request.has_solution, *reply);
   check_durability(cluster, job);

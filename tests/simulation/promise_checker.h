@@ -15,6 +15,7 @@ struct TrackedJob {
   const SolvedPuzzle* puzzle = nullptr;
   JobSubmission submission;
   std::string id;
+  Duration creation_time{};
   bool is_cancellation_requested = false;
   bool is_imported = false;
   RecordState reported_state = RecordState::kAbsent;  // The highest in any reply so far.

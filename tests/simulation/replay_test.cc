@@ -1,5 +1,6 @@
 // How much work a fault or a planned stop repeats. Durations are simulated time.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "engine/exchange/attempt_frame.h"
@@ -73,6 +74,10 @@ TEST(ReplayTest, FullDisksCostOnlyTheWorkOfTheirNodes) {
   job.simulator.crash_node(4);
   EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.7);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  // Expected failure: a checkpoint is confirmed although the full disks have not stored their
+  // copies.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.count_probes("engine.checkpoint_confirmed"), 0),
+                          "engine.checkpoint_confirmed");
 }
 
 TEST(ReplayTest, FullLogIsReplacedByACheckpoint) {
@@ -97,6 +102,22 @@ TEST(ReplayTest, DisksThatAreWipedInTurnDoNotRestartTheSearch) {
   }
   EXPECT_GT(get_repeated_share(job.verify_result(0)), 0.2);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
+TEST(ReplayTest, WipesThatInterruptEveryReplayDoNotRestartTheSearch) {
+  RunningJob job(create_long_job_scenario(9, 1), 60);
+  for (NodeId node_id = 1; node_id < 9; ++node_id) {
+    job.simulator.crash_node(node_id);
+    job.simulator.get_disk(node_id).restore_snapshot({});
+    job.simulator.run_for(100ms);
+    job.simulator.start_node(node_id);
+    job.simulator.run_for(4s);
+  }
+  const double repeated_share = get_repeated_share(job.verify_result(0));
+  // Expected failures: the wipes take the search back to depth 0.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(repeated_share, 0.4), "repeated_share");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0),
+                          "engine.restart_at_depth_zero");
 }
 
 TEST(ReplayTest, SearchEndsAlthoughDisksAreWipedFasterThanTheFirstReplay) {
@@ -412,6 +433,18 @@ TEST(PlannedStopTest, InterruptedHandoverCopiesTheTraceEntriesAgain) {
   });
   ASSERT_EQ(job.count_probes("engine.trace_failed"), 0);
   EXPECT_EQ(job.verify_result(0).recoveries, 1);
+}
+
+TEST(PlannedStopTest, MemberStopsSoonWhileTheDiskOfTheDriverHangs) {
+  RunningJob job(create_long_job_scenario(5, 1), 60);
+  for (const ExecutorKind kind : {ExecutorKind::kFile, ExecutorKind::kCompute})
+    job.simulator.block_executor(0, kind, 100h);
+  const Duration start_time = job.simulator.get_time();
+  stop_nodes(job, {3});
+  const auto stop_seconds = (job.simulator.get_time() - start_time) / 1s;
+  // Expected failure: the handover waits until the hung disk is detected.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stop_seconds, 15), "stop_seconds");
+  job.verify_result(1);
 }
 
 TEST(PlannedStopTest, WholeClusterStopsAtOnce) {

@@ -26,10 +26,14 @@ std::string find_difference(const SearchOutcome& outcome, const SolvedPuzzle& ex
   const SearchStatistics& statistics = outcome.statistics;
   const std::uint64_t expected_count =
       expected.result.reachable_positions * (expected.hardest_start ? 2 : 1);
-  if (has_faults && statistics.positions_expanded >= expected_count) return "";
-  if (statistics.recoveries == 0 && statistics.positions_expanded == expected_count) return "";
-  return fmt::format("recoveries={} and positions_expanded={}, expected 0 and {}",
-                     statistics.recoveries, statistics.positions_expanded, expected_count);
+  if ((has_faults || statistics.recoveries == 0) &&
+      statistics.positions_expanded >= expected_count &&
+      statistics.positions_expanded <= expected_count * (statistics.recoveries + 1)) {
+    return "";
+  }
+  return fmt::format("recoveries={} and positions_expanded={} for {} positions and has_faults={}",
+                     statistics.recoveries, statistics.positions_expanded, expected_count,
+                     has_faults);
 }
 
 // Returns false if the search has stayed on one node.

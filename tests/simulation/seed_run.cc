@@ -92,9 +92,8 @@ class SeedRun {
     check_idle_nodes(conflicts);
     if (scenario_.fault_kinds.empty()) check_search_count(clients.get_jobs().size());
     // The recovery from a stall must not hide a deadlock of the protocol.
-    cluster_.expect_true(
-        cluster_.has_lost_parcel || count_stalled_attempts() == earlier_stall_count,
-        "liveness: an attempt has stalled without a lost parcel");
+    cluster_.expect_true(count_stalled_attempts() == earlier_stall_count,
+                         "liveness: an attempt has stalled");
     // Checksums and byte counts reveal each injected fault before a step reads its input.
     cluster_.expect_true(count_rejected_steps() == earlier_rejection_count,
                          "history: an attempt has read an input with a wrong digest");

@@ -37,18 +37,20 @@ std::uint32_t find_max_width(const SearchStatistics& statistics) {
 }
 
 TEST(WorkerTest, SearchesAsFastAsTheSameNumberOfNodes) {
-  const auto measure_round_seconds = [](const Scenario& scenario) {
+  const auto measure_job_and_round_seconds = [](const Scenario& scenario) {
     LargeJob job(scenario, get_large_job_puzzle());
     EXPECT_EQ(job.cluster.get_service(0).get_cluster_status().workers.size(),
               scenario.options.worker_count);
     job.submit_job(0);
     const SearchStatistics statistics = verify_single_expansion(job);
     EXPECT_EQ(find_max_width(statistics), 100);
-    // The depth at which the search leaves its driver is random.
-    return job.wait_for_end(0).elapsed_seconds / static_cast<double>(statistics.timeline.size());
+    const double seconds = job.wait_for_end(0).elapsed_seconds;
+    return std::pair(seconds, seconds / static_cast<double>(statistics.timeline.size()));
   };
-  EXPECT_LT(measure_round_seconds(create_worker_scenario(97)),
-            1.1 * measure_round_seconds(create_large_job_scenario(100, 1)));
+  const auto worker_seconds = measure_job_and_round_seconds(create_worker_scenario(97));
+  const auto node_seconds = measure_job_and_round_seconds(create_large_job_scenario(100, 1));
+  EXPECT_LT(worker_seconds.first, 1.1 * node_seconds.first);
+  EXPECT_LT(worker_seconds.second, 1.1 * node_seconds.second);
 }
 
 TEST(WorkerTest, JoinsARunningSearch) {
