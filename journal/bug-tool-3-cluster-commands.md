@@ -10,6 +10,7 @@
 | A host with an IPv6 address lacked libraries. | The colons split `LD_LIBRARY_PATH`. | The path is relative. |
 | A moved host lost its ssh user. | Users were stored by host. | `launch.json` records each node's host, and a new host inherits the user. |
 | One node that could not start made `up` stop the others. | The local launcher undid every failed start. | It does so only for a new local cluster. |
+| With a replaced token, an upgrade ended the nodes of 0.3.0, and restarted those of 0.4.0 one at a time. | A node that refuses the token hides its version. | Only a process that handles SIGHUP gets it, and `restart` checks the versions again after the reload. |
 | A hung host turned an upgrade into an outage. | ssh commands had no timeout. | They have one. An upgrade finds such a host before it stops any node, and skips it. |
 
 A review also found that a node whose process ID could not be written kept running, and that the package did not require
@@ -20,4 +21,4 @@ full cluster directory left an upgrade's nodes stopped, and that ssh users did n
 
 **Cost.** A host needs room for two copies of the program during a copy.
 
-**Tests.** `ServiceTest` of `tests/cli/launch_test.py`, and `tests/cli/ssh_test.py`.
+**Tests.** `ServiceTest` and `EarlierReleaseTest` of `tests/cli/launch_test.py`, and `tests/cli/ssh_test.py`.

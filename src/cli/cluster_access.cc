@@ -116,10 +116,7 @@ bool has_incompatible_node(const ClusterConfig& config) {
 }
 
 void require_compatible_nodes(const ClusterConfig& config) {
-  if (!has_incompatible_node(config)) return;
-  throw InputError(
-      "running nodes use another wire protocol version than this program: upgrade them all with "
-      "`cluster restart`, without --id");
+  if (has_incompatible_node(config)) throw InputError(kIncompatibleNodesMessage);
 }
 
 }  // namespace neroli::cli

@@ -47,6 +47,10 @@ std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
 // Throws InputError if the cause is a changed cluster ID, which no restart corrects.
 bool has_incompatible_node(const ClusterConfig& config);
 
+inline constexpr const char* kIncompatibleNodesMessage =
+    "running nodes use another wire protocol version than this program: upgrade them all with "
+    "`cluster restart`, without --id";
+
 // Throws InputError if has_incompatible_node holds.
 void require_compatible_nodes(const ClusterConfig& config);
 

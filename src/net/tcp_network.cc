@@ -217,7 +217,10 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
   // an unidentified one, or else that of a listed worker.
   void enforce_socket_limit() {
     const std::size_t node_count = options_.addresses.size();
-    const std::size_t max_count = node_count + options_.max_additional_socket_count;
+    const std::size_t max_count =
+        node_count + std::min(std::max(options_.preferred_additional_socket_count,
+                                       roster_.get_workers().size() + kSpareInboundCount),
+                              options_.max_additional_socket_count);
     if (peers_.size() + inbound_connections_.size() < max_count) return;
     std::size_t socket_count = inbound_connections_.size();
     std::optional<NodeId> listed_id;

@@ -35,6 +35,9 @@ struct TcpNetworkOptions {
   // The sockets beyond one per node. At this limit, a new connection replaces the least important
   // one that does not lead to a node.
   std::size_t max_additional_socket_count = std::numeric_limits<std::uint32_t>::max();
+  // A lower limit, which rises with the roster, so that only workers that are not listed and
+  // unidentified connections are subject to it.
+  std::size_t preferred_additional_socket_count = max_additional_socket_count;
   // For TLS and the hello. It is long, because a retry adds load to a peer that is merely slow.
   Duration handshake_timeout = std::chrono::seconds(30);
 };

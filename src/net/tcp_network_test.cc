@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "net/frame.h"
 #include "net/tls_session.h"
+#include "runtime/roster.h"
 #include "tests/support/loopback.h"
 
 namespace neroli {
@@ -300,6 +301,26 @@ TEST_F(TcpNetworkTest, WorkersStayWithinTheSocketLimitAndDisplaceNoNode) {
     EXPECT_LE(node.get_counters().connected_peer_count, 4) << "worker_id=" << worker_id;
   }
   EXPECT_THAT(node.disconnects, ::testing::Not(Contains(1)));
+}
+
+TEST_F(TcpNetworkTest, ListedWorkersExceedThePreferredSocketCount) {
+  TcpNetworkOptions options = create_options(0);
+  options.preferred_additional_socket_count = 2;
+  const TestNode& node = start_node(options);
+  const std::deque<ReservedPort> worker_ports(8);
+  std::vector<Worker> workers;
+  for (const ReservedPort& port : worker_ports) {
+    workers.push_back({static_cast<NodeId>(kMinWorkerId + workers.size()),
+                       format_network_address(port.get_address())});
+  }
+  node.network->set_roster(Roster(ports_.size(), workers));
+  for (const Worker& worker : workers) {
+    TcpNetworkOptions worker_options = create_options(worker.id);
+    worker_options.bind_address = parse_network_address(worker.address);
+    start_node(worker_options);
+  }
+  for (const Worker& worker : workers) expect_delivery(worker.id, 0);
+  EXPECT_EQ(node.get_counters().connected_peer_count, workers.size());
 }
 
 TEST_F(TcpNetworkTest, RejectsInvalidFramesAndHellos) {

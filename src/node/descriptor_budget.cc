@@ -10,11 +10,14 @@ namespace neroli {
 
 DescriptorBudget compute_descriptor_budget(const NodeOptions& options) {
   constexpr std::uint64_t kFileDescriptorCount = 96;  // Position files, the job store, listeners.
+  constexpr std::uint64_t kMinReservedCount = 64;     // For the most needed files and clients.
   constexpr std::uint64_t kMinAdditionalSocketCount = 8;
   constexpr std::uint64_t kMaxHandshakeCount = 64;
   std::uint64_t free_count = get_descriptor_limit();
   free_count -= std::min(free_count, options.config.nodes.size());
   DescriptorBudget budget;
+  budget.max_additional_socket_count =
+      std::max(free_count, kMinReservedCount + kMinAdditionalSocketCount) - kMinReservedCount;
   if (!options.worker_address) {
     // One per MiB of memory, but at most half of the descriptors that the nodes leave.
     budget.http_connection_count =

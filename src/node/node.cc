@@ -43,8 +43,9 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
   if (options.bind_address->port == 0) options.bind_address->port = own_address.port;
   options.listener_descriptor = node_options.peer_listener_descriptor;
   options.memory_accountant = environment.memory_accountant;
-  options.max_additional_socket_count =
-      compute_descriptor_budget(node_options).additional_socket_count;
+  const DescriptorBudget budget = compute_descriptor_budget(node_options);
+  options.max_additional_socket_count = budget.max_additional_socket_count;
+  options.preferred_additional_socket_count = budget.additional_socket_count;
   return options;
 }
 

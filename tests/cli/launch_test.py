@@ -1,12 +1,16 @@
 """`neroli cluster` never abandons job stores, and exits with 0 only after a confirmed effect."""
 
+import fcntl
 import json
 import shutil
 import socket
+import subprocess
+import threading
 import tomllib
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from service_case import ServiceCase
-from support import PARKING, CommandTest, find_processes, run_tests
+from support import NODE_RESOURCES, PARKING, CommandTest, find_processes, run_tests
 
 
 class UsedDirectoryTest(CommandTest):
@@ -68,6 +72,44 @@ class UsedDirectoryTest(CommandTest):
         self.config.write_text(larger_text.replace("-7-nodes", ""))
         self.addCleanup(self.run_cluster, "down")
         self.assertIn("resize", self.run_cluster("up", "--id", "3,4,5,6", expected_status=2).stderr)
+
+
+class ReloadingOldNodeHandler(BaseHTTPRequestHandler):
+    """Refuses the first request's token, answers the second with wire protocol 4, and stops."""
+
+    def do_GET(self):  # noqa: N802
+        has_token = hasattr(self.server, "has_refused")
+        self.server.has_refused = True
+        if has_token:
+            self.server.server_close()  # Frees the port for the new node.
+        self.send_response(200 if has_token else 401)
+        self.end_headers()
+        status = {"node_id": 0, "is_healthy": True, "coordinator_id": 0, "wire_protocol_version": 4}
+        self.wfile.write(json.dumps(status).encode())
+
+
+class EarlierReleaseTest(CommandTest):
+    def setUp(self):
+        super().setUp()
+        self.run_cluster("init", "--local", 3, *NODE_RESOURCES)
+
+    def test_reload_does_not_end_a_process_without_a_sighup_handler(self):
+        with (self.directory / "main/node-0.pid").open("w") as pid_file:
+            fcntl.flock(pid_file, fcntl.LOCK_EX)
+            with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+                print(process.pid, file=pid_file, flush=True)
+                self.assertIn("cannot reload", self.run_cluster("reload", expected_status=3).stderr)
+        self.assertEqual(process.returncode, 0)
+
+    def test_restart_checks_the_wire_protocol_again_after_the_reload(self):
+        self.addCleanup(self.run_cluster, "down")
+        nodes = tomllib.loads((self.directory / "main/cluster.toml").read_text())["nodes"]
+        host, port = nodes[0]["http_address"].split(":")
+        server = self.enterContext(HTTPServer((host, int(port)), ReloadingOldNodeHandler))
+        threading.Thread(
+            target=lambda: [server.handle_request() for _ in range(2)], daemon=True
+        ).start()
+        self.assertEqual(self.run_cluster("restart").stdout, "Restarted node 0, 1, 2.\n")
 
 
 class ServiceTest(ServiceCase):

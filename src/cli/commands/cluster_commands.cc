@@ -211,22 +211,24 @@ ExitStatus run_cluster_restart(const Options& options) {
   }
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
   const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
-  if (node_ids.size() < node_count) {
-    require_compatible_nodes(cluster.config);
-  } else if (has_incompatible_node(cluster.config)) {
-    print_warning("the wire protocol version changes, so all nodes restart at once");
-    validate_credentials(cluster);
-    // Finds a host that hangs while the other nodes still serve.
-    launcher->survey_stores(node_ids);
-    return restart_nodes(cluster, *launcher, options, node_ids);
-  }
-  {
+  bool is_incompatible = has_incompatible_node(cluster.config);
+  if (!is_incompatible) {
     const UniqueDescriptor lock = lock_cluster_directory(options);
     validate_credentials(cluster);
     // A node that starts with a new secret or token must find the others with the same.
     for (const LaunchFailure& failure : launcher->reload_nodes(select_nodes(cluster.config, {}))) {
       print_warning(failure);
     }
+    // A node shows its version only once it has the directory's token and certificate.
+    is_incompatible = has_incompatible_node(cluster.config);
+  }
+  if (is_incompatible) {
+    if (node_ids.size() < node_count) throw InputError(kIncompatibleNodesMessage);
+    print_warning("the wire protocol version changes, so all nodes restart at once");
+    validate_credentials(cluster);
+    // Finds a host that hangs while the other nodes still serve.
+    launcher->survey_stores(node_ids);
+    return restart_nodes(cluster, *launcher, options, node_ids);
   }
   for (std::size_t first = 0; first < node_ids.size(); first += batch_size) {
     const auto batch =

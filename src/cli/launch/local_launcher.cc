@@ -33,6 +33,16 @@ std::string read_last_line(const std::filesystem::path& path) {
   return last_line;
 }
 
+// Returns false for a node of a release before 0.4.0, which SIGHUP would end.
+bool handles_reload_signal(pid_t process_id) {
+  std::ifstream status(fmt::format("/proc/{}/status", process_id));
+  for (std::string word; status >> word;) {
+    std::uint64_t mask = 0;
+    if (word == "SigCgt:" && status >> std::hex >> mask) return (mask >> (SIGHUP - 1) & 1U) != 0;
+  }
+  return false;
+}
+
 // A node process inherits an exclusive lock on its pid file. The file is stale exactly when it is
 // unlocked, so a process ID that was reused after a crash or a reboot is never signalled.
 class LocalLauncher final : public NodeLauncher {
@@ -91,16 +101,23 @@ class LocalLauncher final : public NodeLauncher {
 
   std::vector<LaunchFailure> reload_nodes(std::span<const NodeId> node_ids) override {
     std::vector<NodeId> pending_ids;
+    std::vector<LaunchFailure> failures;
     for (const NodeId node_id : node_ids) {
       const std::optional<pid_t> process_id = find_process(node_id);
-      if (process_id && kill(*process_id, SIGHUP) == 0) pending_ids.push_back(node_id);
+      if (!process_id) continue;
+      if (!handles_reload_signal(*process_id)) {
+        failures.push_back(fmt::format(
+            "node {} cannot reload credentials: upgrade it with `cluster down` and `cluster up`",
+            node_id));
+      } else if (kill(*process_id, SIGHUP) == 0) {
+        pending_ids.push_back(node_id);
+      }
     }
     const Clock::time_point deadline = Clock::now() + kReloadTimeout;
     while (!pending_ids.empty() && Clock::now() < deadline) {
       std::this_thread::sleep_for(kPollInterval);
       pending_ids = find_unconfirmed_nodes(cluster_, pending_ids);
     }
-    std::vector<LaunchFailure> failures;
     for (const NodeId node_id : pending_ids) {
       failures.push_back(fmt::format("node {} did not confirm the reload within {} s: see {}",
                                      node_id, kReloadTimeout.count(),
