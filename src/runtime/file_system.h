@@ -40,6 +40,9 @@ class FileSystem {
   virtual std::vector<std::string> list_files() = 0;
   // Returns how much the files may still grow.
   virtual std::uint64_t get_free_bytes() = 0;
+  // Returns a number that identifies the oldest file operation in progress on any thread, or 0 if
+  // there is none. It does not block.
+  [[nodiscard]] virtual std::uint64_t get_oldest_operation_id() const { return 0; }
 };
 
 }  // namespace neroli

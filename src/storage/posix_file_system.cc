@@ -11,6 +11,7 @@
 #include <cerrno>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/errors.h"
 #include "storage/descriptor_cache.h"
@@ -25,6 +26,39 @@ constexpr std::string_view kTemporaryPrefix = ".temporary-";
 constexpr std::size_t kMaxDescriptorCount = 64;
 constexpr std::uint64_t kMaxDefaultFreeBytes = std::uint64_t{256} << 20;
 
+// The operations in progress. Thread-safe.
+class OperationTracker {
+ public:
+  // Lists one operation during its lifetime.
+  class Scope {
+   public:
+    explicit Scope(OperationTracker& tracker) : tracker_(tracker) {
+      const std::lock_guard lock(tracker_.mutex_);
+      id_ = *tracker_.ids_.insert(++tracker_.last_id_).first;
+    }
+    Scope(const Scope&) = delete;
+    Scope& operator=(const Scope&) = delete;
+    ~Scope() {
+      const std::lock_guard lock(tracker_.mutex_);
+      tracker_.ids_.erase(id_);
+    }
+
+   private:
+    OperationTracker& tracker_;
+    std::uint64_t id_ = 0;
+  };
+
+  [[nodiscard]] std::uint64_t get_oldest_id() {
+    const std::lock_guard lock(mutex_);
+    return ids_.empty() ? 0 : *ids_.begin();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<std::uint64_t> ids_;
+  std::uint64_t last_id_ = 0;
+};
+
 // What the files of one directory share. They can outlive their FileSystem.
 struct Volume {
   Volume(const std::filesystem::path& directory, PosixFileSystemOptions options)
@@ -32,7 +66,8 @@ struct Volume {
         options(std::move(options)),
         is_in_memory(is_memory_backed(directory)) {}
 
-  [[nodiscard]] std::uint64_t get_free_bytes() const {
+  [[nodiscard]] std::uint64_t get_free_bytes() {
+    const OperationTracker::Scope operation(operations);
     const std::uint64_t max_bytes =
         is_in_memory ? options.memory_accountant.get_available_bytes(MemoryClass::kEvictable)
                      : ~std::uint64_t{0};
@@ -59,6 +94,7 @@ struct Volume {
   std::filesystem::path directory;
   PosixFileSystemOptions options;
   bool is_in_memory;
+  OperationTracker operations;
   DescriptorCache descriptors{kMaxDescriptorCount};
   FileRemover remover;
 };
@@ -81,6 +117,7 @@ class PosixFile final : public File {
 
   std::uint64_t append_bytes(std::string_view bytes) override {
     volume_->require_space(bytes.size());
+    const OperationTracker::Scope operation(volume_->operations);
     const std::lock_guard lock(append_mutex_);
     const std::uint64_t offset = size_;
     get_descriptor()->write_bytes(offset, bytes);
@@ -90,6 +127,7 @@ class PosixFile final : public File {
   }
 
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const override {
+    const OperationTracker::Scope operation(volume_->operations);
     return get_descriptor()->read_bytes(offset, size);
   }
 
@@ -111,6 +149,7 @@ class PosixFile final : public File {
   // `first_flags` are those of the first open(2). The absence of a file after that is lost data.
   std::shared_ptr<const FileDescriptor> get_descriptor(
       std::optional<int> first_flags = std::nullopt) const {
+    const OperationTracker::Scope operation(volume_->operations);
     const std::lock_guard lock(name_mutex_);
     return volume_->descriptors.get_descriptor(this, [&] {
       const std::filesystem::path path = volume_->directory / name_;
@@ -182,6 +221,9 @@ class PosixFileSystem final : public FileSystem {
   }
 
   std::uint64_t get_free_bytes() override { return volume_->get_free_bytes(); }
+  [[nodiscard]] std::uint64_t get_oldest_operation_id() const override {
+    return volume_->operations.get_oldest_id();
+  }
 
  private:
   static void validate_name(const std::string& name) {

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "base/errors.h"
 #include "storage/file_descriptor.h"
 #include "tests/support/test_directory.h"
@@ -28,6 +30,20 @@ TEST_F(PosixFileSystemTest, AppendsReadsAndReopens) {
   EXPECT_EQ(file_system_->open_file("b")->get_size(), 6);
   file_system_->create_file("a");
   EXPECT_THAT(file_system_->list_files(), ElementsAre("a", "b"));
+}
+
+TEST_F(PosixFileSystemTest, ReportsAnOperationOfAnotherThreadWhileItRuns) {
+  const std::shared_ptr<File> file = file_system_->create_file("a");
+  file->append_bytes(std::string(1 << 20, 'x'));
+  EXPECT_EQ(file_system_->get_oldest_operation_id(), 0);
+  {
+    const std::jthread reader([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) std::ignore = file->read_bytes(0, file->get_size());
+    });
+    while (file_system_->get_oldest_operation_id() == 0) std::this_thread::yield();
+  }
+  EXPECT_THROW(std::ignore = file->read_bytes(1, file->get_size()), CorruptDataError);
+  EXPECT_EQ(file_system_->get_oldest_operation_id(), 0);
 }
 
 TEST_F(PosixFileSystemTest, CreatesItsDirectoryAgainAfterADeletion) {

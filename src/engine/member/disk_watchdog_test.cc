@@ -2,52 +2,58 @@
 
 #include <gtest/gtest.h>
 
-#include "testing/simulation/disk.h"
-
 namespace neroli {
 namespace {
 
-// Runs work at once. While `is_disk_hung`, work that has accessed the disk never completes.
-class HangingExecutor final : public Executor {
+class IdleFileExecutor final : public Executor {
  public:
   void submit_work(std::function<void()> work, std::function<void()> completion) override {
-    const std::int64_t byte_count = disk.get_transferred_bytes();
     work();
-    if (is_disk_hung && disk.get_transferred_bytes() != byte_count) return;
     ++completed_count_;
     completion();
   }
   [[nodiscard]] std::size_t get_thread_count() const override { return 1; }
   [[nodiscard]] std::uint64_t get_completed_count() const override { return completed_count_; }
 
-  simulation::Disk disk;
-  bool is_disk_hung = false;
-
  private:
   std::uint64_t completed_count_ = 0;
 };
 
-TEST(DiskWatchdogTest, DetectsAHangAlthoughTheFileThreadHasNoOtherWork) {
-  HangingExecutor executor;
-  const std::unique_ptr<FileSystem> file_system = executor.disk.mount_file_system();
-  DiskWatchdog watchdog(executor, *file_system);
-  const auto count_reports = [&] {
+class BlockedFileSystem final : public FileSystem {
+ public:
+  std::shared_ptr<File> create_file(const std::string& /*name*/) override { return nullptr; }
+  std::shared_ptr<File> create_temporary_file() override { return nullptr; }
+  std::shared_ptr<File> open_file(const std::string& /*name*/) override { return nullptr; }
+  void remove_file(const std::string& /*name*/) override {}
+  std::vector<std::string> list_files() override { return {}; }
+  std::uint64_t get_free_bytes() override { return 0; }
+  [[nodiscard]] std::uint64_t get_oldest_operation_id() const override { return operation_id; }
+
+  std::uint64_t operation_id = 0;
+};
+
+TEST(DiskWatchdogTest, DetectsABlockedOperationAlthoughTheFileThreadWorks) {
+  IdleFileExecutor executor;
+  BlockedFileSystem file_system;
+  DiskWatchdog watchdog(executor, file_system);
+  const auto count_reports = [&](int second_count) {
     int report_count = 0;
-    for (int second = 0; second < 17; ++second) {
+    for (; second_count > 0; --second_count) {
       report_count += watchdog.check_progress() ? 1 : 0;
       watchdog.start_probe();
     }
     return report_count;
   };
-  EXPECT_EQ(count_reports(), 0);
-  EXPECT_EQ(executor.disk.get_used_bytes(), 0);
-  executor.disk.set_faulty(true);
-  EXPECT_EQ(count_reports(), 0);
+  EXPECT_EQ(count_reports(60), 0);
+  for (file_system.operation_id = 1; file_system.operation_id < 5; ++file_system.operation_id)
+    EXPECT_EQ(count_reports(14), 0);
 
-  executor.disk.set_faulty(false);
-  executor.is_disk_hung = true;
-  EXPECT_EQ(count_reports(), 1);
+  EXPECT_EQ(count_reports(16), 1);
+  EXPECT_EQ(count_reports(60), 0);
   EXPECT_TRUE(watchdog.is_hung());
+  file_system.operation_id = 0;
+  EXPECT_EQ(count_reports(1), 0);
+  EXPECT_FALSE(watchdog.is_hung());
 }
 
 }  // namespace

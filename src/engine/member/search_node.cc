@@ -194,9 +194,10 @@ void SearchNode::remove_jobs(const std::function<bool(const std::string&)>& is_e
 }
 
 void SearchNode::check_disk() {
+  // The only node has no successor, so it waits for its disk.
+  if (resources_.node_count == 1 && !environment_.is_worker()) return;
   const bool has_begun_to_hang = disk_watchdog_.check_progress();
-  if (!members_.empty() && (resources_.node_count > 1 || environment_.is_worker()))
-    disk_watchdog_.start_probe();
+  if (!members_.empty()) disk_watchdog_.start_probe();
   if (!has_begun_to_hang) return;
   record_probe("engine.hung_disk");
   for (const auto& [attempt_id, member] : std::map(members_)) {
