@@ -17,7 +17,11 @@ from selenium.webdriver.support.ui import WebDriverWait
 TIMEOUT_SECONDS = 60
 GECKODRIVER = os.environ.get("NEROLI_GECKODRIVER")
 IS_FIREFOX = GECKODRIVER is not None
+# The browsers resolve this name to 127.0.0.1, but its HTTP origin is not a secure context.
+LOOPBACK_HOST_NAME = "workstation.test"
 CHROMIUM_FLAGS = [
+    f"--host-resolver-rules=MAP {LOOPBACK_HOST_NAME} 127.0.0.1",
+    "--no-proxy-server",
     "--headless",
     "--disable-gpu",
     "--disable-quic",
@@ -66,6 +70,8 @@ def start_firefox(download_directory):
         options.add_argument(flag)
     options.set_preference("browser.download.folderList", 2)  # Use browser.download.dir.
     options.set_preference("browser.download.dir", download_directory)
+    options.set_preference("network.dns.localDomains", LOOPBACK_HOST_NAME)
+    options.set_preference("network.proxy.type", 0)  # No proxy.
     service = create_loopback_service(FirefoxService, GECKODRIVER, log_path=os.devnull)
     return webdriver.Firefox(service=service, options=options)
 

@@ -76,3 +76,16 @@ export function downloadText(name, suffix, text) {
   createElement("a", { href: url, download: words.join("-") + suffix }).click();
   URL.revokeObjectURL(url);
 }
+
+// Needs a recent user gesture. Unlike navigator.clipboard, it also works outside a secure context.
+export function copyText(text) {
+  const focusedElement = document.activeElement;
+  const source = Object.assign(document.createElement("textarea"), { value: text, readOnly: true });
+  Object.assign(source.style, { position: "fixed", top: 0, opacity: 0 });
+  document.body.append(source);
+  source.select();
+  const isCopied = document.execCommand("copy");
+  source.remove();
+  focusedElement.focus({ preventScroll: true });
+  if (!isCopied) throw new Error("The browser denied access to the clipboard.");
+}

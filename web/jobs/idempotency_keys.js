@@ -10,14 +10,20 @@ const listSubmissions = () => JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "[
 const storeSubmissions = (submissions) =>
   localStorage.setItem(STORAGE_KEY, JSON.stringify(submissions.slice(0, MAX_STORED_KEY_COUNT)));
 
+// Returns the FNV-1a hash; crypto.subtle needs a secure context. A collision is harmless, because
+// one key with different puzzles or options gives different jobs.
+const computeDigest = (text) =>
+  new TextEncoder()
+    .encode(text)
+    .reduce((hash, byte) => Math.imul(hash ^ byte, 0x01000193), 0x811c9dc5);
+
 // Returns the same key for each equal `requestText`, until that key is released.
-export async function acquireIdempotencyKey(requestText) {
-  const digestBytes = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(requestText));
-  const digest = new Uint32Array(digestBytes).join("-");
+export function acquireIdempotencyKey(requestText) {
+  const digest = computeDigest(requestText);
   const submissions = listSubmissions();
   const storedKey = submissions.find((submission) => submission.digest === digest)?.key;
   if (storedKey) return storedKey;
-  const key = crypto.randomUUID();
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   storeSubmissions([{ digest, key }, ...submissions]);
   return key;
 }

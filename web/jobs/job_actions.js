@@ -10,7 +10,7 @@ import { openGame } from "../board/play.js";
 import { replaceStart } from "../board/position.js";
 import { ActionGroup } from "../common/actions.js";
 import { BULK_TIMEOUT_MS, requestText } from "../common/api.js";
-import { downloadText } from "../common/dom.js";
+import { copyText, downloadText } from "../common/dom.js";
 import { editPuzzle } from "../editor/editor.js";
 import { getProvenSolution, isActiveJob } from "./job_figures.js";
 import { getJobPath, solvePuzzle } from "./job_requests.js";
@@ -86,5 +86,5 @@ bindHardestAction("solve-hardest", (puzzle, options, signal) =>
   solvePuzzle(deriveNativePuzzle(puzzle), options, signal),
 );
 bindHardestAction("edit-hardest", editPuzzle);
-bindHardestAction("copy-hardest", (puzzle) => navigator.clipboard.writeText(formatPuzzle(puzzle)));
+bindHardestAction("copy-hardest", (puzzle) => copyText(formatPuzzle(puzzle)));
 bindHardestAction("download-hardest", downloadPuzzle);

@@ -48,7 +48,7 @@ export const cancelJobs = (jobIds) => requestBatch("cancel", "ids", jobIds);
 
 // Returns {key, replies}. Until the caller releases `key`, an equal call gives the same jobs.
 async function submitPuzzles(nativePuzzles, options) {
-  const key = await acquireIdempotencyKey(formatExactJson([nativePuzzles, options]));
+  const key = acquireIdempotencyKey(formatExactJson([nativePuzzles, options]));
   const entries = nativePuzzles.map((puzzle, index) => ({
     ...options,
     puzzle,
