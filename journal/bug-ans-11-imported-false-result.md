@@ -8,8 +8,8 @@
 
 **Fix.** Only a driver of this cluster marks a record reusable; export and import clear the mark. An import reads its jobs from a majority first, changes nothing in a complete job, and refuses another result or one that contradicts a `proven_solution`.
 
-An import that runs in the few milliseconds in which the same job completes with another result still quarantines it, because both results may have been reported.
+A tester, also a model, then broke the first fix by importing while a client repeated the same keys. An import now claims its new jobs like a submission, and leaves an unfinished job of another submission to its search. A false record of the very submission that an earlier import left unfinished can still quarantine that job, if its search ends in the same few milliseconds.
 
-**Cost.** After an upgrade or a restore, the first job of each puzzle searches again. An import takes one more round.
+**Cost.** After an upgrade or a restore, the first job of each puzzle searches again. An import takes four more rounds.
 
 **Tests.** `ResultReuseTest` and `cli_backup`. Two tests asserted the old behavior: `solution_test.py` now expects reuse before the export and a search after the import, and the simulator writes its conflicting results below the import.

@@ -6,9 +6,9 @@
 
 **Cause.** An imported record replaced the stored one if its version was higher. Without the coordinator, each submitter read that the job was absent, and wrote its own record.
 
-**Fix.** An import keeps the submission time of a stored job. A majority chooses the time of a new job by single-decree Paxos: always with up to 32 nodes, and on a grid when the coordinator does not answer.
+**Fix.** An import keeps the submission time of a stored job, and claims a new one. A majority chooses the time of a new job by single-decree Paxos: always with up to 32 nodes, and on a grid when the coordinator does not answer.
 
-**Not fixed.** Votes are in memory, so a restart of a voter while the winning submitter is paused between its claim and its write can allow a second time. On a grid, a submission that the coordinator has answered can differ from one that it has not. An import that races with the first submission of its job takes no part in the vote.
+**Not fixed.** Votes are in memory, so a restart of a voter while the winning submitter is paused between its claim and its write can allow a second time. On a grid, a submission that the coordinator has answered can differ from one that it has not.
 
 **Cost.** With up to 32 nodes, a new job with a key takes two rounds in place of one round trip to the coordinator.
 

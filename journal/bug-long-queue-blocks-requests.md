@@ -6,7 +6,7 @@
 
 **Cause.** Every node keeps every unfinished record in memory and charged all of it to its accountant. Only a submission checked the limit, so the queue could take all the memory that requests need.
 
-**Fix.** A node charges the queue only up to its own limit. The memory monitor sees the rest, and leaves room for requests.
+**Fix.** A node charges the queue only up to its own limit. The memory monitor sees the rest, and leaves room for requests. A node that is full nevertheless serves shorter pages.
 
 **Not fixed.** Such a queue still takes a small node beyond `--memory`. That needs a queue of which only a part is in memory.
 

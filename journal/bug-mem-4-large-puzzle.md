@@ -8,6 +8,6 @@
 
 **Fix.** The index knows which share of a record is the puzzle, and the estimate counts that four times. The reader of canonical puzzles no longer lists all tokens. A refused part of a batch answers its entries with 503.
 
-**Not fixed.** The driver of such a job still peaks above 100 MiB. A heap profile shows about 20 copies of the puzzle at once, in the gather's messages, the invitations and the records, and 11 MB in the choice of the key layout. They need shared buffers in all of these layers.
+**Not fixed.** The driver of such a job still peaks above 100 MiB. A heap profile shows about 20 copies of the puzzle at once, in the gather's messages, the invitations and the records, and 11 MB in the choice of the key layout. The import of its record is admitted on any node, and can exceed the limit too. They need shared buffers in all of these layers.
 
-**Test.** `request_isolation_test`: `test_largest_puzzle_is_read_on_the_smallest_node`.
+**Test.** `request_isolation_test`: `test_largest_puzzle_is_read_and_restored_on_the_smallest_node`.

@@ -74,7 +74,7 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
         entry_memory_(budget_.get_accountant().charge_bytes(count_entry_bytes(entries_))) {}
 
   void produce_part(const Responder& respond) {
-    const std::size_t byte_count = select_part(budget_.get_max_part_bytes());
+    const std::size_t byte_count = select_part(budget_.select_part_bytes());
     // A refused reservation fails only the entries of this part.
     const auto send_part = [self = shared_from_this(), respond](HttpResponse part) {
       if (part.status == 200) return respond(std::move(part));

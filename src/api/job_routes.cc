@@ -202,7 +202,7 @@ void serve_job_list(const ApiCallPointer& call) {
         [](const Job& job) { return encode_job(job, JobDetail::kWithoutTimeline); },
         page.next_cursor);
   };
-  const std::size_t page_bytes = call->reply_budget.get_max_part_bytes();
+  const std::size_t page_bytes = call->reply_budget.select_part_bytes();
   reserve_memory(call, page_bytes,
                  [=, query = parse_job_query(*call->request),
                   page_size = parse_page_size(*call->request)](const ApiCallPointer& admitted) {
@@ -319,7 +319,7 @@ void serve_puzzle_check(const ApiCallPointer& call) {
 }
 
 void serve_record_export(const ApiCallPointer& call) {
-  const std::size_t page_bytes = call->reply_budget.get_max_part_bytes();
+  const std::size_t page_bytes = call->reply_budget.select_part_bytes();
   reserve_memory(call, page_bytes, [page_bytes](const ApiCallPointer& admitted) {
     admitted->service.export_records(
         get_query_value(*admitted->request, "cursor"), page_bytes,
@@ -331,17 +331,24 @@ void serve_record_export(const ApiCallPointer& call) {
 
 void serve_record_import(const ApiCallPointer& call) {
   // The records and their copies in messages and in the store take no more than the parser.
-  reserve_memory(
-      call, estimate_parse_bytes(call->request->body), [](const ApiCallPointer& admitted) {
-        run_in_background(
-            admitted, [request = admitted->request] { return parse_import(*request); },
-            [admitted](std::vector<Record> records) {
-              admitted->service.import_records(
-                  std::move(records), bind_response<std::size_t>(admitted, [](std::size_t count) {
-                    return create_json_response(200, {{"imported_count", count}});
-                  }));
-            });
-      });
+  const std::string& body = call->request->body;
+  std::size_t byte_count = estimate_parse_bytes(body);
+  // Any node accepts the largest puzzle, so it must also restore that job's record.
+  constexpr std::size_t kMaxPuzzleRecordTextSize = 9 * kMaxPuzzleBytes;
+  if (body.size() <= kMaxPuzzleRecordTextSize) {
+    byte_count = std::min<std::size_t>(
+        byte_count, call->reply_budget.get_accountant().get_capacity_bytes() / 3);
+  }
+  reserve_memory(call, byte_count, [](const ApiCallPointer& admitted) {
+    run_in_background(
+        admitted, [request = admitted->request] { return parse_import(*request); },
+        [admitted](std::vector<Record> records) {
+          admitted->service.import_records(
+              std::move(records), bind_response<std::size_t>(admitted, [](std::size_t count) {
+                return create_json_response(200, {{"imported_count", count}});
+              }));
+        });
+  });
 }
 
 }  // namespace neroli

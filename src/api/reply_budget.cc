@@ -134,6 +134,12 @@ std::size_t ReplyBudget::get_max_part_bytes() const {
   return std::min(accountant_.get_headroom_bytes() / 4, kMaxPartBytes);
 }
 
+std::size_t ReplyBudget::select_part_bytes() const {
+  const bool is_full =
+      accountant_.get_available_bytes(MemoryClass::kTransient) < get_max_part_bytes();
+  return is_full ? std::min(get_max_part_bytes(), kMaxSmallBytes) : get_max_part_bytes();
+}
+
 const MemoryAccountant& ReplyBudget::get_accountant() const { return accountant_; }
 
 void ReplyBudget::reserve_bytes(std::size_t byte_count, Responder respond,

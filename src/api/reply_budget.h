@@ -19,6 +19,8 @@ class ReplyBudget {
 
   // Returns the memory that one page, or one part of a batch response, should take at most.
   [[nodiscard]] std::size_t get_max_part_bytes() const;
+  // Returns that size, or on a full node one that is granted nevertheless.
+  [[nodiscard]] std::size_t select_part_bytes() const;
   [[nodiscard]] const MemoryAccountant& get_accountant() const;
 
   // Calls `produce` once `byte_count` bytes are reserved. `produce` calls its argument once,

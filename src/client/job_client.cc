@@ -21,7 +21,8 @@ constexpr std::size_t kMaxBatchBytes = std::size_t{3} << 20;  // The server acce
 constexpr std::chrono::minutes kWaitRetryTimeout{2};
 // Added to the response timeout, so that a large request to a slow node is not abandoned.
 constexpr milliseconds kTimeoutPerItem{10};
-constexpr milliseconds kTimeoutPerMebibyte{1'000};
+// The upload of an import counts toward its timeout. This allows 0.27 Mbit/s.
+constexpr milliseconds kTimeoutPerKibibyte{30};
 constexpr milliseconds kPageTimeout{2'000};
 constexpr milliseconds kQueuePollInterval{50};
 constexpr int kStatusBadRequest = 400;
@@ -240,7 +241,7 @@ void JobClient::import_records(std::span<const Json> records, const RefusalHandl
     try {
       std::string body = serialize_batch("records", batch);
       const milliseconds extra_timeout =
-          (std::ssize(batch) * kTimeoutPerItem) + ((std::ssize(body) >> 20) * kTimeoutPerMebibyte);
+          (std::ssize(batch) * kTimeoutPerItem) + ((std::ssize(body) >> 10) * kTimeoutPerKibibyte);
       cluster_.send_request({Method::kPost, "/v1/records", std::move(body)}, extra_timeout);
     } catch (const BadRequestError& error) {
       // One record makes a node refuse the whole request.

@@ -194,16 +194,12 @@ class ReplicatedJobService final : public JobService {
         ids.push_back(compute_solution_record_id(record->id));
       }
     }
-    const auto write_changes = [=, this](const std::vector<Record>& stored_records) {
-      try {
-        write_records(
-            plan_import(records, stored_records),
-            forward_errors<std::monostate>(callback, [=](std::monostate) { callback(job_count); }));
-      } catch (const InputError& error) {
-        reject_argument(callback, error.what());
-      }
-    };
-    replicator_.read_records(ids, require_majority(callback, write_changes));
+    const auto on_written =
+        forward_errors<std::monostate>(callback, [=](std::monostate) { callback(job_count); });
+    replicator_.read_records(
+        ids, require_majority(callback, [=, this](const std::vector<Record>& stored_records) {
+          claim_and_import(records, stored_records, on_written);
+        }));
   }
 
   void write_records(std::vector<Record> records,
@@ -269,6 +265,38 @@ class ReplicatedJobService final : public JobService {
     timers_.run_after({},
                       [callback, error = ServiceError{ServiceErrorCode::kInvalidArgument,
                                                       std::move(message)}] { callback(error); });
+  }
+
+  // Without the claim, a concurrent submission of a new job would get a second record.
+  void claim_and_import(const std::vector<Record>& records,
+                        const std::vector<Record>& stored_records,
+                        const ServiceCallback<std::monostate>& callback) {
+    std::set<JobId> known_ids;
+    for (const Record& record : stored_records) {
+      if (record) known_ids.insert(record->id);
+    }
+    std::vector<Record> new_records;
+    for (const Record& record : records) {
+      if (!record->summary.is_solution_record && known_ids.insert(record->id).second)
+        new_records.push_back(clear_reusable_flag(record));
+    }
+    const auto write_changes = [=, this](std::vector<Record> selected_records) {
+      std::vector<Record> known_records = stored_records;
+      known_records.insert(known_records.end(), selected_records.begin(), selected_records.end());
+      try {
+        std::ranges::move(plan_import(records, known_records),
+                          std::back_inserter(selected_records));
+      } catch (const InputError& error) {
+        return reject_argument(callback, error.what());
+      }
+      write_records(std::move(selected_records), callback);
+    };
+    try {
+      plan_import(records, stored_records);  // A claim can already store a record.
+    } catch (const InputError& error) {
+      return reject_argument(callback, error.what());
+    }
+    admission_.get_claims().claim_records(new_records, require_majority(callback, write_changes));
   }
 
   void cancel_records(std::vector<Record> records,

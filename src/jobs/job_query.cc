@@ -44,6 +44,31 @@ bool includes_record_state(const JobQuery& query, RecordState state) {
   return query.includes_state(JobState::kQueued) || query.includes_state(JobState::kRunning);
 }
 
+// Writes the differences in hexadecimal, each with its last digit from 'g' to 'v'.
+std::string format_bounds(const std::vector<std::int64_t>& bounds_us) {
+  std::string text;
+  std::uint64_t previous_us = 0;
+  for (const std::uint64_t bound_us : bounds_us) {
+    const std::uint64_t difference_us = bound_us - std::exchange(previous_us, bound_us);
+    if (difference_us >= 16) text += fmt::format("{:x}", difference_us / 16);
+    text += static_cast<char>('g' + (difference_us % 16));
+  }
+  return text;
+}
+
+std::vector<std::int64_t> parse_bounds(std::string_view text) {
+  std::vector<std::int64_t> bounds_us;
+  std::uint64_t bound_us = 0;
+  for (std::string_view::const_iterator digit = text.begin(); digit != text.end(); ++digit) {
+    std::uint64_t leading_digits = 0;
+    digit = std::from_chars(digit, text.end(), leading_digits, 16).ptr;
+    if (digit == text.end()) break;
+    bound_us += (16 * leading_digits) + (*digit - 'g');
+    bounds_us.push_back(static_cast<std::int64_t>(bound_us));
+  }
+  return bounds_us;
+}
+
 }  // namespace
 
 ListedJob view_record(const StoredRecord& record) {
@@ -100,7 +125,7 @@ std::string convert_to_lowercase(std::string text) {
 
 std::vector<std::int64_t> compute_unranked_bounds(std::vector<std::int64_t> times_us,
                                                   std::int64_t first_new_time_us) {
-  constexpr std::size_t kMaxGapCount = 255;  // Keeps a cursor below 5 KB.
+  constexpr std::size_t kMaxBoundsTextSize = 7000;  // Proxies limit a URL to about 8 KB.
   std::erase_if(times_us, [&](std::int64_t time_us) { return time_us >= first_new_time_us; });
   times_us.push_back(first_new_time_us);
   std::vector<std::pair<std::int64_t, std::int64_t>> gaps;
@@ -109,20 +134,18 @@ std::vector<std::int64_t> compute_unranked_bounds(std::vector<std::int64_t> time
     if (start_us < times_us[index]) gaps.emplace_back(start_us, times_us[index]);
   }
   std::ranges::sort(gaps, {}, [](const auto& gap) { return gap.first - gap.second; });
-  gaps.resize(std::min(gaps.size(), kMaxGapCount));
-  std::vector<std::int64_t> bounds{times_us.front()};
-  for (const auto& [start_us, end_us] : gaps) bounds.insert(bounds.end(), {start_us, end_us});
-  std::ranges::sort(bounds);
-  return bounds;
+  for (;; gaps.resize(gaps.size() * 7 / 8)) {
+    std::vector<std::int64_t> bounds{times_us.front()};
+    for (const auto& [start_us, end_us] : gaps) bounds.insert(bounds.end(), {start_us, end_us});
+    std::ranges::sort(bounds);
+    if (format_bounds(bounds).size() <= kMaxBoundsTextSize) return bounds;
+  }
 }
 
 std::string format_cursor(const ListKey& key, const std::vector<std::int64_t>& unranked_bounds_us) {
-  std::string cursor = fmt::format("{}.{}.{}{}", key.count, key.submitted_at_us,
-                                   format_job_id(key.id), boost::algorithm::hex_lower(key.name));
-  std::uint64_t previous_us = 0;
-  for (const std::uint64_t bound_us : unranked_bounds_us)
-    cursor += fmt::format(".{:x}", bound_us - std::exchange(previous_us, bound_us));
-  return cursor;
+  return fmt::format("{}.{}.{}{}{}{}", key.count, key.submitted_at_us, format_job_id(key.id),
+                     boost::algorithm::hex_lower(key.name), unranked_bounds_us.empty() ? "" : ".",
+                     format_bounds(unranked_bounds_us));
 }
 
 bool apply_cursor(std::string_view cursor, PageQuery& page) {
@@ -134,13 +157,7 @@ bool apply_cursor(std::string_view cursor, PageQuery& page) {
   std::from_chars(fields[0].begin(), fields[0].end(), key.count);
   std::from_chars(fields[1].begin(), fields[1].end(), key.submitted_at_us);
   std::vector<std::int64_t>& bounds = page.query.unranked_bounds_us;
-  std::uint64_t bound_us = 0;
-  for (std::size_t index = 3; index < fields.size(); ++index) {
-    std::uint64_t difference_us = 0;
-    std::from_chars(fields[index].begin(), fields[index].end(), difference_us, 16);
-    bound_us += difference_us;
-    bounds.push_back(static_cast<std::int64_t>(bound_us));
-  }
+  if (fields.size() > 3) bounds = parse_bounds(fields[3]);
   return format_cursor(key, bounds) == cursor && std::ranges::is_sorted(bounds) &&
          (bounds.empty() || page.query.is_sorted_by_result());
 }

@@ -33,6 +33,11 @@ Record merge_imported_record(const Record& imported, const Record& stored,
                       fields.solved_job_id().empty() ? "result" : "proven solution");
   }
   if (state <= stored->version.state) return nullptr;
+  // The search of this cluster's own submission can end, and be reported, at any time.
+  if (stored->version.state == RecordState::kSubmitted &&
+      stored->submitted_at_us != imported->submitted_at_us) {
+    return nullptr;
+  }
   if (state == RecordState::kComplete &&
       get_version(stored_solution).state == RecordState::kComplete) {
     require_agreement(decode_result(fields.outcome().result()).solution ==

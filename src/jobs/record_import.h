@@ -6,8 +6,9 @@ namespace neroli {
 
 // Returns the record that an import of `imported` writes, or null if it changes nothing. `stored`
 // and `stored_solution` are this cluster's record and solution record of the job, or null.
-// A stored job keeps its submission time, name, tag and priority, and a complete one its whole
-// record. No imported result is reusable. Throws InputError if `imported` contradicts the job.
+// A stored job keeps its submission time, name, tag and priority, and its whole record if it is
+// complete, or unfinished and from another submission. No imported result is reusable. Throws
+// InputError if `imported` contradicts the job.
 Record merge_imported_record(const Record& imported, const Record& stored,
                              const Record& stored_solution);
 

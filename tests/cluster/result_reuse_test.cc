@@ -120,6 +120,26 @@ TEST(ResultReuseTest, ImportChangesNoCompleteJobEvenThroughANodeThatLacksIt) {
   }
 }
 
+TEST(ResultReuseTest, ImportChangesNoJobThatAConcurrentSubmissionHasShown) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    TestCluster cluster(3, seed);
+    const JobSubmission submission{"", "small", "key", {}};
+    stored::JobRecord fields;
+    fields.set_id(encode_job_id(compute_job_id(submission)));
+    fields.set_canonical_puzzle(submission.canonical_puzzle);
+    fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
+    cluster.simulator.schedule_action(seed * seed * 3us, [&] {
+      cluster.get_service(1).import_records({encode_record(fields, RecordState::kComplete)},
+                                            [](const auto&) {});
+    });
+    const Job accepted = get_value(cluster.submit_jobs(0, {submission})).at(0);
+    cluster.simulator.run_for(5s);
+    const Job job = get_value(cluster.get_job(2, accepted.id));
+    EXPECT_EQ(job.state, JobState::kComplete) << "seed=" << seed;
+    EXPECT_EQ(job.submitted_at, accepted.submitted_at) << "seed=" << seed;
+  }
+}
+
 TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinishedJob) {
   TestCluster cluster(3);
   const Job job = cluster.submit_job(0, "held");
@@ -131,6 +151,11 @@ TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinished
   get_value(import_fields(cluster, 1, fields, RecordState::kSubmitted));
   EXPECT_EQ(read_job_fields(cluster, job).generation(), 0);
 
+  fields.mutable_outcome();
+  get_value(import_fields(cluster, 1, fields, RecordState::kComplete));
+  EXPECT_FALSE(get_value(cluster.get_job(2, job.id)).has_ended()) << "another submission's result";
+
+  fields.set_submitted_at_us(read_job_fields(cluster, job).submitted_at_us());
   stored::Move& move = *fields.mutable_outcome()->mutable_result()->mutable_solution()->add_moves();
   move.set_piece("A");
   move.set_path("R");

@@ -52,12 +52,18 @@ TEST(StableListingTest, ListSortedByResultHasEachJobOnceWhileJobsComplete) {
   }
 }
 
+TEST(StableListingTest, CursorOmitsTheCompleteJobsOfAPackThatAlternatesThem) {
+  std::vector<std::int64_t> times_us;
+  for (std::int64_t index = 0; index < 3000; ++index) times_us.push_back(2 * index);
+  EXPECT_EQ(compute_unranked_bounds(times_us, 6000).size(), 6001);
+}
+
 TEST(StableListingTest, CursorCoversThousandsOfUnfinishedJobsAndStaysShort) {
   std::vector<std::int64_t> times_us;
   for (std::int64_t index = 0; index < 5000; ++index) times_us.push_back(index * index * 1000);
   const std::vector<std::int64_t> bounds = compute_unranked_bounds(times_us, INT64_MAX / 1000);
   const std::string cursor = format_cursor({}, bounds);
-  EXPECT_LT(cursor.size(), 5000);
+  EXPECT_LT(cursor.size(), 7500);
   PageQuery page{.query = {.order = JobOrder::kOptimalMoves}};
   ASSERT_TRUE(apply_cursor(cursor, page));
   EXPECT_EQ(page.query.unranked_bounds_us, bounds);

@@ -79,7 +79,7 @@ class RequestIsolationTest(ClusterTestCase):
         self.assertEqual(self.list_statuses("cancel", {"ids": [job_id] * 1000}), [200] * 1000)
         self.assertLess(read_peak_mebibytes(self.processes[0].pid), 128)
 
-    def test_largest_puzzle_is_read_on_the_smallest_node(self):
+    def test_largest_puzzle_is_read_and_restored_on_the_smallest_node(self):
         self.start_cluster(1, "--memory=64MiB")
         goals = ["\n".join(format_grid(SIDE * SIDE - 1 - index, "_")) for index in range(950)]
         body = json.dumps({"start": format_grid(0, "."), "goal": goals})
@@ -93,6 +93,10 @@ class RequestIsolationTest(ClusterTestCase):
         self.assertEqual(status, 202, content)
         job = self.call_api("GET", JOB_PATH, 200, id=json.loads(content)["id"], wait=60)
         self.assertEqual(job["result"]["reachable_positions"], SIDE * SIDE)
+
+        records = self.call_api("GET", "/v1/records", 200)["records"]
+        self.start_cluster(1, "--memory=64MiB")
+        self.call_api("POST", "/v1/records", 200, {"records": records})
 
     def test_imported_queue_beyond_the_limit_can_be_listed(self):
         self.start_cluster(1, "--memory=1GiB")

@@ -22,7 +22,9 @@ namespace {
 using client::Json;
 
 constexpr std::size_t kMaxBatchRecordCount = 1000;
-constexpr std::size_t kMaxBatchRecordBytes = std::size_t{2} << 20;
+// A node waits 30 s for a body, also on a slow link.
+constexpr std::size_t kMaxBatchRecordBytes = std::size_t{512} << 10;
+constexpr std::size_t kLargeRecordBytes = std::size_t{2} << 20;
 constexpr std::size_t kImportConnectionCount = 4;
 constexpr unsigned kMaxValidationThreadCount = 16;
 
@@ -148,7 +150,7 @@ ExitStatus run_import(const Options& options) {
         for (const Json& line : records) tally.count_record(line);
       });
   const auto is_large = [](const Json& line) {
-    return line.get_ref<const std::string&>().size() > kMaxBatchRecordBytes;
+    return line.get_ref<const std::string&>().size() > kLargeRecordBytes;
   };
   std::atomic<bool> has_large_record = false;
   process_record_batches(backup, kImportConnectionCount, "imported",

@@ -28,6 +28,9 @@ class Admission {
   void admit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                   ServiceCallback<std::vector<Record>> callback);
 
+  // An import claims its new jobs like a submission.
+  Claims& get_claims() { return claims_; }
+
  private:
   struct Batch {
     std::vector<JobSubmission> submissions;
