@@ -132,6 +132,19 @@ TEST(StableListingTest, JobThatIsCancelledWhileItsDriverIsPausedKeepsItsProgress
   EXPECT_EQ(get_value(cluster.get_job(2, id)).progress.value().positions_so_far, kScriptedProgress);
 }
 
+TEST(StableListingTest, DriverThatCannotCommitItsSolutionIsReplacedOnAGrid) {
+  TestCluster cluster(36);
+  const std::string id = cluster.submit_job(7, "held").id;
+  cluster.simulator.get_network().set_message_hook([](const simulation::Message& message) {
+    const bool has_solution = message.payload.find("uncommitted") != std::string::npos;
+    return simulation::MessageAction{.copy_count = has_solution ? 0U : 1U};
+  });
+  cluster.get_host(7).report_solution(id, {{"uncommitted", "L"}});
+  cluster.get_host(7).fail_search(id, "limit", {});
+  cluster.wait_for_search_count(2);
+  EXPECT_NE(cluster.searches[1].node_id, 7);
+}
+
 TEST(StableListingTest, RefusedPackLeavesNoUnlistedJobInTheQueue) {
   for (const std::size_t node_count : {5, 40}) {
     TestCluster cluster(node_count);

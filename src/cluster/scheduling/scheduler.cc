@@ -22,6 +22,9 @@ constexpr std::size_t kMaxExemptSearchCount = 64;
 constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
 constexpr std::size_t kSearchBytesPerRecordByte = 5;
 constexpr Duration kCommitRetryDelay = milliseconds(250);
+// A driver that cannot store an outcome for this long asks for a successor.
+constexpr Duration kResignationDelay = milliseconds(10'000);
+constexpr Duration kResignationRetryDelay = milliseconds(1000);
 // While this node works through a backlog, the outcome of a job in a pack waits this long for the
 // others.
 constexpr Duration kOutcomeBatchDelay = milliseconds(500);
@@ -274,13 +277,28 @@ std::optional<stored::JobRecord> Scheduler::finish_search(const std::string& job
 
 void Scheduler::publish_outcome(const Record& outcome) {
   const auto found = jobs_.find(outcome->id);
-  if (found != jobs_.end() && outcome->version.state == RecordState::kFailed &&
-      found->second.solution) {
+  if (found == jobs_.end()) return;
+  schedule_resignation(found->second, kResignationDelay);
+  if (outcome->version.state == RecordState::kFailed && found->second.solution) {
     // A client that stops polling at the failure must have seen the solution.
     commit_solution(found->second, [this, outcome] { store_outcome(outcome); });
   } else {
     store_outcome(outcome);
   }
+}
+
+// On a grid, heartbeats can reach a node that cannot reach a majority. No other node would then
+// replace it. Each request goes to another successor, because it can reach only some.
+void Scheduler::schedule_resignation(DrivenJob& job, Duration delay) {
+  const Environment& environment = context_.environment;
+  if (is_full_mesh(environment)) return;
+  job.resignation_timer = environment.clock->start_timer(delay, [&, this] {
+    if (membership_.get_coordinator_id()) {
+      replace_driver(format_job_id(job.record->id), environment.node_id,
+                     environment.generate_random(), /*is_planned=*/false);
+    }
+    schedule_resignation(job, kResignationRetryDelay);
+  });
 }
 
 void Scheduler::store_outcome(const Record& outcome) {

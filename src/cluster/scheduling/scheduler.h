@@ -64,6 +64,7 @@ class Scheduler final : public SearchHost {
     std::optional<std::vector<Move>> solution{};
     std::unique_ptr<Timer> solution_timer{};  // Until the commit of `solution` starts.
     bool has_released_slot = false;
+    std::unique_ptr<Timer> resignation_timer{};  // From the end of the search.
   };
 
   void handle_request(NodeId origin, const std::string& payload,
@@ -78,6 +79,7 @@ class Scheduler final : public SearchHost {
   // Returns std::nullopt if the search was stopped.
   std::optional<stored::JobRecord> finish_search(const std::string& job_id);
   void publish_outcome(const Record& outcome);
+  void schedule_resignation(DrivenJob& job, Duration delay);
   void store_outcome(const Record& outcome);
   void commit_solution(DrivenJob& job, const std::function<void()>& on_committed = nullptr);
   void commit_submission(const Record& record);
