@@ -91,7 +91,8 @@ paths:
           in: query
           description: >-
             A job without that figure sorts below all others. A job that had not ended at the first
-            page keeps that position on all pages, so that it is listed once. Names are compared by
+            page keeps that position on all pages, so that it is listed once. Among thousands of such
+            jobs, complete ones that were submitted between them can sort there too. Names are compared by
             their first 128 bytes.
           schema:
             type: string

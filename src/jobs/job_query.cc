@@ -128,6 +128,7 @@ std::vector<std::int64_t> compute_unranked_bounds(std::vector<std::int64_t> time
   constexpr std::size_t kMaxBoundsTextSize = 7000;  // Proxies limit a URL to about 8 KB.
   std::erase_if(times_us, [&](std::int64_t time_us) { return time_us >= first_new_time_us; });
   times_us.push_back(first_new_time_us);
+  std::ranges::sort(times_us);
   std::vector<std::pair<std::int64_t, std::int64_t>> gaps;
   for (std::size_t index = 1; index < times_us.size(); ++index) {
     const std::int64_t start_us = times_us[index - 1] + 1;

@@ -98,7 +98,7 @@ class PageSelector {
 // Converts only ASCII letters.
 std::string convert_to_lowercase(std::string text);
 
-// Returns the bounds of intervals that fit into a cursor, and cover the ascending `times_us` and
+// Returns the bounds of intervals that fit into a cursor, and cover `times_us` and
 // every time from `first_new_time_us`, and as little else as possible.
 std::vector<std::int64_t> compute_unranked_bounds(std::vector<std::int64_t> times_us,
                                                   std::int64_t first_new_time_us);

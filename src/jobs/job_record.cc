@@ -21,6 +21,13 @@ namespace neroli {
 namespace {
 
 constexpr std::string_view kExportPrefix = "neroli-record-1:";
+// A reader of only version 1 may take a record with solution_only for one with counts.
+constexpr std::string_view kSolutionOnlyExportPrefix = "neroli-record-2:";
+
+std::string format_digest_and_bytes(const StoredRecord& record) {
+  return fmt::format("{:016x}:{}", record.version.digest,
+                     boost::algorithm::hex_lower(record.bytes));
+}
 
 JobId compute_sha256(std::string_view bytes) {
   // Fetching the algorithm for each call would take as long as hashing a record.
@@ -257,18 +264,19 @@ std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
 }
 
 std::string format_exported_record(const StoredRecord& record) {
-  return fmt::format("{}{:016x}:{}", kExportPrefix, record.version.digest,
-                     boost::algorithm::hex_lower(record.bytes));
+  return std::string(parse_fields(record).solution_only() ? kSolutionOnlyExportPrefix
+                                                          : kExportPrefix) +
+         format_digest_and_bytes(record);
 }
 
 Record parse_exported_record(std::string_view line) {
-  if (!line.starts_with(kExportPrefix)) {
+  if (!line.starts_with(kExportPrefix) && !line.starts_with(kSolutionOnlyExportPrefix)) {
     throw InputError(fmt::format("record does not start with \"{}\"", kExportPrefix));
   }
   try {
     Record record =
         decode_record(decode_hexadecimal(line.substr(line.rfind(':') + 1)).value_or(""));
-    if (format_exported_record(*record) == line) return record;
+    if (format_digest_and_bytes(*record) == line.substr(kExportPrefix.size())) return record;
   } catch (const CorruptDataError& error) {
     throw InputError(fmt::format("record is corrupt: {}", error.what()));
   }

@@ -54,7 +54,13 @@ class BackupTest(CommandTest):
         old_backup = json.loads((self.directory / "old/backup.json").read_text())
         new_backup = json.loads(self.run_neroli("export").stdout)
         self.assertEqual(new_backup["neroli_backup"], 2)
-        self.assertCountEqual(new_backup["records"], old_backup["records"])
+        self.assertCountEqual(
+            [line.split(":", 1)[1] for line in new_backup["records"]],
+            [line.split(":", 1)[1] for line in old_backup["records"]],
+        )
+        # One job with solution_only and two solution records, which release 0.3.0 must refuse.
+        new_lines = [line for line in new_backup["records"] if line.startswith("neroli-record-2:")]
+        self.assertEqual(len(new_lines), 3)
         self.assert_old_jobs_present_but_not_reused(old_jobs)
 
     def test_stores_of_the_previous_release_open_with_a_result_that_is_too_large(self):

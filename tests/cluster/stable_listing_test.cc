@@ -52,6 +52,21 @@ TEST(StableListingTest, ListSortedByResultHasEachJobOnceWhileJobsComplete) {
   }
 }
 
+TEST(StableListingTest, ListSortedByResultHasACancelledJobThatCompletesMeanwhile) {
+  TestCluster cluster(1);
+  const std::string id = cluster.submit_job(0, "held").id;
+  get_value(cluster.cancel_job(0, id));
+  cluster.solve_job(0, "small");
+  const JobQuery query{.order = JobOrder::kReachablePositions};
+  const JobPage first_page = read_list_page(cluster, 0, query, "", 1);
+  stored::JobRecord fields =
+      parse_fields(cluster.get_store(0).read_record(parse_job_id(id).value()).value());
+  fields.mutable_outcome()->mutable_result()->set_reachable_positions(1U << 30);
+  get_value(cluster.call_service<std::size_t>(
+      0, &JobService::import_records, std::vector{encode_record(fields, RecordState::kComplete)}));
+  EXPECT_EQ(read_list_page(cluster, 0, query, first_page.next_cursor, 1).jobs.at(0).id, id);
+}
+
 TEST(StableListingTest, CursorOmitsTheCompleteJobsOfAPackThatAlternatesThem) {
   std::vector<std::int64_t> times_us;
   for (std::int64_t index = 0; index < 3000; ++index) times_us.push_back(2 * index);

@@ -16,6 +16,26 @@ def format_grid(cell_index, background):
     return [cells[index : index + SIDE] for index in range(0, len(cells), SIDE)]
 
 
+def create_ring_puzzle(label_length):
+    """Returns a winding ring with one empty cell, which one piece travels halfway around."""
+    ring = []
+    for row in range(0, 12, 2):
+        columns = list(range(2, SIDE))[:: -1 if row % 4 else 1]
+        ring += [(row, column) for column in columns] + [(row + 1, columns[-1])]
+    ring[-1:] = [(10, 1), *((row, 0) for row in range(10, -1, -1)), (0, 1)]
+
+    def draw_pieces(cells):
+        grid = [["#"] * SIDE for _ in range(11)]
+        for row, column in ring:
+            grid[row][column] = "."
+        for index, (row, column) in enumerate(cells):
+            grid[row][column] = str(index).rjust(label_length, "p")
+        return grid
+
+    start, goal = draw_pieces(ring[:-1]), draw_pieces([ring[len(ring) // 2]])
+    return {"metric": "step", "start": start, "goal": goal}
+
+
 class RequestIsolationTest(ClusterTestCase):
     def post_batch(self, operation, body):
         text = body if isinstance(body, str) else json.dumps(body)
@@ -97,6 +117,12 @@ class RequestIsolationTest(ClusterTestCase):
         records = self.call_api("GET", "/v1/records", 200)["records"]
         self.start_cluster(1, "--memory=64MiB")
         self.call_api("POST", "/v1/records", 200, {"records": records})
+
+    def test_result_that_the_node_could_not_report_fails_its_job(self):
+        self.start_cluster(1, "--memory=64MiB")
+        job = self.submit_job(create_ring_puzzle(label_length=64), wait=60)
+        job = self.call_api("GET", JOB_PATH, 200, id=job["id"], wait=60)
+        self.assertIn("too large to report", job["error"])
 
     def test_imported_queue_beyond_the_limit_can_be_listed(self):
         self.start_cluster(1, "--memory=1GiB")
