@@ -70,6 +70,22 @@ TEST(SchedulerTest, ResumesAJobOnceAfterEachKindOfDriverLoss) {
   }
 }
 
+TEST(SchedulerTest, ReplacedDriverCommitsNoFailure) {
+  for (const std::size_t node_count : {3, 40}) {
+    TestCluster cluster(node_count);
+    const std::string id = cluster.submit_job(0, "held").id;
+    cluster.simulator.run_for(1s);
+    cluster.simulator.get_network().partition_nodes({0});
+    cluster.wait_for_search_count(2);
+    cluster.get_host(0).fail_search(id, "max_seconds", {});
+    cluster.simulator.run_for(5s);
+    cluster.simulator.get_network().heal_links();
+    cluster.simulator.run_for(15s);
+    EXPECT_EQ(get_value(cluster.get_job(0, id)).state, JobState::kRunning)
+        << "node_count=" << node_count;
+  }
+}
+
 TEST(SchedulerTest, ReplacedDriverStopsWhenItReturns) {
   TestCluster cluster(3);
   const std::string id = cluster.submit_job(0, "held").id;

@@ -333,14 +333,30 @@ void Scheduler::commit_submission(const Record& record) {
 void Scheduler::commit_outcome(const Record& outcome, const Record& committed_record) {
   const bool is_in_pack = jobs_.at(outcome->id).rank.scheduling_class.is_in_pack;
   const Duration max_delay = has_backlog_ && is_in_pack ? kOutcomeBatchDelay : Duration::zero();
-  if (outcome->submitted_at_us == committed_record->submitted_at_us) {
-    return commit_record(outcome, max_delay);
-  }
+  const auto commit = [&](const Record& record) {
+    record->version.state == RecordState::kFailed ? commit_failure(record, max_delay)
+                                                  : commit_record(record, max_delay);
+  };
+  if (outcome->submitted_at_us == committed_record->submitted_at_us) return commit(outcome);
   // Another submission of the job was committed: keep its result, or else its submission time.
   if (committed_record->version.state >= RecordState::kComplete) return;
   stored::JobRecord fields = parse_fields(*outcome);
   fields.set_submitted_at_us(committed_record->submitted_at_us);
-  commit_record(encode_record(std::move(fields), outcome->version.state), max_delay);
+  commit(encode_record(std::move(fields), outcome->version.state));
+}
+
+// A failed record outranks that of any successor, whose search need not fail. It is therefore
+// stored nowhere until a majority has shown that the job has no other driver.
+void Scheduler::commit_failure(const Record& failure, Duration max_delay) {
+  replicator_.commit_proposals({{failure->id, nullptr}}, max_delay, [=, this](const auto& records) {
+    if (!jobs_.contains(failure->id)) return;
+    if (!records) {
+      context_.timers.run_after(kCommitRetryDelay, [=, this] { commit_failure(failure, {}); });
+      return;
+    }
+    if (const Record& current = records->front()) observe_record(current, std::nullopt);
+    if (jobs_.contains(failure->id)) commit_record(failure, {});
+  });
 }
 
 void Scheduler::commit_record(const Record& record, Duration max_delay,

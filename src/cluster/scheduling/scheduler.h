@@ -85,6 +85,7 @@ class Scheduler final : public SearchHost {
   void commit_solution(DrivenJob& job, const std::function<void()>& on_committed = nullptr);
   void commit_submission(const Record& record);
   void commit_outcome(const Record& outcome, const Record& committed_record);
+  void commit_failure(const Record& failure, Duration max_delay);
   void commit_record(const Record& record, Duration max_delay,
                      const std::function<void()>& on_committed = nullptr);
 
