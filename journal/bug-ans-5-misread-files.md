@@ -15,7 +15,7 @@ line's position or first characters, without asking whether it could also be dat
 | A name such as `Orientation` or `Wall: 1` | The first header decides the format, not the rows below it. |
 | `red` beside `green` or `blue` | A color, not the target's flag |
 | A pack's `kind` column; a car list's `metric` column | Applied |
-| A border of `#` or `x` with an arrow | A frame. Any other row of walls across the exit is an error, which covers irregular frames and boards on one line. |
+| A border of `#` or `x` with an arrow | A frame. Any other row of walls across the exit is an error, which covers irregular frames, and so is a border on one line. |
 | A gap in a spaced frame; a marker behind tabs | The exit. A gap at a corner is an error. |
 | A title as wide as the grid | An error. A row of words above an exit marker is a row. |
 | A size line above tiles | Keeps the warning about the assumed goal |
@@ -24,6 +24,11 @@ line's position or first characters, without asking whether it could also be dat
 | Several `RH-input` sections; indented JSON lines; linked directories | All read |
 | A duplicate key in one element; a pack of only invalid rows | Each row is reported alone. |
 | A second JimSlide command on a line | An error |
+
+**Failed attempt.** The first fix parsed each line above a header as CSV and looked in the board's column. A third model showed that
+this lost bare boards and rows with a quote or a line break, and took dates and titles in capitals for boards. Such a line is now split
+at every separator and quote, and any part that has a board's symbols counts. That model also showed six valid files that the new
+rules for titles, names and comments refused; each rule is now narrower.
 
 **Rejected.** Reading the rows above a CSV header as data would suit a sorted sheet, but the manual has called those
 lines ignored, so a file may rely on that. A title in capitals that is as wide as the grid still reads as a row:

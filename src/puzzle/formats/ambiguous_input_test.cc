@@ -47,6 +47,29 @@ TEST(AmbiguousCsvTest, ReportsRowsAboveTheHeader) {
             make_two_car_lot('X'));
 }
 
+TEST(AmbiguousCsvTest, FindsRowsAboveTheHeaderThatAreNotValidCsv) {
+  const std::string board = kLotLine;
+  for (const std::string& row :
+       {board, "02 " + board + " 21", "6\" tray," + board, "a,\"two\nlines\"," + board}) {
+    EXPECT_THAT(summarize_entries(row + "\nname,board\nYard," + kLotLine),
+                ElementsAre(HasSubstr("above the header"), "Yard"))
+        << row;
+  }
+  EXPECT_THAT(parse_error("A,\"a\nb\",V,3,2,2\ncar,notes,orientation,col,row,length\nX,,H,1,3,2",
+                          {.board_size = 6}),
+              HasSubstr("line 2: the row is above the header"));
+}
+
+TEST(AmbiguousCsvTest, TakesNoTitleOrCommentForABoard) {
+  for (const std::string text : {"Exported 08/01/2027", "CHALLENGES", "Pack,easy/medium/hard"}) {
+    EXPECT_THAT(
+        summarize_entries(text + "\nboard,name\n# updated," + text + "\n" + kLotLine + ",Yard"),
+        ElementsAre("Yard"))
+        << text;
+  }
+  EXPECT_EQ(parse_error("board,exit\n...#/.AA#/...#/...#,left"), "");
+}
+
 TEST(AmbiguousCsvTest, ReadsNamesThatLookLikeOtherFormats) {
   for (const std::string name : {"Orientation", "Wall: part 1", "start = here"}) {
     const std::string text = "name,board\n" + name + "," + kLotLine;
@@ -97,13 +120,14 @@ TEST(AmbiguousCarListTest, RequiresTheFormatIfCoordinatesHaveASecondReading) {
 }
 
 TEST(AmbiguousCarLinesTest, TakesNoMistypedVehicleForAName) {
-  for (const std::string line :
-       {"3 1 v2", "3,1,v,2", "3 1 2", "B 3 1 v 2", "3 1 v 2 truck", "3 1 v"}) {
+  for (const std::string line : {"3 1 v2", "3,1,v,2", "3 1 2", "B 3 1 v 2", "3 1 v 2 truck",
+                                 "3 1 v", "3 1", "3 1v2", "truck 5 0 vert 3"}) {
     EXPECT_THAT(summarize_entries("6\n0 2 h 2\n" + line + "\n\n6\n0 2 h 2", {}, "lots.txt"),
                 ElementsAre(HasSubstr("line 3: "), "lots:5"))
         << line;
   }
-  for (const std::string name : {"Level 1-2-3", "1-2", "2027-01-08", "V2"}) {
+  for (const std::string name :
+       {"Level 1-2-3", "1-2", "2027-01-08", "V2", "Level 12 v2", "6x6-1", "1 of 40"}) {
     EXPECT_THAT(summarize_entries("6\n0 2 h 2\n" + name + "\n6\n0 2 h 2", {}, "lots.txt"),
                 ElementsAre("lots:1", name));
   }
@@ -144,9 +168,10 @@ TEST(AmbiguousGridTest, RemovesAWallFrameBesideAMarker) {
 TEST(AmbiguousGridTest, RequiresTheFormatIfAWallClosesTheExit) {
   const std::string text = "#...#\n#...#\n#XX.#\n#...#\n#...#";
   EXPECT_THAT(parse_error(text), HasSubstr("row 3, column 5: walls close the exit"));
-  std::string line = draw_walled_lot("#XX.B..#");
-  std::erase(line, '\n');
-  EXPECT_THAT(parse_diagnostic(line).candidates, ElementsAre("thinkfun"));
+  for (std::string line : {draw_walled_lot("#XX.B..#"), draw_walled_lot("#XX.B...")}) {
+    std::erase(line, '\n');
+    EXPECT_THAT(parse_diagnostic(line).candidates, ElementsAre("thinkfun"));
+  }
   EXPECT_EQ(parse_error("...\nXX#\n..."), "") << "one wall is no frame";
   EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).column_count, 5);
 }
@@ -160,7 +185,15 @@ TEST(AmbiguousGridTest, AlignsAMarkerByTabs) {
   EXPECT_EQ(parse_puzzle(".\tA\tB\n.\tA\tB\n.\t.\t.\n\t\tv"), parse_puzzle(".AB\n.AB\n...\n  v"));
 }
 
+TEST(AmbiguousGridTest, ReadsAnyTitleAboveAFrame) {
+  EXPECT_EQ(parse_puzzle("Card 7\n+---+\n|BB.|\n|...|\n|RR. >\n+---+"),
+            make_lot("BB.\n...\nRR.", "R"));
+}
+
 TEST(AmbiguousGridTest, RejectsAFrameThatIsOpenAtACorner) {
+  EXPECT_THAT(parse_error(" ---\n|..B|\n|AAB|\n|...|\n --"), HasSubstr("the frame is open"));
+  EXPECT_THAT(parse_error("+---+\n|..B|\n|AAB|\n|...|\n+ - +"), HasSubstr("the frame is open"));
+  EXPECT_THAT(parse_error("+---+\n|..B|\n|AAB|\n|...|\n+v-v+"), HasSubstr("more than one exit"));
   EXPECT_THAT(parse_error("+---+\n|B..|\n|BAA|\n|...|\n  --+"),
               HasSubstr("line 5: the frame is open"));
 }
@@ -187,10 +220,12 @@ TEST(AmbiguousGridTest, WarnsOfTheAssumedGoalBelowASizeLine) {
 TEST(AmbiguousJimSlideTest, RejectsASecondCommandOnALine) {
   const std::string prefix = "xsize: 3\nysize: 1\npiece: 1 (0,0)\n";
   for (const char* line : {"put: 1 (0,0) 'A' put: 1 (1,0)", "put: 1 (0,0); PUT: 1 (1,0)",
-                           "put: 1 (0,0) '#' wall: (1,0)", "useletters: put: 1 (0,0)"}) {
+                           "put: 1 (0,0) '#' wall: (1,0)", "useletters: put: 1 (0,0)",
+                           "put : 1 (0,0) 'A' put : 1 (1,0)", "put: 1 (0,0) 'A' 1 (1,0) 'B'"}) {
     EXPECT_THAT(parse_error(prefix + line), HasSubstr("line 4: the line has a second")) << line;
   }
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ! put: 1 (1,0)"), IsEmpty());
+  EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ; the red piece: target"), IsEmpty());
 }
 
 TEST(JsonPackTest, ReadsIndentedLinesButNotTheLinesOfOneObject) {

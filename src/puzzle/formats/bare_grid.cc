@@ -112,6 +112,27 @@ PuzzleError make_literal_grid_error(Diagnostic diagnostic) {
   return PuzzleError(std::move(diagnostic));
 }
 
+// A row of walls across the exit is more likely a frame than a lot without a solution.
+void check_open_exit(const CellGrid& grid, Edge edge, const std::string& target) {
+  const auto target_cell = std::ranges::find(grid.cells, target);
+  if (target_cell == grid.cells.end()) return;
+  const auto cell = static_cast<int>(target_cell - grid.cells.begin());
+  const bool is_row = is_side_edge(edge);
+  const int lane = is_row ? cell / grid.column_count : cell % grid.column_count;
+  const int lane_count = is_row ? grid.row_count : grid.column_count;
+  const int lane_length = is_row ? grid.column_count : grid.row_count;
+  const int end = edge == Edge::kLeft || edge == Edge::kTop ? 0 : lane_length - 1;
+  const auto get_end_cell = [&](int index) {
+    return is_row ? (index * grid.column_count) + end : (end * grid.column_count) + index;
+  };
+  if (lane == 0 || lane == lane_count - 1) return;
+  for (const int index : {lane - 1, lane, lane + 1}) {
+    if (grid.cells[get_end_cell(index)] != "#") return;
+  }
+  throw make_literal_grid_error(locate_diagnostic(
+      grid, get_end_cell(lane), "walls close the exit; if they are a frame, delete it"));
+}
+
 // Reads `drawing` as a parking lot. Returns nullopt if it has other pieces than vehicles, unless
 // `options` or an exit marker require a lot.
 std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOptions& options,
@@ -137,7 +158,7 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
   start_rows = drawing.rows;
   imported.definition = {.kind = PuzzleKind::kParking, .start = format_grid_text(grid)};
   const std::string target = choose_drawn_target(grid, drawing, options);
-  if (options.format != PuzzleFormat::kGrid) check_open_exit(grid, exit.edge, target, "grid");
+  if (options.format == PuzzleFormat::kAuto) check_open_exit(grid, exit.edge, target);
   imported.definition.target = target;
   if (exit.edge != Edge::kRight) imported.definition.exit = exit.edge;
   if (drawing.has_wall_frame) {

@@ -133,6 +133,23 @@ std::string choose_line_target(const CellGrid& grid, std::string_view board,
   return label;
 }
 
+// Unlike a bare grid, a line has no frame, so such a border would count as cells of the lot.
+void check_no_wall_frame(const CellGrid& grid, PuzzleFormat format) {
+  const int last = grid.row_count - 1;
+  int gap_count = 0;
+  for (int cell = 0; cell < std::ssize(grid.cells); ++cell) {
+    const bool is_border = cell / grid.row_count % last == 0 || cell % grid.row_count % last == 0;
+    if (is_border && grid.cells[cell] != "#") ++gap_count;
+  }
+  if (gap_count > 1) return;
+  const std::string name(get_format_name(format));
+  throw PuzzleError(
+      {.message =
+           "the outer walls can be a frame; if so, delete them, or else pass --format " + name,
+       .option = "format",
+       .candidates = {name}});
+}
+
 std::vector<CellOffset> get_huarong_dao_shape(char label) {
   if (label == 'A') return {{0, 0}, {0, 1}, {1, 0}, {1, 1}};
   if (label <= 'G') return {{0, 0}, {0, 1}};
@@ -212,9 +229,7 @@ ImportedPuzzle import_board(const TextLine& board, const ReadOptions& options,
   const CellGrid grid = read_parking_board(board, options, start_rows);
   const std::string target = choose_line_target(grid, board.text, options);
   const PuzzleFormat recognized = target == "X" ? PuzzleFormat::kThinkFun : PuzzleFormat::kFogleman;
-  if (options.format == PuzzleFormat::kAuto) {
-    check_open_exit(grid, Edge::kRight, target, std::string(get_format_name(recognized)));
-  }
+  if (options.format == PuzzleFormat::kAuto) check_no_wall_frame(grid, recognized);
   return {.definition = {.kind = PuzzleKind::kParking,
                          .start = format_grid_text(grid),
                          .target = target},

@@ -22,17 +22,32 @@ std::optional<std::uint64_t> parse_stated_count(std::string_view text) {
 // Tells a board, even a mistyped one, from prose, a number and a date.
 bool can_be_board(std::string_view text) {
   constexpr std::size_t kMinCellCount = 9;
+  const auto contains = [text](std::string_view part) {
+    return text.find(part) != std::string_view::npos;
+  };
   if (has_joined_rows(text)) {
+    const std::vector<std::string_view> rows = split_fields(text, "/");
+    const bool is_rectangle = std::ranges::all_of(
+        rows, [&](std::string_view row) { return row.size() == rows[0].size(); });
     return has_only_drawing_characters(text) &&
-           (text.find_first_not_of("0123456789/") != std::string_view::npos ||
-            text.size() >= kMinCellCount + 2);
+           (contains("..") || contains("ooo") ||
+            (is_rectangle && (contains(".") || text.size() >= kMinCellCount + 2)));
   }
-  const auto is_cell_pair = [](char left, char right) {
-    return left == right && ((left >= 'A' && left <= 'Z') || left == '.' || left == '@');
+  const auto is_vehicle_pair = [](char left, char right) {
+    return left == right && left >= 'A' && left <= 'Z';
   };
   return is_board_row(text) || (text.size() >= kMinCellCount && !has_inner_whitespace(text) &&
-                                (std::ranges::adjacent_find(text, is_cell_pair) != text.end() ||
-                                 text.find("ooo") != std::string_view::npos));
+                                std::ranges::adjacent_find(text, is_vehicle_pair) != text.end() &&
+                                (contains(".") || contains("oo") || contains("@") ||
+                                 contains("--") || contains("__") || contains("000")));
+}
+
+// A row is a comment unless a field after its "# " has a board. Rows of tokens can begin with a
+// wall.
+bool is_comment_record(const CsvRecord& record) {
+  const std::string& first = record[0].text;
+  return is_comment_line(first) && !(has_joined_rows(first) && can_be_board(first)) &&
+         std::ranges::none_of(std::span(record).subspan(1), can_be_board, &CsvField::text);
 }
 
 // A column of that name can also hold a category, such as "easy".
@@ -49,9 +64,14 @@ bool is_board_table_header(std::string_view line) {
   return !trim_whitespace(line).starts_with("# ") && is_csv_header(line, kBoardColumn);
 }
 
-BoardTable::BoardTable(std::span<const TextLine> lines, std::size_t header_index)
-    : table_(lines, header_index, kBoardColumn),
-      header_line_number_(lines[header_index].number),
+bool is_leading_board_row(std::string_view line) {
+  const std::vector<std::string_view> parts = split_leading_line(line);
+  const bool is_comment = !parts.empty() && is_comment_line(parts[0]);
+  return std::ranges::any_of(std::span(parts).subspan(is_comment ? 1 : 0), can_be_board);
+}
+
+BoardTable::BoardTable(std::span<const TextLine> lines)
+    : table_(lines, kBoardColumn),
       board_column_(table_.get_column(kBoardColumn)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),
@@ -64,32 +84,20 @@ BoardTable::BoardTable(std::span<const TextLine> lines, std::size_t header_index
   if (table_.find_column({"goal", "goals"})) {
     throw add_text_position(
         {"", "a goal column is not supported; use the TOML keys start and goal"},
-        {.line = header_line_number_});
+        {.line = lines.front().number});
   }
-}
-
-bool BoardTable::has_board(const CsvRecord& record) const {
-  if (board_column_ == 0 && is_comment_line(record[0].text) && !has_joined_rows(record[0].text))
-    return false;
-  // An unquoted separator in a name shifts the board to a later column.
-  return std::ranges::any_of(std::span(record).subspan(std::min(board_column_, record.size())),
-                             can_be_board, &CsvField::text);
 }
 
 std::vector<const CsvRecord*> BoardTable::list_records() const {
   std::vector<const CsvRecord*> records;
-  for (const CsvRecord& record : table_.get_leading_records()) {
-    if (has_board(record)) records.push_back(&record);
-  }
   for (const CsvRecord& record : table_.get_records()) {
-    if (!is_comment_line(record[0].text) || has_board(record)) records.push_back(&record);
+    if (!is_comment_record(record)) records.push_back(&record);
   }
   return records;
 }
 
 ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions options,
                                          std::vector<TextLine>& start_rows) const {
-  if (record.front().position.line < header_line_number_) throw make_leading_record_error(record);
   const CsvRecord fields = table_.align_record(record, board_column_);
   if (fields[board_column_].text.empty()) throw PuzzleError("", "the row has no board");
   const auto get_text = [&](std::optional<std::size_t> column) {
@@ -98,6 +106,9 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
   if (!options.target && !get_text(target_column_).empty())
     options.target = get_text(target_column_);
   if (!options.kind) options.kind = find_stated_kind(get_text(kind_column_));
+  // The checks of a bare grid assume the default exit.
+  if (!get_text(exit_column_).empty() && options.format == PuzzleFormat::kAuto)
+    options.format = PuzzleFormat::kCarCsv;
   const CsvField& board = record[board_column_];  // Unlike `fields`, it outlives `start_rows`.
   const TextLine line{
       .number = board.position.line, .text = board.text, .column = board.position.column};

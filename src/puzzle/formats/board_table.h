@@ -12,23 +12,23 @@ namespace neroli {
 
 bool is_board_table_header(std::string_view line);
 
+// True if a line above the header has a board, unlike a title or a comment.
+bool is_leading_board_row(std::string_view line);
+
 // A CSV pack with a header, in which one column has the board. All members throw PuzzleError.
 class BoardTable {
  public:
-  // Precondition: is_board_table_header(lines[header_index].text).
-  BoardTable(std::span<const TextLine> lines, std::size_t header_index);
+  // Precondition: is_board_table_header(lines.front().text).
+  explicit BoardTable(std::span<const TextLine> lines);
 
-  // Returns the records that are not titles or comments. They live as long as the table.
+  // Returns the records that are not comments. They live as long as the table.
   [[nodiscard]] std::vector<const CsvRecord*> list_records() const;
 
   ImportedPuzzle import_record(const CsvRecord& record, ReadOptions options,
                                std::vector<TextLine>& start_rows) const;
 
  private:
-  [[nodiscard]] bool has_board(const CsvRecord& record) const;
-
   CsvTable table_;
-  int header_line_number_;
   std::size_t board_column_;
   std::optional<std::size_t> name_column_;
   std::optional<std::size_t> moves_column_;

@@ -17,25 +17,20 @@ bool is_car_line(std::string_view line) {
          fields[2].find_first_of("hvHV") == 0 && parse_integer(fields[3]);
 }
 
-// True also for a mistyped car line, such as "3 1 v2", "3,1,v,2", "3 1 2" or "B 3 1 v 2".
+// True also for a mistyped car line, such as "3 1 v2", "3 1v2", "3,1,v,2", "3 1" or "B 3 1 v 2".
 bool resembles_car_line(std::string_view line) {
-  std::ptrdiff_t number_count = 0;
-  bool has_orientation = false;
-  bool has_word = false;
-  constexpr std::string_view kDigits = "0123456789";
-  for (std::size_t begin = line.find_first_of(kDigits); begin != std::string_view::npos;) {
-    const std::size_t end = std::min(line.find_first_not_of(kDigits, begin), line.size());
-    if (end - begin <= 3) ++number_count;
-    begin = line.find_first_of(kDigits, end);
-  }
-  for (const std::string_view field : split_fields(line, " \t,;.-()0123456789")) {
-    const bool is_orientation = find_is_horizontal(std::string(field)).has_value();
-    has_orientation |= is_orientation;
-    has_word |= !is_orientation && field.size() > 1;
-  }
-  const bool begins_with_digit = trim_whitespace(line).find_first_of(kDigits) == 0;
-  return number_count >= (has_orientation ? 2 : 3) &&
-         (begins_with_digit || has_orientation || !has_word);
+  const std::vector<std::string_view> fields = split_fields(line, " \t,;");
+  const auto is_number = [](std::string_view field) { return parse_integer(field).has_value(); };
+  const std::vector<std::string_view> words = split_fields(line, " \t,;0123456789");
+  const auto is_orientation = [](std::string_view word) {
+    return find_is_horizontal(std::string(word)).has_value();
+  };
+  const auto number_count = std::ranges::count_if(fields, is_number);
+  if (number_count >= 3 || (fields.size() >= 2 && is_number(fields[0]) && is_number(fields[1])))
+    return true;
+  if (number_count == 2 && std::ranges::any_of(fields, is_orientation)) return true;
+  return words.size() == 1 && is_orientation(words[0]) &&
+         trim_whitespace(line).find_first_of("0123456789") == 0;
 }
 
 // The target is X, and the other vehicles get the other letters in order.
@@ -73,8 +68,7 @@ std::optional<std::int64_t> parse_board_size_line(const TextLine& line) {
 
 // Returns the number of lines, 0 to 2, with which `lines` state a name and a board size.
 std::size_t count_heading_lines(std::span<const TextLine> lines) {
-  const bool can_be_name =
-      !resembles_car_line(lines[0].text) && trim_whitespace(lines[0].text) != ".";
+  const bool can_be_name = !is_car_line(lines[0].text) && trim_whitespace(lines[0].text) != ".";
   if (can_be_name && lines.size() > 1 && parse_board_size_line(lines[1])) return 2;
   return parse_board_size_line(lines[0]) ? 1 : 0;
 }
@@ -112,7 +106,7 @@ std::vector<std::span<const TextLine>> split_car_lines(std::span<const TextLine>
   while (!lines.empty()) {
     std::size_t end = count_heading_lines(lines);
     while (end < lines.size() && trim_whitespace(lines[end].text) != "." &&
-           count_heading_lines(lines.subspan(end)) == 0) {
+           (count_heading_lines(lines.subspan(end)) == 0 || resembles_car_line(lines[end].text))) {
       ++end;
     }
     if (end > 0) blocks.push_back(lines.first(end));

@@ -203,15 +203,17 @@ void convert_xy_coordinates(VehicleList& list, CoordinateColumns coordinates,
        .candidates = {"csv"}});
 }
 
-// True for a row with numbers and an orientation, unlike a title.
-bool can_be_vehicle(const CsvRecord& record, const CarColumns& columns) {
-  const auto has_number = [&](std::size_t column) {
-    return column < record.size() && parse_csv_integer(record[column].text);
+// True for a line above the header that has a car's numbers, unlike a title.
+bool is_leading_car_row(std::string_view line) {
+  const std::vector<std::string_view> parts = split_leading_line(line);
+  const bool has_orientation = std::ranges::any_of(parts, [](std::string_view part) {
+    return find_is_horizontal(std::string(part)).has_value();
+  });
+  const auto is_coordinate = [](std::string_view part) {
+    const std::int64_t value = parse_csv_integer(part).value_or(-1);
+    return value >= 0 && value <= kMaxBoardSide;
   };
-  const std::array indices{columns.column, columns.row, columns.length};
-  const bool has_orientation = columns.orientation < record.size() &&
-                               find_is_horizontal(record[columns.orientation].text).has_value();
-  return std::ranges::count_if(indices, has_number) >= (has_orientation ? 1 : 3);
+  return std::ranges::count_if(parts, is_coordinate) >= (has_orientation ? 1 : 3);
 }
 
 }  // namespace
@@ -226,11 +228,11 @@ bool is_car_list_header(std::string_view line) {
 ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::string& file_stem,
                                const ReadOptions& options) {
   const auto header = std::ranges::find_if(lines, is_car_list_header, &TextLine::text);
-  const CsvTable table(lines, header == lines.end() ? 0 : header - lines.begin(),
-                       kOrientationColumn);
+  const std::size_t header_index = header == lines.end() ? 0 : header - lines.begin();
+  const CsvTable table(lines.subspan(header_index), kOrientationColumn);
   const CarColumns columns = find_car_columns(table);
-  for (const CsvRecord& record : table.get_leading_records()) {
-    if (can_be_vehicle(record, columns)) throw make_leading_record_error(record);
+  for (const TextLine& line : lines.first(header_index)) {
+    if (is_leading_car_row(line.text)) throw make_leading_row_error(line);
   }
   VehicleList list{.board_size = find_board_size(file_stem, options), .origin = 1};
   if (table.find_column({"exit", "goal"})) {

@@ -64,12 +64,6 @@ CsvDocument parse_csv(std::string_view text, char separator, int line_number) {
   return document;
 }
 
-// Returns the fields of `line` that precede its first syntax error.
-CsvRecord parse_csv_line(std::string_view line, char separator, int line_number) {
-  CsvDocument document = parse_csv(line, separator, line_number);
-  return std::move(document.records.empty() ? document.open_record : document.records[0]);
-}
-
 std::vector<std::size_t> list_matching_columns(const CsvRecord& header, ColumnNames names) {
   std::vector<std::size_t> indices;
   for (std::size_t index = 0; index < header.size(); ++index) {
@@ -90,7 +84,8 @@ std::optional<char> find_separator(std::string_view line, ColumnNames names) {
   std::optional<char> best_separator;
   std::size_t best_field_count = 0;
   for (const char separator : {',', ';', '\t'}) {
-    const CsvRecord header = parse_csv_line(line, separator, 1);
+    const CsvDocument document = parse_csv(line, separator, 1);
+    const CsvRecord& header = document.records.empty() ? document.open_record : document.records[0];
     if (header.size() <= best_field_count || list_matching_columns(header, names).empty()) continue;
     best_separator = separator;
     best_field_count = header.size();
@@ -117,22 +112,21 @@ bool is_csv_header(std::string_view line, ColumnNames names) {
   return find_separator(line, names).has_value();
 }
 
-PuzzleError make_leading_record_error(const CsvRecord& record) {
-  return add_text_position({"", "the row is above the header; move the header to the top"},
-                           record.front().position);
+std::vector<std::string_view> split_leading_line(std::string_view line) {
+  std::vector<std::string_view> parts = split_fields(line, ",;\t\"");
+  std::ranges::transform(parts, parts.begin(), trim_whitespace);
+  return parts;
 }
 
-CsvTable::CsvTable(std::span<const TextLine> lines, std::size_t header_index,
-                   ColumnNames key_column) {
-  const TextLine& header = lines[header_index];
-  const char separator = find_separator(header.text, key_column).value_or(',');
-  // A title need not be valid CSV, so each line is parsed alone.
-  for (const TextLine& line : lines.first(header_index)) {
-    CsvRecord record = parse_csv_line(line.text, separator, line.number);
-    if (!record.empty()) leading_records_.push_back(std::move(record));
-  }
-  CsvDocument document =
-      parse_csv({header.text.begin(), lines.back().text.end()}, separator, header.number);
+PuzzleError make_leading_row_error(const TextLine& line) {
+  return add_text_position({"", "the row is above the header; move the header to the top"},
+                           {.line = line.number});
+}
+
+CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column) {
+  const std::string_view text(lines.front().text.begin(), lines.back().text.end());
+  const char separator = find_separator(lines.front().text, key_column).value_or(',');
+  CsvDocument document = parse_csv(text, separator, lines.front().number);
   if (!document.is_valid) {
     throw add_text_position({"",
                              "a CSV field has an unmatched quote; enclose the field in quotes, and "

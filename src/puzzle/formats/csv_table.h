@@ -28,15 +28,19 @@ std::optional<std::int64_t> parse_csv_integer(std::string_view text);
 // True if `line` is a CSV record with a field that is one of `names`.
 bool is_csv_header(std::string_view line, ColumnNames names);
 
+// Returns the trimmed parts of a line above the header, which need not be valid CSV: it can be a
+// title, a row of a sorted table, or a part of a row that has a line break.
+std::vector<std::string_view> split_leading_line(std::string_view line);
+
 // Returns the error for a row of the table that is above its header.
-PuzzleError make_leading_record_error(const CsvRecord& record);
+PuzzleError make_leading_row_error(const TextLine& line);
 
 // A table in the syntax of RFC 4180. Its one separator is the comma, semicolon or tab that delimits
 // the key column in the header. All members throw PuzzleError.
 class CsvTable {
  public:
-  // `lines` are consecutive results of split_lines, and lines[header_index] is the header.
-  CsvTable(std::span<const TextLine> lines, std::size_t header_index, ColumnNames key_column);
+  // `lines` are consecutive results of split_lines, and the first one is the header.
+  CsvTable(std::span<const TextLine> lines, ColumnNames key_column);
 
   // Both return the index of the first of `names` that the header has. It must have it only once.
   [[nodiscard]] std::optional<std::size_t> find_column(ColumnNames names) const;
@@ -45,17 +49,11 @@ class CsvTable {
   // Returns the records below the header that have any text.
   [[nodiscard]] const std::vector<CsvRecord>& get_records() const { return records_; }
 
-  // Returns a record for each line above the header: a title, or a row of a sorted table.
-  [[nodiscard]] const std::vector<CsvRecord>& get_leading_records() const {
-    return leading_records_;
-  }
-
   // Returns `record` with one field per column. Rejects one with more fields than the header,
   // because a separator in a value shifts the later columns.
   [[nodiscard]] CsvRecord align_record(CsvRecord record, std::size_t last_required_column) const;
 
  private:
-  std::vector<CsvRecord> leading_records_;
   CsvRecord header_;
   std::vector<CsvRecord> records_;
 };

@@ -140,10 +140,19 @@ class EntryParser {
     const std::size_t header_index = find_csv_header(lines_);
     if (header_index == lines_.size() || is_car_list_header(lines_[header_index].text))
       return false;
-    const BoardTable table(lines_, header_index);
+    const BoardTable table(
+        {lines_.begin() + static_cast<std::ptrdiff_t>(header_index), lines_.end()});
     const std::vector<const CsvRecord*> records = table.list_records();
+    std::vector<TextLine> leading_rows;
+    std::ranges::copy_if(std::span(lines_).first(header_index), std::back_inserter(leading_rows),
+                         is_leading_board_row, &TextLine::text);
+    const std::size_t row_count = leading_rows.size() + records.size();
+    for (const TextLine& row : leading_rows) {
+      add_entry(make_pack_entry(row.number, row_count),
+                [&]() -> ImportedPuzzle { throw make_leading_row_error(row); });
+    }
     for (const CsvRecord* record : records) {
-      add_entry(make_pack_entry(record->front().position.line, records.size()),
+      add_entry(make_pack_entry(record->front().position.line, row_count),
                 [&] { return table.import_record(*record, options_, start_rows_); });
     }
     return true;

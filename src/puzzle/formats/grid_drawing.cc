@@ -69,6 +69,10 @@ bool has_word(std::string_view line) {
   });
 }
 
+bool begins_with_frame_side(std::string_view row) {
+  return is_in_set(split_characters(trim_whitespace(row)).front(), kFrameSides);
+}
+
 bool is_frame_rule(const TextLine& line, Edge edge) {
   return std::ranges::all_of(split_characters(line.text), [&](std::string_view character) {
     return is_in_set(character, kFrameRules) || is_exit_marker(character, edge);
@@ -113,6 +117,7 @@ bool can_be_title_or_row(std::string_view line, std::span<const TextLine> rows) 
 bool is_title(std::string_view line, std::span<const TextLine> rows) {
   if (rows.size() < 2 || !has_word(line)) return false;
   const std::string_view last_row = find_last_cell_row(rows);
+  if (begins_with_frame_side(last_row)) return !begins_with_frame_side(line);
   if (has_inner_whitespace(last_row)) {
     const RowCells fields = split_fields(line);
     return fields.size() != split_fields(last_row).size() && std::ranges::count(fields, ".") == 0 &&
@@ -149,8 +154,9 @@ void remove_title(GridDrawing& drawing, const ReadOptions& options) {
 // Returns the index of the character of `rule` that is an exit marker or a gap.
 std::optional<std::size_t> find_rule_opening(const TextLine& rule, Edge edge) {
   const RowCells characters = split_characters(rule.text);
-  const auto marker = std::ranges::find_if(
-      characters, [&](std::string_view cell) { return is_exit_marker(cell, edge); });
+  const auto is_marker = [&](std::string_view cell) { return is_exit_marker(cell, edge); };
+  if (std::ranges::count_if(characters, is_marker) > 1) throw PuzzleError("", kSeveralExitsMessage);
+  const auto marker = std::ranges::find_if(characters, is_marker);
   if (marker != characters.end()) return marker - characters.begin();
   const RowCells segments = split_fields(rule.text);
   const auto get_gap_width = [&](std::size_t index) -> std::size_t {
@@ -171,27 +177,21 @@ std::optional<std::size_t> find_rule_opening(const TextLine& rule, Edge edge) {
   return opening;
 }
 
-// A rule that has one corner and ends before the outermost of `cells` leaves a gap at the other.
-void check_frame_corners(const TextLine& rule, const TextLine& row, const RowCells& cells) {
-  const RowCells characters = split_characters(trim_whitespace(rule.text));
-  if (characters.front() == characters.back() ||
-      (locate_part(rule, characters.front()).column <= locate_part(row, cells.front()).column &&
-       locate_part(rule, characters.back()).column >= locate_part(row, cells.back()).column)) {
-    return;
-  }
-  throw add_text_position({"", "the frame is open at a corner; mark the exit with ^ or v"},
-                          {.line = rule.number});
+// True if `rule` has a character above or below each cell of the drawing's first row.
+bool spans_cells(const TextLine& rule, const GridDrawing& drawing) {
+  const RowCells characters = split_characters(rule.text);
+  return std::ranges::all_of(split_drawing_cells(drawing.rows).front(), [&](std::string_view cell) {
+    const std::size_t index = locate_part(drawing.rows.front(), cell).column - 1;
+    return index < characters.size() && characters[index] != " ";
+  });
 }
 
 // Sets the exit if `rule` has an opening. Precondition: the sides of the frame are removed.
 void read_rule_exit(const TextLine& rule, Edge edge, GridDrawing& drawing) {
   const std::optional<std::size_t> opening = find_rule_opening(rule, edge);
+  if (!opening) return;
   const TextLine& row = drawing.rows.front();
   const RowCells cells = split_drawing_cells(drawing.rows).front();
-  if (!opening) {
-    if (!cells.empty()) check_frame_corners(rule, row, cells);
-    return;
-  }
   const RowCells characters = split_characters(rule.text);
   // A spreadsheet writes a tab for each empty cell before the marker.
   const bool has_tabs = rule.text.find('\t') != std::string_view::npos;
@@ -230,11 +230,8 @@ std::string_view remove_frame_side(std::string_view text, Edge edge, std::size_t
 }
 
 void remove_line_frame(GridDrawing& drawing) {
-  const auto begins_with_side = [](const TextLine& row) {
-    return is_in_set(split_characters(trim_whitespace(row.text)).front(), kFrameSides);
-  };
   std::vector<TextLine>& rows = drawing.rows;
-  if (std::ranges::count_if(rows, begins_with_side) < 2) return;
+  if (std::ranges::count_if(rows, begins_with_frame_side, &TextLine::text) < 2) return;
   std::vector<std::pair<TextLine, Edge>> rules;
   while (is_frame_rule(rows.front(), Edge::kTop)) {
     rules.emplace_back(rows.front(), Edge::kTop);
@@ -250,7 +247,17 @@ void remove_line_frame(GridDrawing& drawing) {
       text = remove_frame_side(text, edge, index, drawing);
     rows[index] = crop_line(rows[index], text);
   }
-  for (const auto& [rule, edge] : rules) read_rule_exit(rule, edge, drawing);
+  // A rule that is only misaligned has no counterpart that spans the cells.
+  const bool is_aligned = std::ranges::any_of(
+      rules, [&](const auto& rule) { return spans_cells(rule.first, drawing); });
+  for (const auto& [rule, edge] : rules) {
+    if (is_aligned && !spans_cells(rule, drawing) && !find_rule_opening(rule, edge)) {
+      throw add_text_position(
+          {"", "the frame is open at a corner or in several places; mark the exit with ^ or v"},
+          {.line = rule.number});
+    }
+    read_rule_exit(rule, edge, drawing);
+  }
 }
 
 // Removes a marker that is alone on the line above or below the board.

@@ -52,16 +52,24 @@ std::string parse_keyword(std::string_view line) {
   return boost::to_lower_copy(std::string(trim_whitespace(line.substr(0, colon))));
 }
 
-// ";" and a label end the arguments, so a command behind them would be lost.
+// A label and ";" end the arguments, so a command or a cell behind them would be lost.
 void check_single_command(std::string_view text) {
   text.remove_prefix(text.find(':') + 1);
-  if (const std::size_t quote = text.find('\''); quote < text.find_first_of("!#")) {
+  bool has_second_command = false;
+  if (const std::size_t quote = text.find('\''); quote < text.find_first_of("!#;")) {
     text.remove_prefix(std::min(quote + 3, text.size()));
+    has_second_command =
+        text.find('(') < text.find_first_of("!#;") && text.find(',') < text.find_first_of("!#;");
   }
-  const std::string rest =
-      boost::to_lower_copy(std::string(text.substr(0, text.find_first_of("!#"))));
-  for (const Syntax& syntax : kSyntaxes) {
-    if (rest.find(fmt::format("{}:", syntax.keyword)) == std::string::npos) continue;
+  text = text.substr(0, text.find_first_of("!#"));
+  for (std::size_t colon = text.find(':'); colon != std::string_view::npos;
+       colon = text.find(':')) {
+    const std::vector<std::string_view> words = split_fields(text.substr(0, colon), " \t;)");
+    text.remove_prefix(colon + 1);
+    has_second_command |= !words.empty() && is_jimslide_command(std::string(words.back()) + ":") &&
+                          trim_whitespace(text).find_first_of("(0123456789") == 0;
+  }
+  if (has_second_command) {
     throw PuzzleError("", "the line has a second command; write one command per line");
   }
 }

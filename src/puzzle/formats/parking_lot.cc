@@ -58,31 +58,6 @@ PuzzleError make_target_error(const CellGrid& grid, LotExit exit, std::string_vi
                       .candidates = std::move(candidates)});
 }
 
-void check_open_exit(const CellGrid& grid, Edge edge, const std::string& target,
-                     const std::string& format_name) {
-  const auto target_cell = std::ranges::find(grid.cells, target);
-  if (target_cell == grid.cells.end()) return;
-  const auto cell = static_cast<int>(target_cell - grid.cells.begin());
-  const bool is_row = is_side_edge(edge);
-  const int lane = is_row ? cell / grid.column_count : cell % grid.column_count;
-  const int lane_count = is_row ? grid.row_count : grid.column_count;
-  const int lane_length = is_row ? grid.column_count : grid.row_count;
-  const int end = edge == Edge::kLeft || edge == Edge::kTop ? 0 : lane_length - 1;
-  const auto get_end_cell = [&](int index) {
-    return is_row ? (index * grid.column_count) + end : (end * grid.column_count) + index;
-  };
-  if (lane == 0 || lane == lane_count - 1) return;
-  for (const int index : {lane - 1, lane, lane + 1}) {
-    if (grid.cells[get_end_cell(index)] != "#") return;
-  }
-  Diagnostic diagnostic = locate_diagnostic(
-      grid, get_end_cell(lane),
-      "walls close the exit; if they are a frame, delete it, or pass --format " + format_name);
-  diagnostic.option = "format";
-  diagnostic.candidates = {format_name};
-  throw PuzzleError(std::move(diagnostic));
-}
-
 void check_conventional_target(const CellGrid& grid, const std::string& label) {
   const LotExit exit = get_default_exit(grid.row_count);
   if (!has_cell(grid, label)) {

@@ -37,11 +37,6 @@ std::vector<std::string> list_lane_vehicles(const CellGrid& grid, LotExit exit);
 // axis of `exit`, those in its lane first.
 PuzzleError make_target_error(const CellGrid& grid, LotExit exit, std::string_view cause);
 
-// A row of walls across the exit is more likely a frame than a lot without a solution. Throws the
-// PuzzleError that asks for `format_name`, which confirms the lot.
-void check_open_exit(const CellGrid& grid, Edge edge, const std::string& target,
-                     const std::string& format_name);
-
 // Checks `label`, the target by the convention of a format. Throws make_target_error if that
 // vehicle is absent, or if it is outside the exit row while another one is in it.
 void check_conventional_target(const CellGrid& grid, const std::string& label);
