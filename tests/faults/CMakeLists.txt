@@ -6,6 +6,9 @@ set_tests_properties(faults_random PROPERTIES PROCESSORS 2)
 
 function(add_fault_scenario scenario workload)
   set(name faults_${scenario}_${workload})
+  if("auto" IN_LIST ARGN)
+    string(APPEND name _auto)
+  endif()
   neroli_add_python_test(
     ${name} run_faults.py ${scenario} --seed 1 --nodes 5 --workload ${workload} --small 2
     --timeout 120 ${ARGN})
@@ -28,6 +31,16 @@ add_fault_scenario(lose-driver sliding-step-100m --representation positions)
 add_fault_scenario(stop-minority sliding-step-100m --representation positions)
 add_fault_scenario(convert-driver untuned-sliding-4x8 --memory 256)
 add_fault_scenario(kill-second-search parking-slide-2g --hardest-start --memory 512)
+foreach(scenario IN ITEMS slow-worker slow-driver)
+  add_fault_scenario(${scenario} parking-slide-70m --representation auto)
+endforeach()
+foreach(scenario IN ITEMS cut-briefly kill-lookahead kill-recovery lose-driver stop-minority)
+  add_fault_scenario(${scenario} sliding-step-100m --representation auto)
+endforeach()
+# Unequal nodes, with enough memory to convert to matrices.
+foreach(scenario IN ITEMS lose-minority kill-recovery stop-minority)
+  add_fault_scenario(${scenario} untuned-sliding-4x8 --memory 256 512 384)
+endforeach()
 
 add_library(blocking_disk MODULE blocking_disk.cc)
 
@@ -68,7 +81,17 @@ endforeach()
 foreach(scenario IN ITEMS damage-trace kill-trace hung-worker-disk hung-driver-disk)
   add_large_scenario(${scenario} parking-slide-2g positions --memory 256)
 endforeach()
+foreach(scenario IN ITEMS kill-all rolling-restart)
+  add_large_scenario(${scenario} sliding-step-2g auto --memory 512 1024 768)
+endforeach()
 add_large_scenario(convert-worker sliding-step-2g auto --memory 512)
+# Expected failure: with 256 MiB, the search never converts. The other violation follows from that.
+neroli_add_python_test(faults_large_convert-worker_256_mib run_faults.py convert-worker --seed 1
+                       --workload sliding-step-2g --timeout 600 --memory 256)
+set_tests_properties(
+  faults_large_convert-worker_256_mib
+  PROPERTIES LABELS ci_faults PROCESSORS 3 PASS_REGULAR_EXPRESSION
+             " 2 violations.*no final reads.*no log line matches pattern='job [0-9a-f]+: converting'")
 add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large

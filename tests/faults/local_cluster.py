@@ -61,7 +61,7 @@ class LocalCluster:
         history: HistoryWriter,
         node_count: int,
         thread_count: int,
-        memory_mebibytes: int,
+        memory_mebibytes: list[int],
         worker_count: int,
     ) -> None:
         self.node_ids = list(range(node_count))
@@ -74,8 +74,8 @@ class LocalCluster:
         self._directory = directory
         self._data_directories = [directory / "cluster" / f"node-{i}" for i in range(process_count)]
         self._history = history
-        self._memory_bytes = memory_mebibytes * MEBIBYTE
-        self._options = ["--threads", str(thread_count), "--memory", f"{memory_mebibytes}MiB"]
+        self._memory_mebibytes = (memory_mebibytes * process_count)[:process_count]
+        self._options = ["--threads", str(thread_count)]
         self._network = Network(process_count)
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         hosts_path = directory / "hosts.txt"
@@ -130,6 +130,7 @@ class LocalCluster:
                 command += [self._binary, "node", "--id", str(node_id)]
             command += ["--config", self._config_path]
             command += ["--data-dir", self.get_data_directory(node_id), *self._options]
+            command += ["--memory", f"{self._memory_mebibytes[node_id]}MiB"]
             with (self._directory / f"node-{node_id}.log").open("ab") as log:
                 self._processes[node_id] = subprocess.Popen(command, stdout=log, stderr=log)
 
@@ -350,8 +351,8 @@ class LocalCluster:
             return
         rss_bytes = int(match[1]) * 1024
         self.peak_rss_bytes = max(self.peak_rss_bytes, rss_bytes)
-        if rss_bytes > self._memory_bytes:
-            message = f"node {node_id} has peak {rss_bytes=}, over {self._memory_bytes}"
+        if rss_bytes > (memory_bytes := self._memory_mebibytes[node_id] * MEBIBYTE):
+            message = f"node {node_id} has peak {rss_bytes=}, over {memory_bytes}"
             self.report_violation(Promise.MEMORY_LIMIT, message)
 
     def _send_signal(self, node_ids: list[int], signal_number: int) -> None:

@@ -45,7 +45,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=9)
     parser.add_argument("--workers", type=int, default=0)
     parser.add_argument("--threads", type=int, default=1, help="per node")
-    parser.add_argument("--memory", type=int, default=64, help="MiB per node")
+    parser.add_argument(
+        "--memory", type=int, nargs="+", default=[64], help="MiB of each node; the values repeat"
+    )
     parser.add_argument("--workload", default="sliding-step-2g", help="a name or an absolute stem")
     parser.add_argument("--representation", default="auto", help="of a scenario's large job")
     parser.add_argument("--hardest-start", action="store_true", help="for a scenario's large job")

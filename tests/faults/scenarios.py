@@ -441,6 +441,19 @@ def stop_minority(large: LargeJob) -> None:
     large.require_resumption(max_repeated_share=0)
 
 
+def stop_node_during_fault(large: LargeJob, fault: str) -> None:
+    """A member must stop on SIGTERM while the fault of the driver persists."""
+    cluster = large.cluster
+    large.wait_for_fraction(0.2)
+    stopping_id, faulty_id = large.get_role_id("worker"), large.get_role_id("driver")
+    if fault == "stall":
+        end_fault = cluster.throttle_nodes([faulty_id], pause_seconds=0.7)
+    else:
+        end_fault = cluster.block_disk(faulty_id, "all")
+    cluster.kill_nodes([stopping_id], signal.SIGTERM)
+    end_fault()
+
+
 SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "no-fault": lambda large: None,
     "lose-worker": functools.partial(lose_node, role="worker"),
@@ -485,4 +498,6 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "lose-all-workers": lose_all_workers,
     "rolling-restart": restart_each_node,
     "stop-minority": stop_minority,
+    "stop-during-stall": functools.partial(stop_node_during_fault, fault="stall"),
+    "stop-during-hang": functools.partial(stop_node_during_fault, fault="hang"),
 }

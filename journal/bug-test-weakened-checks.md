@@ -1,0 +1,45 @@
+# Weakened checks
+
+A model that read the history of release 0.4.0 found checks that had been loosened, some after they
+had failed. They hid repeated work, and left the default representation with the least testing.
+
+## Expected failures
+
+Each of these has its original limits, and fails as soon as the behavior is corrected.
+
+| test | original limit | now |
+| --- | --- | --- |
+| `ReplayTest.WipesThatInterruptEveryReplayDoNotRestartTheSearch` | Under 40% repeated, no restart | 71% repeated, one restart at depth 0 |
+| `ReplayTest.FullDisksCostOnlyTheWorkOfTheirNodes` | No checkpoint is confirmed | 5 are: `schedule_snapshot` ignores failed copies |
+| `PlannedStopTest.MemberStopsSoonWhileTheDiskOfTheDriverHangs` | 15 s | 31 s, within the documented 60 s |
+| `faults_large_convert-worker_256_mib` | The search converts to matrices | It keeps positions |
+
+The third replaces the overlap of SIGTERM and other faults in `random`, which depends on timing.
+`run_faults.py stop-during-hang` exceeds the same limit on real processes.
+
+## Restored checks that pass
+
+- Seven scenarios run with `auto` again, and five new ones convert to matrices on unequal nodes.
+- Every list must be ordered. A submission time may change only after the first fault, and above 32
+  nodes a refused submission excuses it only within 2.4 s of a cut-off.
+- Both unfinished histograms of a job with a second search are checked.
+- A lost parcel excuses no stall and no expansion, and a failure of all disks excuses no later job.
+  Seeds 1 to 3,900 pass these checks.
+
+| commit | change | assessment |
+| --- | --- | --- |
+| 825d61e | 60 s more to turn healthy | Only `LongDepthTest`, with its slow work, needs it. Restored elsewhere. |
+| d3e7afe | Waits of 2 h | Not justified at up to 100 nodes. Restored, except in `LongDepthTest`. |
+| be10e2c | Time per round instead of per job | Not justified. Both are checked. |
+| 7364745 | Files are zeroed on one node only | Not justified. Restored. |
+| 3bfa072 | Seed 703558 removed | Justified: the commit changed the draws, and `PartialCutTest` has that cut. |
+| e1b2551 | Another moment of the power loss | Not justified as a replacement. Both tests run, the earlier one on 80 nodes. |
+| eb0db73 | Faults with odd seeds, without a bound on expansions | The faults are justified, and the bound is back. |
+| c22e4a7 | Scripted tests for seven planted bugs | Justified: [the seeds do not reach them](checking-catch-up.md), and a test must still fail. |
+
+## Remaining gaps
+
+- The probe `engine.checkpoint_failed` went with the code that noticed a failed copy.
+- A submission time may change after any earlier fault, not only during one of the documented ones.
+- Most large scenarios force `positions`, few check `RESUMPTION`, and the simulator's seeds do not.
+- The bound on expansions trusts `recoveries`, and liveness is judged only after the last fault starts.
