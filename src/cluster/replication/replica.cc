@@ -24,8 +24,7 @@ Replica::Replica(Environment& environment, RecordStore& store, JobMetrics& metri
       store_queue_(environment, store, metrics,
                    {[this] { handle_damage(); }, [this] { handle_hang(); }}),
       state_{false, BootTable(environment.get_node_count())},
-      synced_state_(state_),
-      index_memory_(environment.memory_accountant.charge_bytes(0)) {
+      synced_state_(state_) {
   start_load(/*is_reload=*/false);
 }
 
@@ -33,7 +32,7 @@ void Replica::start_load(bool is_reload) {
   store_queue_.submit_work(
       StoreAccess::kLoad,
       [is_reload, node_count = environment_.get_node_count(),
-       max_name_suffix_bytes = get_evictable_capacity() / 4](RecordStore& store) {
+       max_name_suffix_bytes = environment_.memory_limit_bytes / 16](RecordStore& store) {
         if (is_reload) store.reopen_files();
         return load_store(store, node_count, max_name_suffix_bytes);
       },
@@ -289,15 +288,7 @@ void Replica::schedule_write_retry() {
   });
 }
 
-std::uint64_t Replica::get_evictable_capacity() const {
-  const MemoryAccountant& accountant = environment_.memory_accountant;
-  return accountant.get_capacity_bytes() - accountant.get_headroom_bytes();
-}
-
 void Replica::update_metrics() {
-  // Searches and requests keep the other half, however many jobs are stored.
-  index_memory_.set_byte_count(
-      std::min<std::uint64_t>(index_.get_byte_count(), get_evictable_capacity() / 2));
   metrics_.record_count = index_.get_record_count();
   metrics_.quarantined_job_count = index_.get_quarantined_count();
 }

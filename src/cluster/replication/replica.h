@@ -120,7 +120,6 @@ class Replica {
   void handle_failed_write(const std::vector<Record>& records);
   void resume_dropped_jobs();
   void schedule_write_retry();
-  [[nodiscard]] std::uint64_t get_evictable_capacity() const;
   void update_metrics();
 
   Environment& environment_;
@@ -146,7 +145,6 @@ class Replica {
   bool has_set_aside_store_ = false;
   std::uint64_t boot_digest_ = 0;
   RecordIndex index_;
-  MemoryReservation index_memory_;
   std::set<JobId> unsynced_ended_ids_;  // Their records are being written.
   std::set<JobId> dropped_ended_ids_;   // Their records are not retried.
 
