@@ -23,6 +23,7 @@ The third replaces the overlap of SIGTERM and other faults in `random`, which de
 - Every list must be ordered. A submission time may change only after the first fault, and above 32
   nodes a refused submission excuses it only within 2.4 s of a cut-off.
 - Both unfinished histograms of a job with a second search are checked.
+- A reused result may count two searches only if its source had them.
 - A lost parcel excuses no stall and no expansion, and a failure of all disks excuses no later job.
   Seeds 1 to 3,900 pass these checks.
 

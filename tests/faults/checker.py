@@ -86,6 +86,11 @@ class History:
                 if submission := self.submissions.get(observation.job["name"]):
                     yield observation, submission
 
+    def find_submission(self, job_id: str) -> Record | None:
+        """Returns None if no reply has shown `job_id` as a job of this history."""
+        observations = self.observations.get(job_id)
+        return self.submissions.get(observations[0].job["name"]) if observations else None
+
     def get_expected_result(self, puzzle_name: str) -> Record:
         if puzzle_name not in self._expected_results:
             result = self.oracle.get_expected_result(self.puzzles[puzzle_name])
@@ -278,7 +283,10 @@ def check_expansions(history: History) -> Iterator[Violation]:
         reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
         minimum = reachable * (2 if history.has_second_search(submission) else 1)
         # A reused result has the counters of its source, which can have had a second search.
-        maximum = 2 * reachable if observation.job.get("from_stored_result") else minimum
+        maximum = minimum
+        if source_id := observation.job.get("source_job_id"):
+            source = history.find_submission(source_id)
+            maximum = reachable * (2 if source is None or history.has_second_search(source) else 1)
         is_bounded = (
             (0 if submission["solution_only"] else minimum)
             <= expanded

@@ -221,6 +221,22 @@ class CheckerTest(unittest.TestCase):
                 expected = [] if is_valid else [Promise.SINGLE_EXPANSION]
                 self.assert_violations([create_request("get", 60, 200, job)], *expected)
 
+    def test_bounds_expansions_of_a_reused_result_by_its_source(self):
+        hardest_start = {"optimal_moves": 2, "distance_histogram": [1, 1, 1], "start": "A.."}
+        source = create_job("complete", "source", 6, hardest_start=hardest_start)
+        for source_id, expected in (("id-source", []), ("id-a", [Promise.SINGLE_EXPANSION])):
+            with self.subTest(source_id=source_id):
+                job = create_job(
+                    "complete", "b", 6, from_stored_result=True, source_job_id=source_id
+                )
+                records = [
+                    create_submission("source", hardest_start=True),
+                    create_submission("b", force=False),
+                    create_request("get", 55, 200, source),
+                    create_request("get", 60, 200, job),
+                ]
+                self.assert_violations(records, *expected)
+
     def test_rejects_recovery_without_fault(self):
         records = [
             FAULT_FREE_HEADER,

@@ -113,6 +113,8 @@ std::size_t Clients::create_job() {
   spdlog::info("CLIENT creates {} with id={}: {} positions, {} depths, find_hardest_start={}",
                submission.name, id, puzzle.result.reachable_positions,
                puzzle.result.depth_histogram.size(), submission.options.find_hardest_start);
+  if (submission.options.find_hardest_start && puzzle.hardest_start)
+    cluster_.second_search_job_ids.insert(id);
   jobs_.push_back({&puzzle, std::move(submission), id, cluster_.simulator.get_time()});
   return index;
 }

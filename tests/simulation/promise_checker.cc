@@ -61,9 +61,10 @@ void check_expansions(Cluster& cluster, bool is_fault_free, const TrackedJob& jo
       job.puzzle->result.reachable_positions * (outcome.hardest_start ? 2 : 1);
   const std::uint64_t minimum = job.submission.options.solution_only ? 0 : whole_count;
   // A reused result has the counters of its source, which can have had a second search.
-  const std::uint64_t maximum =
-      (reply.reused_job_id.empty() ? whole_count : 2 * job.puzzle->result.reachable_positions) *
-      (statistics.recoveries + 1);
+  const std::string& source_id = reply.reused_job_id.empty() ? job.id : reply.reused_job_id;
+  const std::uint64_t maximum = job.puzzle->result.reachable_positions *
+                                (cluster.second_search_job_ids.contains(source_id) ? 2 : 1) *
+                                (statistics.recoveries + 1);
   cluster.expect_true(
       statistics.positions_expanded >= minimum && statistics.positions_expanded <= maximum,
       "expansions: {} has positions_expanded={} for {} positions and recoveries={}",
