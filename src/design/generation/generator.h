@@ -20,7 +20,7 @@ struct GeneratorOptions {
   std::size_t thread_count = 1;
   // After a stop request, a generator returns the puzzles that it has.
   std::stop_token stop_token = {};
-  // Receives each puzzle that enters the result. Calls come from any thread, one at a time.
+  // Receives each new candidate for the result. Calls come from any thread, one at a time.
   std::function<void(const GeneratedPuzzle&)> on_puzzle = [](const GeneratedPuzzle&) {};
 };
 

@@ -84,6 +84,11 @@ class LotGenerator {
         record_attempt(*index, run_attempt(*index));
       }
     });
+    // A stop leaves gaps in the order. The lots after a gap never complete the pack, because a
+    // complete pack must not depend on timing.
+    for (auto& [index, lot] : pending_outcomes_) {
+      if (lot && lots_.size() + 1 < options_.puzzle_count) accept_lot(std::move(*lot));
+    }
     std::ranges::stable_sort(lots_, {}, &GeneratedPuzzle::optimal_moves);
     return std::move(lots_);
   }
@@ -137,9 +142,14 @@ class LotGenerator {
 
   void record_attempt(std::size_t index, std::optional<GeneratedPuzzle> outcome) {
     const std::scoped_lock lock(mutex_);
-    if (!outcome) ++failure_count_;
+    if (stop_source_.stop_requested()) return;  // The stop may have changed the outcome.
+    if (!outcome) {
+      ++failure_count_;
+    } else if (reported_ids_.insert(outcome->component_id).second) {
+      options_.on_puzzle(*outcome);
+    }
     pending_outcomes_.emplace(index, std::move(outcome));
-    while (!stop_source_.stop_requested() && pending_outcomes_.contains(next_index_)) {
+    while (lots_.size() < options_.puzzle_count && pending_outcomes_.contains(next_index_)) {
       std::optional<GeneratedPuzzle> lot =
           std::move(pending_outcomes_.extract(next_index_++).mapped());
       if (lot) accept_lot(std::move(*lot));
@@ -152,7 +162,7 @@ class LotGenerator {
       ++failure_count_;
       return;
     }
-    options_.on_puzzle(lots_.emplace_back(std::move(lot)));
+    lots_.push_back(std::move(lot));
     if (lots_.size() == options_.puzzle_count) stop_source_.request_stop();
   }
 
@@ -166,7 +176,8 @@ class LotGenerator {
   std::size_t failure_count_ = 0;
   std::size_t next_index_ = 0;  // The first attempt whose outcome has not been applied.
   std::map<std::size_t, std::optional<GeneratedPuzzle>> pending_outcomes_;
-  std::set<std::uint64_t> component_ids_;
+  std::set<std::uint64_t> reported_ids_;   // The components that on_puzzle has received.
+  std::set<std::uint64_t> component_ids_;  // Those of lots_.
   std::vector<GeneratedPuzzle> lots_;
 };
 
