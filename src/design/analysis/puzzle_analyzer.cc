@@ -97,6 +97,11 @@ bool PuzzleAnalyzer::start_next_removal() {
       search_ = LocalSearch(create_position_space(*reduced_puzzle), limits_);
       return true;
     }
+    // Without the only piece, the start satisfies every goal that places no piece.
+    if (list_pieces(puzzle_).size() == 1 && count_goal_placements(puzzle_, 0) == 0 &&
+        optimal_moves_ == 0) {
+      removable_labels_.push_back(removed_label_);
+    }
   }
   return false;
 }

@@ -103,6 +103,17 @@ TEST(PuzzleAnalyzerTest, DoesNotCallAnUnmovedObstacleRemovable) {
               ElementsAre("C"));
 }
 
+TEST(PuzzleAnalyzerTest, TestsTheRemovalOfTheOnlyPiece) {
+  const auto find_removable_pieces = [](const std::string& goal) {
+    return analyze_puzzle(parse_test_puzzle("start = 'A..'\ngoal = '" + goal + "'").puzzle)
+        .removable_pieces;
+  };
+  EXPECT_THAT(find_removable_pieces(".._"), ElementsAre("A"));
+  EXPECT_THAT(find_removable_pieces("_.."), ElementsAre());
+  EXPECT_THAT(find_removable_pieces("___"), ElementsAre());
+  EXPECT_THAT(find_removable_pieces("A.."), ElementsAre());
+}
+
 // Returns std::nullopt if a reduced puzzle is too large.
 std::optional<std::vector<std::string>> find_reference_removable_pieces(const Puzzle& puzzle) {
   const auto optimal_moves = solve_reference(puzzle, {.thread_count = 1}).optimal_moves;
