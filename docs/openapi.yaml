@@ -239,7 +239,7 @@ paths:
         - $ref: "#/components/parameters/name"
         - name: estimate
           in: query
-          description: Add `estimated_positions` to the first 10 puzzles. Each takes about 0.1 s.
+          description: Add `estimated_positions` to the first 10 puzzles. Each takes about 0.2 s.
           schema: {type: boolean}
       requestBody: {$ref: "#/components/requestBodies/Puzzle"}
       responses:
@@ -630,7 +630,7 @@ components:
         estimated_positions:
           type: number
           nullable: true
-          description: Only with `estimate`. At most about this many positions are reachable.
+          description: Only with `estimate`. An upper bound of the reachable positions, sampled for a large design.
     Job:
       type: object
       additionalProperties: false
@@ -668,7 +668,7 @@ components:
             estimated_positions:
               type: number
               nullable: true
-              description: At most about this many positions are reachable. Null until it is known.
+              description: A rough extrapolation of the reachable positions. Null until it is known.
             estimated_remaining_seconds:
               type: number
               nullable: true
@@ -706,7 +706,7 @@ components:
             component_id:
               type: string
               pattern: "^[0-9a-f]{16}$"
-              description: Equal for starts of one component, and for their mirror images.
+              description: Equal for starts of one component, and for their reflections and rotations.
             removable_pieces:
               type: array
               nullable: true

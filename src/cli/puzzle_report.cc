@@ -149,7 +149,7 @@ std::string format_progress(const Json& progress) {
     return text + fmt::format("hardest start: at least {} moves", distances->size() - 1);
   }
   if (const Json estimate = progress.value("estimated_positions", Json()); estimate.is_number()) {
-    text += fmt::format("at most about {} in all, ", format_rounded_count(estimate));
+    text += fmt::format("about {} in all, ", format_rounded_count(estimate));
   }
   return text + fmt::format("depth {}, {} positions so far",
                             progress.at("depth").get<std::uint64_t>(),

@@ -82,11 +82,8 @@ export function listProgressFigures({ state, progress }) {
   if (state !== "running") return figures;
   return [
     ...figures,
-    ["Positions, at most about", formatOptional(progress.estimated_positions, formatEstimate)],
-    [
-      "Time left, at most about",
-      formatOptional(progress.estimated_remaining_seconds, formatDuration),
-    ],
+    ["Positions, about", formatOptional(progress.estimated_positions, formatEstimate)],
+    ["Time left, about", formatOptional(progress.estimated_remaining_seconds, formatDuration)],
     ["Nodes in use", progress.node_count],
   ];
 }

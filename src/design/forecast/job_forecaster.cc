@@ -13,7 +13,7 @@ namespace neroli {
 namespace {
 
 constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
-// The count takes about 30 ms of one thread, so a shorter job omits it.
+// The count takes about 60 ms of one thread, so a shorter job omits it.
 constexpr double kPlacementCountDelaySeconds = 0.5;
 constexpr std::size_t kJobStateBudget = 100'000;
 

@@ -45,13 +45,23 @@ std::vector<std::size_t> assign_group_ids(const Puzzle& puzzle, std::vector<Boar
 
 void count_completions(std::size_t cell_count, PieceGroup& group) {
   group.emplace_back().completion_counts.assign(cell_count + 1, 1);
+  for (GroupMember& member : group) {
+    member.next_anchors.assign(cell_count + 1, cell_count);
+    for (std::size_t cell = cell_count; cell-- > 0;) {
+      member.next_anchors[cell] = member.anchors[cell] ? cell : member.next_anchors[cell + 1];
+    }
+  }
   for (std::size_t index = group.size() - 1; index-- > 0;) {
     std::vector<double>& counts = group[index].completion_counts;
     counts.resize(cell_count + 1);
+    std::size_t anchor_distance = 1;  // The least distance to the next member's anchor.
+    while (group[index].is_in_lane && (group[index].shape >> anchor_distance).any())
+      ++anchor_distance;
     for (std::size_t cell = cell_count; cell-- > 0;) {
       counts[cell] =
-          counts[cell + 1] +
-          (group[index].anchors[cell] ? group[index + 1].completion_counts[cell + 1] : 0);
+          counts[cell + 1] + (group[index].anchors[cell]
+                                  ? group[index + 1].completion_counts[cell + anchor_distance]
+                                  : 0);
     }
   }
 }
@@ -70,7 +80,11 @@ std::vector<PieceGroup> create_piece_groups(const Puzzle& puzzle) {
   for (const auto& [group_id, indices] : piece_indices) {
     PieceGroup& group = groups.emplace_back();
     for (const auto& [start_anchor, index] : indices) {
-      group.push_back({create_shape_mask(puzzle, *pieces[index].piece_class), anchors[index], {}});
+      group.push_back({create_shape_mask(puzzle, *pieces[index].piece_class),
+                       anchors[index],
+                       /*is_in_lane=*/group_id >= pieces.size(),
+                       {},
+                       {}});
     }
     count_completions(puzzle.terrain.size(), group);
   }

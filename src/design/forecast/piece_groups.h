@@ -9,9 +9,12 @@ namespace neroli {
 struct GroupMember {
   BoardMask shape;
   BoardMask anchors;
+  bool is_in_lane = false;
   // Element c counts the ways to give this member and the later ones ascending anchors from cell c
-  // on, overlaps included. It has one element more than the board has cells.
+  // on. They may overlap, except in a lane. It has one element more than the board has cells.
   std::vector<double> completion_counts;
+  // Element c is the first anchor from cell c on, or the cell count. It has the same size.
+  std::vector<std::size_t> next_anchors;
 };
 
 // Pieces whose anchors are ascending in every position: the straight pieces of one lane, or

@@ -15,6 +15,7 @@ namespace neroli {
 namespace {
 
 constexpr double kMaxPlacementCount = 1e300;
+constexpr std::size_t kSampleCount = 5;
 constexpr std::size_t kMaxStatesPerCell = 4000;
 // A cell's successor states are sampled whenever they reach this multiple of the kept ones.
 constexpr std::size_t kMaxStateGrowth = 2;
@@ -24,7 +25,7 @@ struct PlacementState {
   BoardMask covered_cells;                                         // Bit 0 is the next cell.
   boost::container::small_vector<std::uint8_t, 32> placed_counts;  // By group.
   int empty_count = 0;                                             // Of the remaining cells.
-  int piece_count = 0;                                             // The same.
+  int piece_count = 0;                                             // Unplaced, and in no lane.
   double weight = 1;
 
   // A collision only perturbs the estimate.
@@ -38,12 +39,13 @@ struct PlacementState {
 // Scans the cells in order. A free cell stays empty or anchors the next member of a group.
 class PlacementCounter {
  public:
-  PlacementCounter(const Puzzle& puzzle, std::size_t state_budget)
-      : groups_(create_piece_groups(puzzle)), states_(1) {
+  PlacementCounter(const Puzzle& puzzle, std::span<const PieceGroup> groups,
+                   std::size_t state_budget, std::uint64_t seed)
+      : groups_(groups), states_(1), random_(seed) {
     PlacementState& state = states_.front();
     state.placed_counts.resize(groups_.size());
     for (const PieceGroup& group : groups_) {
-      state.piece_count += static_cast<int>(group.size()) - 1;
+      if (!group.front().is_in_lane) state.piece_count += static_cast<int>(group.size()) - 1;
       for (const GroupMember& member : group) {
         state.empty_count -= static_cast<int>(member.shape.count());
         for (std::size_t cell = 0; cell < puzzle.terrain.size(); ++cell) {
@@ -59,7 +61,8 @@ class PlacementCounter {
     }
   }
 
-  std::optional<double> count_placements() && {
+  // Returns 0 if no sample is a placement. Call it once.
+  double count_placements() {
     double log_count = 0;
     for (; remaining_cells_.any(); ++cell_) {
       if (!remaining_cells_[cell_]) {
@@ -68,15 +71,16 @@ class PlacementCounter {
       }
       remaining_cells_.reset(cell_);
       scan_cell();
-      if (states_.empty()) return std::nullopt;
+      if (states_.empty()) return 0;
       double weight_sum = 0;
       for (const PlacementState& state : states_) weight_sum += state.weight;
       for (PlacementState& state : states_) state.weight /= weight_sum;
       log_count += std::log(weight_sum);
     }
-    const double count = std::round(std::exp(log_count));
-    return count < kMaxPlacementCount ? std::optional(count) : std::nullopt;
+    return std::exp(log_count);
   }
+
+  [[nodiscard]] bool is_sampled() const { return is_sampled_; }
 
  private:
   void scan_cell() {
@@ -113,7 +117,7 @@ class PlacementCounter {
       PlacementState successor = state;
       successor.covered_cells |= member.shape;
       ++successor.placed_counts[index];
-      --successor.piece_count;
+      if (!member.is_in_lane) --successor.piece_count;
       add_state(std::move(successor));
     }
   }
@@ -135,7 +139,12 @@ class PlacementCounter {
     for (const PlacementState& state : states_) {
       long double product = state.weight;
       for (std::size_t index = 0; index < groups_.size(); ++index) {
-        product *= groups_[index][state.placed_counts[index]].completion_counts[cell_];
+        const GroupMember& member = groups_[index][state.placed_counts[index]];
+        std::size_t anchor = member.next_anchors[cell_];
+        while (anchor + 1 < member.next_anchors.size() && state.covered_cells[anchor - cell_]) {
+          anchor = member.next_anchors[anchor + 1];
+        }
+        product *= member.completion_counts[anchor];
       }
       priorities.push_back(static_cast<double>(std::log(product)) +
                            log_factorials_[state.piece_count + state.empty_count] -
@@ -152,6 +161,7 @@ class PlacementCounter {
   void sample_states(std::size_t kept_count) {
     state_indices_.clear();
     if (states_.size() <= kept_count) return;
+    is_sampled_ = true;
     const std::vector<double> priorities = compute_priorities();
     const double scale = static_cast<double>(kept_count) /
                          std::max(1.0, std::reduce(priorities.begin(), priorities.end()));
@@ -166,20 +176,33 @@ class PlacementCounter {
     std::erase_if(states_, [](const PlacementState& state) { return state.weight == 0; });
   }
 
-  std::vector<PieceGroup> groups_;
+  std::span<const PieceGroup> groups_;
   BoardMask remaining_cells_;  // Those that some piece can cover.
   std::size_t cell_ = 0;
   std::size_t max_state_count_ = 0;
   std::vector<double> log_factorials_{0};
   std::vector<PlacementState> states_;
   boost::unordered_flat_map<std::size_t, std::size_t> state_indices_;  // By hash.
-  std::mt19937_64 random_{groups_.size()};
+  std::mt19937_64 random_;
+  bool is_sampled_ = false;
 };
 
 }  // namespace
 
 std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_budget) {
-  return PlacementCounter(puzzle, state_budget).count_placements();
+  const std::vector<PieceGroup> groups = create_piece_groups(puzzle);
+  std::vector<double> counts;
+  for (std::uint64_t seed = 0; seed < kSampleCount; ++seed) {
+    // The first scan has the whole budget, so that it is exact if possible. The others share it.
+    PlacementCounter counter(puzzle, groups,
+                             seed == 0 ? state_budget : state_budget / (kSampleCount - 1), seed);
+    counts.push_back(counter.count_placements());
+    if (!counter.is_sampled()) break;
+  }
+  // One sample is more often too low than too high, so the greatest is used, with a margin.
+  const auto [min_count, max_count] = std::ranges::minmax(counts);
+  const double bound = std::round(max_count + ((max_count - min_count) / 4));
+  return bound > 0 && bound < kMaxPlacementCount ? std::optional(bound) : std::nullopt;
 }
 
 std::optional<double> estimate_position_count(const Puzzle& puzzle) {

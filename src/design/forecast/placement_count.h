@@ -9,11 +9,12 @@ namespace neroli {
 
 // Counts the placements of the pieces on the anchors that they may reach, which is an upper bound
 // of the reachable positions. A count that needs more than about `state_budget` states is sampled
-// instead, and can be too low. Returns std::nullopt if no sample is a placement, or beyond 1e300.
+// several times instead, and gets a margin for the sampling error. Returns std::nullopt if no
+// sample is a placement, or beyond 1e300.
 std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_budget);
 
 // Returns the reachable positions of a small puzzle, and otherwise count_placements. Takes about
-// 0.1 s and at most kEstimateMemoryBytes.
+// 0.2 s and at most kEstimateMemoryBytes.
 std::optional<double> estimate_position_count(const Puzzle& puzzle);
 
 inline constexpr std::size_t kEstimateMemoryBytes = std::size_t{8} << 20;

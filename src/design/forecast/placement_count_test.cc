@@ -1,5 +1,6 @@
 #include "design/forecast/placement_count.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "design/test_helpers.h"
@@ -30,6 +31,23 @@ TEST(PlacementCountTest, IsAnUpperBoundOnRandomPuzzles) {
               static_cast<double>(solve_reference(puzzle, {.thread_count = 1}).reachable_positions))
         << "seed=" << seed;
   }
+}
+
+TEST(PlacementCountTest, IsAnUpperBoundOfALotWithManyLanes) {
+  // Each column has three cars and two empty cells, and thus 10 arrangements.
+  std::string start;
+  for (int row = 0; row < 14; ++row) {
+    for (int column = 0; column < 14; ++column) {
+      start += row < 12 ? fmt::format("c{}n{} ", column, row / 4) : ". ";
+    }
+    start += "\n";
+  }
+  const std::string keys = "kind = 'parking'\ntarget = 'c0n0'\nexit = 'top'\n";
+  const double count =
+      estimate_position_count(parse_test_puzzle(keys + "start = '''" + start + "'''").puzzle)
+          .value();
+  EXPECT_GE(count, 0.999e14);
+  EXPECT_LE(count, 3e14);
 }
 
 TEST(PlacementCountTest, SamplesLargeDesigns) {
