@@ -18,6 +18,9 @@ const STATUS_TIMEOUT_MS = 4000;
 const MAX_SUGGESTED_NODE_COUNT = 5;
 
 let lastCluster = { nodes: [] }; // The latest reply from /v1/cluster.
+// The nodes that were up in the latest reply with a majority. A node without one can be cut off,
+// and then reports healthy peers as down.
+let lastUpNodes = null;
 
 const createNodeLink = ({ http_address: address }) =>
   createElement("a", { href: `${location.protocol}//${address}/${location.hash}` }, address);
@@ -26,8 +29,8 @@ const createNodeLink = ({ http_address: address }) =>
 function showHealth(health, summary, problem) {
   updateText(getElement("cluster-summary"), `Cluster: ${summary}`);
   getElement("cluster-summary").dataset.health = health;
-  const links = lastCluster.nodes
-    .filter((node) => node.id !== lastCluster.node_id && node.state === "up")
+  const links = (lastUpNodes ?? lastCluster.nodes)
+    .filter((node) => node.id !== lastCluster.node_id)
     .slice(0, MAX_SUGGESTED_NODE_COUNT)
     .flatMap((node, index) => [index === 0 ? " Try another node: " : ", ", createNodeLink(node)]);
   updateChildren(getElement("cluster-error"), problem ? [problem, ...links] : []);
@@ -53,7 +56,9 @@ function showNodes({ nodes, workers = [], coordinator_id: coordinatorId }) {
 function showCluster(cluster) {
   if (cluster.is_healthy && lastCluster.is_healthy === false) reportRecovery();
   lastCluster = cluster;
-  const upCount = cluster.nodes.filter((node) => node.state === "up").length;
+  const upNodes = cluster.nodes.filter((node) => node.state === "up");
+  const upCount = upNodes.length;
+  if (2 * upCount > cluster.nodes.length) lastUpNodes = upNodes;
   const nodeRatio = `${upCount} of ${cluster.nodes.length}`;
   const availableHealth = upCount === cluster.nodes.length ? "healthy" : "degraded";
   const health = cluster.is_healthy ? availableHealth : "unavailable";

@@ -67,6 +67,19 @@ class AccessTest(PageTest):
         links = [link.get_property("href") for link in browser.find_all("#cluster-error a")]
         self.assertEqual(links, [f"{self.urls[1]}/"])
 
+    def test_banner_of_a_node_without_a_majority_links_to_its_peers(self):
+        browser = self.browser
+        browser.wait_for_text("#cluster-summary", "healthy, 3 of 3 up")
+        self.signal_node(2, signal.SIGKILL)
+        browser.wait_for_text("#cluster-summary", "degraded, 2 of 3 up")
+        self.signal_node(1, signal.SIGKILL)  # Node 0 cannot distinguish this from a partition.
+        # After a reload, the page has no reply from the time with a majority.
+        for expected_urls in (self.urls[1:2], self.urls[1:]):
+            browser.wait_for_text("#cluster-summary", "unavailable, 1 of 3 up")
+            links = [link.get_property("href") for link in browser.find_all("#cluster-error a")]
+            self.assertEqual(links, [f"{url}/" for url in expected_urls])
+            browser.driver.refresh()
+
     def test_link_has_no_token_and_opens_on_another_node(self):
         self.submit_text('name = "Shared"\nstart = "A..."')
         link = self.browser.find_visible("#job-link").get_property("href")
