@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from api_case import JOB_PATH, PARKING_LINE, SMALL_PUZZLE, ClusterTestCase
-from support import LARGE_PUZZLE, REPOSITORY, read_peak_mebibytes, run_tests
+from support import LARGE_PUZZLE, REPOSITORY, read_peak_mebibytes, run_tests, wait_until
 
 SIDE = 32
 
@@ -136,7 +136,12 @@ class RequestIsolationTest(ClusterTestCase):
 
         self.start_cluster(1, "--memory=64MiB")
         for page in pages:
-            self.call_api("POST", "/v1/records", 200, {"records": page["records"]})
+            body = json.dumps({"records": page["records"]})
+            # A body gets 503 while searches hold the memory, and `neroli import` then retries.
+            wait_until(
+                lambda body=body: self.send_request("POST", "/v1/records", body)[0].status == 200,
+                "the page is imported",
+            )
         self.assertEqual(len(self.call_api("GET", "/v1/jobs", 200, limit=10)["jobs"]), 10)
 
 
