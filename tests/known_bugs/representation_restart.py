@@ -1,0 +1,29 @@
+"""A search must not start again without a fault.
+
+The labels of this lot exceed 65,536 column states. --control omits car A.
+"""
+
+import rig
+
+ROWS = (
+    "AA.. .B.. .B.. .B.. .... .... ..CC .... .D.. .D.. .EE. .... .... .... .... XX.. "
+    "FF.. .... GG.H II.H ...H .JKK .J.. .... .... .... .... .... ...L ...L .... ...."
+)
+
+
+def check_promise(arguments):
+    rows = (ROWS.replace("A", ".") if arguments.control else ROWS).split()
+    cluster = rig.Cluster(["2GiB"] * 3)
+    text = f'kind = "parking"\ntarget = "X"\nmetric = "step"\nstart = {rows}\n'
+    job_id = cluster.submit_job(0, text)["id"]
+
+    def has_restarted_or_ended():
+        state = cluster.get_job(0, job_id).get("state")
+        return state in rig.ENDED_STATES or cluster.search_logs("starting again")
+
+    rig.wait_until(has_restarted_or_ended, 120)
+    lines = cluster.search_logs("starting again")
+    return bool(lines), f"restarts without a fault: {lines}"
+
+
+rig.run_case(check_promise)
