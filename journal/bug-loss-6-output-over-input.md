@@ -10,6 +10,9 @@ ends in `[1]`.
 A second model found that a `-wal` file of the replaced database gave readers the previous design's hints. `hints` now
 removes SQLite's journal files.
 
+A third model passed the check with `out/../lots.txt`, where `out` did not exist yet, and made that removal delete an input named
+`spring-journal`. The output is now resolved first, and the journal files are checked too.
+
 **Cost.** None.
 
 **Tests.** `OutputFileTest` in `tests/cli/design_output_test.py`.

@@ -12,6 +12,9 @@
 | A pack with many goals got 413. | A batch was limited by bytes only. | [A refused batch is split](bug-hang-15-pack-exceeds-queue.md). |
 | `status` of a cancelled or running job exited 0. | Only `failed` was tested. | It exits 0 only with a result, as the manual says. |
 
+The shorter timeout caused a new bug, which a second model found: after a pause of its container for 125 s, `solve` gave up without
+another request, and lost its search. An attempt now counts toward an outage with at most its own timeout.
+
 **Cost.** A script that polls `status` under `set -e` must allow exit status 1.
 
 **Tests.** `tests/cli/solve_process_test.py`. The full `TMPDIR` takes two minutes, so only its script checks it.

@@ -39,7 +39,7 @@ FailoverClient::FailoverClient(ClusterAccess access)
 }
 
 Json FailoverClient::send_request(const Request& request, milliseconds extra_timeout) {
-  const Clock::time_point deadline = Clock::now() + extra_timeout + access_.retry_timeout;
+  Clock::duration remaining_time = extra_timeout + access_.retry_timeout;
   const std::size_t attempts_per_pass = get_attempts_per_pass();
   milliseconds response_timeout = kInitialResponseTimeout;
   milliseconds backoff{2};
@@ -52,6 +52,7 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
       if (!connection_) {
         connection_ = std::make_unique<HttpConnection>(endpoint, token_);
       }
+      const Clock::time_point start_time = Clock::now();
       try {
         const Response response =
             connection_->send_request(request, extra_timeout + response_timeout);
@@ -68,15 +69,19 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
       } catch (const ConnectionError& error) {
         last_failure = error.what();
       }
+      // Any time beyond the attempt's own timeout is a pause of this process, and no outage.
+      remaining_time -=
+          std::min<Clock::duration>(Clock::now() - start_time, extra_timeout + response_timeout);
       last_failure = fmt::format("{}: {}", format_network_address(endpoint.address), last_failure);
       switch_node();
     }
     if (2 * refusal_count > attempts_per_pass) throw InputError(refusal);
-    if (Clock::now() >= deadline) {
+    if (remaining_time <= Clock::duration::zero()) {
       if (refusal_count > 0) throw InputError(refusal);
       throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_failure));
     }
     std::this_thread::sleep_for(backoff);
+    remaining_time -= backoff;
     backoff = std::min(2 * backoff, kMaxBackoff);
     response_timeout = std::min(2 * response_timeout, kMaxResponseTimeout);
   }

@@ -43,9 +43,14 @@ class RetryPolicy {
   // Throws UnavailableError once a pass over the nodes has failed, and the failures have lasted for
   // the client's retry_timeout. The time before the first one can be that of a blocked output.
   void prepare_retry(const std::string& last_error) {
-    if (failure_count_++ == 0) first_failure_time_ = Clock::now();
+    const Clock::time_point previous_time = std::exchange(failure_time_, Clock::now());
+    outage_duration_ =
+        failure_count_++ == 0
+            ? Clock::duration::zero()
+            : outage_duration_ +
+                  std::min<Clock::duration>(failure_time_ - previous_time, kMaxFailureInterval);
     if (failure_count_ >= cluster_.get_attempts_per_pass() &&
-        Clock::now() - first_failure_time_ > cluster_.get_retry_timeout()) {
+        outage_duration_ > cluster_.get_retry_timeout()) {
       throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_error));
     }
     cluster_.switch_node();
@@ -56,10 +61,13 @@ class RetryPolicy {
  private:
   static constexpr milliseconds kInitialBackoff{2};
   static constexpr milliseconds kMaxBackoff{250};
+  // A longer interval can be a pause of this process.
+  static constexpr milliseconds kMaxFailureInterval{15'000};
 
   FailoverClient& cluster_;
   std::size_t failure_count_ = 0;
-  Clock::time_point first_failure_time_;
+  Clock::time_point failure_time_;
+  Clock::duration outage_duration_{};
   milliseconds backoff_ = kInitialBackoff;
 };
 

@@ -99,10 +99,19 @@ class OutputFileTest(DesignTest):
         pack = self.write_design([{"start": "A."}, {"start": "A.."}], "pack/pack.json")
         text = pack.read_text()
         for command, option in (("render", "--booklet"), ("hints", "-o")):
-            for path in (pack, pack.parent):
-                process = self.run_neroli(command, path, option, pack, expected_status=2)
+            for path, output in (
+                (pack, pack),
+                (pack.parent, pack),
+                (pack, "new/../pack/pack.json"),
+            ):
+                process = self.run_neroli(command, path, option, output, expected_status=2)
                 self.assertIn("is also an input", process.stderr)
                 self.assertEqual(pack.read_text(), text)
+
+    def test_hints_remove_no_input_that_is_named_like_a_journal(self):
+        pack = self.write_design({"start": "A."}, "spring-journal")
+        self.run_neroli("hints", pack, "-o", "spring", expected_status=2)
+        self.assertTrue(pack.exists())
 
     def test_hints_remove_the_journal_of_the_replaced_file(self):
         journal = self.write_file("hints.sqlite-wal", "stale")

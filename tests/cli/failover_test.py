@@ -1,11 +1,13 @@
 """The client's retries, against mock nodes that fail in a scripted order."""
 
 import json
+import signal
+import subprocess
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from support import PARKING, CommandTest, run_tests
+from support import BINARY, PARKING, CommandTest, run_tests, wait_until
 
 JOB_ID = "ab" * 32
 ERROR = {"error": {"code": "unavailable", "message": "scripted failure"}}
@@ -98,6 +100,17 @@ class FailoverTest(CommandTest):
         self.delay_seconds = 1.2
         self.replies = [create_batch_reply(503)] * 2 + [create_batch_reply(202)]
         self.run_neroli("submit", PARKING, "--timeout", 1)
+
+    def test_pause_of_the_client_is_no_outage(self):
+        self.delay_seconds = 0.5
+        self.replies = [(503, ERROR)] * 3 + [create_batch_reply(202)]
+        command = [BINARY, "submit", PARKING, "--timeout", "10"]
+        with subprocess.Popen(command, env=self.environment, stdout=subprocess.DEVNULL) as process:
+            wait_until(lambda: self.requests, "the client has sent a request")
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(11)
+            process.send_signal(signal.SIGCONT)
+        self.assertEqual(process.returncode, 0)
 
     def test_cancellation_retries_unresolved_entries(self):
         self.replies = [

@@ -164,14 +164,18 @@ ExitStatus run_hints(const Options& options) {
     if (entry.error) return ExitStatus::kBadInput;
   }
   check_output_is_no_input(options, options.output_path);
+  // SQLite would apply the journal of the replaced database to the new one.
+  std::vector<std::filesystem::path> journal_paths;
+  for (const char* suffix : {"-wal", "-shm", "-journal"}) {
+    journal_paths.push_back(std::filesystem::weakly_canonical(
+                                std::filesystem::absolute(options.output_path)) += suffix);
+    check_output_is_no_input(options, journal_paths.back());
+  }
   const std::uint64_t row_count = count_hint_rows(entries);
   replace_file(options.output_path,
                std::bind_front(write_hint_database, std::cref(entries), row_count),
                /*max_mode=*/0666);
-  // SQLite would apply the journal of the replaced database to the new one.
-  for (const char* suffix : {"-wal", "-shm", "-journal"}) {
-    std::filesystem::remove(std::filesystem::canonical(options.output_path) += suffix);
-  }
+  for (const std::filesystem::path& path : journal_paths) std::filesystem::remove(path);
   fmt::print("{}: {} positions\n", escape_for_terminal(options.output_path),
              format_count(row_count));
   return ExitStatus::kSuccess;

@@ -88,11 +88,16 @@ std::vector<PuzzleEntry> read_inputs(const Options& options) {
 }
 
 void check_output_is_no_input(const Options& options, const std::filesystem::path& output_path) {
+  if (output_path.empty()) return;
+  // As replace_file resolves it, also through a directory that does not exist yet.
+  std::error_code error;
+  const std::filesystem::path resolved_path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(output_path), error);
   std::vector<std::filesystem::path> inputs(options.paths.begin(), options.paths.end());
   inputs.insert(inputs.end(),
                 {options.result_path, options.pdf_options.font_file, options.config_file});
   for (const std::filesystem::path& input : inputs) {
-    if (!is_input_file(input, output_path)) continue;
+    if (!is_input_file(input, resolved_path)) continue;
     throw InputError(fmt::format("the output {} is also an input", output_path.string()));
   }
 }

@@ -46,7 +46,10 @@ bool is_puzzle_file(const fs::path& path) {
          path.stem() != "LICENSE";
 }
 
-// Follows symbolic links, except to a directory that is being listed. A broken link is listed, so
+// Also true for "..".
+bool is_hidden(const fs::path& name) { return name.string().starts_with('.'); }
+
+// Follows symbolic links, except to a directory that is listed anyway. A broken link is listed, so
 // that reading it reports the cause.
 std::vector<fs::path> list_puzzle_files(const fs::path& directory) {
   std::vector<fs::path> paths;
@@ -58,12 +61,17 @@ std::vector<fs::path> list_puzzle_files(const fs::path& directory) {
          iterator != end; ++iterator) {
       std::error_code status_error;
       const fs::file_status status = iterator->status(status_error);
-      if (iterator->path().filename().string().starts_with('.')) {
+      if (is_hidden(iterator->path().filename())) {
         iterator.disable_recursion_pending();
       } else if (fs::is_directory(status)) {
         ancestors.resize(iterator.depth() + 1);
         fs::path target = fs::canonical(iterator->path());
-        if (std::ranges::count(ancestors, target) > 0) iterator.disable_recursion_pending();
+        // Its own path lists a directory of the tree, unless a part of that path is hidden.
+        const bool is_listed_elsewhere =
+            iterator->is_symlink() &&
+            std::ranges::none_of(target.lexically_relative(ancestors.front()), is_hidden);
+        if (is_listed_elsewhere || std::ranges::count(ancestors, target) > 0)
+          iterator.disable_recursion_pending();
         ancestors.push_back(std::move(target));
       } else if (!fs::is_other(status) && is_puzzle_file(iterator->path())) {
         iterator.disable_recursion_pending();

@@ -47,7 +47,8 @@ TEST_F(PuzzleFileTest, ReadsADirectoryInPathOrderAndSkipsOtherFiles) {
 
 TEST_F(PuzzleFileTest, FollowsLinksExceptInACycleAndReportsBrokenOnes) {
   write_file("expert/a.toml", "start = 'A.'");
-  write_file("pack/z.toml", "start = 'A.'");
+  write_file("pack/v2/z.toml", "start = 'A.'");
+  fs::create_directory_symlink("v2", directory / "pack/latest");
   fs::create_directory_symlink("../expert", directory / "pack/expert");
   fs::create_directory_symlink("../pack", directory / "expert/cycle");
   fs::create_symlink("absent", directory / "pack/missing.toml");
