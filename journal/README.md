@@ -65,6 +65,11 @@ describes the current release.
 | [Command line](command-line.md) | How does `solve` start a cluster, submit a pack and retry? |
 | [Finding jobs](finding-jobs.md) | How is a list selected from a million jobs? |
 
+## Bugs
+
+Each `bug-*.md` file records one bug of 0.4.0: who found it, how it showed, its cause, its fix with any failed attempt, its cost and
+its test. [The first](bug-ans-1-mixed-attempts.md) is the worst: two attempts of one search could mix their positions.
+
 ## Figures of releases
 
 | entry | content |
