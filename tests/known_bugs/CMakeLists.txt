@@ -14,12 +14,15 @@ add_known_bug(frequent_wipes timing "restarts at depth 0" repeated_failures.py -
 add_known_bug(
   sole_member timing "restarts at depth 0" repeated_failures.py --workload untuned-sliding-10x10
   --symptom restart --order driver --max-faults 1 --period 0 --start-fraction 0.5)
+add_known_bug(job_on_stopping_node timing "recoveries=[1-9]" job_on_stopping_node.py)
+add_known_bug(small_successor timing "is_discarded=True" small_successor.py)
 add_known_bug(open_boards_memory timing "peak RSS" open_boards_memory.py)
 add_known_bug(queue_memory timing "peak RSS" queue_memory.py)
 add_known_bug(large_puzzle_memory timing "peak RSS" large_puzzle_memory.py)
 add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_volume.py)
 add_known_bug(up_after_services timing "earlier job gets status=404" up_after_services.py)
 add_known_bug(list_omits_imported_jobs timing "the list omits" list_omits_imported_jobs.py)
+add_known_bug(list_order timing "follow one of 1 move" list_order.py)
 add_known_bug(large_result_unreadable timing "cannot free" large_result_unreadable.py)
 add_known_bug(matrices_time_limit timing "failed at depth=0" matrices_time_limit.py)
 add_known_bug(small_job_delay timing "small job is (queued|running)" small_job_delay.py)
@@ -29,11 +32,9 @@ add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansi
 add_known_bug(full_queue_retry timing "existing job gets status=429" full_queue_retry.py)
 add_known_bug(name_order timing "sort=name gives" name_order.py)
 
-add_known_bug(output_replaces_input deterministic "is_intact=False" output_replaces_input.py)
-add_known_bug(hints_deletes_input deterministic "is_intact=False" output_replaces_input.py --case
-              journal)
 add_known_bug(solution_only_limit deterministic "more than max_positions" solution_only_limit.py)
 add_known_bug(expansion_count_overflow deterministic "positions_expanded=[0-9]"
               expansion_count_overflow.py)
-add_known_bug(removable_target deterministic "removable_pieces=.*'A'" removable_target.py)
 add_known_bug(exit_arrow deterministic "arrow of the left exit" exit_arrow.py)
+add_known_bug(forecast_below_count deterministic "estimated_positions=[0-9]" forecast_below_count.py)
+add_known_bug(card_notation deterministic "can move .*'B', 'BD1'" card_notation.py)

@@ -23,13 +23,11 @@ def create_puzzle(index):
 def check_promise(arguments):
     cluster = rig.Cluster(["1GiB" if arguments.control else "384MiB"] * 3)
     first_id = cluster.submit_job(0, create_puzzle(0), representation="matrices")["id"]
-
-    def get_depth(job_id):
-        return cluster.get_job(0, job_id).get("progress", {}).get("depth", 0)
-
-    rig.require_condition(rig.wait_until(lambda: get_depth(first_id) >= 10, 60), "no progress")
+    rig.require_condition(
+        rig.wait_until(lambda: cluster.get_depth(0, first_id) >= 10, 60), "no progress"
+    )
     job = cluster.submit_job(0, create_puzzle(1), representation="matrices", max_seconds=4, wait=60)
-    depth = get_depth(job["id"])
+    depth = cluster.get_depth(0, job["id"])
     is_violated = "max_seconds" in job.get("error", "") and depth == 0
     return is_violated, f"the job is {job['state']} at {depth=}: {job.get('error')}"
 

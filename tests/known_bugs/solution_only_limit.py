@@ -1,11 +1,11 @@
 """`--solution-only` must not fail for positions beyond the solution's depth.
 
-Under 2,000 positions lie within the goal's depth of 2. --control searches single positions.
+The goal's depth is 2, and the limit is above 2^30. --control uses a lower one.
 """
 
 import rig
 
-FREE_CAR_COUNT = 10
+FREE_CAR_COUNT = 12
 
 
 def check_promise(arguments):
@@ -16,8 +16,13 @@ def check_promise(arguments):
     grid[2][-1] = grid[3][-1] = "B"
     job = rig.solve_puzzle(
         {"kind": "parking", "target": "A", "start": list(map(" ".join, grid))},
-        *("--solution-only", "--max-positions", "1e6", "--memory", "512MiB"),
-        *("--representation", "positions" if arguments.control else "labels"),
+        *(
+            "--solution-only",
+            "--max-positions",
+            "1e9" if arguments.control else "2e9",
+            "--memory",
+            "512MiB",
+        ),
     )
     return job["state"] == "failed", f"the job is {job['state']}: {job.get('error')}"
 
