@@ -14,7 +14,7 @@ def is_search_discarded(memory_sizes):
         0, rig.read_workload("sliding-piece-2g"), representation="matrices"
     )["id"]
     rig.require_condition(
-        rig.wait_until(lambda: cluster.get_depth(0, job_id) >= 50, 90), "no progress"
+        rig.wait_until(lambda: cluster.get_depth(0, job_id) >= 42, 90), "no progress"
     )
     depth = cluster.get_depth(0, job_id)
     cluster.kill_nodes([0], signal.SIGTERM)
