@@ -12,7 +12,6 @@ namespace neroli {
 namespace {
 
 constexpr Duration kSweepInterval = std::chrono::seconds(1);
-constexpr Duration kAnalysisPollInterval = std::chrono::milliseconds(50);
 constexpr std::uint64_t kSweepsPerFileListing = 10;
 
 class NodeMemberService : public MemberService {
@@ -27,7 +26,7 @@ class NodeMemberService : public MemberService {
   SearchNode& get_node() { return node_; }
 
   void hand_over_searches(std::function<void()> completion) override {
-    planned_stop_ = std::make_unique<PlannedStop>(node_, std::move(completion));
+    planned_stop_ = std::make_unique<PlannedStop>(node_, std::nullopt, std::move(completion));
   }
 
  private:
@@ -64,10 +63,9 @@ class NodeSearchService : public SearchService {
             [&environment] { return environment.clock->get_time(); },
             [&host] { return host.list_live_nodes(); }) {
     node_.set_leave_handler([this](const std::string& job_id, NodeId node_id) {
-      const auto job = jobs_.find(job_id);
       wire::LeaveReply reply;
-      reply.set_is_driver(job != jobs_.end() || host_.is_job_ended(job_id));
-      reply.set_is_needed(job != jobs_.end() && job->second.get_driver()->handle_leave(node_id));
+      reply.set_is_driver(jobs_.contains(job_id) || host_.is_job_ended(job_id));
+      reply.set_is_needed(handle_leave(job_id, node_id));
       return reply;
     });
   }
@@ -90,12 +88,14 @@ class NodeSearchService : public SearchService {
   }
 
   void hand_over_searches(std::function<void()> completion) override {
-    members_.hand_over_searches([this, completion = std::move(completion)] {
-      for (const auto& [job_id, job] : jobs_) {
-        if (job.is_analyzing_distributed_search()) awaited_job_ids_.insert(job_id);
-      }
-      wait_for_analyses(completion);
-    });
+    PlannedStop::DrivenJobs driven_jobs{
+        .request_handover =
+            [this](const std::string& job_id) {
+              return handle_leave(job_id, node_.get_resources().node_id);
+            },
+        .has_pending_analysis = [this] { return has_pending_analysis(); }};
+    planned_stop_ =
+        std::make_unique<PlannedStop>(node_, std::move(driven_jobs), std::move(completion));
   }
 
   [[nodiscard]] std::optional<SearchProgress> get_progress(
@@ -106,18 +106,24 @@ class NodeSearchService : public SearchService {
   }
 
  private:
+  // Returns whether this node drives the job, and its search still needs `node_id`.
+  bool handle_leave(const std::string& job_id, NodeId node_id) {
+    const auto job = jobs_.find(job_id);
+    return job != jobs_.end() && job->second.get_driver()->handle_leave(node_id);
+  }
+
   // An analysis cannot move, and its successor would repeat the search. Without a majority, its
   // result could not be stored.
-  void wait_for_analyses(const std::function<void()>& completion) {
+  bool has_pending_analysis() {
+    for (const auto& [job_id, job] : jobs_) {
+      if (job.is_analyzing_distributed_search()) awaited_job_ids_.insert(job_id);
+    }
     std::erase_if(awaited_job_ids_, std::bind_front(&SearchHost::is_job_ended, &host_));
     Environment& environment = node_.get_environment();
     const std::size_t node_count = environment.get_node_count();
     const std::size_t live_count = std::ranges::count_if(
         host_.list_live_nodes(), [&](NodeId node_id) { return node_id < node_count; });
-    if (awaited_job_ids_.empty() || node_count == 1 || 2 * live_count <= node_count)
-      return completion();
-    analysis_timer_ = environment.clock->start_timer(
-        kAnalysisPollInterval, [this, completion] { wait_for_analyses(completion); });
+    return !awaited_job_ids_.empty() && node_count > 1 && 2 * live_count > node_count;
   }
 
   SearchHost& host_;
@@ -127,7 +133,7 @@ class NodeSearchService : public SearchService {
   AnalysisLoad analysis_load_{[this] { return node_.get_resources().steppers->has_steppers(); }};
   std::map<std::string, RunningJob> jobs_;
   std::set<std::string> awaited_job_ids_;  // By a node that stops.
-  std::unique_ptr<Timer> analysis_timer_;
+  std::unique_ptr<PlannedStop> planned_stop_;
 };
 
 }  // namespace

@@ -7,8 +7,9 @@
 namespace neroli::simulation {
 namespace {
 
-// Sends SIGTERM, and returns the time until the last of the nodes has stopped.
-Duration terminate_nodes(LargeJob& job, const std::vector<NodeId>& node_ids) {
+// Sends SIGTERM, runs `after_signal`, and returns the time until the last of the nodes has stopped.
+Duration terminate_nodes(LargeJob& job, const std::vector<NodeId>& node_ids,
+                         const std::function<void()>& after_signal = nullptr) {
   Simulator& simulator = job.cluster.simulator;
   const Duration start_time = simulator.get_time();
   for (const NodeId node_id : node_ids) {
@@ -16,6 +17,7 @@ Duration terminate_nodes(LargeJob& job, const std::vector<NodeId>& node_ids) {
       simulator.schedule_action({}, [&simulator, node_id] { simulator.crash_node(node_id); });
     });
   }
+  if (after_signal) after_signal();
   const auto is_running = [&](NodeId node_id) { return simulator.is_running(node_id); };
   EXPECT_TRUE(simulator.run_until([&] { return std::ranges::none_of(node_ids, is_running); }, 60s));
   return simulator.get_time() - start_time;
@@ -92,15 +94,38 @@ TEST(PlannedStopTest, NodeThatHasJustAcceptedAnInvitationCausesNoRecovery) {
   expect_no_repeated_work(job, 0);
 }
 
-TEST(PlannedStopTest, DriverFinishesTheAnalysisOfADistributedSearch) {
-  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+void run_until_analysis(LargeJob& job) {
   job.submit_job(0, {.analyze = true});
   // The search ends with this empty depth, before a handover could.
   const std::size_t last_depth = get_large_job_puzzle().result.depth_histogram.size();
   Simulator& simulator = job.cluster.simulator;
   ASSERT_TRUE(simulator.run_until(
       [&] { return simulator.get_environment(0).search_metrics.depth == last_depth; }, 1h));
+}
+
+TEST(PlannedStopTest, DriverFinishesTheAnalysisOfADistributedSearch) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  run_until_analysis(job);
   terminate_nodes(job, {0});
+  expect_no_repeated_work(job, 1);
+}
+
+TEST(PlannedStopTest, JobThatStartsDuringTheAnalysisIsHandedOver) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  run_until_analysis(job);
+  terminate_nodes(job, {0}, [&] {
+    job.cluster.simulator.run_for(10ms);
+    job.submit_job(0);
+  });
+  expect_no_repeated_work(job, 1);
+}
+
+TEST(PlannedStopTest, JobThatStartsDuringAHandoverIsHandedOver) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  terminate_nodes(job, {0}, [&] {
+    job.simulator.run_for(10ms);
+    job.submit_job(0, {.max_positions = 100'000});
+  });
   expect_no_repeated_work(job, 1);
 }
 

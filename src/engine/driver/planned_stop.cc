@@ -1,5 +1,6 @@
 #include "engine/driver/planned_stop.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace neroli {
@@ -11,11 +12,25 @@ constexpr int kMaxDriverlessPollCount = 60;
 
 }  // namespace
 
-PlannedStop::PlannedStop(SearchNode& node, std::function<void()> completion)
-    : node_(node), completion_(std::move(completion)) {
+PlannedStop::PlannedStop(SearchNode& node, std::optional<DrivenJobs> driven_jobs,
+                         std::function<void()> completion)
+    : node_(node), driven_jobs_(std::move(driven_jobs)), completion_(std::move(completion)) {
   node.begin_stop();
-  for (const auto& [job_id, driver_id] : node.list_drivers()) driverless_poll_counts_[job_id] = 0;
+  for (const auto& [job_id, driver_id] : node.list_drivers()) {
+    driverless_poll_counts_[job_id] = 0;
+    initial_job_ids_.insert(job_id);
+  }
   schedule_poll({});
+}
+
+// Adds the searches that have started or grown on this node since the stop began.
+void PlannedStop::add_late_jobs(const std::map<std::string, NodeId>& driver_ids) {
+  for (const auto& [job_id, driver_id] : driver_ids) {
+    if (driver_id == node_.get_environment().node_id && !driverless_poll_counts_.contains(job_id) &&
+        driven_jobs_->request_handover(job_id)) {
+      driverless_poll_counts_[job_id] = 0;
+    }
+  }
 }
 
 void PlannedStop::schedule_poll(Duration delay) {
@@ -23,9 +38,17 @@ void PlannedStop::schedule_poll(Duration delay) {
     const std::map<std::string, NodeId> driver_ids = node_.list_drivers();
     std::erase_if(driverless_poll_counts_,
                   [&](const auto& entry) { return !driver_ids.contains(entry.first); });
+    const bool has_analysis = driven_jobs_ && driven_jobs_->has_pending_analysis();
+    if (driven_jobs_ && adds_late_jobs_) add_late_jobs(driver_ids);
+    // Late jobs alone admit no further ones, or a long queue would prolong the stop to its timeout.
+    adds_late_jobs_ =
+        has_analysis || std::ranges::any_of(initial_job_ids_, [&](const auto& job_id) {
+          return driverless_poll_counts_.contains(job_id);
+        });
+    if (driverless_poll_counts_.empty())
+      return has_analysis ? schedule_poll(kLeavePollInterval) : completion_();
     for (const auto& [job_id, count] : driverless_poll_counts_)
       poll_driver(job_id, driver_ids.at(job_id));
-    if (driverless_poll_counts_.empty()) completion_();
   });
 }
 

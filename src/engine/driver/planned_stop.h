@@ -3,6 +3,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "engine/member/search_node.h"
@@ -13,15 +15,28 @@ namespace neroli {
 // as long as the node.
 class PlannedStop {
  public:
-  // Runs `completion` once, when no driver needs this node any more or answers.
-  PlannedStop(SearchNode& node, std::function<void()> completion);
+  // The jobs that the node itself drives. A worker has none.
+  struct DrivenJobs {
+    // Returns whether the node must stay until it has handed the job over.
+    std::function<bool(const std::string& job_id)> request_handover;
+    std::function<bool()> has_pending_analysis;
+  };
+
+  // Runs `completion` once, when no driver needs this node any more or answers, and no analysis is
+  // pending.
+  PlannedStop(SearchNode& node, std::optional<DrivenJobs> driven_jobs,
+              std::function<void()> completion);
 
  private:
+  void add_late_jobs(const std::map<std::string, NodeId>& driver_ids);
   void schedule_poll(Duration delay);
   void poll_driver(const std::string& job_id, NodeId driver_id);
 
   SearchNode& node_;
+  std::optional<DrivenJobs> driven_jobs_;
   std::function<void()> completion_;
+  std::set<std::string> initial_job_ids_;
+  bool adds_late_jobs_ = true;
   // By unfinished job: how often in a row its last driver has answered that it no longer drives.
   std::map<std::string, int> driverless_poll_counts_;
   std::size_t running_poll_count_ = 0;
