@@ -444,6 +444,7 @@ TEST(PlannedStopTest, MemberStopsSoonWhileTheDiskOfTheDriverHangs) {
   const auto stop_seconds = (job.simulator.get_time() - start_time) / 1s;
   // Expected failure: the handover waits until the hung disk is detected.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(stop_seconds, 15), "stop_seconds");
+  EXPECT_LT(stop_seconds, 35);
   job.verify_result(1);
 }
 
