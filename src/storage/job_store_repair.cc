@@ -65,7 +65,10 @@ void salvage_job_store(const std::filesystem::path& path, const StoreFiles& unli
     spdlog::warn("salvaged {} job records of {}", job_count, path.string());
   } catch (const std::runtime_error& error) {
     remove_existing_file(temporary_path);
-    throw StorageError(fmt::format("cannot salvage job store {}: {}", path.string(), error.what()));
+    const std::string message =
+        fmt::format("cannot salvage job store {}: {}", path.string(), error.what());
+    if (dynamic_cast<const DiskFullError*>(&error) != nullptr) throw DiskFullError(message);
+    throw StorageError(message);
   }
   rename_file_durably(temporary_path, get_salvaged_path(path));
   finish_job_store_salvage(path);

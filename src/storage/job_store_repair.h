@@ -10,7 +10,7 @@ namespace neroli {
 
 // Replaces a damaged store by one with its intact records, those of `unlinked_files`, and an empty
 // replica state. The damaged database and its log are set aside as `*.corrupt` and `*.corrupt-wal`,
-// under an unused name.
+// under an unused name. Throws DiskFullError if the records do not fit on the disk.
 void salvage_job_store(const std::filesystem::path& path, const StoreFiles& unlinked_files);
 
 // Completes a salvage_job_store that was interrupted after it had copied the records, if any.

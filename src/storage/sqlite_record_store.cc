@@ -23,21 +23,24 @@ struct StoreConnection {
       : database(open_job_store_file(path)),
         table(database.get()),
         monitor(database.get(), path),
-        origin(establish_store_origin(path)) {
-    const std::optional<StoreMetadata> metadata = read_store_metadata(path);
-    if (metadata && metadata->origin == origin) return;
-    if (metadata) {
+        metadata{establish_store_origin(path)} {
+    const std::optional<StoreMetadata> stored_metadata = read_store_metadata(path);
+    if (stored_metadata && stored_metadata->origin == metadata.origin) {
+      metadata = *stored_metadata;
+      return;
+    }
+    if (stored_metadata) {
       spdlog::warn("job store {} is a copy, so it may lack jobs until it has caught up",
                    path.string());
       monitor.run_transaction([&] { table.write_replica_state(""); });
     }
-    write_store_metadata(path, {origin}, /*is_synced=*/true);
+    write_store_metadata(path, metadata, /*is_synced=*/true);
   }
 
   sqlite::Database database;
   JobTable table;
   StoreFileMonitor monitor;
-  StoreOrigin origin;
+  StoreMetadata metadata;
 };
 
 class SqliteRecordStore final : public RecordStore {
@@ -51,9 +54,9 @@ class SqliteRecordStore final : public RecordStore {
     if (!connection_) return;
     try {
       connection_->monitor.prepare_close();
+      renew_origin();
     } catch (const std::runtime_error& error) {
-      spdlog::error("job store {} is closed without a checkpoint: {}", path_.string(),
-                    error.what());
+      spdlog::error("job store {} is not closed cleanly: {}", path_.string(), error.what());
     }
   }
 
@@ -63,8 +66,8 @@ class SqliteRecordStore final : public RecordStore {
     connection.monitor.run_transaction([&] {
       for (const StoredRecord& record : records) connection.table.write_record(record);
     });
-    write_store_metadata(path_, {connection.origin, records.back().id, records.back().version},
-                         /*is_synced=*/false);
+    connection.metadata = {connection.metadata.origin, records.back().id, records.back().version};
+    write_store_metadata(path_, connection.metadata, /*is_synced=*/false);
   }
 
   std::optional<StoredRecord> read_record(const JobId& id) override {
@@ -81,7 +84,8 @@ class SqliteRecordStore final : public RecordStore {
 
   void erase_record(const JobId& id) override {
     StoreConnection& connection = get_connection();
-    write_store_metadata(path_, {connection.origin}, /*is_synced=*/false);
+    connection.metadata = {connection.metadata.origin};
+    write_store_metadata(path_, connection.metadata, /*is_synced=*/false);
     connection.monitor.run_transaction([&] { connection.table.erase_record(id); });
   }
 
@@ -95,10 +99,17 @@ class SqliteRecordStore final : public RecordStore {
   }
 
   void verify_files() override { get_connection().monitor.verify_stamps(); }
-  void scrub_files() override { get_connection().monitor.scrub_files(); }
+
+  void scrub_files() override {
+    get_connection().monitor.scrub_files();
+    renew_origin();
+  }
 
   void reopen_files() override {
-    if (connection_) unlinked_files_ = connection_->monitor.take_unlinked_files();
+    if (connection_) {
+      database_identity_ = connection_->metadata.origin.database_identity;
+      unlinked_files_ = connection_->monitor.take_unlinked_files();
+    }
     connection_.reset();
     restore_directory_();
     open_connection(/*was_opened=*/true);
@@ -106,7 +117,15 @@ class SqliteRecordStore final : public RecordStore {
 
   void salvage_files() override {
     connection_.reset();
-    salvage_job_store(path_, unlinked_files_);
+    try {
+      salvage_job_store(path_, unlinked_files_);
+    } catch (const DiskFullError& error) {
+      if (!has_unlinked_database()) throw;
+      // An unlinked file occupies its blocks until it is closed.
+      spdlog::error("{}; the deleted files are closed to free their disk space", error.what());
+      unlinked_files_ = {};
+      salvage_job_store(path_, unlinked_files_);
+    }
     unlinked_files_ = {};
     connection_.emplace(path_);
   }
@@ -114,6 +133,23 @@ class SqliteRecordStore final : public RecordStore {
   bool has_set_aside_files() override { return has_set_aside_job_store(path_); }
 
  private:
+  [[nodiscard]] bool has_unlinked_database() const {
+    return unlinked_files_.database &&
+           (!has_file(path_) || read_file_identity(path_) != database_identity_);
+  }
+
+  // chmod, chown and link change the origin as a restore does, but leave the monitor's stamps.
+  void renew_origin() {
+    if (!has_store_origin(path_)) return;
+    StoreConnection& connection = get_connection();
+    StoreMetadata metadata = connection.metadata;
+    metadata.origin = establish_store_origin(path_);
+    if (metadata.origin == connection.metadata.origin) return;
+    connection.monitor.verify_stamps();
+    write_store_metadata(path_, metadata, /*is_synced=*/true);
+    connection.metadata = metadata;
+  }
+
   void open_connection(bool was_opened) {
     const auto format_failure = [&](const std::exception& error) {
       return fmt::format("cannot open job store {}: {}", path_.string(), error.what());
@@ -143,6 +179,7 @@ class SqliteRecordStore final : public RecordStore {
 
   std::filesystem::path path_;
   std::function<void()> restore_directory_;
+  FileIdentity database_identity_;             // Of the last connection.
   StoreFiles unlinked_files_;                  // Of the last connection, until they are salvaged.
   std::optional<StoreConnection> connection_;  // Absent after a failure to reopen the files.
 };

@@ -78,6 +78,7 @@ class SqliteCallHook {
  public:
   // Returns an errno value that fails the call, or 0.
   static inline std::function<int()> on_read;
+  static inline std::function<int(off64_t offset)> before_write;  // Likewise.
   static inline std::function<void()> on_write;
 
   SqliteCallHook() {
@@ -87,7 +88,10 @@ class SqliteCallHook {
           return errno != 0 ? -1 : pread64(descriptor, buffer, size, offset);
         });
     set_call(
-        "pwrite64", +[](int descriptor, const void* buffer, size_t size, off64_t offset) {
+        "pwrite64",
+        +[](int descriptor, const void* buffer, size_t size, off64_t offset) -> ssize_t {
+          errno = before_write ? before_write(offset) : 0;
+          if (errno != 0) return -1;
           const ssize_t written_size = pwrite64(descriptor, buffer, size, offset);
           if (on_write) on_write();
           return written_size;
@@ -98,6 +102,7 @@ class SqliteCallHook {
   ~SqliteCallHook() {
     vfs_->xSetSystemCall(vfs_, nullptr, nullptr);
     on_read = nullptr;
+    before_write = nullptr;
     on_write = nullptr;
   }
 
@@ -136,6 +141,14 @@ class SqliteRecordStoreTest : public testing::Test {
     store.reset();
     std::ofstream(path_, std::ios::binary) << database;
     std::ofstream(get_path("-wal"), std::ios::binary) << log;
+  }
+
+  void restrict_permissions() const {
+    // File times have the resolution of the kernel's tick.
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    for (const auto& entry : std::filesystem::directory_iterator(path_.parent_path())) {
+      std::filesystem::permissions(entry.path(), std::filesystem::perms::owner_all);
+    }
   }
 
   void remove_all_files() const {
@@ -469,6 +482,39 @@ TEST_F(SqliteRecordStoreTest, SalvagesFilesThatAreDeletedWhileOpen) {
   }
 }
 
+TEST_F(SqliteRecordStoreTest, ReleasesADeletedDatabaseIfItsSalvageFillsTheDisk) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 200));
+  const auto store = open_sqlite_record_store(path_);
+  store->write_replica_state("marked");
+  remove_all_files();
+  const SqliteCallHook hook;
+  SqliteCallHook::before_write = [](off64_t offset) { return offset > 100'000 ? ENOSPC : 0; };
+  store->reopen_files();
+  EXPECT_TRUE(store->has_set_aside_files());
+  EXPECT_EQ(store->read_replica_state(), "");
+  EXPECT_THAT(list_rows(*store), IsEmpty());
+}
+
+TEST_F(SqliteRecordStoreTest, KeepsDeletedFilesOpenIfReleasingThemCannotHelpTheSalvage) {
+  for (const auto& [suffix, error_number] : {std::pair("", EIO), std::pair("-wal", ENOSPC)}) {
+    SCOPED_TRACE(testing::Message() << "suffix=" << suffix);
+    remove_all_files();
+    open_sqlite_record_store(path_)->write_records(create_records(0, 200));
+    const auto store = open_sqlite_record_store(path_);
+    store->write_records({create_record(200)});
+    std::filesystem::remove(get_path(suffix));
+    {
+      const SqliteCallHook hook;
+      SqliteCallHook::before_write = [code = error_number](off64_t offset) {
+        return offset > 100'000 ? code : 0;
+      };
+      EXPECT_THROW(store->reopen_files(), StorageError);
+    }
+    store->reopen_files();
+    EXPECT_EQ(list_rows(*store).size(), 201);
+  }
+}
+
 TEST_F(SqliteRecordStoreTest, NeverOverwritesAStoreThatItHasSetAside) {
   std::vector<std::string> damaged_files;
   for (int number = 0; number < 3; ++number) {
@@ -561,6 +607,39 @@ TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredInPlaceLosesItsReplicaState
     std::filesystem::last_write_time(path, time);
   }
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
+}
+
+TEST_F(SqliteRecordStoreTest, KeepsItsReplicaStateIfPermissionsChangeWhileItIsOpen) {
+  auto store = open_sqlite_record_store(path_);
+  store->write_replica_state("marked");
+  restrict_permissions();
+  store->scrub_files();
+  store->reopen_files();
+  EXPECT_EQ(store->read_replica_state(), "marked");
+
+  restrict_permissions();
+  store.reset();
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+}
+
+TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredWhileOpenLosesItsReplicaState) {
+  // The scrub runs before or after the log is restored.
+  for (const bool is_log_restored_first : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_log_restored_first=" << is_log_restored_first);
+    remove_all_files();
+    auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    const std::string log = read_file(get_path("-wal"));
+    const std::string metadata = read_file(get_path("-meta"));
+    store->write_records({create_record(1)});
+    std::ofstream(get_path("-meta"), std::ios::binary) << metadata;
+    restrict_permissions();
+    if (!is_log_restored_first) store->scrub_files();
+    std::ofstream(get_path("-wal"), std::ios::binary) << log;
+    EXPECT_THROW(run_scrub_pass(*store), CorruptDataError);
+    store.reset();
+    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
+  }
 }
 
 // Never regenerate the fixture: every later version must open it.

@@ -39,6 +39,10 @@ std::filesystem::path get_metadata_path(const std::filesystem::path& path) {
   return path.string() + "-meta";
 }
 
+std::filesystem::path get_origin_path(const std::filesystem::path& path) {
+  return path.string() + "-origin";
+}
+
 struct statx read_file_status(const std::filesystem::path& path) {
   struct statx status{};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
@@ -58,8 +62,10 @@ FileIdentity read_file_identity(const std::filesystem::path& path) {
   return {status.stx_ino, convert_to_nanoseconds(status.stx_btime)};
 }
 
+bool has_store_origin(const std::filesystem::path& path) { return has_file(get_origin_path(path)); }
+
 StoreOrigin establish_store_origin(const std::filesystem::path& path) {
-  const std::filesystem::path origin_path = path.string() + "-origin";
+  const std::filesystem::path origin_path = get_origin_path(path);
   if (!has_file(origin_path)) FileDescriptor(origin_path, O_WRONLY | O_CREAT, 0644).sync_file();
   return {read_file_identity(path),
           convert_to_nanoseconds(read_file_status(origin_path).stx_ctime)};

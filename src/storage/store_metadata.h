@@ -34,6 +34,7 @@ struct StoreMetadata {
 // Each function takes the path of the database, and throws StorageError.
 
 FileIdentity read_file_identity(const std::filesystem::path& path);
+bool has_store_origin(const std::filesystem::path& path);
 // Creates the file `-origin` if it is absent.
 StoreOrigin establish_store_origin(const std::filesystem::path& path);
 // Returns std::nullopt if the file is absent, as in releases up to 0.4.0, or fails its checksum.
