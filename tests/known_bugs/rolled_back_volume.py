@@ -1,10 +1,10 @@
-"""A complete job must not get 404 while only a minority of the nodes is faulty.
+"""A complete job must get 200 or 503, never 404, from nodes whose volumes were rolled back.
 
-Node 2 is paused while the job is accepted. All nodes are killed, the volume of node 1 is rolled
-back, and nodes 1 and 2 start. --control starts node 0 too.
+All nodes are killed after the job, and nodes 1 and 2 start. With --case majority, both are rolled
+back. With --case minority, only node 1 is, and node 2 was paused while the job was accepted.
+--control starts node 0 too.
 """
 
-import shutil
 import signal
 import time
 
@@ -16,15 +16,15 @@ def check_promise(arguments):
     text = rig.read_workload("small-tokens")
     cluster.submit_job(0, text, wait=30)
     time.sleep(1)
-    snapshot_directory = cluster.directory / "snapshot"
-    shutil.copytree(cluster.get_data_directory(1), snapshot_directory)
-    cluster.processes[2].send_signal(signal.SIGSTOP)
+    snapshot = cluster.read_store_files(1)
+    if arguments.case == "majority":
+        snapshot |= cluster.read_store_files(2)
+    else:
+        cluster.processes[2].send_signal(signal.SIGSTOP)
     job = cluster.submit_job(0, text, wait=30)
     rig.require_condition(job["state"] == "complete", f"the job is not complete: {job}")
     cluster.kill_nodes(cluster.node_ids)
-    # A rollback of the volume changes only contents: inodes and untouched files stay.
-    for name in ("jobs.db", "jobs.db-wal", "jobs.db-meta"):
-        shutil.copyfile(snapshot_directory / name, cluster.get_data_directory(1) / name)
+    rig.restore_files(snapshot)
     cluster.start_nodes(cluster.node_ids if arguments.control else [1, 2])
     rig.wait_until(lambda: cluster.are_healthy([1, 2]), 20)
     statuses = [
@@ -33,4 +33,4 @@ def check_promise(arguments):
     return 404 in statuses, f"the complete job gets {statuses=}"
 
 
-rig.run_case(check_promise)
+rig.run_case(check_promise, case="minority")
