@@ -10,6 +10,6 @@
 
 **Rejected.** A time of completion in the cursor: a result can become visible long after its time stamp. A snapshot on the node: the next page can go to another node.
 
-**Cost.** At least four more rounds for the first page. If the intervals exceed 7,000 characters, some complete jobs sort as unfinished. A first limit of 256 intervals did that to an ordinary pack, as a tester found. A cancelled or failed job that an import or a late search completes can move, unless it is among the newest 300.
+**Cost.** At least three more rounds for the first page. If the intervals exceed 7,000 characters, some complete jobs sort as unfinished. A first limit of 256 intervals did that to an ordinary pack, as a tester found. A cancelled or failed job that an import or a late search completes can move. Sorting the newest 300 of them as unfinished was tried and reverted: the cursor identifies jobs by their submission time alone, so a tester found complete jobs with the same time among the failed ones, although every job had ended.
 
-**Test.** `StableListingTest.ListSortedByResultHasEachJobOnceWhileJobsComplete`.
+**Test.** `StableListingTest.ListSortedByResultHasEachJobOnceWhileJobsComplete` and `CompleteJobSortsAboveACancelledJobWithItsSubmissionTime`.

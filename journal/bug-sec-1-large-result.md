@@ -8,6 +8,6 @@
 
 **Fix.** A grid's labels have at most 64 characters. Stored puzzles keep longer ones. A driver fails a job whose encoded outcome exceeds 16 MiB, and publishes no such `proven_solution`. An import refuses a record above 62 MiB, and a quarantine drops the second outcome if both would exceed that.
 
-**Cost.** Longer labels are refused in every command that reads a puzzle file. A result of about 2 million moves or more fails its job. A node needs about 26 times a result's stored size to answer with it. A tester showed that a job could therefore complete and stay unreadable, so a driver also fails a result that it could not report itself. A node with less memory than the driver answers 503 and names `--memory`.
+**Cost.** Longer labels are refused in every command that reads a puzzle file. A result of about 2 million moves or more fails its job. A node needs about 26 times a result's stored size to answer with it. A smaller one answers 503 and names `--memory`. Failing a result that its driver could not report was tried and reverted: a tester showed that one small node then failed a job for good that the other nodes could report.
 
 **Tests.** `cli_backup` starts the data directories on which 0.4.0 aborted, and checks the label limit. `ResultReuseTest.ResultThatIsTooLargeFailsItsJob`.

@@ -13,9 +13,6 @@
 namespace neroli {
 namespace {
 
-// An import or a late search can complete a failed or cancelled job. Their number has no limit, so
-// a cursor covers only the newest.
-constexpr std::size_t kMaxUnrankedEndedJobCount = 300;
 // As many keys without a name as have the size of a page of keys with one.
 constexpr std::size_t kMaxUnfinishedKeyCount = 3 * kMaxPageSize;
 
@@ -134,7 +131,8 @@ void JobListing::read_page(PageQuery page, std::size_t max_bytes,
 void JobListing::list_jobs(const PageQuery& page, std::size_t max_bytes,
                            const ServiceCallback<JobPage>& callback) {
   if (page.previous_key || !page.query.is_sorted_by_result() ||
-      !page.query.includes_state(JobState::kComplete) || page.query.states.count() == 1) {
+      (!page.query.includes_state(JobState::kQueued) &&
+       !page.query.includes_state(JobState::kRunning))) {
     return find_jobs(page, page.max_count, max_bytes, callback);
   }
   const auto find_first_page = [=, this](std::vector<std::int64_t> bounds_us) {
@@ -164,17 +162,6 @@ void JobListing::find_unranked_bounds(const JobQuery& query, std::size_t max_byt
       callback(compute_unranked_bounds(std::move(times_us), first_new_time_us));
     });
   };
-  const auto add_ended_keys = [=, this](std::int64_t first_new_time_us,
-                                        const std::vector<ListKey>& keys) {
-    PageQuery page{.query = query, .max_count = kMaxUnrankedEndedJobCount};
-    page.query.states.set(static_cast<std::size_t>(JobState::kFailed));
-    page.query.states.set(static_cast<std::size_t>(JobState::kCancelled));
-    replicator_.list_keys(page, [=, this](std::optional<std::vector<ListKey>> all_keys) {
-      if (!all_keys) return callback(create_unavailable_error(context_));
-      all_keys->insert(all_keys->begin(), keys.begin(), keys.end());
-      compute_bounds(first_new_time_us, std::move(*all_keys));
-    });
-  };
   replicator_.list_keys({query}, [=, this](const std::optional<std::vector<ListKey>>& newest) {
     if (!newest) return callback(create_unavailable_error(context_));
     PageQuery page{.query = query, .max_count = kMaxUnfinishedKeyCount};
@@ -184,7 +171,7 @@ void JobListing::find_unranked_bounds(const JobQuery& query, std::size_t max_byt
         newest->empty() ? 0 : newest->front().submitted_at_us + 1;
     list_remaining_keys(page, std::make_shared<std::vector<ListKey>>(),
                         forward_errors<std::vector<ListKey>>(
-                            callback, std::bind_front(add_ended_keys, first_new_time_us)));
+                            callback, std::bind_front(compute_bounds, first_new_time_us)));
   });
 }
 

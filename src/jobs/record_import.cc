@@ -36,7 +36,11 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   // The search of this cluster's own submission can end, and be reported, at any time.
   if (stored->version.state == RecordState::kSubmitted &&
       stored->submitted_at_us != imported->submitted_at_us) {
-    return nullptr;
+    if (state < RecordState::kComplete) return nullptr;
+    throw InputError(fmt::format(
+        "job {} was submitted again and is unfinished; wait for its result, or cancel it and "
+        "repeat the import",
+        format_job_id(imported->id)));
   }
   if (state == RecordState::kComplete &&
       get_version(stored_solution).state == RecordState::kComplete) {

@@ -140,6 +140,19 @@ TEST(ResultReuseTest, ImportChangesNoJobThatAConcurrentSubmissionHasShown) {
   }
 }
 
+TEST(ResultReuseTest, RefusedResultIsImportedAfterTheRepeatedSubmissionIsCancelled) {
+  TestCluster cluster(3);
+  const Job job = cluster.submit_job(0, "held");
+  stored::JobRecord fields = read_job_fields(cluster, job);
+  fields.set_submitted_at_us(1);
+  fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
+  EXPECT_TRUE(std::holds_alternative<ServiceError>(
+      import_fields(cluster, 1, fields, RecordState::kComplete)));
+  get_value(cluster.cancel_job(0, job.id));
+  EXPECT_EQ(get_value(import_fields(cluster, 1, fields, RecordState::kComplete)), 1);
+  EXPECT_EQ(get_value(cluster.get_job(2, job.id)).state, JobState::kComplete);
+}
+
 TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinishedJob) {
   TestCluster cluster(3);
   const Job job = cluster.submit_job(0, "held");
@@ -152,7 +165,9 @@ TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinished
   EXPECT_EQ(read_job_fields(cluster, job).generation(), 0);
 
   fields.mutable_outcome();
-  get_value(import_fields(cluster, 1, fields, RecordState::kComplete));
+  EXPECT_THAT(
+      std::get<ServiceError>(import_fields(cluster, 1, fields, RecordState::kComplete)).message,
+      HasSubstr(job.id + " was submitted again"));
   EXPECT_FALSE(get_value(cluster.get_job(2, job.id)).has_ended()) << "another submission's result";
 
   fields.set_submitted_at_us(read_job_fields(cluster, job).submitted_at_us());

@@ -52,19 +52,21 @@ TEST(StableListingTest, ListSortedByResultHasEachJobOnceWhileJobsComplete) {
   }
 }
 
-TEST(StableListingTest, ListSortedByResultHasACancelledJobThatCompletesMeanwhile) {
+TEST(StableListingTest, CompleteJobSortsAboveACancelledJobWithItsSubmissionTime) {
   TestCluster cluster(1);
-  const std::string id = cluster.submit_job(0, "held").id;
-  get_value(cluster.cancel_job(0, id));
-  cluster.solve_job(0, "small");
-  const JobQuery query{.order = JobOrder::kReachablePositions};
-  const JobPage first_page = read_list_page(cluster, 0, query, "", 1);
+  const Job complete_job = cluster.solve_job(0, "small");
   stored::JobRecord fields =
-      parse_fields(cluster.get_store(0).read_record(parse_job_id(id).value()).value());
-  fields.mutable_outcome()->mutable_result()->set_reachable_positions(1U << 30);
+      parse_fields(cluster.get_store(0).read_record(parse_job_id(complete_job.id).value()).value());
+  fields.clear_outcome();
+  // Among jobs without a result and with equal times, the highest ID is first.
+  JobId highest_id;
+  highest_id.fill(0xff);
+  fields.set_id(encode_job_id(highest_id));
   get_value(cluster.call_service<std::size_t>(
-      0, &JobService::import_records, std::vector{encode_record(fields, RecordState::kComplete)}));
-  EXPECT_EQ(read_list_page(cluster, 0, query, first_page.next_cursor, 1).jobs.at(0).id, id);
+      0, &JobService::import_records, std::vector{encode_record(fields, RecordState::kCancelled)}));
+  const JobPage page = read_list_page(cluster, 0, {.order = JobOrder::kReachablePositions}, "", 2);
+  ASSERT_EQ(page.jobs.size(), 2);
+  EXPECT_EQ(page.jobs[0].id, complete_job.id);
 }
 
 TEST(StableListingTest, CursorOmitsTheCompleteJobsOfAPackThatAlternatesThem) {

@@ -118,11 +118,12 @@ class RequestIsolationTest(ClusterTestCase):
         self.start_cluster(1, "--memory=64MiB")
         self.call_api("POST", "/v1/records", 200, {"records": records})
 
-    def test_result_that_the_node_could_not_report_fails_its_job(self):
+    def test_result_that_the_driver_cannot_report_completes_its_job(self):
         self.start_cluster(1, "--memory=64MiB")
-        job = self.submit_job(create_ring_puzzle(label_length=64), wait=60)
-        job = self.call_api("GET", JOB_PATH, 200, id=job["id"], wait=60)
-        self.assertIn("too large to report", job["error"])
+        job = self.submit_job(create_ring_puzzle(label_length=64))
+        reply = self.call_api("GET", JOB_PATH, 503, id=job["id"], wait=60)
+        self.assertIn("--memory", reply["error"]["message"])
+        self.assertEqual(self.call_api("GET", "/v1/jobs", 200, state="failed")["jobs"], [])
 
     def test_imported_queue_beyond_the_limit_can_be_listed(self):
         self.start_cluster(1, "--memory=1GiB")

@@ -11,29 +11,18 @@
 namespace neroli {
 namespace {
 
-constexpr std::size_t kMaxAlwaysStoredBytes = std::size_t{256} << 10;
-
 // Throws InputError with the job's `error` unless the outcome of `fields` may be committed.
-Record encode_reusable_record(stored::JobRecord fields, const OutcomeRules& rules) {
-  const std::size_t size = fields.outcome().ByteSizeLong();
-  if (size > kMaxOutcomeBytes) {
+Record encode_reusable_record(stored::JobRecord fields, RecordValidator validator) {
+  if (const std::size_t size = fields.outcome().ByteSizeLong(); size > kMaxOutcomeBytes) {
     throw InputError(
         fmt::format("the result is too large to store: it has {} bytes, and the limit is {} MiB; "
                     "use shorter piece labels, or a metric with fewer moves",
                     size, kMaxOutcomeBytes >> 20));
   }
-  // A reply reserves 26 times the result, and never gets all of the memory.
-  constexpr std::size_t kMemoryPerResultByte = 30;
-  if (size > kMaxAlwaysStoredBytes && size > rules.memory_bytes / kMemoryPerResultByte) {
-    throw InputError(fmt::format(
-        "the result is too large to report: it has {} bytes and needs {} MiB more memory; raise "
-        "--memory, or use shorter piece labels or a metric with fewer moves",
-        size, 1 + (((size * kMemoryPerResultByte) - rules.memory_bytes) >> 20)));
-  }
   fields.set_is_reusable(true);
   Record record = encode_record(std::move(fields), RecordState::kComplete);
   try {
-    rules.validator(*record);
+    validator(*record);
   } catch (const InputError& error) {
     throw InputError(fmt::format(
         "the search returned an invalid result ({}); check the machines, then submit the puzzle "
@@ -46,11 +35,11 @@ Record encode_reusable_record(stored::JobRecord fields, const OutcomeRules& rule
 }  // namespace
 
 Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outcome,
-                             const OutcomeRules& rules) {
+                             RecordValidator validator) {
   try {
     stored::JobRecord complete_fields = fields;
     *complete_fields.mutable_outcome() = encode_outcome(outcome);
-    return encode_reusable_record(std::move(complete_fields), rules);
+    return encode_reusable_record(std::move(complete_fields), validator);
   } catch (const InputError& error) {
     spdlog::error("job {} fails: {}", format_job_id(decode_job_id(fields.id())), error.what());
     fields.set_error(error.what());
@@ -59,7 +48,7 @@ Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outc
 }
 
 Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution,
-                              const OutcomeRules& rules) {
+                              RecordValidator validator) {
   stored::JobRecord fields;
   fields.set_id(encode_job_id(compute_solution_record_id(job_record.id)));
   fields.set_solved_job_id(encode_job_id(job_record.id));
@@ -71,7 +60,7 @@ Record create_solution_record(const StoredRecord& job_record, const std::vector<
                  .solution = solution},
                 *fields.mutable_outcome()->mutable_result());
   try {
-    return encode_reusable_record(std::move(fields), rules);
+    return encode_reusable_record(std::move(fields), validator);
   } catch (const InputError& error) {
     spdlog::error("job {} gets no proven_solution: {}", format_job_id(job_record.id), error.what());
     return nullptr;

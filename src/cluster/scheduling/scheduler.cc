@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "cluster/scheduling/outcome_record.h"
 #include "jobs/outcome_codec.h"
 
 namespace neroli {
@@ -40,7 +41,7 @@ Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& 
       membership_(membership),
       replicator_(replicator),
       assignments_(assignments),
-      outcome_rules_{validator, context.environment.memory_accountant.get_capacity_bytes()},
+      validator_(validator),
       share_client_(context.environment, context.gatherer, membership),
       share_server_(context.environment, context.gatherer, membership),
       handover_(context, membership, replicator, assignments,
@@ -216,8 +217,8 @@ void Scheduler::commit_solution(DrivenJob& job, const std::function<void()>& on_
   record_probe("scheduler_solution_written");
   const auto record = std::make_shared<Record>();
   context_.environment.compute_executor->submit_short_work(
-      [record, job_record = job.record, solution = *job.solution, rules = outcome_rules_] {
-        *record = create_solution_record(*job_record, solution, rules);
+      [record, job_record = job.record, solution = *job.solution, validator = validator_] {
+        *record = create_solution_record(*job_record, solution, validator);
       },
       [this, record, on_committed] {
         if (*record) return commit_record(*record, {}, on_committed);
@@ -238,8 +239,8 @@ void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome
   const auto record = std::make_shared<Record>();
   context_.environment.compute_executor->submit_short_work(
       [record, fields = std::move(*fields), outcome = std::move(outcome),
-       rules = outcome_rules_]() mutable {
-        *record = create_outcome_record(std::move(fields), outcome, rules);
+       validator = validator_]() mutable {
+        *record = create_outcome_record(std::move(fields), outcome, validator);
       },
       [this, record] { publish_outcome(*record); });
 }

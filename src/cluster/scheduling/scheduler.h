@@ -12,7 +12,6 @@
 
 #include "cluster/scheduling/driver_handover.h"
 #include "cluster/scheduling/job_rank.h"
-#include "cluster/scheduling/outcome_record.h"
 #include "cluster/scheduling/share_client.h"
 #include "cluster/scheduling/share_server.h"
 #include "jobs/job_service.h"
@@ -93,7 +92,7 @@ class Scheduler final : public SearchHost {
   Membership& membership_;
   Replicator& replicator_;
   Assignments& assignments_;
-  OutcomeRules outcome_rules_;
+  RecordValidator validator_;
   ShareClient share_client_;
   ShareServer share_server_;
   DriverHandover handover_;
