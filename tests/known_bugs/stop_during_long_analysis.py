@@ -4,7 +4,6 @@ The driver's analysis shares one core with busy loops. --control starts none.
 """
 
 import os
-import signal
 import subprocess
 import time
 
@@ -36,12 +35,15 @@ def check_promise(arguments):
     if not arguments.control:
         share_core_with_busy_loops(cluster.processes[0].pid)
     start_time = time.monotonic()
-    cluster.kill_nodes([0], signal.SIGTERM)
-    stop_seconds = round(time.monotonic() - start_time)
+    cluster.processes[0].terminate()
     is_repeated = rig.wait_until(
-        lambda: 0 < cluster.get_position_count(1, job_id) < total_count, 10
+        lambda: 0 < cluster.get_position_count(1, job_id) < total_count, 80
     )
-    return is_repeated and stop_seconds >= 60, f"after {stop_seconds=}, the search {is_repeated=}"
+    elapsed_seconds = round(time.monotonic() - start_time)
+    return (
+        is_repeated and elapsed_seconds >= 60,
+        f"after {elapsed_seconds=}, the search {is_repeated=}",
+    )
 
 
 rig.run_case(check_promise)
