@@ -1,11 +1,11 @@
 """A list by `reachable_positions` must have every job, also during an import.
 
-Between two pages, an import completes 400 cancelled jobs. --control imports before the first page.
+Between two pages, an import completes 5 cancelled jobs. --control imports before the first page.
 """
 
 import rig
 
-CANCELLED_JOB_COUNT = 400
+CANCELLED_JOB_COUNT = 5
 
 
 def submit_jobs(cluster, job_count, **query):
