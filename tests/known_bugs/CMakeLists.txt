@@ -30,6 +30,7 @@ add_known_bug(list_omits_imported_jobs timing "the list omits" list_omits_import
 add_known_bug(list_order timing "follow one of 1 move" list_order.py)
 add_known_bug(equal_submission_times timing "follow an unfinished one" equal_submission_times.py)
 add_known_bug(large_result_unreadable timing "cannot free" large_result_unreadable.py)
+add_known_bug(large_result_ends_solve timing "result_count=1" large_result_unreadable.py --case solve)
 add_known_bug(matrices_time_limit timing "failed at depth=0" matrices_time_limit.py)
 add_known_bug(small_job_delay timing "small job is (queued|running)" small_job_delay.py)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
