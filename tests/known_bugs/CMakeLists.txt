@@ -16,6 +16,7 @@ add_known_bug(
   sole_member timing "restarts at depth 0" repeated_failures.py --workload untuned-sliding-10x10
   --symptom restart --order driver --max-faults 1 --period 0 --start-fraction 0.5)
 add_known_bug(changed_permissions timing "is_healthy=False" changed_permissions.py)
+add_known_bug(salvage_needs_free_disk timing "is_healthy=False" salvage_needs_free_disk.py)
 add_known_bug(small_successor timing "is_discarded=True" small_successor.py)
 add_known_bug(open_boards_memory timing "peak RSS" open_boards_memory.py)
 add_known_bug(queue_memory timing "peak RSS" queue_memory.py)
