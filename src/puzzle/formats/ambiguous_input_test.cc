@@ -61,13 +61,26 @@ TEST(AmbiguousCsvTest, FindsRowsAboveTheHeaderThatAreNotValidCsv) {
 }
 
 TEST(AmbiguousCsvTest, TakesNoTitleOrCommentForABoard) {
-  for (const std::string text : {"Exported 08/01/2027", "CHALLENGES", "Pack,easy/medium/hard"}) {
+  for (const std::string text : {"Exported 08/01/2027", "CHALLENGES", "Pack,easy/medium/hard",
+                                 "easy/hard/epic", "2027/2028/2029", "CHALLENGES.csv"}) {
     EXPECT_THAT(
         summarize_entries(text + "\nboard,name\n# updated," + text + "\n" + kLotLine + ",Yard"),
         ElementsAre("Yard"))
         << text;
   }
   EXPECT_EQ(parse_error("board,exit\n...#/.AA#/...#/...#,left"), "");
+}
+
+TEST(AmbiguousCsvTest, FindsBoardsWhoseTokensDifferInLength) {
+  const std::string tiles = "1 2 3 4/5 6 7 8/9 10 0 11";
+  EXPECT_THAT(summarize_entries("a," + tiles + "\nname,board\n# 1," + tiles),
+              ElementsAre(HasSubstr("above the header"), "# 1"));
+}
+
+TEST(AmbiguousCsvTest, RejectsAWallFrameBesideAnExitColumn) {
+  std::string line = draw_walled_lot("#XX.B..#");
+  std::erase(line, '\n');
+  EXPECT_THAT(parse_error("board,exit\n" + line + ",right"), HasSubstr("can be a frame"));
 }
 
 TEST(AmbiguousCsvTest, ReadsNamesThatLookLikeOtherFormats) {
@@ -120,8 +133,9 @@ TEST(AmbiguousCarListTest, RequiresTheFormatIfCoordinatesHaveASecondReading) {
 }
 
 TEST(AmbiguousCarLinesTest, TakesNoMistypedVehicleForAName) {
-  for (const std::string line : {"3 1 v2", "3,1,v,2", "3 1 2", "B 3 1 v 2", "3 1 v 2 truck",
-                                 "3 1 v", "3 1", "3 1v2", "truck 5 0 vert 3"}) {
+  for (const std::string line :
+       {"3 1 v2", "3,1,v,2", "3 1 2", "B 3 1 v 2", "3 1 v 2 truck", "3 1 v", "3 1", "3 1v2",
+        "(3,1) v 2", "3-1-v-2", "truck 5 0 vert 3"}) {
     EXPECT_THAT(summarize_entries("6\n0 2 h 2\n" + line + "\n\n6\n0 2 h 2", {}, "lots.txt"),
                 ElementsAre(HasSubstr("line 3: "), "lots:5"))
         << line;
@@ -191,6 +205,7 @@ TEST(AmbiguousGridTest, ReadsAnyTitleAboveAFrame) {
 }
 
 TEST(AmbiguousGridTest, RejectsAFrameThatIsOpenAtACorner) {
+  EXPECT_EQ(parse_error("+---+\n|..B|\n|AAB>\n|...|\n+--"), "") << "the exit is marked";
   EXPECT_THAT(parse_error(" ---\n|..B|\n|AAB|\n|...|\n --"), HasSubstr("the frame is open"));
   EXPECT_THAT(parse_error("+---+\n|..B|\n|AAB|\n|...|\n+ - +"), HasSubstr("the frame is open"));
   EXPECT_THAT(parse_error("+---+\n|..B|\n|AAB|\n|...|\n+v-v+"), HasSubstr("more than one exit"));
@@ -226,6 +241,7 @@ TEST(AmbiguousJimSlideTest, RejectsASecondCommandOnALine) {
   }
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ! put: 1 (1,0)"), IsEmpty());
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ; the red piece: target"), IsEmpty());
+  EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' red (target, left)"), IsEmpty());
 }
 
 TEST(JsonPackTest, ReadsIndentedLinesButNotTheLinesOfOneObject) {

@@ -27,19 +27,25 @@ bool can_be_board(std::string_view text) {
   };
   if (has_joined_rows(text)) {
     const std::vector<std::string_view> rows = split_fields(text, "/");
-    const bool is_rectangle = std::ranges::all_of(
-        rows, [&](std::string_view row) { return row.size() == rows[0].size(); });
+    const bool has_tokens = std::ranges::all_of(rows, has_inner_whitespace);
+    const bool is_rectangle = std::ranges::all_of(rows, [&](std::string_view row) {
+      return split_row_cells(row, has_tokens).size() == split_row_cells(rows[0], has_tokens).size();
+    });
+    const bool has_empty_cell =
+        text.find_first_of("._-o") != std::string_view::npos ||
+        (text.size() >= kMinCellCount + 2 &&
+         (has_tokens || contains("000") || std::ranges::count(text, '0') == 1));
     return has_only_drawing_characters(text) &&
-           (contains("..") || contains("ooo") ||
-            (is_rectangle && (contains(".") || text.size() >= kMinCellCount + 2)));
+           (contains("..") || contains("ooo") || (is_rectangle && has_empty_cell));
   }
   const auto is_vehicle_pair = [](char left, char right) {
     return left == right && left >= 'A' && left <= 'Z';
   };
-  return is_board_row(text) || (text.size() >= kMinCellCount && !has_inner_whitespace(text) &&
-                                std::ranges::adjacent_find(text, is_vehicle_pair) != text.end() &&
-                                (contains(".") || contains("oo") || contains("@") ||
-                                 contains("--") || contains("__") || contains("000")));
+  return is_board_row(text) ||
+         (text.size() >= kMinCellCount && !has_inner_whitespace(text) &&
+          std::ranges::adjacent_find(text, is_vehicle_pair) != text.end() &&
+          (std::ranges::count(text, '.') > 1 || contains("oo") || contains("@") || contains("--") ||
+           contains("__") || contains("000")));
 }
 
 // A row is a comment unless a field after its "# " has a board. Rows of tokens can begin with a
@@ -107,7 +113,9 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
     options.target = get_text(target_column_);
   if (!options.kind) options.kind = find_stated_kind(get_text(kind_column_));
   // The checks of a bare grid assume the default exit.
-  if (!get_text(exit_column_).empty() && options.format == PuzzleFormat::kAuto)
+  const std::string exit = boost::to_lower_copy(get_text(exit_column_));
+  if (!exit.empty() && exit != "right" && has_joined_rows(fields[board_column_].text) &&
+      options.format == PuzzleFormat::kAuto)
     options.format = PuzzleFormat::kCarCsv;
   const CsvField& board = record[board_column_];  // Unlike `fields`, it outlives `start_rows`.
   const TextLine line{
@@ -123,9 +131,7 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
   imported.stated_moves = parse_stated_count(get_text(moves_column_));
   imported.stated_positions = parse_stated_count(get_text(positions_column_));
-  if (const std::string exit = get_text(exit_column_); !exit.empty()) {
-    imported.definition.exit = parse_edge(boost::to_lower_copy(exit));
-  }
+  if (!exit.empty()) imported.definition.exit = parse_edge(exit);
   if (const std::string metric = get_text(metric_column_); !metric.empty()) {
     imported.definition.metric = parse_metric(boost::to_lower_copy(metric));
   }

@@ -19,9 +19,9 @@ bool is_car_line(std::string_view line) {
 
 // True also for a mistyped car line, such as "3 1 v2", "3 1v2", "3,1,v,2", "3 1" or "B 3 1 v 2".
 bool resembles_car_line(std::string_view line) {
-  const std::vector<std::string_view> fields = split_fields(line, " \t,;");
+  const std::vector<std::string_view> fields = split_fields(line, " \t,;()");
   const auto is_number = [](std::string_view field) { return parse_integer(field).has_value(); };
-  const std::vector<std::string_view> words = split_fields(line, " \t,;0123456789");
+  const std::vector<std::string_view> words = split_fields(line, " \t,;.-()0123456789");
   const auto is_orientation = [](std::string_view word) {
     return find_is_horizontal(std::string(word)).has_value();
   };

@@ -247,16 +247,17 @@ void remove_line_frame(GridDrawing& drawing) {
       text = remove_frame_side(text, edge, index, drawing);
     rows[index] = crop_line(rows[index], text);
   }
+  for (const auto& [rule, edge] : rules) read_rule_exit(rule, edge, drawing);
   // A rule that is only misaligned has no counterpart that spans the cells.
   const bool is_aligned = std::ranges::any_of(
       rules, [&](const auto& rule) { return spans_cells(rule.first, drawing); });
+  if (drawing.exit || !is_aligned) return;
   for (const auto& [rule, edge] : rules) {
-    if (is_aligned && !spans_cells(rule, drawing) && !find_rule_opening(rule, edge)) {
+    if (!spans_cells(rule, drawing)) {
       throw add_text_position(
           {"", "the frame is open at a corner or in several places; mark the exit with ^ or v"},
           {.line = rule.number});
     }
-    read_rule_exit(rule, edge, drawing);
   }
 }
 

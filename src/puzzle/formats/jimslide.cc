@@ -58,8 +58,10 @@ void check_single_command(std::string_view text) {
   bool has_second_command = false;
   if (const std::size_t quote = text.find('\''); quote < text.find_first_of("!#;")) {
     text.remove_prefix(std::min(quote + 3, text.size()));
-    has_second_command =
-        text.find('(') < text.find_first_of("!#;") && text.find(',') < text.find_first_of("!#;");
+    const std::string_view rest = text.substr(0, text.find_first_of("!#;"));
+    const std::vector<std::string_view> cell =
+        split_fields(rest.substr(std::min(rest.find('('), rest.size())), " \t(),");
+    has_second_command = cell.size() >= 2 && parse_integer(cell[0]) && parse_integer(cell[1]);
   }
   text = text.substr(0, text.find_first_of("!#"));
   for (std::size_t colon = text.find(':'); colon != std::string_view::npos;
