@@ -46,7 +46,3 @@ add_known_bug(expansion_count_overflow deterministic "positions_expanded=[0-9]"
 add_known_bug(exit_arrow deterministic "arrow of the left exit" exit_arrow.py)
 add_known_bug(forecast_below_count deterministic "estimated_positions=[0-9]" forecast_below_count.py)
 add_known_bug(card_notation deterministic "can move .*'B', 'BD1'" card_notation.py)
-foreach(case IN ITEMS exit-column tiles-named-hash tiles-above-header car-line-as-name)
-  string(REPLACE - _ name misread_${case})
-  add_known_bug(${name} deterministic "status=0, moves=" silent_misreads.py --case ${case})
-endforeach()
