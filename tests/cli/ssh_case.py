@@ -21,8 +21,11 @@ class SshCase(CommandTest):
         super().setUp()
         for name in ("host_key", "user_key", "unknown_key"):
             self.run_program("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", name)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
+        # sshd skips an address whose port is in use, so the port is reserved on every address.
+        reservation = self.enterContext(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("", 0))
+        port = reservation.getsockname()[1]
         self.start_sshd(port)
         self.write_file("known_hosts", "test " + (self.directory / "host_key.pub").read_text())
         self.write_file(
