@@ -598,7 +598,7 @@ components:
               color: {type: string, description: "As in the images: `#rrggbb`."}
         exits:
           type: array
-          description: Where a parking puzzle's target touches the frame in the goal.
+          description: Where a parking puzzle's target touches the frame in the goal. Empty if it fills its lane.
           items:
             type: object
             required: [cell, edge]

@@ -6,6 +6,9 @@
 
 **Cause.** Card notation has no separator after the label.
 
-**Fix.** Such a pair of labels gets a warning. The notation stays ambiguous for them: a separator would break the programs that read it.
+**Failed attempt.** A warning for such labels left the notation ambiguous.
 
-**Test.** `ResolverTest.WarnsAboutLabelsThatMakeCardNotationAmbiguous`.
+**Fix.** A move that would have two readings gets a colon after its label: `B:D1R1` or `BD1:R1`. Every other move keeps its text, so only
+a program that could not have read the move sees a change. The warning is removed.
+
+**Test.** `SolutionTest.SeparatesTheLabelOnlyInAMoveWithTwoReadings`.

@@ -99,7 +99,8 @@ Json encode_compact_result(PuzzleResult result) {
 
 void add_solution_fields(const Puzzle& puzzle, const std::vector<Move>& solution, Json& object) {
   object["unmoved_pieces"] = find_unmoved_pieces(puzzle, solution);
-  object["card_notation"] = serialize_moves(solution, format_card_move);
+  object["card_notation"] =
+      serialize_moves(solution, [&](const Move& move) { return format_card_move(puzzle, move); });
 }
 
 std::vector<std::size_t> list_terrain_cells(const Puzzle& puzzle, Terrain terrain) {

@@ -87,14 +87,15 @@ std::string format_histogram(std::string_view title, std::span<const std::uint64
   return text;
 }
 
-std::string format_moves(const std::vector<Move>& moves) {
-  std::vector<std::string> card_moves(moves.size());
-  std::ranges::transform(moves, card_moves.begin(), format_card_move);
+std::string format_moves(const std::vector<std::string>& card_moves) {
   return "\nSolution (piece, direction, cells)\n" + format_wrapped_words(card_moves);
 }
 
 std::string format_solution(const Puzzle& puzzle, const std::vector<Move>& moves) {
-  std::string text = format_moves(moves);
+  std::vector<std::string> card_moves(moves.size());
+  std::ranges::transform(moves, card_moves.begin(),
+                         [&](const Move& move) { return format_card_move(puzzle, move); });
+  std::string text = format_moves(card_moves);
   const std::vector<std::string> unmoved_pieces = find_unmoved_pieces(puzzle, moves);
   if (!unmoved_pieces.empty()) {
     text += "\nPieces that this solution does not move (they can still be obstacles)\n" +
@@ -228,7 +229,7 @@ std::string format_result(const Puzzle& puzzle, const PuzzleResult& result) {
 
 std::string format_proven_solution(const Json& job) {
   if (!job.contains("proven_solution")) return "";
-  const std::vector<Move> moves = decode_proven_solution(job.at("proven_solution"));
+  const auto moves = job.at("card_notation").get<std::vector<std::string>>();
   return format_field("Optimal moves", fmt::format("{} (proven)", moves.size())) +
          (moves.empty() ? "" : format_moves(moves));
 }

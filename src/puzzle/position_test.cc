@@ -59,8 +59,20 @@ TEST(SolutionTest, ListsUnmovedPiecesInStartOrder) {
 }
 
 TEST(SolutionTest, FormatsCardNotation) {
-  EXPECT_EQ(format_card_move({"X", "RRR"}), "XR3");
-  EXPECT_EQ(format_card_move({"B", "DDL"}), "BD2L1");
+  const Puzzle puzzle = resolve_puzzle({.start = "XB."}).puzzle;
+  EXPECT_EQ(format_card_move(puzzle, {"X", "RRR"}), "XR3");
+  EXPECT_EQ(format_card_move(puzzle, {"B", "DDL"}), "BD2L1");
+}
+
+TEST(SolutionTest, SeparatesTheLabelOnlyInAMoveWithTwoReadings) {
+  const Puzzle puzzle = resolve_puzzle({.start = "B BD1 BU2L3 C CD CD0 ."}).puzzle;
+  EXPECT_EQ(format_card_move(puzzle, {"B", "DR"}), "B:D1R1");
+  EXPECT_EQ(format_card_move(puzzle, {"BD1", "R"}), "BD1:R1");
+  EXPECT_EQ(format_card_move(puzzle, {"BU2L3", "UU"}), "BU2L3:U2");
+  EXPECT_EQ(format_card_move(puzzle, {"B", "D"}), "BD1");
+  EXPECT_EQ(format_card_move(puzzle, {"B", "DDR"}), "BD2R1");
+  EXPECT_EQ(format_card_move(puzzle, {"CD", "R"}), "CDR1");
+  EXPECT_EQ(format_card_move(puzzle, {"CD0", "R"}), "CD0R1");
 }
 
 }  // namespace

@@ -173,12 +173,6 @@ TEST(ResolverTest, ExposesTheLocationAsFields) {
           testing::FieldsAre("start", 2, 3, HasSubstr("neither"), std::nullopt, "", IsEmpty()))));
 }
 
-TEST(ResolverTest, WarnsAboutLabelsThatMakeCardNotationAmbiguous) {
-  EXPECT_THAT(list_warnings({.start = "B BD1 ."}), ElementsAre(HasSubstr("a move of piece B;")));
-  EXPECT_THAT(list_warnings({.start = "BU12L3 B ."}), ElementsAre(HasSubstr("piece BU12L3 has")));
-  EXPECT_THAT(list_warnings({.start = "B BD BD0 BX1 CD1 D1 ."}), IsEmpty());
-}
-
 TEST(ResolverTest, WarnsAboutSuspiciousInput) {
   EXPECT_THAT(list_warnings({.start = "AB."}), IsEmpty());
   EXPECT_THAT(list_warnings({.start = "A.A."}), ElementsAre(HasSubstr("A is disconnected")));

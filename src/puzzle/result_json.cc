@@ -93,10 +93,6 @@ PuzzleResult decode_result(const Json& object) {
   return result;
 }
 
-std::vector<Move> decode_proven_solution(const Json& object) {
-  return decode_moves(get_field(object, "solution"));
-}
-
 Json encode_hardest_start(const Puzzle& puzzle, const HardestStart& hardest) {
   const PieceAnchors anchors = assign_labels(puzzle, hardest.position);
   Json object{

@@ -14,9 +14,6 @@ nlohmann::ordered_json encode_result(const PuzzleResult& result);
 // one of the six is absent or has the wrong type.
 PuzzleResult decode_result(const nlohmann::ordered_json& object);
 
-// Reads {"optimal_moves", "solution"}. Throws InputError.
-std::vector<Move> decode_proven_solution(const nlohmann::ordered_json& object);
-
 // Returns {"optimal_moves", "distance_histogram", "position", "start"}; "start" is the position as
 // a grid of the native format.
 nlohmann::ordered_json encode_hardest_start(const Puzzle& puzzle, const HardestStart& hardest);

@@ -24,21 +24,6 @@ bool has_identical_numbered_tiles(const PuzzleDefinition& definition,
          std::ranges::none_of(definition.interchangeable, contains_class);
 }
 
-// Returns the piece whose label, followed by segments of card notation, is `label`, or nullptr.
-const Piece* find_card_notation_prefix(const Puzzle& puzzle, std::string_view label) {
-  while (true) {
-    const std::size_t index = label.find_last_not_of("0123456789");
-    if (index == std::string_view::npos || index + 1 == label.size() || label[index + 1] == '0' ||
-        std::string_view("UDLR").find(label[index]) == std::string_view::npos) {
-      return nullptr;
-    }
-    label = label.substr(0, index);
-    for (const PieceView& view : list_pieces(puzzle)) {
-      if (view.piece->label == label) return view.piece;
-    }
-  }
-}
-
 std::size_t count_empty_cells(const Puzzle& puzzle) {
   std::size_t count = puzzle.terrain.size() - std::ranges::count(puzzle.terrain, Terrain::kWall);
   for (const PieceClass& piece_class : puzzle.classes) {
@@ -82,11 +67,6 @@ std::vector<Diagnostic> collect_warnings(const PuzzleDefinition& definition, con
     for (const Piece& piece : piece_class.pieces) {
       if (!is_class_connected) {
         add_warning(piece, "is disconnected; its cells move together as one rigid piece");
-      }
-      if (const Piece* other = find_card_notation_prefix(puzzle, piece.label)) {
-        add_warning(piece, fmt::format("has a label that card notation also reads as a move of "
-                                       "piece {}; rename one of them",
-                                       other->label));
       }
       if (piece.label == "0" || piece.label == "o") {
         add_warning(piece, "has a label that other formats use for an empty cell, which is \".\"");

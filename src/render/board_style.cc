@@ -62,9 +62,11 @@ std::vector<BoardExit> find_board_exits(const Puzzle& puzzle) {
   std::vector<BoardExit> exits;
   for (const CellIndex anchor : placement.anchors) {
     const CellIndex last_cell = get_covered_cells(puzzle, target, anchor).back();
-    if (get_lane_offset(last_cell) == lane_length - 1) {
+    const bool touches_start = get_lane_offset(anchor) == 0;
+    const bool touches_end = get_lane_offset(last_cell) == lane_length - 1;
+    if (touches_end && !touches_start) {
       exits.push_back({last_cell, is_horizontal ? Edge::kRight : Edge::kBottom});
-    } else if (get_lane_offset(anchor) == 0) {
+    } else if (touches_start && !touches_end) {
       exits.push_back({anchor, is_horizontal ? Edge::kLeft : Edge::kTop});
     }
   }

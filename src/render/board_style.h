@@ -33,6 +33,7 @@ struct BoardExit {
 };
 
 // Returns where the target of a parking puzzle touches the frame with its front in the goal.
+// A target that fills its lane has no exit: both edges give the same canonical puzzle.
 [[nodiscard]] std::vector<BoardExit> find_board_exits(const Puzzle& puzzle);
 
 }  // namespace neroli

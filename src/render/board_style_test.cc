@@ -29,6 +29,11 @@ TEST(BoardStyleTest, FindsNoExitForInteriorGoal) {
   EXPECT_TRUE(find_board_exits(parse_parking_puzzle("start = 'AA..'\ngoal = '.AA.'")).empty());
 }
 
+TEST(BoardStyleTest, FindsNoExitForTargetThatFillsItsLane) {
+  EXPECT_TRUE(find_board_exits(parse_parking_puzzle("start = 'AA'\nexit = 'left'")).empty());
+  EXPECT_TRUE(find_board_exits(parse_parking_puzzle("start = ['A', 'A']\nexit = 'top'")).empty());
+}
+
 TEST(BoardStyleTest, ColorsDoNotDependOnClassOrder) {
   const auto colors = choose_class_colors(parse_parking_puzzle("start = '''AA.\nBB.\nCCC'''"));
   EXPECT_THAT(choose_class_colors(parse_parking_puzzle("start = '''CCC\nAA.\nBB.'''")),

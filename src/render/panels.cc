@@ -52,7 +52,7 @@ std::vector<Panel> list_solution_panels(const Puzzle& puzzle, std::span<const Mo
   std::vector<Panel> panels;
   panels.reserve(positions.size());
   for (std::size_t index = 0; index < solution.size(); ++index) {
-    panels.push_back({fmt::format("{}. {}", index + 1, format_card_move(solution[index])),
+    panels.push_back({fmt::format("{}. {}", index + 1, format_card_move(puzzle, solution[index])),
                       std::move(positions[index]), solution[index]});
   }
   panels.push_back({"Solved", std::move(positions.back())});

@@ -43,6 +43,4 @@ add_known_bug(name_order timing "sort=name gives" name_order.py)
 add_known_bug(solution_only_limit deterministic "more than max_positions" solution_only_limit.py)
 add_known_bug(expansion_count_overflow deterministic "positions_expanded=[0-9]"
               expansion_count_overflow.py)
-add_known_bug(exit_arrow deterministic "arrow of the left exit" exit_arrow.py)
 add_known_bug(forecast_below_count deterministic "estimated_positions=[0-9]" forecast_below_count.py)
-add_known_bug(card_notation deterministic "can move .*'B', 'BD1'" card_notation.py)

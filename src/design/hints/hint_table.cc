@@ -74,6 +74,7 @@ void visit_hints(const Puzzle& puzzle, const std::function<void(const Hint&)>& v
       if (is_solvable) hint.moves_left = search.get_depth();
       if (hint.moves_left > 0U) {
         hint.next_move = format_card_move(
+            puzzle,
             derive_move(puzzle, anchors, find_neighbor(*space, *generator, key, nearer_keys)));
       }
       visit(hint);
