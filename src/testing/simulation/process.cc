@@ -59,17 +59,19 @@ class Process::ThreadPool final : public Executor {
       auto item = std::make_shared<WorkItem>(std::move(queue_.front()));
       queue_.pop_front();
       SimulationContext& context = process_.context_;
-      const Duration duration =
-          context.options.work_duration.draw_sample(context.random) * process_.slowdown_factor_;
+      const std::uint32_t factor = process_.slowdown_factor_;
+      const Duration duration = context.options.work_duration.draw_sample(context.random) * factor;
       const Duration effect_delay = context.random.draw_duration({}, duration);
-      process_.schedule_task(effect_delay, [this, item, remainder = duration - effect_delay] {
+      const Duration remainder = duration - effect_delay;
+      process_.schedule_work_task(effect_delay, factor, [this, item, remainder, factor] {
         const std::int64_t earlier_bytes = process_.disk_.get_transferred_bytes();
         process_.is_in_background_work_ = true;
         if (item->work) item->work();
         process_.is_in_background_work_ = false;
         const Duration disk_time = process_.context_.options.disk_time_per_byte *
                                    (process_.disk_.get_transferred_bytes() - earlier_bytes);
-        process_.schedule_task(remainder + disk_time, [this, item] { finish_work(*item); });
+        process_.schedule_work_task(remainder + disk_time, factor,
+                                    [this, item] { finish_work(*item); });
       });
     }
   }
@@ -188,6 +190,11 @@ void Process::jump_clock(Duration offset) {
   for (const auto& [task_id, task] : tasks_) schedule_wakeup(task_id, task.deadline - get_time());
 }
 
+void Process::set_slowdown_factor(std::uint32_t factor) {
+  slowdown_factor_ = factor;
+  for (auto& [task_id, task] : tasks_) shorten_slowed_task(task_id, task);
+}
+
 void Process::dispatch_input(std::function<void()> callback) {
   if (is_blocked() || !deferred_inputs_.empty()) {
     deferred_inputs_.push_back(std::move(callback));
@@ -252,6 +259,24 @@ Process::TaskId Process::schedule_task(Duration delay, std::function<void()> cal
   tasks_.emplace_hint(tasks_.end(), task_id, Task{get_time() + delay, std::move(callback)});
   schedule_wakeup(task_id, delay);
   return task_id;
+}
+
+void Process::schedule_work_task(Duration delay, std::uint32_t factor,
+                                 std::function<void()> callback) {
+  const TaskId task_id = schedule_task(delay, std::move(callback));
+  if (factor == 1) return;
+  Task& task = tasks_.at(task_id);
+  task.slowdown_factor = factor;
+  shorten_slowed_task(task_id, task);
+}
+
+// The task's earlier wakeup then finds no task.
+void Process::shorten_slowed_task(TaskId task_id, Task& task) {
+  if (task.slowdown_factor <= slowdown_factor_) return;
+  const Duration delay = (task.deadline - get_time()) * slowdown_factor_ / task.slowdown_factor;
+  task.deadline = get_time() + delay;
+  task.slowdown_factor = slowdown_factor_;
+  schedule_wakeup(task_id, delay);
 }
 
 void Process::schedule_wakeup(TaskId task_id, Duration delay) {

@@ -52,7 +52,7 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   void resume_process();
   void block_executor(ExecutorKind kind, Duration duration);
   void jump_clock(Duration offset);
-  void set_slowdown_factor(std::uint32_t factor) { slowdown_factor_ = factor; }
+  void set_slowdown_factor(std::uint32_t factor);
   [[nodiscard]] std::uint32_t get_slowdown_factor() const { return slowdown_factor_; }
 
   // Runs `callback` now, or in order once the event thread is free and not paused.
@@ -82,9 +82,13 @@ class Process final : public Clock, public Network, public std::enable_shared_fr
   struct Task {
     TimePoint deadline;
     std::function<void()> callback;
+    std::uint32_t slowdown_factor = 1;  // By which the task's delay is multiplied.
   };
 
   TaskId schedule_task(Duration delay, std::function<void()> callback);
+  // `delay` includes `factor`, and shrinks with the slowdown factor of the process.
+  void schedule_work_task(Duration delay, std::uint32_t factor, std::function<void()> callback);
+  void shorten_slowed_task(TaskId task_id, Task& task);
   void schedule_wakeup(TaskId task_id, Duration delay);
   void run_task(TaskId task_id);
   [[nodiscard]] bool is_blocked() const;

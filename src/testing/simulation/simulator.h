@@ -77,6 +77,7 @@ class Simulator {
   void pause_node(NodeId node_id);
   void resume_node(NodeId node_id);
   // Multiplies the duration of the node's work and the latency of its messages by `factor`.
+  // A lower `factor` also shortens the work in progress.
   void slow_down_node(NodeId node_id, std::uint32_t factor);
   // Keeps one of the node's executors from starting work for `duration`.
   void block_executor(NodeId node_id, ExecutorKind kind, Duration duration) {

@@ -155,6 +155,21 @@ TEST_F(SimulatorTest, OnlyMultithreadedExecutorReordersCompletions) {
   EXPECT_FALSE(std::ranges::is_sorted(list_completion_order(*environment.compute_executor)));
 }
 
+TEST(SlowdownTest, WorkInProgressReturnsToNormalSpeedWhenTheSlowdownEnds) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Simulator simulator({.seed = seed, .work_duration = {1s, 1s, 0, 1s}}, create_recording_node);
+    simulator.slow_down_node(0, 100);
+    bool is_complete = false;
+    simulator.get_environment(0).record_executor->submit_work([] {}, [&] { is_complete = true; });
+    simulator.run_for(50s);
+    simulator.slow_down_node(0, 1);
+    simulator.run_for(490ms);
+    EXPECT_FALSE(is_complete) << "seed=" << seed;
+    simulator.run_for(20ms);
+    EXPECT_TRUE(is_complete) << "seed=" << seed;
+  }
+}
+
 TEST_F(SimulatorTest, HookDropsDuplicatesAndDelaysMessages) {
   simulator.get_network().set_message_hook([](Message& message) {
     if (message.payload == "dropped") return MessageAction{.copy_count = 0};
