@@ -54,7 +54,7 @@ TEST_P(LongDepthTest, PowerLossInADepthOfMinutesCostsOneRecovery) {
   const Scenario scenario = create_long_job_scenario(GetParam(), 1);
   const SolvedPuzzle& puzzle = get_workload("small-shapes");
   // Each piece of work takes over 100 ms, also while up to 1,000 nodes found the cluster.
-  LargeJob job(scenario, puzzle, {.health_timeout = 65s, .wait_timeout = 2h});
+  LargeJob job(scenario, puzzle, {.health_timeout = 15s});
   Simulator& simulator = job.cluster.simulator;
   job.submit_job(0);
   const Job wide_job = job.wait_for_job(0, [](const Job& read) {
