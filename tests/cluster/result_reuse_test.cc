@@ -80,6 +80,7 @@ TEST(ResultReuseTest, ReusesAResultWithMoreFieldsWithoutThem) {
   EXPECT_EQ(job.reused_job_id, source.id);
   EXPECT_TRUE(job.outcome.value().analysis);
   EXPECT_FALSE(job.outcome->hardest_start);
+  EXPECT_FALSE(cluster.submit_job(0, "held").outcome.value().analysis);
 }
 
 TEST(ResultReuseTest, ReusesItsOwnSearchButNoImportedResult) {
@@ -94,6 +95,40 @@ TEST(ResultReuseTest, ReusesItsOwnSearchButNoImportedResult) {
   const Job searched = cluster.solve_job(0, "small");
   EXPECT_EQ(searched.reused_job_id, "");
   EXPECT_EQ(cluster.submit_job(0, "small").reused_job_id, searched.id);
+}
+
+TEST(ResultReuseTest, ReusesNoImportedSolutionAndNoResultThatCompletesAJob) {
+  TestCluster source(1);
+  const Job job = source.submit_job(0, "held");
+  const stored::JobRecord submitted_fields = read_job_fields(source, job);
+  publish_scripted_solution(source, job);
+  source.get_search(0).complete_search(job.id);
+  source.simulator.run_for(1s);
+  const JobId solution_id = compute_solution_record_id(parse_job_id(job.id).value());
+  const stored::JobRecord solution_fields =
+      parse_fields(source.get_store(0).read_record(solution_id).value());
+
+  for (const stored::JobRecord& fields : {read_job_fields(source, job), solution_fields}) {
+    ASSERT_TRUE(fields.is_reusable());
+    TestCluster cluster(1, 2);
+    get_value(import_fields(cluster, 0, submitted_fields, RecordState::kCancelled));
+    get_value(import_fields(cluster, 0, fields, RecordState::kComplete));
+    const JobSubmission submission{"", "held", "", {.solution_only = true}};
+    EXPECT_FALSE(get_value(cluster.submit_jobs(0, {submission})).at(0).outcome);
+  }
+}
+
+TEST(ResultReuseTest, ImportRefusesAnotherPuzzleOrOtherOptionsUnderTheIdOfAJob) {
+  TestCluster cluster(1);
+  const Job job = cluster.submit_job(0, "held");
+  std::vector<stored::JobRecord> other_jobs(2, read_job_fields(cluster, job));
+  other_jobs[0].set_canonical_puzzle("small");
+  other_jobs[1].set_max_positions(1);
+  for (const stored::JobRecord& fields : other_jobs) {
+    EXPECT_THAT(
+        std::get<ServiceError>(import_fields(cluster, 0, fields, RecordState::kCancelled)).message,
+        HasSubstr("another puzzle or options"));
+  }
 }
 
 TEST(ResultReuseTest, ImportChangesNoCompleteJobEvenThroughANodeThatLacksIt) {
@@ -145,12 +180,18 @@ TEST(ResultReuseTest, RefusedResultIsImportedAfterTheRepeatedSubmissionIsCancell
   const Job job = cluster.submit_job(0, "held");
   stored::JobRecord fields = read_job_fields(cluster, job);
   fields.set_submitted_at_us(1);
+  fields.set_tag("another");
+  fields.set_priority(static_cast<int>(JobPriority::kHigh));
   fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
   EXPECT_TRUE(std::holds_alternative<ServiceError>(
       import_fields(cluster, 1, fields, RecordState::kComplete)));
   get_value(cluster.cancel_job(0, job.id));
   EXPECT_EQ(get_value(import_fields(cluster, 1, fields, RecordState::kComplete)), 1);
-  EXPECT_EQ(get_value(cluster.get_job(2, job.id)).state, JobState::kComplete);
+  const Job complete = get_value(cluster.get_job(2, job.id));
+  EXPECT_EQ(complete.state, JobState::kComplete);
+  EXPECT_EQ(complete.submitted_at, job.submitted_at);
+  EXPECT_EQ(complete.tag, job.tag);
+  EXPECT_EQ(complete.priority, job.priority);
 }
 
 TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinishedJob) {

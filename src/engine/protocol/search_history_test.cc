@@ -55,6 +55,20 @@ TEST(SearchHistoryTest, HistoriesDifferFromTheirFirstDifferentStepOn) {
   }
 }
 
+TEST(SearchHistoryTest, IdDependsOnTheActionTheBranchAndTheEarlierSteps) {
+  const auto compute_id = [](std::uint64_t first_representation_id, wire::RoundAction action,
+                             std::uint64_t branch_id) {
+    wire::SearchState state = create_state_at_step_five(first_representation_id);
+    append_steps(state, action, 0, 1);
+    if (branch_id != 0) branch_history(state, branch_id);
+    return get_history_id(state, 6);
+  };
+  const wire::RoundAction action = wire::ROUND_ACTION_CONVERT;
+  EXPECT_NE(compute_id(0, action, 0), compute_id(0, wire::ROUND_ACTION_COMPLETE, 0));
+  EXPECT_NE(compute_id(0, action, 1), compute_id(0, action, 2));
+  EXPECT_NE(compute_id(0, action, 0), compute_id(kWeightedPositions.encode_id(), action, 0));
+}
+
 TEST(SearchHistoryTest, ReplayOfTheStartKeepsTheFirstRepresentation) {
   const std::uint64_t id = kWeightedPositions.encode_id();
   const wire::SearchState state = create_state_at_step_five(id);
@@ -78,11 +92,14 @@ TEST(SearchHistoryTest, RecoveryIgnoresTheSnapshotOfAnotherPuzzleOrOtherOptions)
     return plan_recovery(input, node).join.has_value();
   };
   EXPECT_TRUE(can_resume(invite));
-  wire::Invite other_invite = invite;
-  other_invite.set_canonical_puzzle("second");
-  EXPECT_FALSE(can_resume(other_invite));
-  invite.mutable_options()->set_find_hardest_start(true);
-  EXPECT_FALSE(can_resume(invite));
+  std::vector<wire::Invite> other_invites(5, invite);
+  other_invites[0].set_canonical_puzzle("second");
+  other_invites[1].mutable_options()->set_find_hardest_start(true);
+  other_invites[2].mutable_options()->set_solution_only(true);
+  other_invites[3].mutable_options()->set_max_positions(1);
+  other_invites[4].mutable_options()->set_representation(1);
+  for (const wire::Invite& other_invite : other_invites)
+    EXPECT_FALSE(can_resume(other_invite)) << other_invite.ShortDebugString();
 }
 
 }  // namespace
