@@ -7,10 +7,15 @@
 
 **Cause.** Labels counted whole records toward the limit, including depths that such a search never reaches.
 
-**Fix.** With `solution_only` and a limit of at most 2^30, `auto` starts with single positions. The first attempt made
-labels count only retired records. The simulator's seed 673 then showed a job that completed beyond its limit.
+**Fix.** With `solution_only`, the limit applies to exactly the positions up to the current depth, in every
+representation. Labels count their unretired records by depth in each step. Weighted positions omit their later depths,
+and no step counts its successors, which single positions did too.
 
-**Cost.** Such jobs lose the speed of labels. With a greater limit or forced labels, the limit still includes positions
-beyond the solution's depth.
+**Failed attempts.** Counting only retired records let the simulator's seed 673 complete beyond its limit. Starting with
+single positions up to a limit of 2^30 left greater limits and forced labels wrong, as a second model showed.
 
-**Tests.** `MemberLimitTest.AutoCountsNoDepthBeyondTheSolutionTowardThePositionLimit`.
+**Cost.** With both options, a step of labels is slower, and a job that is about to fail first writes the successors
+of one more depth.
+
+**Tests.** `MemberLimitTest.AutoCountsNoDepthBeyondTheSolutionTowardThePositionLimit`. `RepresentationCheckTest` runs
+every puzzle with the exact limit and with one less.

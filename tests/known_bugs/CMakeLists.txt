@@ -40,7 +40,4 @@ add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansi
 add_known_bug(full_queue_retry timing "existing job gets status=429" full_queue_retry.py)
 add_known_bug(name_order timing "sort=name gives" name_order.py)
 
-add_known_bug(solution_only_limit deterministic "more than max_positions" solution_only_limit.py)
-add_known_bug(expansion_count_overflow deterministic "positions_expanded=[0-9]"
-              expansion_count_overflow.py)
 add_known_bug(forecast_below_count deterministic "estimated_positions=[0-9]" forecast_below_count.py)

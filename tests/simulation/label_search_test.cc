@@ -52,6 +52,14 @@ TEST(LabelSearchTest, CountsExactlyBeyondThePrecisionOfADouble) {
               ::testing::ElementsAre(kGoalCount, 6 * kGoalCount));
 }
 
+TEST(LabelSearchTest, SaturatesTheExpansionCountOfTwoSearches) {
+  // 6^24 positions are more than 2^62.
+  const Job job = run_lot_job(create_independent_lot(24, 6), {.find_hardest_start = true});
+  ASSERT_TRUE(job.outcome) << job.error;
+  EXPECT_EQ(job.outcome->result.reachable_positions, 4'738'381'338'321'616'896);
+  EXPECT_EQ(job.outcome->statistics.positions_expanded, INT64_MAX);
+}
+
 TEST(LabelSearchTest, FailsInsteadOfWrappingACount) {
   // 2^63 positions, 2^64, and 2^104 with single depths beyond 2^64.
   for (const auto& [car_count, offset_count] : {std::pair(21, 8), {16, 16}, {26, 16}}) {

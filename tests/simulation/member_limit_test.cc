@@ -54,13 +54,15 @@ TEST(MemberLimitTest, AutoCountsNoDepthBeyondTheSolutionTowardThePositionLimit) 
   SolvedPuzzle lot;
   lot.canonical_puzzle =
       serialize_puzzle(parse_puzzle(R"({"kind": "parking", "target": "A", "start": [
-      "abcdefghij....", "abcdefghij....", ".............B", ".........#AA.B",
-      "..............", "..............", "..............", ".............."]})"));
+      "abcdefghijkl....", "abcdefghijkl....", "...............B", "...........#AA.B",
+      "................", "................", "................", "................"]})"));
   LargeJob job(create_large_job_scenario(3, 1), lot);
-  job.submit_job(0, {.max_positions = 1'000'000, .solution_only = true});
-  const Job ended = job.wait_for_end(0);
-  ASSERT_TRUE(ended.outcome) << ended.error;
-  EXPECT_EQ(ended.outcome->result.optimal_moves, 2);
+  for (const std::uint64_t max_positions : {1'000'000, 2'000'000'000}) {
+    job.submit_job(0, {.max_positions = max_positions, .force = true, .solution_only = true});
+    const Job ended = job.wait_for_end(0);
+    ASSERT_TRUE(ended.outcome) << ended.error;
+    EXPECT_EQ(ended.outcome->result.optimal_moves, 2);
+  }
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <hwy/targets.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "base/errors.h"
 #include "puzzle/result_json.h"
@@ -54,15 +55,30 @@ bool restart_members(Simulator& simulator) {
   return true;
 }
 
+// The job must complete with a limit of exactly the positions up to the solution's depth.
 std::string find_solution_only_difference(LargeJob& job, RepresentationKind kind,
                                           PuzzleResult expected) {
+  std::span<const std::uint64_t> counts = expected.depth_histogram;
+  if (expected.optimal_moves) counts = counts.first(*expected.optimal_moves + 1);
+  const std::uint64_t position_count = std::reduce(counts.begin(), counts.end());
   expected.clear_counts();
   job.cluster.simulator.run_until([&] { return job.cluster.is_healthy(0); }, 1min);
-  job.submit_job(0, {.force = true, .representation = kind, .solution_only = true});
-  const Job ended_job = job.wait_for_end(0);
-  return ended_job.outcome && ended_job.outcome->result == expected
-             ? ""
-             : "the result of solution_only differs";
+  const auto run_job = [&](std::uint64_t max_positions) {
+    job.submit_job(0, {.max_positions = max_positions,
+                       .force = true,
+                       .representation = kind,
+                       .solution_only = true});
+    return job.wait_for_end(0).outcome;
+  };
+  for (const std::uint64_t max_positions : {std::uint64_t{0}, position_count}) {
+    const auto outcome = run_job(max_positions);
+    if (!outcome || outcome->result != expected)
+      return fmt::format("the result of solution_only differs with max_positions={}",
+                         max_positions);
+  }
+  return position_count > 1 && run_job(position_count - 1)
+             ? "solution_only has completed beyond max_positions"
+             : "";
 }
 
 }  // namespace

@@ -17,8 +17,10 @@ double convert_to_seconds(std::uint64_t microseconds) {
 SearchStatistics build_statistics(const wire::SearchState& state) {
   const auto get_counter = [&](Counter counter) { return get_sum(state.counters(), counter); };
   SearchStatistics statistics;
-  statistics.positions_expanded =
-      get_counter(kExpandedCounter) + get_counter(kLateExpansionCounter);
+  // The second search of hardest_start, and repeated work, can exceed the limit of a count.
+  statistics.positions_expanded = std::min(
+      kMaxPositionCount,
+      add_position_counts(get_counter(kExpandedCounter), get_counter(kLateExpansionCounter)));
   statistics.representation = RepresentationChoice::decode_id(state.representation_id()).kind;
   statistics.records_expanded = get_counter(kExpandedRecordCounter);
   statistics.successors_generated = get_counter(kSuccessorCounter);

@@ -163,11 +163,22 @@ void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summa
     state.set_pending_checkpoint_step(state.step());
 }
 
+// Precondition: complete_depth has applied `summary`, and returned `has_next_depth`.
+bool exceeds_position_limit(const wire::SearchState& state, const wire::RoundSummary& summary,
+                            const stored::JobOptions& options, bool has_next_depth) {
+  if (state.is_measuring_distance()) return false;
+  if (state.progress() > kMaxPositionCount) return true;
+  std::uint64_t last_depth = has_next_depth ? state.depth() - 1 : UINT64_MAX;
+  if (!state.goal_key().empty()) last_depth = state.goal_depth();
+  return add_position_counts(count_limited_positions(state, options, last_depth),
+                             summary.uncounted_position_count()) >
+         get_position_limit(options.max_positions());
+}
+
 void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
                  const AttemptContext& context) {
   const bool has_next_depth = complete_depth(state, summary, context);
-  if (!state.is_measuring_distance() &&
-      state.progress() > get_position_limit(context.invite.options().max_positions())) {
+  if (exceeds_position_limit(state, summary, context.invite.options(), has_next_depth)) {
     state.set_action(wire::ROUND_ACTION_EXCEEDED_LIMIT);
   } else if (context.invite.options().solution_only() && !state.goal_key().empty()) {
     state.set_action(wire::ROUND_ACTION_COMPLETE);
@@ -186,6 +197,16 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
 
 std::uint64_t get_position_limit(std::uint64_t max_positions) {
   return max_positions == 0 ? kMaxPositionCount : std::min(max_positions, kMaxPositionCount);
+}
+
+std::uint64_t count_limited_positions(const wire::SearchState& state,
+                                      const stored::JobOptions& options, std::uint64_t last_depth) {
+  std::uint64_t count = state.progress();
+  if (!options.solution_only()) return count;
+  const SumList& histogram = state.depth_histogram();
+  for (int depth = histogram.size() - 1; std::cmp_greater(depth, last_depth); --depth)
+    count -= histogram[depth];
+  return count;
 }
 
 wire::SearchState create_initial_state(const wire::Invite& invite) {

@@ -77,6 +77,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   }
   summary.set_unfinished_depth_count(
       std::max(summary.unfinished_depth_count(), later.unfinished_depth_count()));
+  summary.set_uncounted_position_count(
+      add_position_counts(summary.uncounted_position_count(), later.uncounted_position_count()));
   summary.set_representation_id(std::max(summary.representation_id(), later.representation_id()));
   summary.set_table_load(std::max(summary.table_load(), later.table_load()));
   if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);

@@ -121,7 +121,8 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
       !context_->puzzle.goals.empty() && is_sampling_round(state_) && !state_.is_replay();
   if (context_->invite.options().max_positions() != 0 && counts_goals && !state_.is_replay()) {
     input->position_limit = std::make_shared<PositionLimit>(
-        context_->invite.options().max_positions(), state_.progress(),
+        context_->invite.options().max_positions(),
+        count_limited_positions(state_, context_->invite.options(), state_.depth()),
         context_->space->get_key_word_count(), context_->node.memory_accountant);
   }
   return input;

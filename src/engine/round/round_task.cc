@@ -92,6 +92,8 @@ void record_output(const RoundInput& input, StepOutput output, TaskResult& resul
   }
   summary.set_unfinished_depth_count(
       std::max(summary.unfinished_depth_count(), output.unfinished_depth_count));
+  summary.set_uncounted_position_count(
+      add_position_counts(summary.uncounted_position_count(), output.uncounted_position_count));
   count_neighbors(*input.context->space, output.sample_keys, counters);
   if (output.smallest_goal) add_selected_keys(summary, *output.smallest_goal, output.goal_delay);
   for (const RunRole role : kRunRoles) {
@@ -181,25 +183,13 @@ std::uint64_t estimate_position_limit(const RoundInput& input,
   return std::min(limit, 2 * std::reduce(histogram.begin(), histogram.end()));
 }
 
-// Labels and weighted positions count later depths early, so they can exceed a limit that the
-// depths up to the solution do not. Beyond kMaxSingleCount, single positions would take too long.
-RepresentationKind choose_first_kind(const RoundInput& input, const StartTask& task) {
-  constexpr std::uint64_t kMaxSingleCount = std::uint64_t{1} << 30;
-  const auto& options = input.context->invite.options();
-  const bool has_low_limit =
-      options.max_positions() > 0 && options.max_positions() <= kMaxSingleCount;
-  return task.kind == RepresentationKind::kAuto && options.solution_only() && has_low_limit
-             ? RepresentationKind::kPositions
-             : task.kind;
-}
-
 void run_task(const RoundInput& input, const StartTask& task, TaskResult& result) {
   PreparedPuzzle& puzzle = *input.context->prepared;
   const RepresentationChoice choice =
-      task.is_replay ? RepresentationChoice::decode_id(input.representation_id)
-                     : puzzle.catalog.choose_first(
-                           choose_first_kind(input, task), estimate_position_limit(input, {}),
-                           task.machine_count, input.context->stopper.get_token());
+      task.is_replay
+          ? RepresentationChoice::decode_id(input.representation_id)
+          : puzzle.catalog.choose_first(task.kind, estimate_position_limit(input, {}),
+                                        task.machine_count, input.context->stopper.get_token());
   result.summary.set_representation_id(choice.encode_id());
   write_runs(puzzle.get_representation(choice.encode_id())
                  .encode_keys(kCandidateRole, puzzle.space->get_start_key(), *input.output_map),

@@ -144,6 +144,7 @@ StepOutput run_step_task(const RoundInput& input, const StepTask& task,
   step.output_byte_limit = input.context->node.memory.task_buffer_bytes;
   step.drain_runs = drain_runs;
   step.has_position_limit = input.position_limit != nullptr;
+  step.ends_at_goal = input.context->invite.options().solution_only();
   StepOutput output = run_stoppable_step(input, std::move(step));
   output.read_digests[kCandidateRole] += loader.get_duplicate_digest();
   return output;

@@ -135,7 +135,13 @@ class LabelStepper final : public DepthStepper {
       expand_labels(task);
       retirer_.retire_final_records(max_final_depth);
     }
-    if (task.input.has_position_limit) bound_uncounted_positions(task);
+    if (task.input.has_position_limit && task.input.ends_at_goal) {
+      task.min_uncounted_positions =
+          add_counts(task.min_uncounted_positions, retirer_.count_reached_positions());
+      task.output.uncounted_position_count = task.min_uncounted_positions;
+    } else if (task.input.has_position_limit) {
+      bound_uncounted_positions(task);
+    }
     const std::size_t scratch_bytes = table_.labels.size() * kScratchBytesPerLabel;
     enforce_limit("bytes of one bucket at this --memory", scratch_bytes,
                   accountant_.get_capacity_bytes() + scratch_byte_limit_);

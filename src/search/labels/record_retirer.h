@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <numeric>
 #include <ranges>
 #include <span>
 #include <vector>
@@ -47,6 +48,33 @@ class RecordRetirer {
     if (has_unfinished_record()) return;
     retire_records(std::views::iota(std::size_t{0}, table_.labels.size()),
                    automaton_.get_layout().diameter);
+  }
+
+  // Returns the number of positions up to the step's depth in the records that have not retired.
+  // Their depths are final, because every later label has a greater one.
+  std::uint64_t count_reached_positions() {
+    resize_buffer(views_, table_.labels.size());
+    records_.clear();
+    LabelView* next_view = views_.data();
+    const auto is_reached = [&](LabelIndex index) {
+      return table_.labels[index].get_relative_depth(depth_) <= 0;
+    };
+    for (LabelIndex index = 0; index < table_.labels.size(); ++index) {
+      if (table_.is_removed[index] || !is_reached(index)) continue;
+      // Only the record's first reached label adds it.
+      LabelIndex first_index = index;
+      table_.visit_record(table_.labels[index].key, [&](LabelIndex member) {
+        if (is_reached(member)) first_index = std::min(first_index, member);
+      });
+      if (first_index != index) continue;
+      LabelView* const first_view = next_view;
+      table_.visit_record(table_.labels[index].key, [&](LabelIndex member) {
+        if (is_reached(member)) *next_view++ = table_.labels[member].get_view(depth_);
+      });
+      records_.emplace_back(first_view, next_view);
+    }
+    const auto counts = count_by_depth(records_).first(1 - first_depth_);
+    return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0}, add_counts);
   }
 
   [[nodiscard]] std::uint64_t get_first_counted_depth() const { return depth_ + first_depth_; }
@@ -98,10 +126,15 @@ class RecordRetirer {
   bool is_unfinished(RecordLabels labels) {
     if (labels.size() == 1 || std::ranges::min(labels, {}, &LabelView::depth).depth >= 0)
       return true;
-    trial_histogram_.assign(histogram_.size() + automaton_.get_layout().diameter, 0);
-    counter_->count_records({&labels, 1}, first_depth_, trial_histogram_);
-    return std::ranges::any_of(std::span(trial_histogram_).subspan(-first_depth_),
+    return std::ranges::any_of(count_by_depth({&labels, 1}).subspan(-first_depth_),
                                [](std::uint64_t count) { return count > 0; });
+  }
+
+  // Returns the histogram of `records` from first_depth_ on. It is valid until the next call.
+  std::span<const std::uint64_t> count_by_depth(std::span<const RecordLabels> records) {
+    trial_histogram_.assign(histogram_.size() + automaton_.get_layout().diameter, 0);
+    counter_->count_records(records, first_depth_, trial_histogram_);
+    return trial_histogram_;
   }
 
   ColumnAutomaton& automaton_;

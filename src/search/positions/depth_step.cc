@@ -252,7 +252,8 @@ class BlockStepper final : public DepthStepper {
     std::vector<std::uint64_t>& totals = task.output.position_counts;
     totals.resize(std::max(totals.size(), counts.size()));
     std::ranges::transform(counts, totals, totals.begin(), std::plus());
-    task.input.report_progress(std::reduce(counts.begin(), counts.end()), {});
+    task.input.report_progress(
+        task.input.ends_at_goal ? counts.front() : std::reduce(counts.begin(), counts.end()), {});
   }
 
   // `parent_count` positions have no further successors after these.
@@ -263,7 +264,8 @@ class BlockStepper final : public DepthStepper {
     const std::size_t initial_size = keys.get_size();
     filter_.filter_keys(successors, keys);
     const std::span<KeyWord> new_keys = keys.get_words().subspan(initial_size);
-    task.input.report_progress(parent_count, new_keys);
+    task.input.report_progress(parent_count,
+                               task.input.ends_at_goal ? new_keys.first(0) : new_keys);
     if (!task.block->is_partial) {
       const auto inside_keys =
           partition_keys(new_keys, key_word_count_, task.block->interval, remote_keys_);

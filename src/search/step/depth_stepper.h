@@ -39,6 +39,9 @@ struct StepInput {
       report_progress = [](std::uint64_t, std::span<const KeyWord>) {};
   // A step that counts positions late then adds any that it holds uncounted to that progress.
   bool has_position_limit = false;
+  // The search ends with the depth of its first goal position, so that progress must not include
+  // a position of a greater depth than the step's.
+  bool ends_at_goal = false;
   std::stop_token stop_token = {};  // After a stop request, the caller discards the output.
 
   // For long work that has no progress to report.
@@ -60,6 +63,8 @@ struct StepOutput {
   std::uint64_t goal_count = 0;
   // Later steps can still count positions of this many depths, up to the step's own.
   std::uint64_t unfinished_depth_count = 0;
+  // Their number. Only with has_position_limit and ends_at_goal.
+  std::uint64_t uncounted_position_count = 0;
 
   std::uint64_t expanded_record_count = 0;
   // Records that a later step must expand or count. The search ends with the first depth that has
