@@ -15,3 +15,17 @@
 **Cost.** After half or more of the data directories were copied, or changed by `chown -R`, the first start needs all nodes. A start without a minority takes one more survey.
 
 **Tests.** `SqliteRecordStoreTest.CopyKeepsItsRecordsAndLosesItsReplicaState`; `test_restored_copy_does_not_count_toward_a_majority` in `tests/cli/store_damage_test.py`; `CatchUpTest.OldStoreLosesItsMarkIfAnotherNodeKnowsALaterBootOfIt`; `COPIED_DISKS` and `OUTRANKED_DISKS` in the model.
+
+## A comparison at every start
+
+**Found by** a model that tested the comparison of boot records before its release.
+
+**Symptom.** With all nodes live and the disk of the job's holder hung, a node on a volume from before its last start answered 404 for the job.
+
+**Cause.** A process that saw all nodes or a ready quorum skipped the comparison. Its new boot record, from the wall clock, outranked the later one that would have unmarked it, and it then finished from marked stores.
+
+**Fix.** Every process with a marked store compares first, which reverses the rejection above. `OMIT_COMPARISON_WITH_ALL_NODES` and `OMIT_COMPARISON_WITH_READY_NODES` show that each exception loses a job in the model. The changed timing made `MembershipSizeTest` lose a restarted node's first survey reply on a connection to its previous process, which stalled it for 6 s; beside a ready quorum, the first request now times out after 2 s.
+
+**Cost.** One more survey per restart: a few milliseconds in a full mesh, and up to 0.5 ms per node in a larger cluster.
+
+**Tests.** `CatchUpTest.OldStoreLosesItsMarkBesideALiveNodeWhoseStoreHangs` and `OldStoreLosesItsMarkInAnInterruptedRestart`.

@@ -96,6 +96,12 @@ inline run_first_survey(catch_up) {
 #ifdef OMIT_BOOT_RECORD_COMPARISON /* The owner's new boot record hides that it was outranked. */
   REMOVE(outranked_nodes, BIT(node));
 #endif
+#ifdef OMIT_COMPARISON_WITH_ALL_NODES
+  WHEN(node_set == ALL_NODES, REMOVE(outranked_nodes, BIT(node)));
+#endif
+#ifdef OMIT_COMPARISON_WITH_READY_NODES
+  WHEN(SIZE(node_set & ready_nodes) >= HALF, REMOVE(outranked_nodes, BIT(node)));
+#endif
   WHEN(SIZE(node_set) >= MAJORITY,
        REMOVE(marked_nodes, outranked_nodes & node_set); REMOVE(outranked_nodes, node_set));
 #endif

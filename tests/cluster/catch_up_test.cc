@@ -136,6 +136,35 @@ TEST_F(CatchUpTest, OldStoreLosesItsMarkIfAnotherNodeKnowsALaterBootOfIt) {
   EXPECT_EQ(cluster_.count_holders(id, RecordState::kComplete), 3);
 }
 
+// All nodes are live, but node 0, which holds the job, cannot be a source.
+TEST_F(CatchUpTest, OldStoreLosesItsMarkBesideALiveNodeWhoseStoreHangs) {
+  const MemoryRecordStore old_store = cluster_.get_store(1);
+  cluster_.simulator.restart_node(1);
+  cluster_.wait_until_healthy();
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(1) = old_store;
+  start_nodes({0, 2});
+  cluster_.simulator.run_for(1500ms);
+  cluster_.set_store_hung(0, true);
+  start_nodes({1});
+  EXPECT_FALSE(wait_for_health(1, 30s));
+  EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
+}
+
+// Node 1 sees two ready nodes, and all nodes stop once it has written to its store.
+TEST_F(CatchUpTest, OldStoreLosesItsMarkInAnInterruptedRestart) {
+  const MemoryRecordStore old_store = cluster_.get_store(1);
+  const BootRecord old_record = read_state(1).boot_table.get_record(1);
+  cluster_.simulator.restart_node(1);
+  cluster_.wait_until_healthy();
+  cluster_.simulator.crash_node(1);
+  cluster_.get_store(1) = old_store;
+  start_nodes({1});
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return read_state(1).boot_table.get_record(1) != old_record; }, 15s));
+  EXPECT_FALSE(read_state(1).is_marked);
+}
+
 TEST_F(CatchUpTest, StoreFromBeforeAWipeIsNotTakenForASecondProcess) {
   const MemoryRecordStore old_store = cluster_.get_store(1);
   cluster_.wipe_node(1);
@@ -179,17 +208,24 @@ TEST_F(CatchUpTest, SurveyDropsASourceThatRestartsBetweenItsRounds) {
   const NodeId source = (cluster_.get_coordinator_id() + 1) % 3;
   const NodeId requester = (source + 1) % 3;
   const BootTable earlier_table = read_state(source).boot_table;
+  // The requester pauses once it has sent its new boot record, which keeps the first round open.
+  bool has_sent_record = false;
+  cluster_.simulator.get_network().set_message_hook([&](const simulation::Message& message) {
+    const BootRecord record = read_state(requester).boot_table.get_record(requester);
+    const auto bytes = std::bit_cast<std::array<char, 8>>(record.boot_number);
+    has_sent_record |= record != earlier_table.get_record(requester) &&
+                       !std::ranges::search(message.payload, bytes).empty();
+    return simulation::MessageAction{};
+  });
   cluster_.simulator.restart_node(requester);
-  // The requester's delayed answer keeps the first round open until the source has restarted.
-  cluster_.simulator.slow_down_node(requester, 200);
-  ASSERT_TRUE(cluster_.simulator.run_until(
-      [&] { return read_state(source).boot_table != earlier_table; }, 15s));
+  ASSERT_TRUE(cluster_.simulator.run_until([&] { return has_sent_record; }, 15s));
+  cluster_.simulator.get_network().set_message_hook(nullptr);
   cluster_.simulator.pause_node(requester);
   cluster_.simulator.run_for(50ms);
+  ASSERT_NE(read_state(source).boot_table, earlier_table);
   const auto dropped_count = get_probe_counts()["survey_source_dropped"];
   cluster_.simulator.restart_node(source);
   cluster_.simulator.run_for(50ms);
-  cluster_.simulator.slow_down_node(requester, 1);
   cluster_.simulator.resume_node(requester);
   ASSERT_TRUE(wait_for_health(requester, 15s));
   EXPECT_GT(get_probe_counts()["survey_source_dropped"], dropped_count);

@@ -56,11 +56,11 @@ bool CatchUp::is_fenced() const {
 }
 
 // A store is old if another node knows a later boot record of it, and a new record would hide that.
-// Its mark matters only in a start without a minority.
+// Any start compares first, because it can lose its sources and then depend on the mark.
 bool CatchUp::must_compare_boot_record() const {
   const Replica& replica = context_.replica;
   return !has_compared_boot_record_ && !replica.has_boot_record() && replica.is_marked() &&
-         !replica.is_empty() && has_waited_for_absent_nodes() && !has_ready_quorum_in_view();
+         !replica.is_empty();
 }
 
 void CatchUp::extend_fence() {
@@ -115,8 +115,12 @@ void CatchUp::request_survey() {
   *request.mutable_survey()->mutable_boot_records() =
       own_record.encode_differences(BootTable(node_count));
   // The request waits for the survey in progress and then for its own.
-  const Duration timeout = 3 * kSurveyRoundTimeout +
-                           (has_ready_quorum_in_view() ? Duration::zero() : 2 * kAbsentNodeTimeout);
+  Duration timeout = 3 * kSurveyRoundTimeout + 2 * kAbsentNodeTimeout;
+  if (has_ready_quorum_in_view()) {
+    // The first reply can be lost on a connection to the previous process, so it is awaited less.
+    timeout = (has_requested_survey_ ? 3 : 1) * kSurveyRoundTimeout;
+  }
+  has_requested_survey_ = true;
   attempt_->surveyor_id = get_surveyor_id();
   context_.gatherer.gather_replies(
       {GatherService::kRecords, {get_surveyor_id()}, request.SerializeAsString(), timeout},

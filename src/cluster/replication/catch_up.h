@@ -56,6 +56,7 @@ class CatchUp {
   std::optional<BootId> surveyed_boot_id_;  // Of the replica that last answered for this node ID.
   std::optional<BootId> refused_boot_id_;   // Under which kRefuseNewCluster was last logged.
   bool has_compared_boot_record_ = false;   // With a majority, since the start of the process.
+  bool has_requested_survey_ = false;
   TimePoint fence_end_time_;
   Duration retry_delay_{};
 };
