@@ -11,3 +11,13 @@
 **Cost.** The deleted records are discarded, as by a restart. If that happens on half or more of the nodes at once, jobs can be lost. SQLite reports an exceeded quota as an I/O error, so a node on such a volume still needs free space or a restart.
 
 **Tests.** `SqliteRecordStoreTest.ReleasesADeletedDatabaseIfItsSalvageFillsTheDisk` and `KeepsDeletedFilesOpenIfReleasingThemCannotHelpTheSalvage`.
+
+## One deleted file
+
+**Symptom.** If only the database or only the log was deleted, the node still stayed unready: the remaining file is never deleted, so the volume had to hold it beside the new store.
+
+**Fix.** If the salvage fills the disk, the node first writes the deleted files back from its open descriptors, 64 KiB at a time from the end, and truncates them as it goes. That keeps every record, so closing the files is left for a replaced database. The log comes first and each header last, so a crash leaves files that the next start takes for damaged. `linkat` cannot name a deleted file again.
+
+**Cost.** The reopened store needs room for one checkpoint, as at any start.
+
+**Test.** `SqliteRecordStoreTest.WritesDeletedFilesBackIfTheirSalvageFillsTheDisk`.

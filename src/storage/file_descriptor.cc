@@ -78,6 +78,10 @@ std::uint64_t FileDescriptor::get_size() const {
   return static_cast<std::uint64_t>(status.st_size);
 }
 
+std::filesystem::path FileDescriptor::get_descriptor_path() const {
+  return fmt::format("/proc/self/fd/{}", descriptor_.get());
+}
+
 void FileDescriptor::sync_file() const {
   if (::fsync(descriptor_.get()) != 0) throw_storage_error("sync", path_, errno);
 }

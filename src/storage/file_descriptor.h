@@ -23,6 +23,8 @@ class FileDescriptor {
   // Throws CorruptDataError if the file ends before offset + size.
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const;
   [[nodiscard]] std::uint64_t get_size() const;
+  // Returns a path in /proc that reaches the file even after its deletion.
+  [[nodiscard]] std::filesystem::path get_descriptor_path() const;
   void sync_file() const;
   // Only speed depends on it, so it ignores errors.
   void release_cache() const;

@@ -3,9 +3,13 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "storage/file_descriptor.h"
@@ -56,7 +60,47 @@ std::filesystem::path choose_set_aside_path(const std::filesystem::path& path, b
   }
 }
 
+// Starts at the end, so an interrupted move leaves a file without its header.
+void move_file_contents(const FileDescriptor& source, const std::filesystem::path& path) {
+  constexpr std::uint64_t kChunkSize = std::uint64_t{64} << 10;
+  const FileDescriptor destination(path, O_WRONLY | O_CREAT | O_EXCL, 0644);
+  for (std::uint64_t size = source.get_size(); size > 0;) {
+    const std::uint64_t offset = (size - 1) / kChunkSize * kChunkSize;
+    destination.write_bytes(offset, source.read_bytes(offset, size - offset));
+    if (::truncate(source.get_descriptor_path().c_str(), static_cast<off_t>(offset)) != 0) {
+      throw_storage_error("truncate the deleted", path, errno);
+    }
+    size = offset;
+  }
+  destination.sync_file();
+}
+
 }  // namespace
+
+bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& unlinked_files) {
+  if (!unlinked_files.database) return false;
+  std::vector<std::pair<const FileDescriptor*, std::filesystem::path>> deleted_files;
+  // A database without its log would be valid, so the log comes first.
+  for (const auto& [file, file_path] :
+       {std::pair(unlinked_files.log.get(), std::filesystem::path(sqlite::get_log_path(path))),
+        std::pair(unlinked_files.database.get(), path)}) {
+    std::error_code error;
+    if (std::filesystem::equivalent(file->get_descriptor_path(), file_path, error)) continue;
+    if (has_file(file_path) || hard_link_count(file->get_descriptor_path(), error) != 0)
+      return false;
+    deleted_files.emplace_back(file, file_path);
+  }
+  for (const auto& [file, file_path] : deleted_files) {
+    const std::uint64_t size = file->get_size();
+    try {
+      move_file_contents(*file, file_path);
+    } catch (const DiskFullError&) {
+      if (file->get_size() == size) remove_existing_file(file_path);
+      return false;
+    }
+  }
+  return !deleted_files.empty();
+}
 
 void salvage_job_store(const std::filesystem::path& path, const StoreFiles& unlinked_files) {
   const std::filesystem::path temporary_path = path.string() + ".salvaging";

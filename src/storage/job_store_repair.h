@@ -13,6 +13,11 @@ namespace neroli {
 // under an unused name. Throws DiskFullError if the records do not fit on the disk.
 void salvage_job_store(const std::filesystem::path& path, const StoreFiles& unlinked_files);
 
+// Writes those of `unlinked_files` that were deleted back to their paths, and truncates them as it
+// goes, so it needs almost no free disk. Returns false if a file was moved or replaced, if none was
+// deleted, or if the disk is still too full.
+bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& unlinked_files);
+
 // Completes a salvage_job_store that was interrupted after it had copied the records, if any.
 void finish_job_store_salvage(const std::filesystem::path& path);
 

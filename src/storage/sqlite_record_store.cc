@@ -23,9 +23,10 @@ struct StoreConnection {
       : database(open_job_store_file(path)),
         table(database.get()),
         monitor(database.get(), path),
-        metadata{establish_store_origin(path)} {
+        metadata{read_file_identity(path)} {
     const std::optional<StoreMetadata> stored_metadata = read_store_metadata(path);
-    if (stored_metadata && stored_metadata->origin == metadata.origin) {
+    if (stored_metadata && stored_metadata->database_identity == metadata.database_identity &&
+        has_valid_store_origin(path)) {
       metadata = *stored_metadata;
       return;
     }
@@ -34,6 +35,7 @@ struct StoreConnection {
                    path.string());
       monitor.run_transaction([&] { table.write_replica_state(""); });
     }
+    renew_store_origin(path);
     write_store_metadata(path, metadata, /*is_synced=*/true);
   }
 
@@ -54,7 +56,6 @@ class SqliteRecordStore final : public RecordStore {
     if (!connection_) return;
     try {
       connection_->monitor.prepare_close();
-      renew_origin();
     } catch (const std::runtime_error& error) {
       spdlog::error("job store {} is not closed cleanly: {}", path_.string(), error.what());
     }
@@ -63,10 +64,11 @@ class SqliteRecordStore final : public RecordStore {
   void write_records(const std::vector<StoredRecord>& records) override {
     if (records.empty()) return;
     StoreConnection& connection = get_connection();
-    connection.monitor.run_transaction([&] {
+    run_transaction([&] {
       for (const StoredRecord& record : records) connection.table.write_record(record);
     });
-    connection.metadata = {connection.metadata.origin, records.back().id, records.back().version};
+    connection.metadata = {connection.metadata.database_identity, records.back().id,
+                           records.back().version};
     write_store_metadata(path_, connection.metadata, /*is_synced=*/false);
   }
 
@@ -84,9 +86,9 @@ class SqliteRecordStore final : public RecordStore {
 
   void erase_record(const JobId& id) override {
     StoreConnection& connection = get_connection();
-    connection.metadata = {connection.metadata.origin};
+    connection.metadata = {connection.metadata.database_identity};
     write_store_metadata(path_, connection.metadata, /*is_synced=*/false);
-    connection.monitor.run_transaction([&] { connection.table.erase_record(id); });
+    run_transaction([&] { connection.table.erase_record(id); });
   }
 
   std::optional<std::string> read_replica_state() override {
@@ -95,19 +97,16 @@ class SqliteRecordStore final : public RecordStore {
 
   void write_replica_state(const std::string& bytes) override {
     StoreConnection& connection = get_connection();
-    connection.monitor.run_transaction([&] { connection.table.write_replica_state(bytes); });
+    run_transaction([&] { connection.table.write_replica_state(bytes); });
   }
 
   void verify_files() override { get_connection().monitor.verify_stamps(); }
 
-  void scrub_files() override {
-    get_connection().monitor.scrub_files();
-    renew_origin();
-  }
+  void scrub_files() override { get_connection().monitor.scrub_files(); }
 
   void reopen_files() override {
     if (connection_) {
-      database_identity_ = connection_->metadata.origin.database_identity;
+      database_identity_ = connection_->metadata.database_identity;
       unlinked_files_ = connection_->monitor.take_unlinked_files();
     }
     connection_.reset();
@@ -120,11 +119,15 @@ class SqliteRecordStore final : public RecordStore {
     try {
       salvage_job_store(path_, unlinked_files_);
     } catch (const DiskFullError& error) {
-      if (!has_unlinked_database()) throw;
-      // An unlinked file occupies its blocks until it is closed.
-      spdlog::error("{}; the deleted files are closed to free their disk space", error.what());
-      unlinked_files_ = {};
-      salvage_job_store(path_, unlinked_files_);
+      if (relink_deleted_files(path_, unlinked_files_)) {
+        spdlog::error("{}; the deleted files were written back instead", error.what());
+      } else {
+        if (!has_unlinked_database()) throw;
+        // An unlinked file occupies its blocks until it is closed.
+        spdlog::error("{}; the deleted files are closed to free their disk space", error.what());
+        unlinked_files_ = {};
+        salvage_job_store(path_, unlinked_files_);
+      }
     }
     unlinked_files_ = {};
     connection_.emplace(path_);
@@ -138,16 +141,10 @@ class SqliteRecordStore final : public RecordStore {
            (!has_file(path_) || read_file_identity(path_) != database_identity_);
   }
 
-  // chmod, chown and link change the origin as a restore does, but leave the monitor's stamps.
-  void renew_origin() {
-    if (!has_store_origin(path_)) return;
-    StoreConnection& connection = get_connection();
-    StoreMetadata metadata = connection.metadata;
-    metadata.origin = establish_store_origin(path_);
-    if (metadata.origin == connection.metadata.origin) return;
-    connection.monitor.verify_stamps();
-    write_store_metadata(path_, metadata, /*is_synced=*/true);
-    connection.metadata = metadata;
+  // The new origin invalidates every backup that lacks the transaction.
+  void run_transaction(const std::function<void()>& write_rows) {
+    get_connection().monitor.run_transaction(write_rows);
+    renew_store_origin(path_);
   }
 
   void open_connection(bool was_opened) {

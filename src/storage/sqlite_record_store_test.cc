@@ -68,6 +68,18 @@ void flip_bit(const std::filesystem::path& path, std::size_t offset) {
   std::filesystem::last_write_time(path, time);
 }
 
+// File times have the resolution of the kernel's tick.
+void wait_for_new_file_time() { std::this_thread::sleep_for(std::chrono::milliseconds(20)); }
+
+// Returns a function that restores the contents and modification time in place, as `cp -a` does.
+std::function<void()> back_up_file(const std::filesystem::path& path) {
+  wait_for_new_file_time();
+  return [path, bytes = read_file(path), time = std::filesystem::last_write_time(path)] {
+    std::ofstream(path, std::ios::binary) << bytes;
+    std::filesystem::last_write_time(path, time);
+  };
+}
+
 // Covers a store of up to 16 MiB.
 void run_scrub_pass(RecordStore& store) {
   for (int step = 0; step < 8; ++step) store.scrub_files();
@@ -144,8 +156,7 @@ class SqliteRecordStoreTest : public testing::Test {
   }
 
   void restrict_permissions() const {
-    // File times have the resolution of the kernel's tick.
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    wait_for_new_file_time();
     for (const auto& entry : std::filesystem::directory_iterator(path_.parent_path())) {
       std::filesystem::permissions(entry.path(), std::filesystem::perms::owner_all);
     }
@@ -482,11 +493,30 @@ TEST_F(SqliteRecordStoreTest, SalvagesFilesThatAreDeletedWhileOpen) {
   }
 }
 
-TEST_F(SqliteRecordStoreTest, ReleasesADeletedDatabaseIfItsSalvageFillsTheDisk) {
+TEST_F(SqliteRecordStoreTest, WritesDeletedFilesBackIfTheirSalvageFillsTheDisk) {
+  for (const std::string& deleted_path : {get_path(""), get_path("-wal"), std::string()}) {
+    SCOPED_TRACE(testing::Message() << "deleted_path=" << deleted_path);
+    remove_all_files();
+    open_sqlite_record_store(path_)->write_records(create_records(0, 200));
+    const auto store = open_sqlite_record_store(path_);
+    store->write_records(create_records(200, 200));
+    if (deleted_path.empty()) remove_all_files();
+    std::filesystem::remove(deleted_path);
+    const SqliteCallHook hook;
+    SqliteCallHook::before_write = [&](off64_t /*offset*/) {
+      return has_file(get_path(".salvaging")) ? ENOSPC : 0;
+    };
+    store->reopen_files();
+    EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, 400)));
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, ReleasesAReplacedDatabaseIfItsSalvageFillsTheDisk) {
   open_sqlite_record_store(path_)->write_records(create_records(0, 200));
   const auto store = open_sqlite_record_store(path_);
   store->write_replica_state("marked");
   remove_all_files();
+  std::ofstream(path_) << "replacement";
   const SqliteCallHook hook;
   SqliteCallHook::before_write = [](off64_t offset) { return offset > 100'000 ? ENOSPC : 0; };
   store->reopen_files();
@@ -593,20 +623,38 @@ TEST_F(SqliteRecordStoreTest, CopyKeepsItsRecordsAndLosesItsReplicaState) {
 }
 
 TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredInPlaceLosesItsReplicaState) {
-  open_sqlite_record_store(path_)->write_replica_state("marked");
-  std::map<std::filesystem::path, std::string> backup;
-  for (const auto& entry : std::filesystem::directory_iterator(path_.parent_path())) {
-    backup[entry.path()] = read_file(entry.path());
+  for (const bool is_open_during_backup : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_open_during_backup=" << is_open_during_backup);
+    remove_all_files();
+    auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    if (!is_open_during_backup) store.reset();
+    std::vector<std::function<void()>> restorers;
+    for (const auto& entry : std::filesystem::directory_iterator(path_.parent_path())) {
+      restorers.push_back(back_up_file(entry.path()));
+    }
+    if (!store) store = open_sqlite_record_store(path_);
+    // A file system that reuses inodes alternates between two.
+    store->write_records({create_record(1)});
+    store->write_records({create_record(2)});
+    crash_store(std::move(store));
+    std::filesystem::remove(get_path("-wal"));
+    for (const auto& restore_file : restorers) restore_file();
+    restrict_permissions();
+    store = open_sqlite_record_store(path_);
+    EXPECT_EQ(store->read_replica_state(), "");
+    EXPECT_FALSE(store->has_set_aside_files());
   }
-  open_sqlite_record_store(path_)->write_records({create_record(1)});
-  // File times have the resolution of the kernel's tick.
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  for (const auto& [path, bytes] : backup) {
-    const auto time = std::filesystem::last_write_time(path);
-    std::ofstream(path, std::ios::binary) << bytes;
-    std::filesystem::last_write_time(path, time);
-  }
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
+}
+
+TEST_F(SqliteRecordStoreTest, KeepsItsReplicaStateIfPermissionsOrLinksChangeAfterACrash) {
+  auto store = open_sqlite_record_store(path_);
+  store->write_replica_state("marked");
+  store->write_records({create_record(1)});
+  crash_store(std::move(store));
+  restrict_permissions();
+  std::filesystem::create_hard_link(get_path("-origin"), get_path(".link"));
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
 }
 
 TEST_F(SqliteRecordStoreTest, KeepsItsReplicaStateIfPermissionsChangeWhileItIsOpen) {
@@ -631,9 +679,10 @@ TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredWhileOpenLosesItsReplicaSta
     store->write_replica_state("marked");
     const std::string log = read_file(get_path("-wal"));
     const std::string metadata = read_file(get_path("-meta"));
+    const auto restore_origin = back_up_file(get_path("-origin"));
     store->write_records({create_record(1)});
     std::ofstream(get_path("-meta"), std::ios::binary) << metadata;
-    restrict_permissions();
+    restore_origin();
     if (!is_log_restored_first) store->scrub_files();
     std::ofstream(get_path("-wal"), std::ios::binary) << log;
     EXPECT_THROW(run_scrub_pass(*store), CorruptDataError);

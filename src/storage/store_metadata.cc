@@ -1,11 +1,14 @@
 #include "storage/store_metadata.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <boost/endian/arithmetic.hpp>
 #include <cerrno>
 #include <cstddef>
+#include <cstdio>
 #include <cstring>
 #include <string_view>
 
@@ -26,14 +29,13 @@ struct EncodedMetadata {
 
   boost::endian::big_uint64_t inode;
   boost::endian::big_int64_t birth_time_ns;
-  boost::endian::big_int64_t change_time_ns;
   JobId id;
   std::uint8_t state;
   boost::endian::big_uint32_t generation;
   boost::endian::big_uint64_t digest;
   boost::endian::big_uint32_t checksum;
 };
-static_assert(sizeof(EncodedMetadata) == 73);
+static_assert(sizeof(EncodedMetadata) == 65);
 
 std::filesystem::path get_metadata_path(const std::filesystem::path& path) {
   return path.string() + "-meta";
@@ -45,30 +47,44 @@ std::filesystem::path get_origin_path(const std::filesystem::path& path) {
 
 struct statx read_file_status(const std::filesystem::path& path) {
   struct statx status{};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &status) != 0) {
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_MTIME, &status) != 0) {
     throw_storage_error("stat", path, errno);
   }
   return status;
 }
 
-std::int64_t convert_to_nanoseconds(const statx_timestamp& time) {
-  return (time.tv_sec * 1'000'000'000) + time.tv_nsec;
+FileIdentity get_file_identity(const struct statx& status) {
+  return {status.stx_ino, (status.stx_btime.tv_sec * 1'000'000'000) + status.stx_btime.tv_nsec};
+}
+
+// Returns whole seconds, which every file system stores, between 2004 and 2021.
+std::int64_t compute_origin_time(const FileIdentity& identity) {
+  const std::string text = fmt::format("{} {}", identity.inode, identity.birth_time_ns);
+  return (std::int64_t{1} << 30) + (compute_crc32c(text) >> 3);
 }
 
 }  // namespace
 
 FileIdentity read_file_identity(const std::filesystem::path& path) {
-  const struct statx status = read_file_status(path);
-  return {status.stx_ino, convert_to_nanoseconds(status.stx_btime)};
+  return get_file_identity(read_file_status(path));
 }
 
-bool has_store_origin(const std::filesystem::path& path) { return has_file(get_origin_path(path)); }
+void renew_store_origin(const std::filesystem::path& path) {
+  const std::filesystem::path new_path = get_origin_path(path).string() + ".new";
+  // A file that a crash has left may be in a backup.
+  remove_existing_file(new_path);
+  const FileDescriptor file(new_path, O_WRONLY | O_CREAT, 0644);
+  const timespec time{compute_origin_time(read_file_identity(new_path)), 0};
+  if (::utimensat(AT_FDCWD, new_path.c_str(), std::array{time, time}.data(), 0) != 0 ||
+      ::rename(new_path.c_str(), get_origin_path(path).c_str()) != 0) {
+    throw_storage_error("replace", get_origin_path(path), errno);
+  }
+}
 
-StoreOrigin establish_store_origin(const std::filesystem::path& path) {
-  const std::filesystem::path origin_path = get_origin_path(path);
-  if (!has_file(origin_path)) FileDescriptor(origin_path, O_WRONLY | O_CREAT, 0644).sync_file();
-  return {read_file_identity(path),
-          convert_to_nanoseconds(read_file_status(origin_path).stx_ctime)};
+bool has_valid_store_origin(const std::filesystem::path& path) {
+  if (!has_file(get_origin_path(path))) return false;
+  const struct statx status = read_file_status(get_origin_path(path));
+  return status.stx_mtime.tv_sec == compute_origin_time(get_file_identity(status));
 }
 
 std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& path) {
@@ -80,7 +96,7 @@ std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& pa
               sizeof(encoded));
   if (encoded.checksum != encoded.compute_checksum()) return std::nullopt;
   return StoreMetadata{
-      {{encoded.inode, encoded.birth_time_ns}, encoded.change_time_ns},
+      {encoded.inode, encoded.birth_time_ns},
       encoded.id,
       {static_cast<RecordState>(encoded.state), encoded.generation, encoded.digest}};
 }
@@ -88,9 +104,8 @@ std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& pa
 void write_store_metadata(const std::filesystem::path& path, const StoreMetadata& metadata,
                           bool is_synced) {
   const RecordVersion& version = metadata.last_written_version;
-  EncodedMetadata encoded{metadata.origin.database_identity.inode,
-                          metadata.origin.database_identity.birth_time_ns,
-                          metadata.origin.change_time_ns,
+  EncodedMetadata encoded{metadata.database_identity.inode,
+                          metadata.database_identity.birth_time_ns,
                           metadata.last_written_id,
                           static_cast<std::uint8_t>(version.state),
                           version.generation,

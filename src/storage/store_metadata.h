@@ -15,18 +15,10 @@ struct FileIdentity {
   bool operator==(const FileIdentity&) const = default;
 };
 
-// Changes when another program copies a job store, or restores its directory in place.
-struct StoreOrigin {
-  FileIdentity database_identity;
-  // The status change time of the empty file `-origin`, which is never written.
-  std::int64_t change_time_ns = 0;
-  bool operator==(const StoreOrigin&) const = default;
-};
-
 // The contents of the file `-meta` beside a job store. It shows what the database cannot show about
 // itself: that it is a copy, or that it has lost its last transactions.
 struct StoreMetadata {
-  StoreOrigin origin;
+  FileIdentity database_identity;
   JobId last_written_id{};
   RecordVersion last_written_version{};  // The store has at least this version of that job.
 };
@@ -34,9 +26,11 @@ struct StoreMetadata {
 // Each function takes the path of the database, and throws StorageError.
 
 FileIdentity read_file_identity(const std::filesystem::path& path);
-bool has_store_origin(const std::filesystem::path& path);
-// Creates the file `-origin` if it is absent.
-StoreOrigin establish_store_origin(const std::filesystem::path& path);
+// Replaces the empty file `-origin` by a new one, whose modification time is a checksum of its own
+// FileIdentity. A restore of an earlier one breaks that relation, even in place; chmod does not.
+void renew_store_origin(const std::filesystem::path& path);
+// Returns false if the file `-origin` is absent, or is not the one of the last renewal.
+bool has_valid_store_origin(const std::filesystem::path& path);
 // Returns std::nullopt if the file is absent, as in releases up to 0.4.0, or fails its checksum.
 std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& path);
 // Without `is_synced`, a power loss can leave earlier contents, which are still true.

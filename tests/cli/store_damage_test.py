@@ -146,6 +146,24 @@ class StoreDamageTest(CommandTest):
         self.start_nodes([0])
         self.assert_all_jobs_listed()
 
+    def test_majority_starts_after_a_change_of_permissions(self):
+        self.stop_nodes(NODE_IDS, signal.SIGKILL)
+        self.run_program("chmod", "-R", "go-rwx", self.get_store_path(1).parent)
+        self.start_nodes([1, 2])
+        self.assert_all_jobs_listed()
+
+    def test_directory_that_is_restored_in_place_is_taken_for_a_copy(self):
+        directory = self.get_store_path(1).parent
+        self.stop_nodes([1])
+        self.run_program("cp", "-a", directory, "copy")
+        self.start_nodes([1])
+        self.wait_until_healthy()
+        self.stop_nodes([1])
+        self.run_program("cp", "-aT", "copy", directory)
+        self.start_nodes([1])
+        self.wait_for_log(1, "is a copy")
+        self.assert_all_jobs_listed()
+
 
 if __name__ == "__main__":
     run_tests()

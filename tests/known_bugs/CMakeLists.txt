@@ -15,8 +15,6 @@ add_known_bug(frequent_wipes timing "restarts at depth 0" repeated_failures.py -
 add_known_bug(
   sole_member timing "restarts at depth 0" repeated_failures.py --workload untuned-sliding-10x10
   --symptom restart --order driver --max-faults 1 --period 0 --start-fraction 0.5)
-add_known_bug(changed_permissions timing "is_healthy=False" changed_permissions.py)
-add_known_bug(salvage_needs_free_disk timing "is_healthy=False" salvage_needs_free_disk.py)
 add_known_bug(small_successor timing "is_discarded=True" small_successor.py)
 add_known_bug(open_boards_memory timing "peak RSS" open_boards_memory.py)
 add_known_bug(queue_memory timing "peak RSS" queue_memory.py)
@@ -24,8 +22,6 @@ add_known_bug(large_puzzle_memory timing "peak RSS" large_puzzle_memory.py)
 add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_volume.py)
 add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_volume.py --case
               majority)
-add_known_bug(rollback_beside_hung_disk timing "complete job gets .*404"
-              rollback_beside_hung_disk.py --library $<TARGET_FILE:blocking_disk>)
 add_known_bug(up_after_services timing "earlier job gets status=404" up_after_services.py)
 add_known_bug(list_omits_imported_jobs timing "the list omits" list_omits_imported_jobs.py)
 add_known_bug(list_order timing "follow one of 1 move" list_order.py)
