@@ -13,6 +13,9 @@ from pathlib import Path
 REQUIRED_PROBES_PATH = Path(__file__).with_name("required_probes.txt")
 # Each process solves the puzzle pool again, so chunks are large.
 MAX_CHUNK_SIZE = 2500
+# The rarest required probes occur once in about 600 seeds, and any change redraws those seeds.
+EXTRA_SEED_BATCH_SIZE = 250
+MAX_EXTRA_SEED_COUNT = 5000
 
 
 @dataclass
@@ -22,6 +25,11 @@ class Summary:
     failures: list[str] = field(default_factory=list)
     totals: Counter[str] = field(default_factory=Counter)
     probes: Counter[str] = field(default_factory=Counter)
+
+    def add_summary(self, other: "Summary") -> None:
+        self.failures += other.failures
+        self.totals += other.totals
+        self.probes += other.probes
 
 
 def run_seeds(program: Path, seeds: range, stops_at_failure: bool = False) -> Summary:
@@ -63,9 +71,7 @@ def run_seeds_in_parallel(program: Path, seeds: range, process_count: int) -> Su
         for summary in pool.map(lambda chunk: run_seeds(program, chunk), chunks):
             for failure in summary.failures:
                 print(failure, flush=True)
-            total.failures += summary.failures
-            total.totals += summary.totals
-            total.probes += summary.probes
+            total.add_summary(summary)
     return total
 
 
@@ -78,17 +84,24 @@ def main() -> int:
     parser.add_argument(
         "--require-probes",
         action="store_true",
-        help=f"fail unless the seeds reach every probe of {REQUIRED_PROBES_PATH.name}",
+        help=f"add up to {MAX_EXTRA_SEED_COUNT} seeds until they reach every probe of "
+        f"{REQUIRED_PROBES_PATH.name}, and fail otherwise",
     )
     arguments = parser.parse_args()
     if min(arguments.first_seed, arguments.seed_count, arguments.processes) < 1:
         parser.error("first_seed, seed_count and --processes must be positive")
 
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seed_count)
-    summary = run_seeds_in_parallel(arguments.program.resolve(), seeds, arguments.processes)
+    program = arguments.program.resolve()
+    summary = run_seeds_in_parallel(program, seeds, arguments.processes)
+    required_probes = REQUIRED_PROBES_PATH.read_text().split() if arguments.require_probes else []
+    for first_seed in range(seeds.stop, seeds.stop + MAX_EXTRA_SEED_COUNT, EXTRA_SEED_BATCH_SIZE):
+        if summary.failures or summary.probes.keys() >= set(required_probes):
+            break
+        extra_seeds = range(first_seed, first_seed + EXTRA_SEED_BATCH_SIZE)
+        summary.add_summary(run_seeds_in_parallel(program, extra_seeds, arguments.processes))
     for name, count in sorted(summary.probes.items()):
         print(f"probe {name} {count}")
-    required_probes = REQUIRED_PROBES_PATH.read_text().split() if arguments.require_probes else []
     missing_probes = [name for name in required_probes if name not in summary.probes]
     for name in missing_probes:
         print(f"FAILED: no seed reaches the probe {name}")
