@@ -90,10 +90,9 @@ paths:
         - name: sort
           in: query
           description: >-
-            A job without that figure sorts below all others. A job that had not ended at the first
-            page keeps that position on all pages, so that it is listed once. Among thousands of such
-            jobs, complete ones that were submitted between them can sort there too. Names are compared by
-            their first 128 bytes.
+            A job without that figure sorts below all others. A job that was not complete at the first
+            page keeps that position on all pages, so that it is listed once. If the nodes have
+            forgotten those jobs, after a restart of all or after many other such lists, the cursor can get 400.
           schema:
             type: string
             enum: [submitted_at, name, optimal_moves, reachable_positions, id]

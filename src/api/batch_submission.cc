@@ -46,12 +46,8 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
 
  private:
   void run_step(std::size_t max_result_bytes, const Responder& end_step) {
-    const std::span step_submissions =
-        std::span(submissions_)
-            .first(std::min(submissions_.size(), std::exchange(fitting_count_, SIZE_MAX)));
     call_->service.submit_jobs(
-        {step_submissions.begin(), step_submissions.end()},
-        std::max(max_result_bytes, kMaxUnreservedResultBytes),
+        submissions_, std::max(max_result_bytes, kMaxUnreservedResultBytes),
         [self = shared_from_this(), end_step](ServiceResult<std::vector<Job>> result) {
           if (const auto* error = std::get_if<ServiceError>(&result)) {
             self->handle_error(*error);
@@ -63,13 +59,27 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
   }
 
   void handle_error(const ServiceError& error) {
-    if (error.fitting_count > 0) {
-      fitting_count_ = error.fitting_count;
+    if (!error.refused_indices.empty()) {
+      refuse_submissions(error);
     } else if (error.required_result_bytes > 0) {
       required_result_bytes_ = error.required_result_bytes;
     } else {
       set_missing_errors(std::span(entries_).subspan(next_entry_index_), error);
       submissions_.clear();
+    }
+  }
+
+  void refuse_submissions(const ServiceError& error) {
+    const auto api_error = std::make_shared<const ApiError>(convert_service_error(error));
+    std::vector<JobSubmission> submissions = std::exchange(submissions_, {});
+    std::size_t entry_index = next_entry_index_;
+    for (std::size_t index = 0; index < submissions.size(); ++index, ++entry_index) {
+      while (entries_.at(entry_index).error) ++entry_index;
+      if (std::ranges::binary_search(error.refused_indices, index)) {
+        entries_[entry_index].error = api_error;
+      } else {
+        submissions_.push_back(std::move(submissions[index]));
+      }
     }
   }
 
@@ -92,9 +102,7 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
   std::vector<JobSubmission> submissions_;  // Those that no step has accepted yet.
   MemoryReservation submission_memory_;
   std::size_t next_entry_index_ = 0;
-  // What the next step must observe, after an error of the last one.
-  std::size_t fitting_count_ = SIZE_MAX;
-  std::size_t required_result_bytes_ = 0;
+  std::size_t required_result_bytes_ = 0;  // For the next step, after an error of the last one.
   bool needs_read_ = false;
 };
 

@@ -14,7 +14,7 @@ namespace neroli {
 namespace {
 
 // As many keys without a name as have the size of a page of keys with one.
-constexpr std::size_t kMaxUnfinishedKeyCount = 3 * kMaxPageSize;
+constexpr std::size_t kSnapshotKeysPerRound = 3 * kMaxPageSize;
 
 std::vector<JobId> list_key_ids(const std::vector<ListKey>& keys) {
   std::vector<JobId> ids(keys.size());
@@ -23,7 +23,9 @@ std::vector<JobId> list_key_ids(const std::vector<ListKey>& keys) {
 }
 
 std::string format_next_cursor(const JobQuery& query, const std::optional<ListKey>& key) {
-  return key ? format_cursor(*key, query.unranked_bounds_us) : "";
+  if (!key) return "";
+  return format_cursor(
+      {*key, query.snapshot ? std::optional(query.snapshot->digest) : std::nullopt});
 }
 
 // A node's stale record can have supplied a key, so the committed `records` are selected again.
@@ -89,10 +91,10 @@ void JobListing::resolve_job_id(const std::string& prefix,
   replicator_.list_keys(
       {{.order = JobOrder::kId, .is_descending = false}, previous_key, /*max_count=*/2},
       [this, prefix = convert_to_lowercase(prefix),
-       callback](const std::optional<std::vector<ListKey>>& keys) {
-        if (!keys) return callback(create_unavailable_error(context_));
+       callback](const std::optional<ListedKeys>& listed) {
+        if (!listed) return callback(create_unavailable_error(context_));
         std::vector<std::string> ids;
-        for (const ListKey& key : *keys) {
+        for (const ListKey& key : listed->keys) {
           if (std::string id = format_job_id(key.id); id.starts_with(prefix))
             ids.push_back(std::move(id));
         }
@@ -108,12 +110,13 @@ void JobListing::resolve_job_id(const std::string& prefix,
 void JobListing::read_page(PageQuery page, std::size_t max_bytes,
                            const ServiceCallback<Page>& callback) {
   const std::size_t page_size = page.max_count++;  // A further key shows that there is a next page.
-  replicator_.list_keys(page, [=, this](const std::optional<std::vector<ListKey>>& keys) {
-    if (!keys) return callback(create_unavailable_error(context_));
-    std::vector<JobId> ids = list_key_ids(*keys);
+  replicator_.list_keys(page, [=, this](const std::optional<ListedKeys>& listed) {
+    if (!listed) return callback(create_unavailable_error(context_));
+    const std::vector<ListKey>& keys = listed->keys;
+    std::vector<JobId> ids = list_key_ids(keys);
     ids.resize(std::min(page_size, select_reply_part(ids, max_bytes).job_count));
     const std::optional<ListKey> last_key =
-        ids.size() < keys->size() ? std::optional((*keys)[ids.size() - 1]) : std::nullopt;
+        ids.size() < keys.size() ? std::optional(keys[ids.size() - 1]) : std::nullopt;
     // Nodes with different records of one job supply different keys.
     std::ranges::sort(ids);
     ids.erase(std::ranges::unique(ids).begin(), ids.end());
@@ -128,62 +131,75 @@ void JobListing::read_page(PageQuery page, std::size_t max_bytes,
   });
 }
 
-void JobListing::list_jobs(const PageQuery& page, std::size_t max_bytes,
-                           const ServiceCallback<JobPage>& callback) {
-  if (page.previous_key || !page.query.is_sorted_by_result() ||
-      (!page.query.includes_state(JobState::kQueued) &&
-       !page.query.includes_state(JobState::kRunning))) {
+void JobListing::list_jobs(const PageQuery& page, std::optional<std::uint64_t> snapshot_digest,
+                           std::size_t max_bytes, const ServiceCallback<JobPage>& callback) {
+  const JobQuery& query = page.query;
+  const bool can_jobs_move = query.is_sorted_by_result() && query.states.count() != 1 &&
+                             query.includes_state(JobState::kComplete);
+  if (!can_jobs_move || (page.previous_key && !snapshot_digest))
     return find_jobs(page, page.max_count, max_bytes, callback);
-  }
-  const auto find_first_page = [=, this](std::vector<std::int64_t> bounds_us) {
-    PageQuery first_page = page;
-    first_page.query.unranked_bounds_us = std::move(bounds_us);
-    find_jobs(first_page, page.max_count, max_bytes, callback);
+  const auto find_page = [=, this](ListSnapshotPointer snapshot,
+                                   const ServiceCallback<JobPage>& on_page) {
+    PageQuery snapshot_page = page;
+    snapshot_page.query.snapshot = std::move(snapshot);
+    find_jobs(snapshot_page, page.max_count, max_bytes, on_page);
   };
-  find_unranked_bounds({.tag = page.query.tag, .name_part = page.query.name_part}, max_bytes,
-                       forward_errors<std::vector<std::int64_t>>(callback, find_first_page));
+  const auto use_new_snapshot = [=, this](const ListSnapshotPointer& snapshot) {
+    // A lost snapshot is equal to a new one unless a job has been submitted or has completed.
+    if (snapshot_digest && snapshot_digest != snapshot->digest) {
+      return callback(ServiceError{ServiceErrorCode::kInvalidArgument,
+                                   "cursor has expired; read the list again from its first page"});
+    }
+    find_page(snapshot, forward_errors<JobPage>(callback, [=, this](JobPage result) {
+                if (result.next_cursor.empty()) return callback(std::move(result));
+                snapshots_.store_snapshot(
+                    snapshot, [callback, shared = std::make_shared<JobPage>(std::move(result))] {
+                      callback(std::move(*shared));
+                    });
+              }));
+  };
+  const auto use_snapshot = [=, this](ListSnapshotPointer snapshot) {
+    if (snapshot) return find_page(std::move(snapshot), callback);
+    collect_snapshot(page.query, std::nullopt, std::make_shared<std::vector<std::uint64_t>>(),
+                     max_bytes, forward_errors<ListSnapshotPointer>(callback, use_new_snapshot));
+  };
+  snapshot_digest ? snapshots_.fetch_snapshot(*snapshot_digest, use_snapshot)
+                  : use_snapshot(nullptr);
 }
 
-void JobListing::find_unranked_bounds(const JobQuery& query, std::size_t max_bytes,
-                                      const ServiceCallback<std::vector<std::int64_t>>& callback) {
-  // A lagging node can have supplied the key of a job that has just ended, so the oldest are read.
-  const auto compute_bounds = [=, this](std::int64_t first_new_time_us, std::vector<ListKey> keys) {
-    std::vector<JobId> ids = list_key_ids(keys);
-    ids.resize(std::min(kMaxPageSize, select_reply_part(ids, max_bytes).job_count));
-    replicator_.read_records(ids, [=, this, keys = std::move(keys)](const auto& records) {
+void JobListing::collect_snapshot(const JobQuery& query, std::optional<ListKey> previous_key,
+                                  const std::shared_ptr<std::vector<std::uint64_t>>& id_prefixes,
+                                  std::size_t max_bytes,
+                                  const ServiceCallback<ListSnapshotPointer>& callback) {
+  PageQuery page{{.tag = query.tag,
+                  .name_part = query.name_part,
+                  .order = JobOrder::kId,
+                  .is_descending = false},
+                 std::move(previous_key),
+                 kSnapshotKeysPerRound};
+  page.query.states.set().reset(static_cast<std::size_t>(JobState::kComplete));
+  replicator_.list_keys(page, [=, this](std::optional<ListedKeys> listed) {
+    if (!listed) return callback(create_unavailable_error(context_));
+    // A lagging node can have supplied the key of a complete job, so disputed jobs are read.
+    std::vector<ListKey>& keys = listed->keys;
+    std::vector<JobId> read_ids(listed->disputed_ids.begin(), listed->disputed_ids.end());
+    read_ids.resize(select_reply_part(read_ids, max_bytes).job_count);
+    const bool has_unread_ids = read_ids.size() < listed->disputed_ids.size();
+    const bool is_last_page = !has_unread_ids && keys.size() < kSnapshotKeysPerRound;
+    if (has_unread_ids)
+      std::erase_if(keys, [&](const ListKey& key) { return key.id > read_ids.back(); });
+    replicator_.read_records(read_ids, [=, this, keys = std::move(keys)](const auto& records) {
       if (!records) return callback(create_unavailable_error(context_));
-      std::vector<std::int64_t> times_us;
-      for (std::size_t index = 0; index < keys.size(); ++index) {
-        if (index >= records->size() ||
-            get_version((*records)[index]).state < RecordState::kComplete) {
-          times_us.push_back(keys[index].submitted_at_us);
-        }
+      std::set<JobId> complete_ids;
+      for (const Record& record : *records) {
+        if (get_version(record).state == RecordState::kComplete) complete_ids.insert(record->id);
       }
-      callback(compute_unranked_bounds(std::move(times_us), first_new_time_us));
+      for (const ListKey& key : keys) {
+        if (!complete_ids.contains(key.id)) id_prefixes->push_back(get_snapshot_prefix(key.id));
+      }
+      if (is_last_page) return callback(create_list_snapshot(std::move(*id_prefixes)));
+      collect_snapshot(query, keys.back(), id_prefixes, max_bytes, callback);
     });
-  };
-  replicator_.list_keys({query}, [=, this](const std::optional<std::vector<ListKey>>& newest) {
-    if (!newest) return callback(create_unavailable_error(context_));
-    PageQuery page{.query = query, .max_count = kMaxUnfinishedKeyCount};
-    page.query.states.set(static_cast<std::size_t>(JobState::kQueued));
-    page.query.is_descending = false;
-    const std::int64_t first_new_time_us =
-        newest->empty() ? 0 : newest->front().submitted_at_us + 1;
-    list_remaining_keys(page, std::make_shared<std::vector<ListKey>>(),
-                        forward_errors<std::vector<ListKey>>(
-                            callback, std::bind_front(compute_bounds, first_new_time_us)));
-  });
-}
-
-void JobListing::list_remaining_keys(PageQuery page,
-                                     const std::shared_ptr<std::vector<ListKey>>& keys,
-                                     const ServiceCallback<std::vector<ListKey>>& callback) {
-  if (!keys->empty()) page.previous_key = keys->back();
-  replicator_.list_keys(page, [=, this](const std::optional<std::vector<ListKey>>& page_keys) {
-    if (!page_keys) return callback(create_unavailable_error(context_));
-    keys->insert(keys->end(), page_keys->begin(), page_keys->end());
-    if (page_keys->size() < page.max_count) return callback(std::move(*keys));
-    list_remaining_keys(page, keys, callback);
   });
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/job_reader.h"
+#include "cluster/list_snapshots.h"
 #include "jobs/job_service.h"
 
 namespace neroli {
@@ -22,8 +23,9 @@ class JobListing {
   [[nodiscard]] ReplyPart select_reply_part(std::span<const JobId> ids,
                                             std::size_t max_bytes) const;
   void resolve_job_id(const std::string& prefix, const ServiceCallback<std::string>& callback);
-  void list_jobs(const PageQuery& page, std::size_t max_bytes,
-                 const ServiceCallback<JobPage>& callback);
+  // `snapshot_digest` is that of the cursor.
+  void list_jobs(const PageQuery& page, std::optional<std::uint64_t> snapshot_digest,
+                 std::size_t max_bytes, const ServiceCallback<JobPage>& callback);
   void export_records(const PageQuery& page, std::size_t max_bytes,
                       const ServiceCallback<RecordPage>& callback);
 
@@ -34,12 +36,12 @@ class JobListing {
     std::optional<ListKey> last_key;  // Where the next page starts; absent on the last page.
   };
 
-  // Passes the unranked_bounds_us for the first page of `query`.
-  void find_unranked_bounds(const JobQuery& query, std::size_t max_bytes,
-                            const ServiceCallback<std::vector<std::int64_t>>& callback);
-  // Passes `keys`, followed by the keys of all further pages of `page`.
-  void list_remaining_keys(PageQuery page, const std::shared_ptr<std::vector<ListKey>>& keys,
-                           const ServiceCallback<std::vector<ListKey>>& callback);
+  // Passes a snapshot of `id_prefixes` and the jobs after `previous_key` that have the tag and the
+  // name of `query`.
+  void collect_snapshot(const JobQuery& query, std::optional<ListKey> previous_key,
+                        const std::shared_ptr<std::vector<std::uint64_t>>& id_prefixes,
+                        std::size_t max_bytes,
+                        const ServiceCallback<ListSnapshotPointer>& callback);
   void read_page(PageQuery page, std::size_t max_bytes, const ServiceCallback<Page>& callback);
   // Returns the first `max_job_count` jobs that have a state of the query, from as many pages as it
   // takes to find one. After `max_page_count` pages without one, it returns only their cursor.
@@ -49,6 +51,7 @@ class JobListing {
   RecordContext context_;
   Replicator& replicator_;
   JobReader& reader_;
+  ListSnapshots snapshots_{context_};
 };
 
 }  // namespace neroli

@@ -147,7 +147,8 @@ class ReplicatedJobService final : public JobService {
                  ServiceCallback<JobPage> callback) override {
     PageQuery page{.query = std::move(query),
                    .max_count = std::clamp<std::size_t>(page_size, 1, kMaxPageSize)};
-    if (continue_page(cursor, page, callback)) listing_.list_jobs(page, max_bytes, callback);
+    if (const std::optional<ListCursor> start = continue_page(cursor, page, callback))
+      listing_.list_jobs(page, start->snapshot_digest, max_bytes, callback);
   }
 
   void cancel_jobs(const std::vector<std::string>& job_ids,
@@ -334,13 +335,19 @@ class ReplicatedJobService final : public JobService {
         }));
   }
 
-  // Applies `cursor` to `page`. Returns false, and passes an error to `callback`, if it is
-  // malformed.
+  // Applies `text` to `page`, and returns it as a cursor. Returns std::nullopt, and passes an error
+  // to `callback`, if it is malformed.
   template <typename Callback>
-  bool continue_page(const std::string& cursor, PageQuery& page, const Callback& callback) {
-    if (cursor.empty() || apply_cursor(cursor, page)) return true;
+  std::optional<ListCursor> continue_page(const std::string& text, PageQuery& page,
+                                          const Callback& callback) {
+    if (text.empty()) return ListCursor{};
+    std::optional<ListCursor> cursor = parse_cursor(text);
+    if (cursor && (!cursor->snapshot_digest || page.query.is_sorted_by_result())) {
+      page.previous_key = cursor->key;
+      return cursor;
+    }
     reject_argument(callback, "cursor is not the next_cursor of a page");
-    return false;
+    return std::nullopt;
   }
 
   Environment& environment_;

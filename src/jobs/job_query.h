@@ -4,6 +4,7 @@
 #include <bitset>
 #include <compare>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -20,6 +21,18 @@ enum class JobOrder : std::uint8_t { kSubmittedAt, kName, kOptimalMoves, kReacha
 inline constexpr std::array<std::string_view, 5> kJobOrderNames{
     "submitted_at", "name", "optimal_moves", "reachable_positions", "id"};
 
+// The jobs that were not complete at the first page of a list by a result. All its pages sort them
+// as if they had no result, and omit other jobs that are not complete, so no result moves a job to
+// another page.
+struct ListSnapshot {
+  std::vector<std::uint64_t> id_prefixes;  // From get_snapshot_prefix, ascending.
+  std::uint64_t digest = 0;                // Of id_prefixes.
+};
+using ListSnapshotPointer = std::shared_ptr<const ListSnapshot>;
+
+std::uint64_t get_snapshot_prefix(const JobId& id);
+ListSnapshotPointer create_list_snapshot(std::vector<std::uint64_t> id_prefixes);
+
 // Selects and sorts jobs. An empty field selects all.
 struct JobQuery {
   std::string tag{};
@@ -27,11 +40,7 @@ struct JobQuery {
   std::bitset<kJobStateNames.size()> states{};  // Indexed by JobState.
   JobOrder order = JobOrder::kSubmittedAt;
   bool is_descending = true;
-  // Ascending; each pair is a half-open interval, and a last single bound starts an unbounded one.
-  // Jobs that were submitted in an interval sort as if they had no result. The intervals cover the
-  // jobs that were unfinished at a list's first page, so that no result moves a job to another
-  // page.
-  std::vector<std::int64_t> unranked_bounds_us{};
+  ListSnapshotPointer snapshot{};  // Null: jobs sort by their current results.
 
   [[nodiscard]] bool is_sorted_by_result() const {
     return order == JobOrder::kOptimalMoves || order == JobOrder::kReachablePositions;
@@ -84,6 +93,9 @@ class PageSelector {
   [[nodiscard]] const JobQuery& get_query() const { return page_.query; }
   // Returns true if the job does not follow previous_key.
   [[nodiscard]] bool precedes_page(const ListedJob& job) const;
+  // Returns false if no job whose name starts with job.name can be on the page.
+  // Precondition: the order is kName.
+  [[nodiscard]] bool may_select_longer_name(const ListedJob& job) const;
   // Returns true if at least max_count keys were added.
   [[nodiscard]] bool is_full() const { return keys_.size() >= page_.max_count; }
   // Returns the keys in the query's order.
@@ -98,15 +110,14 @@ class PageSelector {
 // Converts only ASCII letters.
 std::string convert_to_lowercase(std::string text);
 
-// Returns the bounds of intervals that fit into a cursor, and cover `times_us` and
-// every time from `first_new_time_us`, and as little else as possible.
-std::vector<std::int64_t> compute_unranked_bounds(std::vector<std::int64_t> times_us,
-                                                  std::int64_t first_new_time_us);
+struct ListCursor {
+  ListKey key;  // Of a page's last job.
+  std::optional<std::uint64_t> snapshot_digest{};
+};
 
-// A cursor is the key of a page's last job and the query's unranked_bounds_us, as text that needs
-// no escaping in a URL.
-std::string format_cursor(const ListKey& key, const std::vector<std::int64_t>& unranked_bounds_us);
-// Makes `page` follow `cursor`. Returns false if `cursor` is malformed.
-bool apply_cursor(std::string_view cursor, PageQuery& page);
+// Returns text that needs no escaping in a URL.
+std::string format_cursor(const ListCursor& cursor);
+// Returns std::nullopt if `text` is malformed.
+std::optional<ListCursor> parse_cursor(std::string_view text);
 
 }  // namespace neroli

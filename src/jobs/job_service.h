@@ -34,9 +34,9 @@ enum class ServiceErrorCode : std::uint8_t {
 struct ServiceError {
   ServiceErrorCode code = ServiceErrorCode::kUnavailable;
   std::string message;
-  // Each says how a refused submit_jobs can succeed at once, unless it is 0.
-  std::size_t fitting_count = 0;          // The queue has room for this many of the submissions.
-  std::size_t required_result_bytes = 0;  // The max_result_bytes that the first one needs.
+  // Each says how a refused submit_jobs can succeed at once, unless it is empty or 0.
+  std::vector<std::size_t> refused_indices{};  // Ascending. The queue has room for the others.
+  std::size_t required_result_bytes = 0;       // The max_result_bytes that the first one needs.
 };
 
 template <typename Value>
@@ -113,7 +113,7 @@ class JobService {
   virtual ~JobService() = default;
 
   // Returns the jobs in input order once a majority has synced all of them. A batch that would
-  // exceed a queue limit is refused as a whole.
+  // exceed a queue limit is refused as a whole, with refused_indices.
   // Each job that exists or repeats a stored result copies that, so only the prefix whose
   // results fit into `max_result_bytes` is submitted and returned. An empty one is an error.
   virtual void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,

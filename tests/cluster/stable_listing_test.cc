@@ -16,6 +16,31 @@ JobPage read_list_page(TestCluster& cluster, NodeId node, const JobQuery& query,
                                                  page_size, SIZE_MAX));
 }
 
+// Returns the IDs on `page` and on all pages after it.
+std::vector<std::string> list_ids_from(TestCluster& cluster, NodeId node, const JobQuery& query,
+                                       JobPage page) {
+  std::vector<std::string> ids;
+  for (;; page = read_list_page(cluster, node, query, page.next_cursor, kMaxPageSize)) {
+    std::ranges::transform(page.jobs, std::back_inserter(ids), &Job::id);
+    if (page.next_cursor.empty()) return ids;
+  }
+}
+
+// Returns the job with the number `index`: complete with `position_count`, or cancelled if that is
+// 0.
+Record create_numbered_record(int index, std::uint64_t position_count) {
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(compute_job_id({"", "puzzle", std::to_string(index), {}})));
+  fields.set_submitted_at_us(index / 2);
+  if (position_count == 0) return encode_record(fields, RecordState::kCancelled);
+  fields.mutable_outcome()->mutable_result()->set_reachable_positions(position_count);
+  return encode_record(fields, RecordState::kComplete);
+}
+
+void import_job_records(TestCluster& cluster, NodeId node, const std::vector<Record>& records) {
+  get_value(cluster.call_service<std::size_t>(node, &JobService::import_records, records));
+}
+
 TEST(StableListingTest, ListSortedByResultHasEachJobOnceWhileJobsComplete) {
   for (const bool is_descending : {false, true}) {
     TestCluster cluster(3);
@@ -69,23 +94,86 @@ TEST(StableListingTest, CompleteJobSortsAboveACancelledJobWithItsSubmissionTime)
   EXPECT_EQ(page.jobs[0].id, complete_job.id);
 }
 
-TEST(StableListingTest, CursorOmitsTheCompleteJobsOfAPackThatAlternatesThem) {
-  std::vector<std::int64_t> times_us;
-  for (std::int64_t index = 0; index < 3000; ++index) times_us.push_back(2 * index);
-  EXPECT_EQ(compute_unranked_bounds(times_us, 6000).size(), 6001);
+// Each complete job has the submission time of a cancelled one.
+TEST(StableListingTest, ListKeepsItsOrderWhileAnImportCompletesThousandsOfCancelledJobs) {
+  for (const bool is_descending : {false, true}) {
+    constexpr int kPairCount = 2000;
+    TestCluster cluster(3);
+    std::vector<Record> records;
+    std::vector<Record> later_records;
+    std::vector<std::string> expected_ids(2 * kPairCount);
+    for (int pair = 0; pair < kPairCount; ++pair) {
+      expected_ids[pair] =
+          format_job_id(records.emplace_back(create_numbered_record(2 * pair, 0))->id);
+      expected_ids[(2 * kPairCount) - 1 - pair] = format_job_id(
+          records.emplace_back(create_numbered_record((2 * pair) + 1, kPairCount - pair))->id);
+      later_records.push_back(create_numbered_record(2 * pair, 1 + (2 * pair)));
+    }
+    if (is_descending) std::ranges::reverse(expected_ids);
+    import_job_records(cluster, 0, records);
+    const JobQuery query{.order = JobOrder::kReachablePositions, .is_descending = is_descending};
+    const JobPage page = read_list_page(cluster, 0, query, "", 100);
+    import_job_records(cluster, 1, later_records);
+    // Node 1 then has to fetch the snapshot from node 2.
+    cluster.wipe_node(1);
+    cluster.wait_until_healthy();
+    cluster.simulator.pause_node(0);
+    EXPECT_EQ(list_ids_from(cluster, 1, query, page), expected_ids);
+  }
 }
 
-TEST(StableListingTest, CursorCoversThousandsOfUnfinishedJobsAndStaysShort) {
-  std::vector<std::int64_t> times_us;
-  for (std::int64_t index = 0; index < 5000; ++index) times_us.push_back(index * index * 1000);
-  const std::vector<std::int64_t> bounds = compute_unranked_bounds(times_us, INT64_MAX / 1000);
-  const std::string cursor = format_cursor({}, bounds);
-  EXPECT_LT(cursor.size(), 7500);
-  PageQuery page{.query = {.order = JobOrder::kOptimalMoves}};
-  ASSERT_TRUE(apply_cursor(cursor, page));
-  EXPECT_EQ(page.query.unranked_bounds_us, bounds);
-  for (const std::int64_t time_us : times_us)
-    ASSERT_EQ((std::ranges::upper_bound(bounds, time_us) - bounds.begin()) % 2, 1) << time_us;
+TEST(StableListingTest, LaggingNodeDoesNotMoveCompleteJobsToTheEnd) {
+  TestCluster cluster(3);
+  std::vector<Record> cancelled_records;
+  std::vector<Record> complete_records;
+  std::vector<std::string> expected_ids;
+  for (int index = 0; index < 2000; ++index) {
+    cancelled_records.push_back(create_numbered_record(index, 0));
+    complete_records.push_back(create_numbered_record(index, 2000 - index));
+    expected_ids.push_back(format_job_id(complete_records.back()->id));
+  }
+  import_job_records(cluster, 0, cancelled_records);
+  cluster.simulator.run_for(2s);
+  cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
+  import_job_records(cluster, 0, complete_records);
+  cluster.simulator.get_network().heal_links();
+  cluster.simulator.get_network().partition_nodes({1}, LinkState::kReset);
+  cluster.simulator.run_for(50ms);
+  ASSERT_EQ(cluster.get_stored_state(2, expected_ids[0]), RecordState::kCancelled);
+  const JobQuery query{.order = JobOrder::kReachablePositions};
+  const JobPage page = get_value(cluster.call_service<JobPage>(0, &JobService::list_jobs, query, "",
+                                                               10, std::size_t{1} << 20));
+  EXPECT_EQ(list_ids_from(cluster, 0, query, page), expected_ids);
+}
+
+TEST(StableListingTest, LostSnapshotEndsAListOnlyIfItsJobsHaveChanged) {
+  TestCluster cluster(1);
+  import_job_records(cluster, 0, {create_numbered_record(0, 0), create_numbered_record(1, 1)});
+  const JobQuery query{.order = JobOrder::kReachablePositions};
+  const JobPage page = read_list_page(cluster, 0, query, "", 1);
+  const auto restart_node = [&] {
+    cluster.simulator.crash_node(0);
+    cluster.simulator.start_node(0);
+    cluster.wait_until_healthy();
+  };
+  restart_node();
+  EXPECT_EQ(list_ids_from(cluster, 0, query, page).size(), 2);
+  restart_node();
+  import_job_records(cluster, 0, {create_numbered_record(0, 2)});
+  EXPECT_EQ(get_error(cluster.call_service<JobPage>(0, &JobService::list_jobs, query,
+                                                    page.next_cursor, 1, SIZE_MAX)),
+            ServiceErrorCode::kInvalidArgument);
+}
+
+TEST(StableListingTest, ListByNameComparesWholeNames) {
+  TestCluster cluster(3);
+  std::vector<JobSubmission> submissions;
+  for (const char suffix : {'c', 'a', 'b'})
+    submissions.push_back({std::string(1000, 'x') + suffix, "small", "", {}});
+  const std::vector<Job> jobs = get_value(cluster.submit_jobs(0, submissions));
+  const JobQuery query{.order = JobOrder::kName, .is_descending = false};
+  EXPECT_THAT(list_ids_from(cluster, 1, query, read_list_page(cluster, 0, query, "", 1)),
+              testing::ElementsAre(jobs[1].id, jobs[2].id, jobs[0].id));
 }
 
 TEST(StableListingTest, ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordinatorIsPaused) {

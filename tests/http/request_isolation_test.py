@@ -60,6 +60,23 @@ class RequestIsolationTest(ClusterTestCase):
         statuses = self.list_statuses("submit", {"entries": [{"puzzle": wide_puzzle}] * 1000})
         self.assertEqual(statuses[:100], [202] * 100, "the queue has room for these")
 
+    def test_full_queue_refuses_only_the_entries_that_do_not_fit(self):
+        self.start_cluster(1, "--memory=64MiB")
+        stored_entry = {"puzzle": SMALL_PUZZLE}
+        self.submit_job(SMALL_PUZZLE, wait=60)
+        new_entry = {"text": LARGE_PUZZLE.read_text(), "representation": "positions"}
+        known_entry = new_entry | {"idempotency_key": "known"}
+        self.assertEqual(self.list_statuses("submit", {"entries": [known_entry]}), [202])
+        wait_until(
+            lambda: self.list_statuses("submit", {"entries": [new_entry] * 1000})[-1] == 429,
+            "the queue is full",
+        )
+        refused_entry = new_entry | {"idempotency_key": "refused"}
+        entries = [{}, refused_entry, known_entry, {}, refused_entry, stored_entry]
+        self.assertEqual(
+            self.list_statuses("submit", {"entries": entries}), [400, 429, 202, 400, 429, 202]
+        )
+
     def test_batch_without_a_majority_has_committed_results_and_one_timeout_for_all_prefixes(self):
         self.start_cluster(3)
         job_id = self.submit_job(SMALL_PUZZLE, wait=60)["id"]

@@ -23,9 +23,6 @@ add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_vo
 add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_volume.py --case
               majority)
 add_known_bug(up_after_services timing "earlier job gets status=404" up_after_services.py)
-add_known_bug(list_omits_imported_jobs timing "the list omits" list_omits_imported_jobs.py)
-add_known_bug(list_order timing "follow one of 1 move" list_order.py)
-add_known_bug(equal_submission_times timing "follow an unfinished one" equal_submission_times.py)
 add_known_bug(large_result_unreadable timing "cannot free" large_result_unreadable.py)
 add_known_bug(large_result_ends_solve timing "result_count=1" large_result_unreadable.py --case solve)
 add_known_bug(matrices_time_limit timing "failed at depth=0" matrices_time_limit.py)
@@ -33,7 +30,5 @@ add_known_bug(small_job_delay timing "small job is (queued|running)" small_job_d
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
-add_known_bug(full_queue_retry timing "existing job gets status=429" full_queue_retry.py)
-add_known_bug(name_order timing "sort=name gives" name_order.py)
 
 add_known_bug(forecast_below_count deterministic "estimated_positions=[0-9]" forecast_below_count.py)

@@ -77,6 +77,14 @@ inline ListKey decode_list_key(const wire::ListKey& encoded) {
   return {encoded.count(), encoded.name(), encoded.submitted_at_us(), decode_job_id(encoded.id())};
 }
 
+inline void encode_list_snapshot(const ListSnapshot& snapshot, wire::ListSnapshot& encoded) {
+  encoded.mutable_id_prefixes()->Add(snapshot.id_prefixes.begin(), snapshot.id_prefixes.end());
+}
+
+inline ListSnapshotPointer decode_list_snapshot(const wire::ListSnapshot& encoded) {
+  return create_list_snapshot({encoded.id_prefixes().begin(), encoded.id_prefixes().end()});
+}
+
 inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
   if (page.previous_key) encode_list_key(*page.previous_key, *encoded.mutable_previous_key());
   encoded.set_max_count(page.max_count);
@@ -85,18 +93,14 @@ inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
   encoded.set_states(page.query.states.to_ulong());
   encoded.set_order(static_cast<std::uint32_t>(page.query.order));
   encoded.set_is_descending(page.query.is_descending);
-  encoded.mutable_unranked_bounds_us()->Add(page.query.unranked_bounds_us.begin(),
-                                            page.query.unranked_bounds_us.end());
+  if (page.query.snapshot) encode_list_snapshot(*page.query.snapshot, *encoded.mutable_snapshot());
 }
 
 // Throws CorruptDataError.
 inline PageQuery decode_page_query(const wire::PageQuery& encoded) {
-  return {{encoded.tag(),
-           encoded.name_part(),
-           encoded.states(),
-           static_cast<JobOrder>(encoded.order()),
-           encoded.is_descending(),
-           {encoded.unranked_bounds_us().begin(), encoded.unranked_bounds_us().end()}},
+  return {{encoded.tag(), encoded.name_part(), encoded.states(),
+           static_cast<JobOrder>(encoded.order()), encoded.is_descending(),
+           encoded.has_snapshot() ? decode_list_snapshot(encoded.snapshot()) : nullptr},
           encoded.has_previous_key() ? std::optional(decode_list_key(encoded.previous_key()))
                                      : std::nullopt,
           std::max(encoded.max_count(), 1U)};

@@ -9,7 +9,6 @@
 namespace neroli {
 namespace {
 
-// At least the bytes by which names are sorted.
 constexpr std::size_t kIndexedNameBytes = 128;
 
 // All buckets grow at about the same time, so doubling would double the whole index.
@@ -160,11 +159,15 @@ std::vector<VersionedId> RecordIndex::list_bucket(std::size_t bucket) const {
   return versions;
 }
 
-std::size_t RecordIndex::scan_jobs(std::size_t position, PageSelector& selector) const {
+std::size_t RecordIndex::scan_jobs(std::size_t position, PageSelector& selector,
+                                   std::vector<JobId>& unsorted_ids) const {
   constexpr std::size_t kJobsPerCall = 50'000;
+  constexpr std::size_t kUnsortedBytesPerCall = std::size_t{256} << 10;
+  std::size_t unsorted_bytes = 0;
   const JobQuery& query = selector.get_query();
   std::string matching_name;
   for (std::size_t job_count = 0; position < kBucketCount && job_count < kJobsPerCall; ++position) {
+    if (unsorted_bytes >= kUnsortedBytesPerCall) break;
     if (query.order == JobOrder::kId && selector.is_full()) return kBucketCount;
     const Bucket& bucket = buckets_[query.is_descending ? kBucketCount - 1 - position : position];
     if (bucket.entries.empty()) continue;
@@ -174,6 +177,12 @@ std::size_t RecordIndex::scan_jobs(std::size_t position, PageSelector& selector)
       continue;
     for (const Entry& entry : bucket.entries) {
       ListedJob job = bucket.view_entry(entry);
+      if (entry.is_name_truncated && query.order == JobOrder::kName) {
+        if (!selector.may_select_longer_name(job)) continue;
+        unsorted_ids.push_back(entry.id);
+        unsorted_bytes += entry.record_size;
+        continue;
+      }
       if (entry.is_name_truncated && !query.name_part.empty()) {
         job.name = matching_name.assign(job.name).append(query.name_part);
       }

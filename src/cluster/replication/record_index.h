@@ -52,8 +52,10 @@ class RecordIndex {
   // Passes some tens of thousands of jobs to `selector`, so that one call takes about a
   // millisecond. `position` is 0 or the previous return value; kBucketCount means the end. The
   // index may change between two calls. A job whose name is truncated passes any name filter: the
-  // caller must select its record again.
-  [[nodiscard]] std::size_t scan_jobs(std::size_t position, PageSelector& selector) const;
+  // caller must select its record again. In a list by name, such a job is instead appended to
+  // `unsorted_ids` if it can be on the page: the caller must pass its record to `selector`.
+  [[nodiscard]] std::size_t scan_jobs(std::size_t position, PageSelector& selector,
+                                      std::vector<JobId>& unsorted_ids) const;
 
  private:
   struct Entry {

@@ -3,18 +3,22 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
 #include <tuple>
 
 namespace neroli {
 namespace {
 
-std::vector<JobId> list_all_pages(const RecordIndex& index, const JobQuery& query) {
+std::vector<JobId> list_all_pages(const RecordIndex& index, const JobQuery& query,
+                                  const std::map<JobId, StoredRecord>& records = {}) {
   std::vector<JobId> ids;
   for (PageQuery page{.query = query, .max_count = 97};;) {
     PageSelector selector(page);
     for (std::size_t position = 0; position < RecordIndex::kBucketCount;) {
-      position = index.scan_jobs(position, selector);
+      std::vector<JobId> unsorted_ids;
+      position = index.scan_jobs(position, selector, unsorted_ids);
+      for (const JobId& id : unsorted_ids) selector.add_job(view_record(records.at(id)));
     }
     const std::vector<ListKey>& keys = selector.sort_keys();
     if (keys.empty()) return ids;
@@ -82,8 +86,29 @@ TEST(RecordIndexTest, KeepsAPrefixOfALongNameAndPassesItsJobToEveryNameFilter) {
     index.insert_record(record);
   }
   EXPECT_LT(index.get_byte_count(), kJobCount * 250);
-  EXPECT_EQ(list_all_pages(index, {.name_part = "suffix", .order = JobOrder::kName}).size(),
-            kJobCount / 100 * 99);
+  EXPECT_EQ(list_all_pages(index, {.name_part = "suffix"}).size(), kJobCount / 100 * 99);
+}
+
+TEST(RecordIndexTest, SortsTruncatedNamesAmongWholeOnes) {
+  std::mt19937 random(1);
+  RecordIndex index(/*max_name_suffix_bytes=*/1000);
+  std::map<JobId, StoredRecord> records;
+  std::vector<JobId> expected_ids;
+  for (int count = 0; count < 1000; ++count) {
+    StoredRecord record = create_random_record(random);
+    record.summary.name = std::string(126 + (count % 3), 'a' + (count % 4)) + record.summary.name;
+    record.bytes.resize(2000);
+    index.insert_record(record);
+    expected_ids.push_back(record.id);
+    records[record.id] = record;
+  }
+  std::ranges::sort(expected_ids, {}, [&](const JobId& id) {
+    return std::tuple(records[id].summary.name, records[id].submitted_at_us, id);
+  });
+  EXPECT_EQ(list_all_pages(index, {.order = JobOrder::kName, .is_descending = false}, records),
+            expected_ids);
+  std::ranges::reverse(expected_ids);
+  EXPECT_EQ(list_all_pages(index, {.order = JobOrder::kName}, records), expected_ids);
 }
 
 TEST(RecordIndexTest, KeepsWholeNamesWithinItsLimit) {

@@ -80,18 +80,24 @@ wire::RecordReply list_inventory(const RecordIndex& index, const wire::Inventory
   return reply;
 }
 
-// Lets other events run between the parts of the scan.
-void answer_list(const RecordContext& context, PageSelector selector, std::size_t position,
-                 const SendReply& send_reply) {
-  position = context.replica.get_index().scan_jobs(position, selector);
-  if (position < RecordIndex::kBucketCount) {
-    return context.timers.run_after(
-        {}, [&context, selector = std::move(selector), position, send_reply] {
-          answer_list(context, selector, position, send_reply);
-        });
+// Lets other events run between the parts of the scan. Sends no reply if a read fails.
+void answer_list(const RecordContext& context, const std::shared_ptr<PageSelector>& selector,
+                 std::size_t position, const SendReply& send_reply) {
+  std::vector<JobId> unsorted_ids;
+  position = context.replica.get_index().scan_jobs(position, *selector, unsorted_ids);
+  const auto continue_scan = [=, &context] {
+    answer_list(context, selector, position, send_reply);
+  };
+  if (!unsorted_ids.empty()) {
+    return context.replica.read_records(unsorted_ids, [=](const auto& records) {
+      if (!records) return;
+      for (const Record& record : *records) selector->add_job(view_record(*record));
+      continue_scan();
+    });
   }
+  if (position < RecordIndex::kBucketCount) return context.timers.run_after({}, continue_scan);
   wire::RecordReply reply;
-  for (const ListKey& key : selector.sort_keys()) encode_list_key(key, *reply.add_keys());
+  for (const ListKey& key : selector->sort_keys()) encode_list_key(key, *reply.add_keys());
   send_reply(std::move(reply));
 }
 
@@ -141,7 +147,8 @@ void RecordServer::answer_request(const wire::RecordRequest& request,
     if (request.has_fetch()) answer_fetch(replica, request.fetch(), send_reply);
     if (request.has_inventory()) send_reply(list_inventory(index, request.inventory()));
     if (request.has_list_keys()) {
-      answer_list(context_, PageSelector(decode_page_query(request.list_keys())), 0, send_reply);
+      answer_list(context_, std::make_shared<PageSelector>(decode_page_query(request.list_keys())),
+                  0, send_reply);
     }
     if (request.has_summary()) answer_summary(request.summary(), send_reply);
   } catch (const CorruptDataError&) {

@@ -12,6 +12,20 @@ constexpr std::size_t kMaxBatchesInFlight = 2;
 constexpr std::size_t kMaxBatchSize = 2048;
 constexpr Duration kListTimeout = std::chrono::seconds(3);
 
+std::set<JobId> find_disputed_ids(const std::vector<ListKey>& keys,
+                                  const std::map<std::string, wire::RecordReply>& replies) {
+  std::set<JobId> disputed_ids;
+  for (const auto& [payload, reply] : replies) {
+    if (!reply.is_ready() || replies.size() == 1) continue;
+    std::set<std::string_view> ids;
+    for (const wire::ListKey& key : reply.keys()) ids.insert(key.id());
+    for (const ListKey& key : keys) {
+      if (!ids.contains(encode_job_id(key.id))) disputed_ids.insert(key.id);
+    }
+  }
+  return disputed_ids;
+}
+
 }  // namespace
 
 void Replicator::commit_proposals(std::vector<Proposal> proposals, Duration max_delay,
@@ -55,7 +69,7 @@ void Replicator::write_records(const std::vector<Record>& records, Duration max_
 // A committed result needs no round, unless the proposal is another result to compare it with.
 bool Replicator::is_final(const Proposal& proposal) const {
   const RecordVersion stored = context_.replica.get_stored_version(proposal.id);
-  return stored.state >= RecordState::kComplete &&
+  return !proposal.needs_round && stored.state >= RecordState::kComplete &&
          context_.replica.get_index().is_committed(proposal.id, stored) &&
          get_version(proposal.record).state < RecordState::kComplete;
 }
@@ -172,7 +186,7 @@ void Replicator::fail_item(const Item& item) {
 }
 
 void Replicator::list_keys(const PageQuery& page,
-                           std::function<void(std::optional<std::vector<ListKey>>)> callback) {
+                           std::function<void(std::optional<ListedKeys>)> callback) {
   struct Listing {
     BootRecordTally boot_tally;
     PageSelector selector;
@@ -207,7 +221,8 @@ void Replicator::list_keys(const PageQuery& page,
        kListTimeout, has_majority, add_reply},
       [listing, has_majority, callback = std::move(callback)](const GatherReplies& replies) {
         if (!has_majority(replies)) return callback(std::nullopt);
-        callback(listing->selector.sort_keys());
+        const std::vector<ListKey>& keys = listing->selector.sort_keys();
+        callback(ListedKeys{keys, find_disputed_ids(keys, listing->replies_by_payload)});
       });
 }
 

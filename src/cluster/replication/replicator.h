@@ -17,6 +17,12 @@ namespace neroli {
 struct Proposal {
   JobId id{};
   Record record;
+  bool needs_round = false;  // Also for a committed result, which a quarantine can have replaced.
+};
+
+struct ListedKeys {
+  std::vector<ListKey> keys;
+  std::set<JobId> disputed_ids;  // Of the keys that only some nodes of the majority have supplied.
 };
 
 // Reads and writes job records on a majority, in batches that concurrent callers share.
@@ -33,8 +39,7 @@ class Replicator {
                      RecordsCallback callback);
 
   // Passes the keys of `page` among the records that any node of a majority stores.
-  void list_keys(const PageQuery& page,
-                 std::function<void(std::optional<std::vector<ListKey>>)> callback);
+  void list_keys(const PageQuery& page, std::function<void(std::optional<ListedKeys>)> callback);
 
  private:
   struct Operation {

@@ -206,7 +206,7 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
   const std::size_t queued_count = assignments_.get_job_count() + claiming_job_count_;
   const std::size_t queued_bytes = assignments_.get_byte_count() + claiming_byte_count_;
   const std::size_t max_byte_count = assignments_.get_max_byte_count();
-  std::optional<std::size_t> fitting_count;  // Set if the queue has no room for all.
+  std::vector<std::size_t> refused_indices;
   for (std::size_t index = 0; index < batch->submissions.size(); ++index) {
     const JobId& id = batch->ids[index];
     const auto* assignment = assignments_.find_assignment(id);
@@ -219,23 +219,26 @@ void Admission::propose_batch(const std::shared_ptr<Batch>& batch,
     }
     new_records.push_back(
         create_record(*batch, index, id, drivers[job_count / kJobsPerBlock % drivers.size()]));
-    if (new_records.back()->version.state == RecordState::kSubmitted) {
+    if (new_records.back()->version.state != RecordState::kSubmitted) continue;
+    const std::size_t job_bytes = estimate_queued_bytes(*new_records.back());
+    // An empty queue takes a job of any size.
+    if (queued_count + job_count >= kMaxQueuedJobCount ||
+        (queued_count + job_count > 0 && queued_bytes + byte_count + job_bytes > max_byte_count)) {
+      refused_indices.push_back(index);
+      new_ids.erase(id);
+    } else {
       ++job_count;
-      byte_count += estimate_queued_bytes(*new_records.back());
-      // An empty queue takes a job of any size.
-      const bool is_full =
-          queued_count + job_count > kMaxQueuedJobCount ||
-          (queued_count + job_count > 1 && queued_bytes + byte_count > max_byte_count);
-      if (is_full && !fitting_count) fitting_count = index;
+      byte_count += job_bytes;
     }
   }
-  if (fitting_count) {
+  if (!refused_indices.empty()) {
     return batch->callback(ServiceError{
         .code = ServiceErrorCode::kQueueFull,
         .message =
             fmt::format("{} unfinished jobs and {} new ones exceed the limit of {} jobs or {} MiB",
-                        queued_count, job_count, kMaxQueuedJobCount, max_byte_count >> 20),
-        .fitting_count = *fitting_count});
+                        queued_count, job_count + refused_indices.size(), kMaxQueuedJobCount,
+                        max_byte_count >> 20),
+        .refused_indices = std::move(refused_indices)});
   }
   if (!batch->has_client_key) return commit_batch(*batch, new_records, new_records);
   claiming_job_count_ += job_count;

@@ -12,7 +12,14 @@
 
 namespace neroli {
 
-enum class GatherService : std::uint8_t { kMembership, kRecords, kScheduler, kSearch, kClaims };
+enum class GatherService : std::uint8_t {
+  kMembership,
+  kRecords,
+  kScheduler,
+  kSearch,
+  kClaims,
+  kListSnapshots
+};
 
 struct GatherReply {
   BootId boot_id = 0;
