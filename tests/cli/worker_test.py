@@ -44,8 +44,11 @@ class WorkerTest(CommandTest):
         shutil.copy(self.config.parent / "secret", config.parent)
         workers = []
         for index in range(worker_count):
-            with socket.create_server(("127.0.0.1", 0)) as listener:
-                port = listener.getsockname()[1]
+            # Only a socket with SO_REUSEADDR, such as the worker's, can bind the reserved port.
+            reservation = self.enterContext(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            port = reservation.getsockname()[1]
             command = [BINARY, "worker", "--address", f"localhost:{port}", "--bind", "127.0.0.1"]
             command += ["--config", config]
             command += ["--data-dir", self.directory / f"worker-{index}", *NODE_RESOURCES]

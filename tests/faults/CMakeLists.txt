@@ -41,6 +41,14 @@ endforeach()
 foreach(scenario IN ITEMS lose-minority kill-recovery stop-minority)
   add_fault_scenario(${scenario} untuned-sliding-4x8 --memory 256 512 384)
 endforeach()
+foreach(fault IN ITEMS pause partition outgoing-cut incoming-cut link-cut failed-writes)
+  add_fault_scenario(stop-during-${fault} sliding-step-100m)
+endforeach()
+# Expected failures that depend on timing: the stop can take over 15 s.
+foreach(fault IN ITEMS hang stall)
+  add_fault_scenario(stop-during-${fault} sliding-step-100m --known-violation
+                     "returncode=None after SIGTERM")
+endforeach()
 
 add_library(blocking_disk MODULE blocking_disk.cc)
 
@@ -86,12 +94,11 @@ foreach(scenario IN ITEMS kill-all rolling-restart)
 endforeach()
 add_large_scenario(convert-worker sliding-step-2g auto --memory 512)
 # Expected failure: with 256 MiB, the search never converts. The other violation follows from that.
-neroli_add_python_test(faults_large_convert-worker_256_mib run_faults.py convert-worker --seed 1
-                       --workload sliding-step-2g --timeout 600 --memory 256)
-set_tests_properties(
-  faults_large_convert-worker_256_mib
-  PROPERTIES LABELS ci_faults PROCESSORS 3 PASS_REGULAR_EXPRESSION
-             " 2 violations.*no final reads.*no log line matches pattern='job [0-9a-f]+: converting'")
+neroli_add_python_test(
+  faults_large_convert-worker_256_mib run_faults.py convert-worker --seed 1 --workload
+  sliding-step-2g --timeout 600 --memory 256 --known-violation
+  "no log line matches .*converting|no final reads")
+set_tests_properties(faults_large_convert-worker_256_mib PROPERTIES LABELS ci_faults PROCESSORS 3)
 add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large

@@ -10,6 +10,7 @@ import bisect
 import collections
 import dataclasses
 import datetime
+import itertools
 import math
 import sys
 from collections.abc import Iterator
@@ -36,6 +37,10 @@ PARTITION_DETECTION_SECONDS = 2.4
 HEALTH_DETECTION_SECONDS = 5.0
 # With up to this many nodes, a submission reads its job from a majority before it stores anything.
 SMALL_CLUSTER_SIZE = 32
+# While the faults of a minority persist. A search may wait for a lost node for 60 s.
+ACCEPTANCE_TIMEOUT_SECONDS = 60
+SMALL_JOB_TIMEOUT_SECONDS = 90
+SMALL_JOB_POSITION_COUNT = 100_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -269,29 +274,40 @@ def check_state_order(history: History) -> Iterator[Violation]:
             highest.append(max([*highest[-1:], observation], key=get_rank))
 
 
+def get_counters(job: Record) -> tuple[int, int]:
+    return job["statistics"]["positions_expanded"], job["statistics"]["recoveries"]
+
+
 def check_expansions(history: History) -> Iterator[Violation]:
     is_fault_free = history.is_fault_free
+    # A list also shows the jobs that the history did not submit.
+    shown_counters = {
+        (job["id"], get_counters(job))
+        for request in history.requests
+        for job in request["jobs"]
+        if job.get("statistics")
+    }
     checked = set()
     for observation, submission in history.iterate_observations():
-        statistics = observation.job.get("statistics")
-        if not statistics:
+        job = observation.job
+        if not job.get("statistics") or (job["id"], get_counters(job)) in checked:
             continue
-        expanded, recoveries = statistics["positions_expanded"], statistics["recoveries"]
-        if (observation.job["id"], expanded, recoveries) in checked:
-            continue
-        checked.add((observation.job["id"], expanded, recoveries))
+        expanded, recoveries = counters = get_counters(job)
+        checked.add((job["id"], counters))
         reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
-        minimum = reachable * (2 if history.has_second_search(submission) else 1)
+        maximum = reachable * (2 if history.has_second_search(submission) else 1)
+        minimum = 0 if submission["solution_only"] else maximum
         # A reused result has the counters of its source, which can have had a second search.
-        maximum = minimum
-        if source_id := observation.job.get("source_job_id"):
+        if source_id := job.get("source_job_id"):
             source = history.find_submission(source_id)
-            maximum = reachable * (2 if source is None or history.has_second_search(source) else 1)
-        is_bounded = (
-            (0 if submission["solution_only"] else minimum)
-            <= expanded
-            <= maximum * (recoveries + 1)
-        )
+            has_second_search = history.has_second_search(source) if source else True
+            maximum = reachable * (2 if has_second_search else 1)
+            # A proven solution has no counters. After a fault, two searches of `source` can end.
+            may_differ = counters == (0, 0) or (source is not None and not is_fault_free)
+            if (source_id, counters) not in shown_counters and not may_differ:
+                message = f"{observation} with {counters=}, which no reply shows for {source_id=}"
+                yield Violation(Promise.SINGLE_EXPANSION, message)
+        is_bounded = minimum <= expanded <= maximum * (recoveries + 1)
         if not is_bounded or (is_fault_free and recoveries):
             figures = f"{expanded=}, {minimum=}, {recoveries=}, {is_fault_free=}"
             yield Violation(Promise.SINGLE_EXPANSION, f"{observation} with {figures}")
@@ -330,18 +346,26 @@ def find_contested_ids(history: History) -> set[str]:
             submit_requests[request["name"]].append(request)
     is_large_cluster = any(item["node_id"] >= SMALL_CLUSTER_SIZE for item in history.requests)
     isolations = history.records["isolation"]
-    # A history of load.py does not record its faults.
+    # A history of load.py records neither its faults nor the starts of its nodes.
     first_fault_time = min((item["time"] for item in history.records["fault"]), default=-math.inf)
+    start_times = [item["time"] for item in history.records["start"]]
     contested_ids = set()
     for job_id, (first, *_) in history.observations.items():
         requests = submit_requests[first.job["name"]]
-        racing_ends = [
-            request["end"]
+        racing_requests = [
+            request
             for request in requests
             if request["start"] < first.request["end"]
             and not any(is_isolated(request, item) for item in isolations)
         ]
-        is_racing = len(racing_ends) > 1 and max(racing_ends) > first_fault_time
+        if len(racing_requests) < 2:
+            is_racing = False
+        elif is_large_cluster or not start_times:
+            is_racing = max(request["end"] for request in racing_requests) > first_fault_time
+        else:
+            # Only a restart discards a node's vote for the submission time.
+            first_start = min(request["start"] for request in racing_requests)
+            is_racing = any(first_start < time < first.request["end"] for time in start_times)
         is_cut_off = len(requests) > 1 and any(
             overlaps_partition_detection(request, item)
             for request in requests
@@ -445,6 +469,27 @@ def check_liveness(history: History) -> Iterator[Violation]:
             yield Violation(Promise.LIVENESS, f"{observations[-1]}: {observations[-1].job}")
 
 
+def check_liveness_during_faults(history: History) -> Iterator[Violation]:
+    # Only run_faults.py records starts, and keeps its faults within the fault model.
+    if not history.records["start"]:
+        return
+    submit_requests = [item for item in history.requests if item["operation"] == "submit"]
+    for is_accepted, group in itertools.groupby(submit_requests, lambda item: bool(item["jobs"])):
+        requests = list(group)
+        seconds = requests[-1]["start"] - requests[0]["end"]
+        if not is_accepted and seconds > ACCEPTANCE_TIMEOUT_SECONDS:
+            message = f"no job is accepted for {seconds:.0f} s after {format_request(requests[0])}"
+            yield Violation(Promise.LIVENESS, message)
+    for observation, submission in history.iterate_observations():
+        first = history.observations[observation.job["id"]][0]
+        seconds = observation.request["start"] - first.request["end"]
+        if STATE_RANKS[observation.job["state"]] == 0 and seconds > SMALL_JOB_TIMEOUT_SECONDS:
+            reachable = history.get_expected_result(submission["puzzle"])["reachable_positions"]
+            if reachable <= SMALL_JOB_POSITION_COUNT:
+                message = f"{observation} after {seconds:.0f} s, with {reachable=}"
+                yield Violation(Promise.LIVENESS, message)
+
+
 def check_statuses(history: History) -> Iterator[Violation]:
     for request in history.requests:
         status = request["status"]
@@ -479,6 +524,7 @@ CHECKS = (
     check_state_causes,
     check_minority,
     check_liveness,
+    check_liveness_during_faults,
     check_statuses,
     check_driver_findings,
 )

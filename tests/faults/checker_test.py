@@ -1,12 +1,14 @@
 """Shows that the checker accepts a correct history and rejects each kind of incorrect one."""
 
+import re
 import unittest
 
 import puzzles
 from checker import History, find_violations
 from history import compute_digest
 from oracle import DEFAULT_BINARY, Oracle
-from promises import Promise
+from promises import Promise, Violation
+from run_faults import SKIPPED_STATUS, get_exit_status
 
 # The piece moves from the left end of a row of three cells to the right end.
 DEFINITION = {"metric": "step", "start": "A..", "goal": "..A"}
@@ -84,6 +86,7 @@ def get_violated_promises(records):
 
 
 FAULT_FREE_HEADER = {"type": "header", "is_fault_free": True}
+FIRST_START = {"type": "start", "time": -200, "node_id": 0}
 ISOLATION = {"type": "isolation", "node_ids": [0], "start": 20, "end": 70}
 
 
@@ -237,6 +240,27 @@ class CheckerTest(unittest.TestCase):
                 ]
                 self.assert_violations(records, *expected)
 
+    def test_requires_the_counters_of_a_reused_result_to_be_those_of_its_source(self):
+        job = create_job("complete", "b", 6, from_stored_result=True, source_job_id="id-foreign")
+        records = [create_submission("b", force=False), create_request("get", 60, 200, job)]
+        self.assert_violations(records, Promise.SINGLE_EXPANSION)
+        for expanded, expected in ((6, []), (3, [Promise.SINGLE_EXPANSION])):
+            with self.subTest(expanded=expanded):
+                sources = [create_job("complete", "foreign", expanded)]
+                request = create_request("list", 70, 200, jobs=sources)
+                self.assert_violations([*records, request], *expected)
+
+    def test_bounds_delays_while_faults_persist(self):
+        for seconds, expected in ((60, []), (92, [Promise.LIVENESS])):
+            with self.subTest(seconds=seconds):
+                times = (-100, seconds - 100)
+                refusals = [create_request("submit", time, 503, name="b") for time in times]
+                self.assert_violations([FIRST_START, *refusals], *expected)
+                reads = [create_request("get", time, 200, create_job("queued")) for time in times]
+                records = [FIRST_START, *create_base_records(), *reads]
+                records.remove(create_request("submit", 10, 202, create_job("running")))
+                self.assertEqual(get_violated_promises(records), set(expected))
+
     def test_rejects_recovery_without_fault(self):
         records = [
             FAULT_FREE_HEADER,
@@ -265,6 +289,9 @@ class CheckerTest(unittest.TestCase):
             ([create_request("submit", 20, 503)], False),
             ([overlapping, {"type": "fault", "time": 11}], True),
             ([overlapping, {"type": "fault", "time": 12}], False),
+            ([overlapping, FIRST_START, {"type": "fault", "time": 9}], False),
+            ([overlapping, FIRST_START | {"time": 10.7}], True),
+            ([overlapping, FIRST_START | {"time": 12}], False),
             ([large_cluster_refusal], False),
             ([large_cluster_refusal, ISOLATION | {"node_ids": [32], "start": 18}], True),
             ([large_cluster_refusal, ISOLATION | {"node_ids": [32], "start": 17}], False),
@@ -367,6 +394,12 @@ class PuzzleGeneratorTest(unittest.TestCase):
         shapes = [square, wide, *[tall] * 4, *[((0, 0),)] * 4]
         size = puzzles.SizeClass(5, 4, 2, range(0))
         self.assertEqual(puzzles.count_packings(size, shapes), 65_880)
+
+    def test_known_violation_excuses_no_other_one(self):
+        known, other = Violation(Promise.NO_CRASH, "known"), Violation(Promise.DURABILITY, "other")
+        for violations, expected in (([], SKIPPED_STATUS), ([known], 0), ([known, other], 1)):
+            self.assertEqual(get_exit_status(violations, re.compile("known")), expected)
+        self.assertEqual(get_exit_status([known], None), 1)
 
 
 if __name__ == "__main__":

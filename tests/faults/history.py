@@ -9,7 +9,9 @@ request       operation, node_id, start, end, status (null without a reply), job
 result        digest, result; a job in a request record has only `result_digest`, and its
               progress only `histogram_digest`
 fault         time, action, node_ids
+start         time, node_id: a process of that node was about to start
 isolation     node_ids, start, end: these nodes, a minority, exchanged no packet with the others
+missed_fault  the large job was complete before its fault, so run_faults.py starts another run
 settlement    start, node_ids: the final reads began, on these healthy nodes
 search_count  count: the searches started and results reused on all nodes, by their metrics
 violation     promise, message: found by the driver, outside the HTTP interface

@@ -69,6 +69,7 @@ class LocalCluster:
         self.worker_ids = list(range(node_count, process_count))
         self.max_faulty_count = (node_count - 1) // 2
         self.peak_rss_bytes = 0
+        self.max_stop_seconds = 0.0
         self._binary = binary
         self._disk_library = binary.resolve().parent / "tests/faults/libblocking_disk.so"
         self._directory = directory
@@ -131,6 +132,8 @@ class LocalCluster:
             command += ["--config", self._config_path]
             command += ["--data-dir", self.get_data_directory(node_id), *self._options]
             command += ["--memory", f"{self._memory_mebibytes[node_id]}MiB"]
+            if node_id in self.node_ids:
+                self._history.append_record("start", time=get_time(), node_id=node_id)
             with (self._directory / f"node-{node_id}.log").open("ab") as log:
                 self._processes[node_id] = subprocess.Popen(command, stdout=log, stderr=log)
 
@@ -150,6 +153,7 @@ class LocalCluster:
         for node_id in node_ids:
             self._check_process(node_id)
         self._send_signal(node_ids, signal_number)
+        signal_time = get_time()
         for node_id in node_ids:
             process = self._processes.pop(node_id)
             deadline = get_time() + STOP_TIMEOUT_SECONDS
@@ -160,6 +164,8 @@ class LocalCluster:
                 self.report_violation(Promise.NO_CRASH, message)
             process.kill()
             process.wait()
+        if signal_number == signal.SIGTERM:
+            self.max_stop_seconds = max(self.max_stop_seconds, get_time() - signal_time)
 
     def power_off_nodes(self, node_ids: list[int]) -> None:
         """Unlike kill_nodes, also discards the data that the kernel has yet to send."""

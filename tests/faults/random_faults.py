@@ -67,7 +67,7 @@ class RandomFaults:
                 if not self._wait_for_faulty_count(cluster.max_faulty_count - count):
                     return
                 node_ids = cluster.node_ids if kind == "kill_all" else self._choose_nodes(count)
-                undo = self._start_fault(kind, node_ids)
+                undo = self.start_fault(kind, node_ids)
                 end_time = get_time() + generator.uniform(0.02, 1) * max_fault_seconds
                 self._active_faults.append(ActiveFault(node_ids, end_time, undo))
         if self._undo_worker_fault:
@@ -82,7 +82,7 @@ class RandomFaults:
         elif worker_ids:
             kind = generator.choice(WORKER_FAULT_KINDS)
             faulty_ids = generator.sample(worker_ids, generator.randint(1, len(worker_ids)))
-            self._undo_worker_fault = self._start_fault(kind, faulty_ids)
+            self._undo_worker_fault = self.start_fault(kind, faulty_ids)
 
     def _get_faulty_ids(self) -> set[int]:
         return self._recovering_ids.union(*(fault.node_ids for fault in self._active_faults))
@@ -96,7 +96,7 @@ class RandomFaults:
             candidates.sort(key=lambda node_id: node_id != coordinator_id)
         return candidates[:count]
 
-    def _start_fault(self, kind: str, node_ids: list[int]) -> Callable[[], None]:
+    def start_fault(self, kind: str, node_ids: list[int]) -> Callable[[], None]:
         """Returns the function that undoes the fault."""
         cluster = self._cluster
         links = cluster.get_outgoing_links(node_ids)

@@ -2,10 +2,13 @@
 """Runs a local cluster under load, injects faults and checks the history against the promises.
 
 Exit status: 0 if every promise holds, 1 otherwise, 77 if the system refuses network namespaces.
+With --known-violation: 0 if only that violation occurs, 77 if none does, 1 otherwise.
 """
 
 import argparse
+import os
 import random
+import re
 import shutil
 import sys
 import tempfile
@@ -18,10 +21,10 @@ from load import Load, LoadOptions
 from local_cluster import MEBIBYTE, LocalCluster
 from network import NamespaceUnavailableError
 from oracle import DEFAULT_BINARY, Oracle
-from promises import Promise
+from promises import Promise, Violation
 from random_faults import RandomFaults
 from record_scenarios import RECORD_SCENARIOS, RecordClient
-from scenarios import SCENARIOS, LargeJob, ScenarioError
+from scenarios import SCENARIOS, LargeJob, MissedFaultError, ScenarioError
 
 SKIPPED_STATUS = 77
 # The log messages that show which mechanisms a run has reached.
@@ -55,6 +58,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--delay", type=float, default=0.1, help="mean seconds between operations")
     parser.add_argument("--small", type=int, default=10, help="count of new small puzzles")
     parser.add_argument("--timeout", type=float, default=300, help="seconds for the jobs to end")
+    parser.add_argument(
+        "--max-repeated-share", type=float, help="of the large job's positions; checks RESUMPTION"
+    )
+    parser.add_argument("--known-violation", type=re.compile, help="a regular expression")
+    parser.add_argument(
+        "--runs", type=int, default=5, help="the most runs, if the large job ends before its fault"
+    )
     group = parser.add_argument_group("random scenario")
     group.add_argument("--medium", type=int, default=2, help="count of new medium puzzles")
     group.add_argument("--large", nargs="*", default=[], help="large puzzles besides --workload")
@@ -111,9 +121,14 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
             SCENARIOS[arguments.scenario](large)
             large.wait_for_end()
             print_large_job(large, history)
+            if arguments.max_repeated_share is not None:
+                large.check_repeated_work(arguments.max_repeated_share)
     except ScenarioError as error:
-        cluster.report_violation(Promise.LIVENESS, str(error))
-        return
+        if not isinstance(error, MissedFaultError) or arguments.runs <= 1:
+            cluster.report_violation(Promise.LIVENESS, str(error))
+            return
+        print(f"missed fault: {error}")
+        history.append_record("missed_fault")
     finally:
         load.stop_clients()
     cluster.wait_until_healthy(cluster.get_running_ids())
@@ -145,7 +160,16 @@ def record_history(arguments: argparse.Namespace, directory: Path) -> Path:
         shutil.rmtree(directory / "cluster")
     print(", ".join(f"{cluster.count_log_matches(text)} {name}" for name, text in EVENTS.items()))
     print(f"peak RSS of a node: {cluster.peak_rss_bytes // MEBIBYTE} MiB")
+    print(f"longest stop after SIGTERM: {cluster.max_stop_seconds:.1f} s")
     return history_path
+
+
+def get_exit_status(violations: list[Violation], known_pattern: re.Pattern[str] | None) -> int:
+    if known_pattern is None:
+        return 1 if violations else 0
+    if not violations:
+        return SKIPPED_STATUS
+    return 0 if all(known_pattern.search(str(item)) for item in violations) else 1
 
 
 def main() -> int:
@@ -162,11 +186,17 @@ def main() -> int:
     history = checker.History(read_records([history_path]), Oracle(arguments.binary))
     violations = checker.find_violations(history)
     checker.print_report(history, violations)
-    if violations or arguments.output:
+    if history.records["missed_fault"] and not violations:
+        shutil.rmtree(directory)
+        sys.stdout.flush()
+        # A process can create only one Network.
+        os.execv(sys.executable, [*sys.orig_argv, "--runs", str(arguments.runs - 1)])
+    status = get_exit_status(violations, arguments.known_violation)
+    if status == 1 or arguments.output:
         print(f"The history and the logs are in {directory}")
     else:
         shutil.rmtree(directory)
-    return 1 if violations else 0
+    return status
 
 
 if __name__ == "__main__":

@@ -11,11 +11,16 @@ from history import Record, get_time
 from load import ENDED_STATES, Load
 from local_cluster import LocalCluster, wait_until
 from promises import Promise
+from random_faults import RandomFaults
 from recording_client import Submission
 
 
 class ScenarioError(Exception):
     """The job did not reach the moment of the fault, or ended before it."""
+
+
+class MissedFaultError(ScenarioError):
+    """The job was complete before a fault could affect it, so the run has tested no recovery."""
 
 
 class LargeJob:
@@ -68,7 +73,10 @@ class LargeJob:
             if (sum(value) if isinstance(value, list) else value) >= minimum:
                 return
             time.sleep(0.01)
-        raise ScenarioError(f"the job ended before {field} reached {minimum}")
+        # Every complete search has passed each depth and position count, but not each node_count.
+        is_missed = self.job["state"] == "complete" and field != "node_count"
+        error_type = MissedFaultError if is_missed else ScenarioError
+        raise error_type(f"the job ended before {field} reached {minimum}")
 
     def wait_for_fraction(self, fraction: float) -> None:
         self.wait_for_progress("positions_so_far", fraction * self.expected["reachable_positions"])
@@ -98,16 +106,24 @@ class LargeJob:
         self.wait_for_end()
         recoveries = self.job.get("statistics", {}).get("recoveries", 0)
         if recoveries < minimum:
-            raise ScenarioError(f"the job is {self.job['state']} with {recoveries=}, {minimum=}")
+            pattern = f"job {self.job['id']}: .*(attempt ended|resuming at|starting at depth 0)"
+            is_missed = self.job["state"] == "complete" and not self.cluster.find_log_lines(pattern)
+            error_type = MissedFaultError if is_missed else ScenarioError
+            raise error_type(f"the job is {self.job['state']} with {recoveries=}, {minimum=}")
 
     def require_resumption(self, max_repeated_share: float) -> None:
         """Waits for the job's end, and checks that its recoveries have kept most of its work."""
         self.wait_for_end()
-        prefix = f"job {self.job['id']}: "
-        for line in self.cluster.find_log_lines(prefix + ".*starting at depth 0"):
-            self.cluster.report_violation(Promise.RESUMPTION, line)
-        if not self.cluster.find_log_lines(prefix + "resuming at depth"):
+        self.check_repeated_work(max_repeated_share)
+        if not self.cluster.find_log_lines(f"job {self.job['id']}: resuming at depth"):
             raise ScenarioError("the job has never resumed")
+
+    def check_repeated_work(self, max_repeated_share: float) -> None:
+        """Precondition: the job has ended."""
+        if self.job["state"] != "complete":
+            raise ScenarioError(f"the job is {self.job['state']}: {self.job.get('error')}")
+        for line in self.cluster.find_log_lines(f"job {self.job['id']}: .*starting at depth 0"):
+            self.cluster.report_violation(Promise.RESUMPTION, line)
         if (share := self.get_repeated_share()) > max_repeated_share:
             message = f"{share:.1%} of the positions were expanded again, {max_repeated_share=}"
             self.cluster.report_violation(Promise.RESUMPTION, message)
@@ -449,7 +465,7 @@ def stop_node_during_fault(large: LargeJob, fault: str) -> None:
     if fault == "stall":
         end_fault = cluster.throttle_nodes([faulty_id], pause_seconds=0.7)
     else:
-        end_fault = cluster.block_disk(faulty_id, "all")
+        end_fault = RandomFaults(cluster, large.generator).start_fault(fault, [faulty_id])
     cluster.kill_nodes([stopping_id], signal.SIGTERM)
     end_fault()
 
@@ -499,5 +515,11 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "rolling-restart": restart_each_node,
     "stop-minority": stop_minority,
     "stop-during-stall": functools.partial(stop_node_during_fault, fault="stall"),
-    "stop-during-hang": functools.partial(stop_node_during_fault, fault="hang"),
+    "stop-during-hang": functools.partial(stop_node_during_fault, fault="hang_disk"),
+    "stop-during-pause": functools.partial(stop_node_during_fault, fault="pause"),
+    "stop-during-partition": functools.partial(stop_node_during_fault, fault="partition"),
+    "stop-during-outgoing-cut": functools.partial(stop_node_during_fault, fault="cut_outgoing"),
+    "stop-during-incoming-cut": functools.partial(stop_node_during_fault, fault="cut_incoming"),
+    "stop-during-link-cut": functools.partial(stop_node_during_fault, fault="cut_link"),
+    "stop-during-failed-writes": functools.partial(stop_node_during_fault, fault="fail_writes"),
 }
