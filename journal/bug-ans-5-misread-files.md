@@ -29,7 +29,9 @@ line's position or first characters, without asking whether it could also be dat
 this lost bare boards and rows with a quote or a line break, and took dates and titles in capitals for boards. Such a line is now split
 at every separator and quote, and any part that has a board's symbols counts. That model also showed six valid files that the new
 rules for titles, names and comments refused; each rule is now narrower. A fourth found that the narrower rules missed boards of
-tokens, `(3,1) v 2`, and a frame beside an `exit` column. These rules are heuristics, so more such inputs are likely.
+tokens, `(3,1) v 2`, and a frame beside an `exit` column. A fifth found seven more misreadings (rules and underlines taken for rows, tabs inside a
+frame, a label in the `target` column, a wall frame without corners) and four valid files that were refused. These rules are heuristics, so more
+such inputs are likely.
 
 **Rejected.** Reading the rows above a CSV header as data would suit a sorted sheet, but the manual has called those
 lines ignored, so a file may rely on that. A title in capitals that is as wide as the grid still reads as a row:

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/description.h"
+#include "puzzle/formats/entry_parser.h"
 #include "puzzle/formats/native_format.h"
 #include "puzzle/formats/puzzle_file.h"
 #include "puzzle/result_json.h"
@@ -26,8 +27,19 @@ void check_puzzle(Puzzle puzzle) {
   }
 }
 
-void fuzz_puzzle_file(std::string_view text) {
-  for (const PuzzleEntry& entry : parse_puzzle_entries(text, "fuzz-6x6")) {
+// The length of the input selects the options, so that a seed input remains a plain file.
+ReadOptions choose_read_options(std::size_t input_size) {
+  ReadOptions options;
+  if (input_size % 3 == 0)
+    options.format = static_cast<PuzzleFormat>(input_size / 3 % kFormatNames.size());
+  if (input_size % 5 == 0) options.target = "A";
+  if (input_size % 7 == 0)
+    options.kind = input_size % 2 == 0 ? PuzzleKind::kParking : PuzzleKind::kSliding;
+  return options;
+}
+
+void fuzz_puzzle_file(std::string_view text, const ReadOptions& options = {}) {
+  for (const PuzzleEntry& entry : parse_puzzle_entries(text, "fuzz-6x6", options)) {
     CHECK(entry.parsed.has_value() != entry.error.has_value(), "expected a puzzle or an error");
     if (entry.error) {
       // dump() throws for invalid UTF-8.
@@ -67,6 +79,8 @@ void fuzz_decoders(std::string_view text) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view text(reinterpret_cast<const char*>(data), size);
   neroli::fuzz_puzzle_file(text);
+  neroli::fuzz_puzzle_file(text, neroli::choose_read_options(size));
+  neroli::fuzz_puzzle_file(text.substr(0, text.find('\n')));
   neroli::fuzz_decoders(text);
   return 0;
 }

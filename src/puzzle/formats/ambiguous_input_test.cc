@@ -107,6 +107,31 @@ TEST(AmbiguousCarListTest, TakesNoColorComponentForTheTarget) {
             make_two_car_lot('X'));
 }
 
+TEST(AmbiguousCarListTest, RequiresTheTargetIfItsColumnNamesAnotherCar) {
+  const std::string header = "car,orientation,col,row,length,target\n";
+  EXPECT_THAT(parse_error(header + "B,V,4,2,2,X\nX,H,1,3,2,", {.board_size = 6}),
+              HasSubstr("can mark car B or name car X"));
+  EXPECT_EQ(parse_puzzle(header + "B,V,4,2,2,\nX,H,1,3,2,X", {.board_size = 6}),
+            make_two_car_lot('X'));
+  EXPECT_EQ(parse_puzzle(header + "1,V,4,2,2,0\n2,H,1,3,2,1", {.board_size = 6}),
+            make_two_car_lot('2', '1'));
+}
+
+TEST(AmbiguousCarListTest, RejectsAHeaderWithoutCars) {
+  for (const char* columns : {"x,y", "col,row", "\"x,y\""}) {
+    EXPECT_THAT(parse_error(std::string("car,orientation,length,") + columns + "\n,,,\n",
+                            {.board_size = 6}),
+                HasSubstr("line 1: the car list has no car"));
+  }
+}
+
+TEST(AmbiguousCarListTest, TakesNoTitleWithMoreFieldsThanTheHeaderForACar) {
+  const std::string list = "\ncar,orientation,col,row,length\nB,V,4,2,2\nX,H,1,3,2";
+  EXPECT_EQ(parse_puzzle("Card,7,Level,2,Moves,12" + list, {.board_size = 6}),
+            make_two_car_lot('X'));
+  EXPECT_THAT(parse_error("C,W,1,1,2" + list, {.board_size = 6}), HasSubstr("above the header"));
+}
+
 TEST(AmbiguousCarListTest, AppliesTheMetricColumn) {
   const std::string text = "car,orientation,col,row,length,metric\nX,H,1,3,2,Step\nA,V,4,2,2,";
   EXPECT_EQ(parse_puzzle(text, {.board_size = 6}).metric, Metric::kStep);
@@ -199,6 +224,42 @@ TEST(AmbiguousGridTest, AlignsAMarkerByTabs) {
   EXPECT_EQ(parse_puzzle(".\tA\tB\n.\tA\tB\n.\t.\t.\n\t\tv"), parse_puzzle(".AB\n.AB\n...\n  v"));
 }
 
+TEST(AmbiguousGridTest, AlignsAFrameByTabs) {
+  const std::string rows = "|\tB\tA\t.\t|\n|\tB\tA\t.\t|\n|\t.\t.\t.\t|\n";
+  const std::string rule = "\t-\t-\t-\n";
+  const Puzzle expected = parse_puzzle("BA.\nBA.\n...\n v");
+  EXPECT_EQ(parse_puzzle(rule + rows + rule + "\t\tv"), expected);
+  EXPECT_EQ(parse_puzzle(rule + rows + "\t-\t\t-"), expected);
+  EXPECT_EQ(parse_puzzle(rule + rows + "+\t-\t\t-\t+\n\t\tv"), expected);
+  EXPECT_THAT(parse_error(rule + rows + "\t\t-\t-"), HasSubstr("open at a corner"));
+  EXPECT_THAT(parse_error(rule + rows + "+\t-\t\t\t+"), HasSubstr("more than one exit"));
+}
+
+TEST(AmbiguousGridTest, TakesNoRuleForARow) {
+  const std::string rows = "|ooB|\n|AAB>\n|ooo|\n";
+  const Puzzle expected = make_lot("..B\nAAB\n...", "A");
+  EXPECT_EQ(parse_puzzle(" ___\n" + rows + "|___|"), expected);
+  EXPECT_EQ(parse_puzzle("+---+\n|__B|\n|AAB>\n|___|\n+---+"), expected);
+  EXPECT_EQ(parse_puzzle("--B\nAAB>\n---"), expected);
+  EXPECT_THAT(parse_error("|---|\n" + rows + "|---|"), HasSubstr("line 1: the line can be a rule"));
+  const std::string underlined = "Card 7\n---\nooB\nAAB>\nooo";
+  EXPECT_THAT(parse_error(underlined), HasSubstr("line 2: the line can be a rule"));
+  EXPECT_EQ(parse_puzzle(underlined, {.format = PuzzleFormat::kGrid}).row_count, 4);
+}
+
+TEST(AmbiguousGridTest, RequiresTheFormatIfAWallFrameIsIrregular) {
+  for (const char* top : {".###.", "#.###"}) {
+    const std::string text = std::string(top) + "\n#..B#\n#AAB.\n#...#\n#####";
+    EXPECT_THAT(parse_error(text), HasSubstr("can be a frame or cells")) << top;
+    EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).row_count, 5);
+  }
+}
+
+TEST(AmbiguousGridTest, ReadsATitleBesideABottomMarker) {
+  const std::string grid = "......\nE.....\nE.....\nCCC...\n..X...\n..X...\n  v\n";
+  EXPECT_EQ(parse_puzzle("Card 7\n" + grid), parse_puzzle(grid));
+}
+
 TEST(AmbiguousGridTest, ReadsAnyTitleAboveAFrame) {
   EXPECT_EQ(parse_puzzle("Card 7\n+---+\n|BB.|\n|...|\n|RR. >\n+---+"),
             make_lot("BB.\n...\nRR.", "R"));
@@ -242,6 +303,10 @@ TEST(AmbiguousJimSlideTest, RejectsASecondCommandOnALine) {
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ! put: 1 (1,0)"), IsEmpty());
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ; the red piece: target"), IsEmpty());
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' red (target, left)"), IsEmpty());
+}
+
+TEST(AmbiguousJimSlideTest, TakesNoCommentForACsvHeader) {
+  EXPECT_THAT(parse_error("xsize: 3 ; board\nysize: 2\npiece: 1 (0,0)\nput: 1 (0,0)"), IsEmpty());
 }
 
 TEST(JsonPackTest, ReadsIndentedLinesButNotTheLinesOfOneObject) {

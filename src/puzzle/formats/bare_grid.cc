@@ -133,6 +133,26 @@ void check_open_exit(const CellGrid& grid, Edge edge, const std::string& target)
       grid, get_end_cell(lane), "walls close the exit; if they are a frame, delete it"));
 }
 
+// Walls along most of each side are more likely an irregular frame than cells of the lot.
+void check_no_partial_frame(const CellGrid& grid) {
+  const auto is_walled = [&](int first_cell, int stride, int cell_count) {
+    int wall_count = 0;
+    for (int index = 1; index < cell_count - 1; ++index) {
+      wall_count += grid.cells[first_cell + (index * stride)] == "#" ? 1 : 0;
+    }
+    return 2 * wall_count > cell_count - 2 && wall_count > 1;
+  };
+  const int width = grid.column_count;
+  const int height = grid.row_count;
+  if (is_walled(0, 1, width) && is_walled((height - 1) * width, 1, width) &&
+      is_walled(0, width, height) && is_walled(width - 1, width, height)) {
+    throw make_literal_grid_error(
+        {.key = "start",
+         .message = "the outer walls can be a frame or cells of the lot; for a frame, close all "
+                    "of it except the exit"});
+  }
+}
+
 // Reads `drawing` as a parking lot. Returns nullopt if it has other pieces than vehicles, unless
 // `options` or an exit marker require a lot.
 std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOptions& options,
@@ -158,7 +178,10 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
   start_rows = drawing.rows;
   imported.definition = {.kind = PuzzleKind::kParking, .start = format_grid_text(grid)};
   const std::string target = choose_drawn_target(grid, drawing, options);
-  if (options.format == PuzzleFormat::kAuto) check_open_exit(grid, exit.edge, target);
+  if (options.format == PuzzleFormat::kAuto) {
+    check_open_exit(grid, exit.edge, target);
+    check_no_partial_frame(grid);
+  }
   imported.definition.target = target;
   if (exit.edge != Edge::kRight) imported.definition.exit = exit.edge;
   if (drawing.has_wall_frame) {
@@ -205,6 +228,26 @@ ImportedPuzzle import_drawn_tray(const CellGrid& grid, const ReadOptions& option
     break;
   }
   return imported;
+}
+
+// An outer row of only "-" or "_" is more likely a rule or an underline than cells, if the other
+// rows write their empty cells differently.
+void check_no_rule_row(const GridDrawing& drawing) {
+  const auto is_rule = [](const TextLine& row) {
+    return row.text.find_first_not_of("-_ \t") == std::string_view::npos;
+  };
+  const auto has_cell_in = [&](std::string_view symbols) {
+    return std::ranges::any_of(drawing.rows, [&](const TextLine& row) {
+      return !is_rule(row) && row.text.find_first_of(symbols) != std::string_view::npos;
+    });
+  };
+  if (has_cell_in("-_") || !has_cell_in(".o0")) return;
+  for (const TextLine& row : {drawing.rows.front(), drawing.rows.back()}) {
+    if (!is_rule(row)) continue;
+    throw make_literal_grid_error(
+        {.message = "the line can be a rule or a row of cells; delete it if it is a rule",
+         .position = TextPosition{.line = row.number}});
+  }
 }
 
 // Rejects a grid that is valid only if a symbol or the layout is taken for something it is not.
@@ -260,6 +303,7 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   start_rows = drawing.rows;
   const CellGrid grid = read_drawing_cells(drawing);
   check_plausible_grid(grid, options);
+  if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
   std::optional<ImportedPuzzle> imported;
   if (options.kind != PuzzleKind::kSliding)
     imported = import_drawn_lot(drawing, options, start_rows);

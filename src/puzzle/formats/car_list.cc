@@ -96,6 +96,7 @@ ListedVehicle read_vehicle(const CsvRecord& record, const CarColumns& columns, i
 }
 
 // Returns the label of the one car whose field in a `target` column is neither empty nor false.
+// Throws if that field can also be the label of another car.
 std::optional<std::string> find_flagged_target(const CsvTable& table, const CarColumns& columns) {
   std::optional<std::size_t> column =
       table.find_column({"target", "istarget", "primary", "isprimary", "isred"});
@@ -106,8 +107,22 @@ std::optional<std::string> find_flagged_target(const CsvTable& table, const CarC
   for (const CsvRecord& record : table.get_records()) {
     constexpr std::array<std::string_view, 7> kFalseValues{"", "-", "0", "0.0", "n", "no", "false"};
     if (*column >= record.size()) continue;
-    if (std::ranges::count(kFalseValues, boost::to_lower_copy(record[*column].text)) > 0) continue;
+    const std::string value = boost::to_lower_copy(record[*column].text);
+    if (std::ranges::count(kFalseValues, value) > 0) continue;
     labels.push_back(record[columns.label].text);
+    const auto is_named = [&](const CsvRecord& other) {
+      return other[columns.label].text == record[*column].text;
+    };
+    if (value != "1" && value != "y" && !is_named(record) &&
+        std::ranges::any_of(table.get_records(), is_named)) {
+      throw PuzzleError(
+          {.key = "target",
+           .message = fmt::format("the target column can mark car {} or name car {}; pass --target",
+                                  labels.back(), record[*column].text),
+           .position = record[*column].position,
+           .option = "target",
+           .candidates = {record[*column].text, labels.back()}});
+    }
   }
   if (labels.empty()) return std::nullopt;
   if (labels.size() == 1) return labels[0];
@@ -203,8 +218,8 @@ void convert_xy_coordinates(VehicleList& list, CoordinateColumns coordinates,
        .candidates = {"csv"}});
 }
 
-// True for a line above the header that has a car's numbers, unlike a title.
-bool is_leading_car_row(std::string_view line) {
+// True for a line above `header` that has a car's numbers, unlike a title.
+bool is_leading_car_row(std::string_view line, std::string_view header) {
   const std::vector<std::string_view> parts = split_leading_line(line);
   const bool has_orientation = std::ranges::any_of(parts, [](std::string_view part) {
     return find_is_horizontal(std::string(part)).has_value();
@@ -213,7 +228,9 @@ bool is_leading_car_row(std::string_view line) {
     const std::int64_t value = parse_csv_integer(part).value_or(-1);
     return value >= 0 && value <= kMaxBoardSide;
   };
-  return std::ranges::count_if(parts, is_coordinate) >= (has_orientation ? 1 : 3);
+  const auto coordinate_count = std::ranges::count_if(parts, is_coordinate);
+  if (has_orientation) return coordinate_count > 0;
+  return coordinate_count >= 3 && parts.size() <= split_leading_line(header).size();
 }
 
 }  // namespace
@@ -232,7 +249,7 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
   const CsvTable table(lines.subspan(header_index), kOrientationColumn);
   const CarColumns columns = find_car_columns(table);
   for (const TextLine& line : lines.first(header_index)) {
-    if (is_leading_car_row(line.text)) throw make_leading_row_error(line);
+    if (is_leading_car_row(line.text, lines[header_index].text)) throw make_leading_row_error(line);
   }
   VehicleList list{.board_size = find_board_size(file_stem, options), .origin = 1};
   if (table.find_column({"exit", "goal"})) {
@@ -243,6 +260,10 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
   for (const CsvRecord& record : table.get_records()) {
     list.vehicles.push_back(
         read_vehicle(table.align_record(record, last_column), columns, list.board_size));
+  }
+  if (list.vehicles.empty()) {
+    throw add_text_position({"", "the car list has no car below its header"},
+                            {.line = lines[header_index].number});
   }
   const std::optional<std::string> stated_target =
       options.target ? options.target : find_flagged_target(table, columns);

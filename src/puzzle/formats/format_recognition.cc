@@ -63,7 +63,9 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
   const std::size_t header_index = find_csv_header(lines);
   const bool has_header = header_index < lines.size();
   // A row of a table, or its title, can begin like a key or a command.
-  const auto keyed_lines = lines.first(has_header && has_csv_extension ? 0 : header_index);
+  // A comment can make a key or a command look like a header.
+  const auto keyed_lines =
+      has_header ? lines.first(has_csv_extension ? 0 : header_index + 1) : lines;
   if (std::ranges::any_of(keyed_lines, is_native_assignment, &TextLine::text))
     return PuzzleFormat::kToml;
   if (std::ranges::any_of(keyed_lines, is_jimslide_command, &TextLine::text))

@@ -28,9 +28,12 @@ bool is_exit_marker(std::string_view cell, Edge edge) {
 }
 
 void set_exit(GridDrawing& drawing, Edge edge, std::size_t lane, std::string_view marker) {
-  if (drawing.exit) throw PuzzleError("", kSeveralExitsMessage);
+  if (drawing.exit &&
+      (drawing.exit->edge != edge || std::cmp_not_equal(drawing.exit->lane, lane))) {
+    throw PuzzleError("", kSeveralExitsMessage);
+  }
   drawing.exit = {.edge = edge, .lane = static_cast<int>(lane)};
-  drawing.is_exit_marked_by_k = marker == "K";
+  drawing.is_exit_marked_by_k |= marker == "K";
 }
 
 // A space before an exit marker must not turn the rows into tokens, so most rows decide.
@@ -87,7 +90,8 @@ std::string_view find_last_cell_row(std::span<const TextLine> rows) {
 }
 
 bool has_lower_case_label(std::string_view row) {
-  return row.find_first_of("abcdefghijklmnpqrstuvwyz") != std::string_view::npos;
+  return !is_exit_marker(trim_whitespace(row), Edge::kBottom) &&
+         row.find_first_of("abcdefghijklmnpqrstuvwyz") != std::string_view::npos;
 }
 
 // True if `line` is as wide as the `rows` below it, but is made of words that share no cell with
@@ -169,45 +173,62 @@ std::optional<std::size_t> find_rule_opening(const TextLine& rule, Edge edge) {
   std::optional<std::size_t> opening;
   for (std::size_t index = 1; index < segments.size(); ++index) {
     const std::size_t gap_width = get_gap_width(index);
+    const bool is_tab_gap = *(segments[index].begin() - 1) == '\t';
     // In a rule such as "+ -   - +", the narrowest gaps only separate the cells.
-    if (segments.size() > 2 && gap_width == min_gap_width) continue;
-    if (opening) throw PuzzleError("", kSeveralExitsMessage);
-    opening = locate_part(rule, segments[index]).column - 2 - (gap_width / 2);
+    if (is_tab_gap ? gap_width == 1 : segments.size() > 2 && gap_width == min_gap_width) continue;
+    if (opening || (is_tab_gap && gap_width > 2)) throw PuzzleError("", kSeveralExitsMessage);
+    opening = locate_part(rule, segments[index]).column - 2 - (is_tab_gap ? 0 : gap_width / 2);
   }
   return opening;
 }
 
-// True if `rule` has a character above or below each cell of the drawing's first row.
-bool spans_cells(const TextLine& rule, const GridDrawing& drawing) {
+// True if the `character` of `rule` is directly above or below the `cell` of `row`. A spreadsheet
+// writes a tab after each cell, also after an empty one.
+bool is_aligned_with_cell(const TextLine& rule, std::string_view character, const TextLine& row,
+                          std::string_view cell) {
+  if (rule.text.find('\t') == std::string_view::npos || !has_inner_whitespace(row.text)) {
+    return locate_part(rule, character).column == locate_part(row, cell).column;
+  }
+  return std::count(rule.text.begin(), character.begin(), '\t') ==
+         std::count(row.text.begin(), cell.begin(), '\t');
+}
+
+// True if `rule` has a character above or below each cell of the drawing's first row, which is
+// `first_row` without the sides of the frame.
+bool spans_cells(const TextLine& rule, const TextLine& first_row, const GridDrawing& drawing) {
   const RowCells characters = split_characters(rule.text);
   return std::ranges::all_of(split_drawing_cells(drawing.rows).front(), [&](std::string_view cell) {
-    const std::size_t index = locate_part(drawing.rows.front(), cell).column - 1;
-    return index < characters.size() && characters[index] != " ";
+    return std::ranges::any_of(characters, [&](std::string_view character) {
+      return !trim_whitespace(character).empty() &&
+             is_aligned_with_cell(rule, character, first_row, cell);
+    });
   });
 }
 
-// Sets the exit if `rule` has an opening. Precondition: the sides of the frame are removed.
-void read_rule_exit(const TextLine& rule, Edge edge, GridDrawing& drawing) {
+// Sets the exit if `rule` has an opening. The drawing's first row is `first_row` without the sides
+// of the frame.
+void read_rule_exit(const TextLine& rule, Edge edge, const TextLine& first_row,
+                    GridDrawing& drawing) {
   const std::optional<std::size_t> opening = find_rule_opening(rule, edge);
   if (!opening) return;
-  const TextLine& row = drawing.rows.front();
   const RowCells cells = split_drawing_cells(drawing.rows).front();
-  const RowCells characters = split_characters(rule.text);
-  // A spreadsheet writes a tab for each empty cell before the marker.
-  const bool has_tabs = rule.text.find('\t') != std::string_view::npos;
-  const auto count_tabs = [](const TextLine& line, std::string_view part) {
-    return std::count(line.text.begin(), part.begin(), '\t');
-  };
+  const std::string_view character = split_characters(rule.text)[*opening];
   const auto cell = std::ranges::find_if(cells, [&](std::string_view candidate) {
-    if (has_tabs && row.column == 1 && has_inner_whitespace(row.text)) {
-      return count_tabs(row, candidate) == count_tabs(rule, characters[*opening]);
-    }
-    return std::cmp_equal(locate_part(row, candidate).column - 1, *opening);
+    return is_aligned_with_cell(rule, character, first_row, candidate);
   });
   if (cell == cells.end()) {
     throw add_text_position({"", "the exit is not aligned with a column"}, {.line = rule.number});
   }
-  set_exit(drawing, edge, cell - cells.begin(), characters[*opening]);
+  set_exit(drawing, edge, cell - cells.begin(), character);
+}
+
+// True for a line such as "|___|", which can be a rule of the frame or a row of cells.
+bool is_rule_between_sides(const TextLine& line, Edge edge) {
+  const RowCells characters = split_characters(trim_whitespace(line.text));
+  return characters.size() > 2 && is_in_set(characters.front(), kFrameSides) &&
+         is_in_set(characters.back(), kFrameSides) &&
+         line.text.find_first_of("-_=") != std::string_view::npos &&
+         is_frame_rule(crop_to_cells(line, characters[1], characters[characters.size() - 2]), edge);
 }
 
 // Returns `text` without the frame's side at `edge`. Anything else there marks the exit.
@@ -241,19 +262,26 @@ void remove_line_frame(GridDrawing& drawing) {
     rules.emplace_back(rows.back(), Edge::kBottom);
     rows.pop_back();
   }
+  // Below a top rule, such a line closes the frame.
+  if (rows.size() > 2 && !rules.empty() && rules.back().second == Edge::kTop &&
+      is_rule_between_sides(rows.back(), Edge::kBottom)) {
+    rules.emplace_back(rows.back(), Edge::kBottom);
+    rows.pop_back();
+  }
+  const TextLine first_row = rows.front();
   for (std::size_t index = 0; index < rows.size(); ++index) {
     std::string_view text = trim_whitespace(rows[index].text);
     for (const Edge edge : {Edge::kLeft, Edge::kRight})
       text = remove_frame_side(text, edge, index, drawing);
     rows[index] = crop_line(rows[index], text);
   }
-  for (const auto& [rule, edge] : rules) read_rule_exit(rule, edge, drawing);
+  for (const auto& [rule, edge] : rules) read_rule_exit(rule, edge, first_row, drawing);
   // A rule that is only misaligned has no counterpart that spans the cells.
   const bool is_aligned = std::ranges::any_of(
-      rules, [&](const auto& rule) { return spans_cells(rule.first, drawing); });
+      rules, [&](const auto& rule) { return spans_cells(rule.first, first_row, drawing); });
   if (drawing.exit || !is_aligned) return;
   for (const auto& [rule, edge] : rules) {
-    if (!spans_cells(rule, drawing)) {
+    if (!spans_cells(rule, first_row, drawing)) {
       throw add_text_position(
           {"", "the frame is open at a corner or in several places; mark the exit with ^ or v"},
           {.line = rule.number});
@@ -268,7 +296,7 @@ void remove_marker_line(GridDrawing& drawing, Edge edge) {
   if (!is_exit_marker(trim_whitespace(line->text), edge)) return;
   const TextLine marker_line = *line;
   drawing.rows.erase(line);
-  read_rule_exit(marker_line, edge, drawing);
+  read_rule_exit(marker_line, edge, drawing.rows.front(), drawing);
 }
 
 // Removes a marker that makes one row longer than all others.
