@@ -22,3 +22,19 @@ an earlier release initialized but never started counts as used, and needs `"has
 
 **Tests.** `UsedDirectoryTest` of `tests/cli/launch_test.py`; the tests of new addresses and of the remote directory in
 `tests/cli/ssh_test.py`.
+
+## Nodes that no `cluster` command has seen
+
+**Fix.** A new directory has `"has_started": null`. While it does, `up` looks for evidence: `/var/lib/neroli/ID` on each
+node's host, which systemd leaves, and the file `node-ID.started`, which `neroli node` leaves beside a `cluster.toml` if it
+uses another data directory. A service's directory that the ssh user may not search counts as this cluster's, and
+`"has_started": false` overrides both.
+
+**Rejected.** Refusing every `up` after `init`, which is a documented sequence.
+
+**What remains.** A supervisor of the operator's own, with a copy of the directory and another data path, leaves no
+evidence that `up` could find.
+
+**Cost.** Two more ssh sessions per host in the first start after `init`. Hosts need `grep`.
+
+**Tests.** `tests/cli/service_data_test.py`; `test_up_does_not_replace_nodes_that_no_command_has_seen` in `tests/cli/launch_test.py`.

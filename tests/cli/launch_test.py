@@ -111,6 +111,15 @@ class EarlierReleaseTest(CommandTest):
         ).start()
         self.assertEqual(self.run_cluster("restart").stdout, "Restarted node 0, 1, 2.\n")
 
+    def test_restart_upgrades_a_release_that_can_load_no_new_token(self):
+        self.addCleanup(self.run_cluster, "down")
+        with (self.directory / "main/node-0.pid").open("w") as pid_file:
+            fcntl.flock(pid_file, fcntl.LOCK_EX)
+            process = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=pid_file)
+            self.enterContext(process)
+            print(process.pid, file=pid_file, flush=True)
+        self.assertEqual(self.run_cluster("restart").stdout, "Restarted node 0, 1, 2.\n")
+
 
 class ServiceTest(ServiceCase):
     def test_restart_fails_for_nodes_that_it_did_not_start(self):
@@ -130,6 +139,17 @@ class ServiceTest(ServiceCase):
         for process in self.processes:
             process.kill()
             process.wait()
+        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+
+    def test_up_does_not_replace_nodes_that_no_command_has_seen(self):
+        self.run_cluster("init", "--local", 1)
+        self.addCleanup(self.run_cluster, "down")
+        process = self.start_process(
+            "node", "--config", "main/cluster.toml", "--id", 0, "--data-dir", "data"
+        )
+        self.run_neroli("solve", PARKING, "--config", "main/cluster.toml")
+        process.kill()
+        process.wait()
         self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
 
 

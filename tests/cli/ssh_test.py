@@ -129,6 +129,22 @@ class SshTest(SshCase):
         self.run_cluster("up")
         self.assert_cluster_solves()
 
+    def test_damaged_identity_affects_only_its_host(self):
+        self.start_hosts(HOSTS)
+        job_id = self.solve_job()
+        path = self.remote_directory / "127.0.0.1/node-0/identity"
+        damaged_text = "cluster 0123456789abcdef node 0"
+        path.write_text(damaged_text)
+        self.run_cluster("reload")
+        self.run_cluster("down")
+        self.run_cluster("up")
+        self.run_cluster("down")
+
+        for name in ("identity", "identity.copy"):
+            path.with_name(name).write_text(damaged_text)
+        self.assertIn("host 127.0.0.1 failed", self.run_cluster("up", expected_status=3).stderr)
+        self.assert_job_exists(job_id)
+
     def test_second_cluster_leaves_a_shared_remote_directory_alone(self):
         self.start_hosts(HOSTS)
         process_ids = find_processes(self.remote_directory)

@@ -22,7 +22,6 @@ add_known_bug(large_puzzle_memory timing "peak RSS" large_puzzle_memory.py)
 add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_volume.py)
 add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_volume.py --case
               majority)
-add_known_bug(up_after_services timing "earlier job gets status=404" up_after_services.py)
 add_known_bug(large_result_unreadable timing "cannot free" large_result_unreadable.py)
 add_known_bug(large_result_ends_solve timing "result_count=1" large_result_unreadable.py --case solve)
 add_known_bug(matrices_time_limit timing "failed at depth=0" matrices_time_limit.py)

@@ -155,7 +155,9 @@ ExitStatus run_node(const Options& options) {
   if (options.worker_address) {
     run_worker_in_foreground(std::move(node_options));
   } else {
-    NodeServer(std::move(node_options)).run_in_foreground();
+    NodeServer server(std::move(node_options));
+    record_unmanaged_node(options.config_file, options.node_id, options.data_directory);
+    server.run_in_foreground();
   }
   return ExitStatus::kSuccess;
 }
@@ -216,11 +218,15 @@ ExitStatus run_cluster_restart(const Options& options) {
     const UniqueDescriptor lock = lock_cluster_directory(options);
     validate_credentials(cluster);
     // A node that starts with a new secret or token must find the others with the same.
+    bool has_old_release = false;
     for (const LaunchFailure& failure : launcher->reload_nodes(select_nodes(cluster.config, {}))) {
+      has_old_release |= failure.find(kCannotReloadMessage) != std::string::npos;
       print_warning(failure);
     }
     // A node shows its version only once it has the directory's token and certificate.
-    is_incompatible = has_incompatible_node(cluster.config);
+    is_incompatible =
+        has_incompatible_node(cluster.config) ||
+        (has_old_release && count_other_nodes(cluster.config, {}, NodeState::kUnhealthy) == 0);
   }
   if (is_incompatible) {
     if (node_ids.size() < node_count) throw InputError(kIncompatibleNodesMessage);

@@ -138,9 +138,11 @@ ManagedCluster create_managed_cluster(const Options& options) {
   }
   cluster.config = initialize_cluster_directory(cluster_options.directory, nodes);
   apply_launch_options(options, cluster.settings);
-  cluster.settings.has_started = false;
+  cluster.settings.records_start = true;
   save_launch_settings(cluster_options.directory, cluster.settings);
-  return open_managed_cluster(options);
+  cluster = open_managed_cluster(options);
+  cluster.settings.has_started = false;  // No other program has had the directory's files yet.
+  return cluster;
 }
 
 ManagedCluster open_managed_cluster(const Options& options) {

@@ -3,22 +3,28 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/errors.h"
 #include "cli/cluster_access.h"
 #include "cli/launch/cluster_setup.h"
+#include "cli/launch/service_nodes.h"
+#include "storage/file_descriptor.h"
 
 namespace neroli::cli {
 namespace {
 
+constexpr std::string_view kStartMarkerSuffix = ".started";
+
 bool may_have_started(const ManagedCluster& cluster) {
-  if (cluster.settings.has_started) return *cluster.settings.has_started;
+  const LaunchSettings& settings = cluster.settings;
+  if (settings.has_started) return *settings.has_started;
   // Without the record, only nodes on this machine leave evidence in the directory.
-  return cluster.settings.uses_ssh ||
-         std::ranges::any_of(std::filesystem::directory_iterator(cluster.directory),
-                             [](const std::filesystem::directory_entry& entry) {
-                               return entry.path().filename().string().starts_with("node-");
-                             });
+  if (!settings.records_start && settings.uses_ssh) return true;
+  return std::ranges::any_of(list_directory_names(cluster.directory), [&](const std::string& name) {
+    return name.starts_with("node-") &&
+           (!settings.records_start || name.ends_with(kStartMarkerSuffix));
+  });
 }
 
 void record_start(const ManagedCluster& cluster) {
@@ -50,6 +56,18 @@ std::string format_empty_start_advice(const ManagedCluster& cluster) {
                      (cluster.directory / kLaunchSettingsFileName).string());
 }
 
+// The services run from a copy of the directory, so only their hosts show that they have run.
+void require_no_service_data(const ManagedCluster& cluster, NodeLauncher& launcher) {
+  const std::vector<NodeId> node_ids =
+      launcher.find_service_nodes(select_nodes(cluster.config, {}));
+  if (node_ids.empty()) return;
+  throw InputError(fmt::format(
+      "node {} has a data directory of systemd in {}, which `cluster up` does not use, so this "
+      "cluster would "
+      "start without its jobs. Start the services instead. If that data is another cluster's, {}",
+      fmt::join(node_ids, ", "), kServiceStateDirectory, format_empty_start_advice(cluster)));
+}
+
 }  // namespace
 
 std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
@@ -63,6 +81,9 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
   const auto start_nodes = [&](std::span<const NodeId> ids) {
     std::ranges::move(launcher.start_nodes(ids), std::back_inserter(failures));
   };
+  if (!cluster.settings.has_started && running_ids.empty() && survey.stored_ids.empty()) {
+    require_no_service_data(cluster, launcher);
+  }
   if (!may_have_started(cluster) && running_ids.empty() && survey.stored_ids.empty()) {
     start_nodes(survey.empty_ids);
     // A new local cluster has no job to serve, and may need another directory for other ports.
@@ -86,13 +107,25 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
   throw InputError(fmt::format(
       "node {} has no job store and no other node runs, so this used cluster would start without "
       "its jobs. Start a node that has its data as well, or restore the previous hosts, ssh users "
-      "or data directories. If nodes were added or removed, {}. If no node has data, {}",
+      "or data directories. If systemd or `neroli node` ran the nodes, start them that way. If "
+      "nodes were added or removed, {}. If no node has data, {}",
       fmt::join(survey.empty_ids, ", "), kResizeAdvice, format_empty_start_advice(cluster)));
 }
 
 void record_running_nodes(const ManagedCluster& cluster) {
-  if (cluster.settings.has_started == false && has_running_node(cluster.config))
-    record_start(cluster);
+  if (!may_have_started(cluster) && has_running_node(cluster.config)) record_start(cluster);
+}
+
+void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
+                           const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = config_file.parent_path() / fmt::format("node-{}", node_id);
+  std::error_code error;
+  if (equivalent(path, data_directory, error) ||
+      !exists(config_file.parent_path() / kLaunchSettingsFileName, error)) {
+    return;
+  }
+  // A service's copy of the directory is read-only, so an error is ignored.
+  const std::ofstream marker(path.string().append(kStartMarkerSuffix));
 }
 
 void check_remote_directory_change(const ManagedCluster& cluster,

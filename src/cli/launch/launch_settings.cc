@@ -21,7 +21,10 @@ LaunchSettings load_launch_settings(const std::filesystem::path& directory) {
     const auto json = nlohmann::json::parse(read_file(path));
     auto settings = json.get<LaunchSettings>();
     settings.hosts = json.value("hosts", settings.hosts);
-    if (json.contains("has_started")) settings.has_started = json.at("has_started").get<bool>();
+    settings.records_start = json.contains("has_started");
+    if (settings.records_start && !json.at("has_started").is_null()) {
+      settings.has_started = json.at("has_started").get<bool>();
+    }
     return settings;
   } catch (const nlohmann::json::exception& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
@@ -31,6 +34,7 @@ LaunchSettings load_launch_settings(const std::filesystem::path& directory) {
 std::string format_launch_settings(const LaunchSettings& settings) {
   nlohmann::json json = settings;
   if (!settings.hosts.empty()) json["hosts"] = settings.hosts;
+  if (settings.records_start) json["has_started"] = nullptr;
   if (settings.has_started) json["has_started"] = *settings.has_started;
   return json.dump(2) + "\n";
 }

@@ -19,8 +19,10 @@ struct LaunchSettings {
   std::string remote_directory;                  // Empty: neroli-CLUSTER_ID in the home directory.
   std::map<std::string, std::string> ssh_users;  // By host.
   std::vector<std::string> hosts;  // By node ID, as cluster.toml had them at the last command.
-  // True once a node has run. Releases before 0.4.1 do not record it.
+  // True once a node has run, and false if the operator says that none has. Unknown (null) in a new
+  // directory, whose nodes other programs can start.
   std::optional<bool> has_started;
+  bool records_start = false;  // Releases before 0.4.1 do not write has_started.
 };
 
 inline constexpr const char* kLaunchSettingsFileName = "launch.json";

@@ -12,6 +12,7 @@
 #include "cli/cluster_access.h"
 #include "cli/launch/credential_reload.h"
 #include "cli/launch/node_launcher.h"
+#include "cli/launch/service_nodes.h"
 #include "cli/process.h"
 #include "node/node_options.h"
 #include "storage/file_descriptor.h"
@@ -57,6 +58,11 @@ class LocalLauncher final : public NodeLauncher {
       (has_store ? survey.stored_ids : survey.empty_ids).push_back(node_id);
     }
     return survey;
+  }
+
+  std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) override {
+    const std::string script = format_service_listing_script(cluster_.config.cluster_id, node_ids);
+    return parse_service_listing(run_process({"/bin/sh", "-c", script}).output);
   }
 
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
@@ -106,9 +112,8 @@ class LocalLauncher final : public NodeLauncher {
       const std::optional<pid_t> process_id = find_process(node_id);
       if (!process_id) continue;
       if (!handles_reload_signal(*process_id)) {
-        failures.push_back(fmt::format(
-            "node {} cannot reload credentials: upgrade it with `cluster down` and `cluster up`",
-            node_id));
+        failures.push_back(fmt::format("node {} {}: upgrade it with `cluster restart`", node_id,
+                                       kCannotReloadMessage));
       } else if (kill(*process_id, SIGHUP) == 0) {
         pending_ids.push_back(node_id);
       }

@@ -15,6 +15,9 @@ namespace neroli::cli {
 // An error message that names a node or a host.
 using LaunchFailure = std::string;
 
+// Part of the failure of reload_nodes for a node of a release before 0.4.0, also over ssh.
+inline constexpr std::string_view kCannotReloadMessage = "cannot reload credentials";
+
 // The nodes of a host that failed are in neither list.
 struct StoreSurvey {
   std::vector<NodeId> stored_ids;  // These nodes have a job store.
@@ -26,8 +29,10 @@ struct StoreSurvey {
 class NodeLauncher {
  public:
   virtual ~NodeLauncher() = default;
-  // Changes nothing. Throws InputError if a node's directory belongs to another cluster.
+  // Changes nothing. Throws InputError if it finds directories of another cluster, and no store.
   virtual StoreSurvey survey_stores(std::span<const NodeId> node_ids) = 0;
+  // Returns those that have a data directory of the systemd unit. Skips a host that fails.
+  virtual std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each node answers HTTP requests or has failed. It need not be healthy yet.
   virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each process has ended or could not be reached. The data directories stay.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/errors.h"
 #include "cli/process.h"
 #include "node/cluster_config.h"
 #include "puzzle/text.h"
@@ -23,23 +22,26 @@ std::string format_pid_file_test(std::string_view process_id, std::string_view p
 
 }  // namespace
 
-// Each line is PREFIX/HOST/node-ID/PROCESS_ID/STORE_COUNT/IDENTITY. A node can have two equal
-// lines.
+// Each line is PREFIX/HOST/node-ID/PROCESS_ID/STORE_COUNT/OWNER. OWNER is `own` if either identity
+// file names `cluster_id`, and else `other` or `none`. A node can have two equal lines.
 std::string format_listing_script(const std::string& remote_directory, const std::string& host,
-                                  std::span<const NodeId> node_ids) {
+                                  std::uint64_t cluster_id, std::span<const NodeId> node_ids) {
   return fmt::format(
       R"(test -e {0} || exit 0; cd -- {0}; for node in */node-*; do node=${{node%.pid}}; )"
-      R"(pid=0; store=0; identity=none; )"
+      R"(pid=0; store=0; owner=none; )"
       R"(if test -r "$node.pid"; then read -r pid <"$node.pid" || :; fi; {1} || pid=0; )"
       R"(case $pid:$node in 0:{3}/*) ;; 0:*/node-{4}) )"
       R"(if test -e "$node.pid"; then flock -nsE 75 "$node.pid" true || test $? -ne 75 || continue; )"
       R"(fi;; esac; )"
       R"(if test -s "$node/jobs.db"; then store=1; fi; )"
-      R"(if test -s "$node/identity"; then read -r identity <"$node/identity" || :; fi; )"
+      R"(for file in "$node/identity" "$node/identity.copy"; do test -s "$file" || continue; )"
+      R"(identity=; read -r identity <"$file" || :; case $identity in )"
+      R"("cluster {5} "*) owner=own; break;; "cluster "*) owner=other;; esac; done; )"
       R"(if test -d "$node" || test "$pid" -gt 0; then )"
-      R"(printf '\n{2}/%s/%s/%s/%s\n' "$node" "$pid" "$store" "$identity"; fi; done)",
+      R"(printf '\n{2}/%s/%s/%s/%s\n' "$node" "$pid" "$store" "$owner"; fi; done)",
       quote_for_shell(remote_directory), format_pid_file_test(R"("$pid")", R"("$node.pid")"),
-      kListingPrefix, quote_for_shell(host), fmt::join(node_ids, "|0:*/node-"));
+      kListingPrefix, quote_for_shell(host), fmt::join(node_ids, "|0:*/node-"),
+      format_cluster_id(cluster_id));
 }
 
 std::string format_process_test(const RemoteNode& node) {
@@ -47,10 +49,8 @@ std::string format_process_test(const RemoteNode& node) {
                               quote_for_shell(fmt::format("{}/node-{}.pid", node.host, node.id)));
 }
 
-RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory, std::string host,
-                         std::uint64_t cluster_id)
+RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory, std::string host)
     : remote_directory_(std::move(remote_directory)), host_(std::move(host)) {
-  const std::string own_identity = fmt::format("cluster {} ", format_cluster_id(cluster_id));
   std::map<std::pair<std::string, NodeId>, RemoteNode> distinct_nodes;
   for (const TextLine& line : split_lines(listing)) {
     const std::vector<std::string_view> fields = split_fields(line.text, "/");
@@ -62,9 +62,8 @@ RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory,
                           .id = static_cast<NodeId>(*node_id),
                           .process_id = static_cast<pid_t>(parse_integer(fields[3]).value_or(0)),
                           .has_store = fields[4] == "1"};
-    const std::string_view identity = fields[5];
-    if (identity.starts_with(own_identity) ||
-        (node.host == host_ && !identity.starts_with("cluster "))) {
+    const std::string_view owner = fields[5];
+    if (owner == "own" || (node.host == host_ && owner == "none")) {
       distinct_nodes[{node.host, node.id}] = node;
     } else if (node.host == host_) {
       has_other_cluster_ = true;
@@ -75,8 +74,8 @@ RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory,
 
 void RemoteNodes::require_own_directory() const {
   if (!has_other_cluster_) return;
-  throw InputError(
-      fmt::format("{0}/{1} on host {1} has a node of another cluster: give each cluster its own "
+  throw HostError(
+      fmt::format("{0}/{1} has a node of another cluster: give each cluster its own "
                   "--remote-dir. If nodes were added or removed, {2}",
                   remote_directory_, host_, kResizeAdvice));
 }

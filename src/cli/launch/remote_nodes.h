@@ -30,7 +30,7 @@ struct RemoteNode {
 // Returns a shell script that prints the listing for RemoteNodes, and changes nothing. It omits a
 // directory of `node_ids` under another name than `host` that a process of another machine uses.
 std::string format_listing_script(const std::string& remote_directory, const std::string& host,
-                                  std::span<const NodeId> node_ids);
+                                  std::uint64_t cluster_id, std::span<const NodeId> node_ids);
 
 // Returns a shell condition, for the remote directory, that holds while `node` has its process_id.
 std::string format_process_test(const RemoteNode& node);
@@ -38,10 +38,11 @@ std::string format_process_test(const RemoteNode& node);
 // The nodes of one cluster that a host finds in the remote directory, also under other host names.
 class RemoteNodes {
  public:
-  RemoteNodes(std::string_view listing, std::string remote_directory, std::string host,
-              std::uint64_t cluster_id);
+  RemoteNodes(std::string_view listing, std::string remote_directory, std::string host);
 
-  // Throws InputError if the host's own subdirectory has a node of another cluster.
+  // True if the host's own subdirectory has a node of another cluster.
+  [[nodiscard]] bool has_other_cluster() const { return has_other_cluster_; }
+  // Throws HostError if it has.
   void require_own_directory() const;
 
   // Returns the node under the host's own name, or else under a previous one, or null. Throws

@@ -10,8 +10,10 @@
 #include <optional>
 #include <set>
 
+#include "base/errors.h"
 #include "cli/launch/node_launcher.h"
 #include "cli/launch/remote_nodes.h"
+#include "cli/launch/service_nodes.h"
 #include "cli/process.h"
 #include "node/api_tokens.h"
 #include "puzzle/text.h"
@@ -55,18 +57,36 @@ class SshLauncher final : public NodeLauncher {
 
   StoreSurvey survey_stores(std::span<const NodeId> node_ids) override {
     StoreSurvey survey;
+    bool has_other_cluster = false;
     survey.failures = visit_hosts(node_ids, [&](const HostNodes& nodes) {
-      nodes.remote_nodes.require_own_directory();
       const std::lock_guard lock(mutex_);
+      has_other_cluster |= nodes.remote_nodes.has_other_cluster();
+      nodes.remote_nodes.require_own_directory();
       for (const NodeId node_id : nodes.node_ids) {
         const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
         (node != nullptr && node->has_store ? survey.stored_ids : survey.empty_ids)
             .push_back(node_id);
       }
     });
+    // Beside the stores of this cluster, such a host is only a faulty one.
+    if (has_other_cluster && survey.stored_ids.empty()) {
+      throw InputError(fmt::format("{}", fmt::join(survey.failures, "; ")));
+    }
     std::ranges::sort(survey.stored_ids);
     std::ranges::sort(survey.empty_ids);
     return survey;
+  }
+
+  std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) override {
+    std::set<NodeId> service_ids;
+    visit_hosts(node_ids, [&](const HostNodes& nodes) {
+      const std::vector<NodeId> ids = parse_service_listing(run_script(
+          nodes.host, format_service_listing_script(cluster_.config.cluster_id, nodes.node_ids),
+          kListTimeout));
+      const std::lock_guard lock(mutex_);
+      service_ids.insert(ids.begin(), ids.end());
+    });
+    return {service_ids.begin(), service_ids.end()};
   }
 
   std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) override {
@@ -243,8 +263,11 @@ class SshLauncher final : public NodeLauncher {
     }
     const std::string directory = get_remote_directory();
     try {
-      return {run_script(host, format_listing_script(directory, host, node_ids), kListTimeout),
-              directory, host, cluster_.config.cluster_id};
+      return {
+          run_script(host,
+                     format_listing_script(directory, host, cluster_.config.cluster_id, node_ids),
+                     kListTimeout),
+          directory, host};
     } catch (const HostError& error) {
       const std::lock_guard lock(mutex_);
       host_errors_[host] = error.what();
