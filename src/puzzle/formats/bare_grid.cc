@@ -244,9 +244,10 @@ void check_no_rule_row(const GridDrawing& drawing) {
   if (has_cell_in("-_") || !has_cell_in(".o0")) return;
   for (const TextLine& row : {drawing.rows.front(), drawing.rows.back()}) {
     if (!is_rule(row)) continue;
-    throw make_literal_grid_error(
-        {.message = "the line can be a rule or a row of cells; delete it if it is a rule",
-         .position = TextPosition{.line = row.number}});
+    throw add_text_position(
+        make_literal_grid_error(
+            {.message = "the line can be a rule or a row of cells; delete it if it is a rule"}),
+        {.line = row.number});
   }
 }
 
