@@ -62,8 +62,11 @@ TEST(ReplayTest, OneLostNodeRepeatsAboutItsOwnWorkAndIdlesNoOther) {
   EXPECT_LT(get_repeated_share(statistics), 0.05);
 }
 
-TEST(ReplayTest, FaultFreeSearchCopiesNothing) {
-  EXPECT_EQ(RunningJob(create_long_job_scenario(9, 1)).verify_result(0).checkpoint_bytes_sent, 0);
+TEST(ReplayTest, CheckpointsAreASmallPartOfAFaultFreeSearchsTraffic) {
+  RunningJob job(create_long_job_scenario(9, 1));
+  const SearchStatistics statistics = job.verify_result(0);
+  EXPECT_GT(job.count_probes("engine.checkpoint_confirmed"), 0);
+  EXPECT_LT(statistics.checkpoint_bytes_sent, statistics.bytes_sent / 10);
 }
 
 TEST(ReplayTest, FullDisksCostOnlyTheWorkOfTheirNodes) {
@@ -74,10 +77,25 @@ TEST(ReplayTest, FullDisksCostOnlyTheWorkOfTheirNodes) {
   job.simulator.crash_node(4);
   EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.7);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
-  // Expected failure: a checkpoint is confirmed although the full disks have not stored their
-  // copies.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.count_probes("engine.checkpoint_confirmed"), 0),
-                          "engine.checkpoint_confirmed");
+}
+
+TEST(ReplayTest, CheckpointIsCopiedPastFullDisks) {
+  RunningJob job(create_long_job_scenario(5, 1));
+  for (const NodeId node_id : {1, 2}) job.simulator.get_disk(node_id).set_capacity(0);
+  job.wait_for_depth(0, kLateDepth);
+  for (const NodeId node_id : {1, 2}) job.simulator.crash_node(node_id);
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.15);
+  EXPECT_GT(job.count_probes("engine.copy_refused"), 0);
+}
+
+TEST(ReplayTest, CheckpointWithoutCopiesIsNotConfirmed) {
+  RunningJob job(create_long_job_scenario(5, 1));
+  for (NodeId node_id = 0; node_id < 5; ++node_id) job.simulator.get_disk(node_id).set_capacity(0);
+  // The copies of a pending checkpoint can be complete already.
+  job.wait_for_depth(0, kFaultDepth + 5);
+  const std::uint64_t confirmed_count = job.count_probes("engine.checkpoint_confirmed");
+  job.verify_result(0);
+  EXPECT_EQ(job.count_probes("engine.checkpoint_confirmed"), confirmed_count);
 }
 
 TEST(ReplayTest, FullLogIsReplacedByACheckpoint) {
@@ -100,7 +118,7 @@ TEST(ReplayTest, DisksThatAreWipedInTurnDoNotRestartTheSearch) {
     job.simulator.get_disk(node_id).restore_snapshot({});
     job.simulator.start_node(node_id);
   }
-  EXPECT_GT(get_repeated_share(job.verify_result(0)), 0.2);
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.4);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
@@ -113,11 +131,42 @@ TEST(ReplayTest, WipesThatInterruptEveryReplayDoNotRestartTheSearch) {
     job.simulator.start_node(node_id);
     job.simulator.run_for(4s);
   }
-  const double repeated_share = get_repeated_share(job.verify_result(0));
-  // Expected failures: the wipes take the search back to depth 0.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(repeated_share, 0.4), "repeated_share");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0),
-                          "engine.restart_at_depth_zero");
+  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.4);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
+TEST(ReplayTest, SoleMemberResumesFromItsCopyAlthoughItsHolderWasWipedBefore) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.positions_per_thread = 10'000;
+  scenario.tuning.solo_snapshot_interval = 2s;
+  scenario.tuning.min_task_key_count = 4;
+  RunningJob job(scenario, 90);
+  ASSERT_EQ(job.count_probes("engine.join"), 0);
+  for (const NodeId node_id : {1, 0}) {
+    job.simulator.crash_node(node_id);
+    job.simulator.get_disk(node_id).restore_snapshot({});
+    job.simulator.run_for(100ms);
+    job.simulator.start_node(node_id);
+    job.simulator.run_for(1500ms);
+  }
+  EXPECT_EQ(job.verify_result(2).recoveries, 1);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
+TEST(ReplayTest, ConversionThatFailuresInterruptTwiceIsAbandoned) {
+  Scenario scenario = create_long_job_scenario(5, 1);
+  scenario.tuning.conversion_depth = 60;
+  RunningJob job(scenario);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.convert_representation") == 5; }, 1h));
+  job.simulator.crash_node(4);
+  ASSERT_TRUE(job.simulator.run_until([&] { return job.count_probes("engine.recovery") > 0; }, 1h));
+  job.simulator.run_for(100ms);
+  job.simulator.crash_node(3);
+  EXPECT_EQ(job.verify_result(0).representation, RepresentationKind::kPositions);
+  EXPECT_GT(job.count_probes("engine.abandon_conversion"), 0);
+  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
 TEST(ReplayTest, SearchEndsAlthoughDisksAreWipedFasterThanTheFirstReplay) {
@@ -161,31 +210,18 @@ TEST(ReplayTest, SnapshotWhoseSyncFailsDoesNotReplaceADurableOne) {
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
-TEST(ReplayTest, RestartOfAllNodesCopiesNothing) {
-  RunningJob job(create_long_job_scenario(9, 1));
-  for (const std::size_t depth : {50, 70}) {
-    job.wait_for_depth(0, depth);
-    restart_all_nodes(job);
-  }
-  const SearchStatistics statistics = job.verify_result(0);
-  EXPECT_EQ(statistics.recoveries, 2);
-  EXPECT_EQ(job.count_probes("engine.copy_trace_entry"), 0);
-  // The counter includes the input of replayed steps.
-  EXPECT_LT(statistics.checkpoint_bytes_sent, statistics.bytes_sent / 1000);
-}
-
-TEST(ReplayTest, OnlyALostNodeCausesACheckpoint) {
-  RunningJob job(create_long_job_scenario(9, 1));
-  job.simulator.power_off_node(4);
-  job.wait_for_depth(0, 60);
-  job.simulator.start_node(4);
-  restart_all_nodes(job);
-  job.wait_for_depth(0, 80);
-  EXPECT_EQ(job.count_probes("engine.copy_trace_entry"), 0);
-  EXPECT_EQ(job.count_probes("engine.checkpoint_confirmed"), 0);
-  job.simulator.power_off_node(5);
-  job.verify_result(0);
-  EXPECT_GT(job.count_probes("engine.checkpoint_confirmed"), 0);
+TEST(ReplayTest, RestartOfAllNodesCopiesNoStoredEntryAgain) {
+  const auto count_copied_trace_entries = [](const std::vector<std::size_t>& restart_depths) {
+    RunningJob job(create_long_job_scenario(9, 1));
+    for (const std::size_t depth : restart_depths) {
+      job.wait_for_depth(0, depth);
+      restart_all_nodes(job);
+    }
+    EXPECT_EQ(job.verify_result(0).recoveries, restart_depths.size());
+    return job.count_probes("engine.copy_trace_entry");
+  };
+  // The last seconds before each power loss are repeated.
+  EXPECT_LT(count_copied_trace_entries({50, 70}), 3 * count_copied_trace_entries({}) / 2);
 }
 
 TEST(ReplayTest, FallbackToPositionsCountsAsARecovery) {

@@ -43,6 +43,7 @@ SearchTuning draw_tuning(Random& random) {
   tuning.max_frame_size = draw_log_uniform(random, 32, 8192);
   tuning.snapshot_interval = draw_log_uniform(random, 1ms, 2s);
   tuning.solo_snapshot_interval = draw_log_uniform(random, 1ms, 1s);
+  tuning.min_checkpoint_interval = tuning.snapshot_interval;
   tuning.retirement_duration = draw_log_uniform(random, 100ms, 60s);
   tuning.max_trace_interval = draw_log_uniform(random, 1, 8);
   tuning.acknowledgement_interval = draw_log_uniform(random, 200us, 10ms);

@@ -151,16 +151,15 @@ void schedule_trace_layer(wire::SearchState& state, const wire::RoundSummary& su
 }
 
 void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summary) {
-  const std::uint64_t pending_step = state.pending_checkpoint_step();
-  // Each member stores its copy when it ends the checkpoint's step, before its next report.
-  if (pending_step != 0 && state.step() > pending_step + 1) {
+  const std::uint64_t report_count = std::max(summary.busy_microseconds_size(), 1);
+  if (state.pending_checkpoint_step() != 0 &&
+      get_sum(summary.counters(), kCopiedCheckpointCounter) == report_count) {
     record_probe("engine.checkpoint_confirmed");
-    state.set_checkpoint_step(pending_step);
+    state.set_checkpoint_step(state.pending_checkpoint_step());
     state.clear_pending_checkpoint_step();
   }
-  state.set_saves_snapshot(summary.requests_snapshot() && state.pending_checkpoint_step() == 0);
-  if (state.saves_snapshot() && summary.requests_checkpoint())
-    state.set_pending_checkpoint_step(state.step());
+  state.set_saves_snapshot(summary.requests_snapshot());
+  if (summary.requests_checkpoint()) request_checkpoint(state);
 }
 
 // Precondition: complete_depth has applied `summary`, and returned `has_next_depth`.
@@ -299,7 +298,6 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   state.set_width(next_width);
   if (summary.share_size() > 0) state.set_share_size(summary.share_size());
   state.set_table_load(std::max(state.table_load(), summary.table_load()));
-  schedule_snapshot(state, summary);
 
   if (!summary.exceeds_position_limit() && summary.representation_error().empty())
     *state.mutable_expected_digests() = verify_step_input(state, state.expected_digests(), summary);
@@ -323,6 +321,22 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
     state.set_action(wire::ROUND_ACTION_STEP);
   }
   record_step(state);
+  schedule_snapshot(state, summary);
+}
+
+// Such a checkpoint would belong to no history after abandon_conversion.
+void request_checkpoint(wire::SearchState& state) {
+  if (state.action() == wire::ROUND_ACTION_CONVERT) return;
+  state.set_saves_snapshot(true);
+  state.set_pending_checkpoint_step(state.step());
+}
+
+void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id) {
+  record_probe("engine.abandon_conversion");
+  state.set_representation_id(get_input_representation_id(state, state.step()));
+  state.set_action(wire::ROUND_ACTION_STEP);
+  branch_history(state, branch_id);
+  request_checkpoint(state);
 }
 
 bool is_search_ended(const wire::SearchState& state) {

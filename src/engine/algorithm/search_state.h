@@ -44,6 +44,12 @@ void verify_restored_input(const wire::SearchState& state, const wire::RoundSumm
 void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
                    std::uint32_t next_width, const AttemptContext& context);
 
+// Makes the input of state.step the pending checkpoint, unless that step is a conversion.
+void request_checkpoint(wire::SearchState& state);
+
+// Replaces the conversion at state.step with a step of its input, in a new history.
+void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id);
+
 bool is_search_ended(const wire::SearchState& state);
 // Returns true if the search has ended without a result, in the middle of a step.
 bool has_search_failed(const wire::SearchState& state);

@@ -74,7 +74,7 @@ SearchProgress JobDriver::get_progress() const {
 void JobDriver::begin_attempt(bool is_recovery) {
   end_attempt();
   waiting_reason_.clear();
-  attempt_ = std::make_shared<Attempt>(SnapshotSchedule(tuning_, environment_.clock->get_time()));
+  attempt_ = std::make_shared<Attempt>(SnapshotSchedule(environment_, tuning_));
   wire::Invite invite = node_.create_invite(request_);
   invite.set_driver_capacity_bytes(
       std::max(invite.driver_capacity_bytes(), max_node_capacity_bytes_));
@@ -120,7 +120,7 @@ void JobDriver::start_stall_detector() {
 
 wire::RoundSummary JobDriver::take_directives() {
   wire::RoundSummary directives = std::exchange(attempt_->directives, {});
-  attempt_->snapshot_schedule.add_directives(state_, environment_.clock->get_time(), directives);
+  attempt_->snapshot_schedule.add_directives(state_, directives);
   share_.add_directives(state_, environment_.clock->get_time(), directives);
   if (state_.solution_keys().empty()) {
     directives.mutable_solution_keys()->Add(solution_keys_.begin(), solution_keys_.end());
@@ -148,7 +148,7 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   add_sum(node_.get_counters(request_.job_id)->pending, kElapsedMicrosecondCounter,
           elapsed / std::chrono::microseconds(1));
   if (failure_policy_.record_progress(state.progress())) exclusions_.record_progress();
-  attempt_->snapshot_schedule.add_round(state, summary, environment_.clock->get_time());
+  attempt_->snapshot_schedule.add_round(state, summary);
   if (solution_keys_.empty()) {
     solution_keys_.assign(state.solution_keys().begin(), state.solution_keys().end());
   }

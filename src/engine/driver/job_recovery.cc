@@ -188,7 +188,11 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   state.set_thread_count(node_.get_resources().memory.worker_count);
   if (!solution_keys_.empty())
     state.mutable_solution_keys()->Assign(solution_keys_.begin(), solution_keys_.end());
-  if (failure_policy_.take_mismatch()) branch_history(state, attempt_->id);
+  if (failure_policy_.take_mismatch()) {
+    branch_history(state, attempt_->id);
+    // A checkpoint of this step is not in the new history.
+    if (state.checkpoint_step() == state.step()) request_checkpoint(state);
+  }
   state_ = state;
   representation_ = static_cast<RepresentationKind>(state.representation_kind());
   attempt_->is_replaying = true;

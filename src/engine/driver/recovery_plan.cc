@@ -9,6 +9,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/balance/round_width.h"
+#include "engine/driver/snapshot_schedule.h"
 #include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
 
@@ -74,32 +75,34 @@ bool have_all_restarted(const InviteReplies& replies) {
                              [](const auto& entry) { return entry.second.counters().empty(); });
 }
 
-// Copies on other members would not have shortened such a recovery.
-bool is_cluster_restart(const wire::SearchState& state, const RecoveryInput& input) {
-  const auto log_count = std::ranges::count_if(input.members, [&](const wire::MemberId& member) {
-    return !input.replies.at(member.node_id()).entries().empty();
-  });
-  return have_all_restarted(input.replies) && std::cmp_greater_equal(log_count, state.width());
-}
-
-// A checkpoint costs about as much as a step, and the first one also copies all trace entries. It
-// is worth that if losses of nodes recur, or if the leaving members take the logs of many steps
-// with them.
-bool is_checkpoint_due(const wire::SearchState& state, const PlannedReplay& replay) {
-  constexpr std::uint64_t kMaxUnloggedStepCount = 16;
-  const std::uint64_t step_load = compute_total_load(state.expected_digests());
-  const std::uint64_t member_load = replay.unprotected_load / state.members_size();
-  const std::uint64_t leaver_count = state.members_size() - replay.plan.member_count();
-  return (get_sum(state.counters(), kRecoveryCounter) > 1 && !state.follows_cluster_restart() &&
-          state.step() > state.checkpoint_step() + 2) ||
-         member_load * leaver_count > kMaxUnloggedStepCount * step_load;
-}
-
-// Each failure during a replay loses another log, and so adds to that replay. A search that starts
-// again saves checkpoints as it goes, and ends however long the failures continue.
-bool is_replay_diverging(const PlannedReplay& replay, std::uint64_t attempt_count) {
+// Each failure during a replay loses another log, and so adds to that replay. A search that goes on
+// from its last checkpoint, or starts again without one, saves further ones as it goes.
+bool is_replay_diverging(const wire::SearchState& state, const PlannedReplay& replay,
+                         std::uint64_t attempt_count) {
   constexpr std::uint64_t kMaxAttemptCount = 6;
-  return attempt_count >= kMaxAttemptCount && 3 * replay.replayed_load > 2 * replay.total_load;
+  if (replay.checkpoint_step == 0)
+    return attempt_count >= kMaxAttemptCount && 3 * replay.replayed_load > 2 * replay.total_load;
+  constexpr std::uint64_t kMaxInterruptionCount = 3;
+  constexpr int kMaxShortStepCount = 4;
+  return attempt_count >= kMaxInterruptionCount && state.step() > replay.checkpoint_step + 1 &&
+         (2 * replay.replayed_load > replay.unprotected_load ||
+          replay.plan.steps_size() > kMaxShortStepCount);
+}
+
+// The next failure would repeat what a replay restores, and leaving members take their logs with
+// them. A checkpoint that is whole stays the only one, because all its copies must be maintained.
+void schedule_checkpoint(const RecoveryInput& input, const PlannedReplay& replay,
+                         const NodeResources& node, RecoveryPlan& plan) {
+  wire::SearchState& state = *plan.join->mutable_state();
+  state.clear_saves_snapshot();
+  bool is_due = input.leaver_count > 0;
+  if (!plan.is_handover) {
+    state.clear_pending_checkpoint_step();
+    if (replay.checkpoint_step != 0) state.set_checkpoint_step(replay.checkpoint_step);
+    is_due = replay.checkpoint_step != state.step();
+  }
+  if (is_due && node.node_count > 1 && is_checkpoint_useful(state, node.tuning))
+    request_checkpoint(state);
 }
 
 void count_recovery(SumList& counters, std::uint32_t earlier_driver_count) {
@@ -124,7 +127,7 @@ Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& i
 }
 
 void complete_plan(const wire::SearchState& state, const RecoveryInput& input, PlannedReplay replay,
-                   RecoveryPlan& plan) {
+                   const NodeResources& node, RecoveryPlan& plan) {
   const double holder_count = replay.plan.steps(0).snapshots_size();
   const bool replays = replay.plan.steps_size() > 1;
   plan.replayed_share =
@@ -147,9 +150,11 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   resumed.set_round(0);
   resumed.set_epoch(plan.epoch);
   resumed.clear_suspension();
-  resumed.clear_saves_snapshot();
-  if (!plan.is_handover) resumed.set_follows_cluster_restart(is_cluster_restart(state, input));
-  resumed.set_pending_checkpoint_step(is_checkpoint_due(resumed, replay) ? state.step() : 0);
+  schedule_checkpoint(input, replay, node, plan);
+  // A conversion takes as long as dozens of steps, so it may never fit between recurring failures.
+  replay.plan.set_abandons_conversion(state.action() == wire::ROUND_ACTION_CONVERT &&
+                                      !plan.is_handover &&
+                                      get_sum(plan.counters, kRecoveryCounter) > 1);
   resumed.set_width(replay.plan.resume_width());
   *join.mutable_replay() = std::move(replay.plan);
 }
@@ -171,9 +176,9 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
                     !input.is_solution_known && state->solution_keys().empty());
     const std::uint64_t attempt_count =
         get_sum(plan.counters, kRecoveryCounter) - get_sum(state->counters(), kRecoveryCounter);
-    if (replay && !is_replay_diverging(*replay, attempt_count)) {
+    if (replay && !is_replay_diverging(*state, *replay, attempt_count)) {
       choose_widths(*state, node, *replay);
-      complete_plan(*state, input, std::move(*replay), plan);
+      complete_plan(*state, input, std::move(*replay), node, plan);
       return plan;
     }
     record_probe("engine.skip_unrecoverable_state");

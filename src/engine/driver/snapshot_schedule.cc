@@ -2,10 +2,18 @@
 
 #include <algorithm>
 
+#include "runtime/roster.h"
+
 namespace neroli {
 
-void SnapshotSchedule::add_round(const wire::SearchState& state, const wire::RoundSummary& summary,
-                                 TimePoint now) {
+bool is_checkpoint_useful(const wire::SearchState& state, const SearchTuning& tuning) {
+  constexpr std::uint64_t kMinDepthCount = 16;
+  return state.checkpoint_step() > 0 ||
+         state.progress() >= kMinDepthCount * tuning.positions_per_thread;
+}
+
+void SnapshotSchedule::add_round(const wire::SearchState& state,
+                                 const wire::RoundSummary& summary) {
   const int width = std::max(summary.busy_microseconds_size(), 1);
   write_time_ +=
       std::chrono::microseconds(get_sum(summary.counters(), kSaveMicrosecondCounter) / width);
@@ -13,33 +21,48 @@ void SnapshotSchedule::add_round(const wire::SearchState& state, const wire::Rou
   has_full_log_ = get_sum(summary.counters(), kFullLogCounter) > 0;
   step_count_ += width > 1 ? 1 : 0;
   if (!state.saves_snapshot()) return;
-  if (state.pending_checkpoint_step() == state.step() || state.follows_cluster_restart())
+  snapshot_time_ = environment_.clock->get_time();
+  if (state.pending_checkpoint_step() == state.step()) {
     checkpoint_step_count_ = step_count_;
-  snapshot_time_ = now;
+    checkpoint_time_ = snapshot_time_;
+  }
   write_time_ = {};
   has_spilled_ = false;
 }
 
-void SnapshotSchedule::add_directives(const wire::SearchState& state, TimePoint now,
-                                      wire::RoundSummary& directives) const {
-  // A replayed step can take as long as the original, so while failures repeat, at most a third of
-  // an attempt's steps may lack a checkpoint. Their number grows only with the logarithm of its
-  // length. Against restarts of the whole cluster, a snapshot without a copy suffices.
-  constexpr std::uint64_t kMinCheckpointStepCount = 4;
-  if (get_sum(state.counters(), kRecoveryCounter) > 1 &&
-      step_count_ - checkpoint_step_count_ >= std::max(kMinCheckpointStepCount, step_count_ / 3)) {
-    directives.set_requests_snapshot(true);
-    directives.set_requests_checkpoint(!state.follows_cluster_restart() || has_full_log_);
-    return;
-  }
+// Both intervals grow with the search, so the number of checkpoints is logarithmic in its length.
+bool SnapshotSchedule::is_checkpoint_due(const wire::SearchState& state) const {
+  if (!is_checkpoint_useful(state, tuning_)) return false;
+  const TimePoint now = environment_.clock->get_time();
+  const Duration search_time = std::max<Duration>(
+      now - start_time_,
+      std::chrono::microseconds(get_sum(state.counters(), kElapsedMicrosecondCounter)));
+  // This also replaces a pending checkpoint that cannot be copied.
+  if (now - checkpoint_time_ >= std::max(tuning_.min_checkpoint_interval, search_time / 5))
+    return true;
+  // The replay of a conversion takes as long as that of dozens of steps.
+  if (state.action() == wire::ROUND_ACTION_CONVERT) return true;
 
+  // While failures repeat, a replay must fit between two of them.
+  constexpr std::uint64_t kMinStepCount = 3;
+  return get_sum(state.counters(), kRecoveryCounter) > 1 && state.pending_checkpoint_step() == 0 &&
+         step_count_ - checkpoint_step_count_ >= std::max(kMinStepCount, step_count_ / 3);
+}
+
+void SnapshotSchedule::add_directives(const wire::SearchState& state,
+                                      wire::RoundSummary& directives) const {
   // Only a search that spills waits for the disk.
   const int intervals_per_write_time = has_spilled_ ? 30 : 4;
   const Duration interval =
       state.members_size() == 1 ? tuning_.solo_snapshot_interval : tuning_.snapshot_interval;
-  if (now - snapshot_time_ < std::max(interval, write_time_ * intervals_per_write_time)) return;
-  directives.set_requests_snapshot(true);
-  directives.set_requests_checkpoint(has_full_log_);
+  const bool is_snapshot_due = environment_.clock->get_time() - snapshot_time_ >=
+                               std::max(interval, write_time_ * intervals_per_write_time);
+  directives.set_requests_snapshot(is_snapshot_due);
+  // No other member logs the output of a search with a width of 1.
+  const bool needs_copy = is_snapshot_due && (has_full_log_ || state.width() <= 1) &&
+                          state.pending_checkpoint_step() == 0;
+  directives.set_requests_checkpoint(environment_.roster->get_size() > 1 &&
+                                     (needs_copy || is_checkpoint_due(state)));
 }
 
 }  // namespace neroli

@@ -5,25 +5,32 @@
 
 namespace neroli {
 
+// Returns false if the search is so small that repeating it costs less than a checkpoint's files.
+bool is_checkpoint_useful(const wire::SearchState& state, const SearchTuning& tuning);
+
 // Decides when the members of one attempt write snapshots, which bound the work that a power loss
-// of all nodes repeats, and when repeated failures or a full log make one of them a checkpoint.
+// of all nodes repeats, and which of them are checkpoints, which bound it for losses of nodes.
 class SnapshotSchedule {
  public:
-  SnapshotSchedule(const SearchTuning& tuning, TimePoint start_time)
-      : tuning_(tuning), snapshot_time_(start_time) {}
+  SnapshotSchedule(const Environment& environment, const SearchTuning& tuning)
+      : environment_(environment), tuning_(tuning) {}
 
   // `state` is the state after the round that `summary` describes.
-  void add_round(const wire::SearchState& state, const wire::RoundSummary& summary, TimePoint now);
+  void add_round(const wire::SearchState& state, const wire::RoundSummary& summary);
 
   // Requests what should follow the round that started with `state`.
-  void add_directives(const wire::SearchState& state, TimePoint now,
-                      wire::RoundSummary& directives) const;
+  void add_directives(const wire::SearchState& state, wire::RoundSummary& directives) const;
 
  private:
+  [[nodiscard]] bool is_checkpoint_due(const wire::SearchState& state) const;
+
+  const Environment& environment_;
   const SearchTuning& tuning_;
+  TimePoint start_time_ = environment_.clock->get_time();
   std::uint64_t step_count_ = 0;             // Of this attempt, on several members.
   std::uint64_t checkpoint_step_count_ = 0;  // step_count_ at its last checkpoint.
-  TimePoint snapshot_time_;
+  TimePoint checkpoint_time_ = start_time_;
+  TimePoint snapshot_time_ = start_time_;
   // Since that time.
   Duration write_time_{};  // The mean over the members.
   bool has_spilled_ = false;

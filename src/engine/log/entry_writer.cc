@@ -2,20 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
-#include "engine/protocol/routed_run.h"
 #include "engine/resources/attempt_context.h"
 
 namespace neroli {
-namespace {
-
-// A lookup reads whole blocks, and each block has an index entry in memory.
-constexpr std::uint32_t kMinRunBlockSize = 32 << 10;
-
-}  // namespace
 
 EntryWriter::EntryWriter(Environment& environment, std::shared_ptr<SegmentFile> file,
                          QueueBudget budget, std::size_t batch_size)
@@ -53,7 +45,8 @@ void EntryWriter::write_next_part() {
   const bool is_last = unwritten_parts_.empty();
   submit_batch(
       [this, part, is_last] {
-        write_runs(std::exchange(*part, {}));
+        EncodedBlocks encoded = encode_blocks(std::exchange(*part, {}));
+        append_blocks(std::move(encoded.buffer), std::move(encoded.blocks));
         if (is_last) entry_.content.file->append_footer(entry_.header, entry_.content.blocks);
       },
       [this, is_last] {
@@ -96,22 +89,6 @@ void EntryWriter::write_parcels(ParcelBatch batch, std::size_t byte_count) {
     buffer += parcels;
     blocks.back().size += parcels.size();
   }
-  append_blocks(std::move(buffer), std::move(blocks));
-}
-
-void EntryWriter::write_runs(const EntryContent& part) {
-  std::string buffer = SegmentFile::create_buffer();
-  std::vector<LogBlock> blocks;
-  visit_content(part, nullptr, [&](RunRole role, const Run& run) {
-    if (blocks.empty() || blocks.back().size >= kMinRunBlockSize) {
-      blocks.push_back({.bounds = {kMaxPrefix, 0}, .offset = buffer.size()});
-    }
-    append_parcel(run, role, 0, kNextRoundTag, buffer);
-    LogBlock& block = blocks.back();
-    block.size = buffer.size() - block.offset;
-    block.bounds = {std::min(block.bounds.first, run.chunks.front().first_prefix),
-                    std::max(block.bounds.last, run.chunks.back().last_prefix)};
-  });
   append_blocks(std::move(buffer), std::move(blocks));
 }
 

@@ -40,7 +40,6 @@ class EntryWriter : public std::enable_shared_from_this<EntryWriter> {
   void submit_batch(std::function<void()> write, std::function<void()> completion);
   void write_next_part();
   void write_parcels(ParcelBatch batch, std::size_t byte_count);
-  void write_runs(const EntryContent& part);
   void append_blocks(std::string buffer, std::vector<LogBlock> blocks);
 
   Environment& environment_;

@@ -1,9 +1,16 @@
 #include "engine/log/log_entry.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "engine/protocol/routed_run.h"
 #include "engine/protocol/search_history.h"
 
 namespace neroli {
+
+EntryKey get_entry_key(const wire::EntryHeader& header) {
+  return {header.step(), header.kind(), header.attempt_id(), header.slot()};
+}
 
 wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchState& state,
                                       std::uint64_t attempt_id, std::uint32_t slot,
@@ -46,6 +53,24 @@ void visit_content(const EntryContent& content, const RunFilter& filter,
                     unpack_parcel(trailer, bytes, visit_run);
                   });
   }
+}
+
+EncodedBlocks encode_blocks(const EntryContent& content) {
+  // A lookup reads whole blocks, and each block has an index entry in memory.
+  constexpr std::uint32_t kMinRunBlockSize = 32 << 10;
+  std::string buffer = SegmentFile::create_buffer();
+  std::vector<LogBlock> blocks;
+  visit_content(content, nullptr, [&](RunRole role, const Run& run) {
+    if (blocks.empty() || blocks.back().size >= kMinRunBlockSize) {
+      blocks.push_back({.bounds = {kMaxPrefix, 0}, .offset = buffer.size()});
+    }
+    append_parcel(run, role, 0, kNextRoundTag, buffer);
+    LogBlock& block = blocks.back();
+    block.size = buffer.size() - block.offset;
+    block.bounds = {std::min(block.bounds.first, run.chunks.front().first_prefix),
+                    std::max(block.bounds.last, run.chunks.back().last_prefix)};
+  });
+  return {std::move(buffer), std::move(blocks)};
 }
 
 std::uint64_t count_content_bytes(const EntryContent& content) {

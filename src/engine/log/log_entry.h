@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <string>
+#include <tuple>
 #include <vector>
 
 #include "engine/log/segment_file.h"
@@ -28,6 +30,10 @@ struct LogEntry {
 using EntryPointer = std::shared_ptr<const LogEntry>;
 using EntryList = std::vector<EntryPointer>;
 
+// The step, kind, attempt ID and slot. All copies of an entry have the same key.
+using EntryKey = std::tuple<std::uint64_t, int, std::uint64_t, std::uint32_t>;
+EntryKey get_entry_key(const wire::EntryHeader& header);
+
 // A snapshot outside a replayed step gets a copy of `state`.
 wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchState& state,
                                       std::uint64_t attempt_id, std::uint32_t slot,
@@ -37,6 +43,15 @@ wire::EntryHeader create_entry_header(wire::EntryKind kind, const wire::SearchSt
 // CorruptDataError or StorageError.
 void visit_content(const EntryContent& content, const RunFilter& filter,
                    const std::function<void(RunRole, const Run&)>& visitor);
+
+// The arguments of SegmentFile::append_blocks.
+struct EncodedBlocks {
+  std::string buffer;
+  std::vector<LogBlock> blocks;
+};
+
+// Blocks and throws like visit_content.
+EncodedBlocks encode_blocks(const EntryContent& content);
 
 std::uint64_t count_content_bytes(const EntryContent& content);
 

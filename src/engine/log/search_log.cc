@@ -24,9 +24,6 @@ std::uint64_t estimate_index_bytes(const LogEntry& entry) {
 }
 
 bool is_output(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_OUTPUT; }
-bool is_checkpoint(const LogEntry& entry) {
-  return entry.header.state().pending_checkpoint_step() == entry.header.step();
-}
 bool is_snapshot(const LogEntry& entry) { return entry.header.kind() == wire::ENTRY_KIND_SNAPSHOT; }
 
 }  // namespace
@@ -42,17 +39,14 @@ SearchLog::SearchLog(Environment& environment, const NodeResources& node, std::s
       maintenance_time_(environment.clock->get_time() +
                         node.tuning.snapshot_interval / kSyncsPerSnapshotInterval) {}
 
-SearchLog::EntryKey SearchLog::get_key(const wire::EntryHeader& header) {
-  return {header.step(), header.kind(), header.attempt_id(), header.slot()};
-}
-
 void SearchLog::adopt_entry(LogEntry entry) {
   if (files_.empty() || files_.back() != entry.content.file) files_.push_back(entry.content.file);
+  read_newer_state(entry.header);
   add_entry(std::move(entry));
 }
 
 void SearchLog::add_entry(LogEntry entry) {
-  EntryPointer& stored = entries_[get_key(entry.header)];
+  EntryPointer& stored = entries_[get_entry_key(entry.header)];
   index_memory_.set_byte_count(index_memory_.get_byte_count() + estimate_index_bytes(entry) -
                                (stored ? estimate_index_bytes(*stored) : 0));
   if (is_output(entry)) output_bytes_ += count_content_bytes(entry.content);
@@ -87,21 +81,23 @@ void SearchLog::release_entries(EntryList entries) {
 }
 
 void SearchLog::save_entry(LogEntry entry, bool may_defer) {
-  if (entries_.contains(get_key(entry.header))) return;
+  if (entries_.contains(get_entry_key(entry.header))) return;
   // A disk that is slower than the snapshots would otherwise keep ever more of them in memory.
-  if (is_snapshot(entry) && !is_checkpoint(entry) && std::exchange(is_saving_snapshot_, true))
+  if (is_snapshot(entry) && !entry.header.is_checkpoint() &&
+      std::exchange(is_saving_snapshot_, true))
     return;
   may_defer &=
       !node_.run_store->is_over_limit() && count_content_bytes(entry.content) < kLargeEntryBytes;
-  const EntryKey key = get_key(entry.header);
+  const EntryKey key = get_entry_key(entry.header);
   add_entry(std::move(entry));
   deferred_entries_.push_back(entries_.at(key));
+  if (is_protected(entries_.at(key)->header)) handle_protected_entry_(entries_.at(key)->header);
   if (may_defer) return;
   for (const EntryPointer& deferred : std::exchange(deferred_entries_, {})) write_entry(deferred);
 }
 
 void SearchLog::write_entry(const EntryPointer& entry) {
-  const EntryKey key = get_key(entry->header);
+  const EntryKey key = get_entry_key(entry->header);
   if (!is_snapshot(*entry)) {
     if (!trace_file_) trace_file_ = create_file();
     create_writer(trace_file_)
@@ -109,7 +105,7 @@ void SearchLog::write_entry(const EntryPointer& entry) {
     return;
   }
   const auto finish_snapshot =
-      [this, self = shared_from_this(), key, is_routine = !is_checkpoint(*entry),
+      [this, self = shared_from_this(), key, is_routine = !entry->header.is_checkpoint(),
        start_time = environment_.clock->get_time()](const std::optional<LogEntry>& written) {
         if (is_routine) is_saving_snapshot_ = false;
         has_new_snapshot_ = true;
@@ -132,7 +128,8 @@ void SearchLog::finish_save(const EntryKey& key, std::optional<LogEntry> written
     // Trace entries and checkpoints stay in memory instead.
     trace_file_ = nullptr;
     remove_entries([&](const LogEntry& entry) {
-      return is_snapshot(entry) && !is_checkpoint(entry) && get_key(entry.header) == key;
+      return is_snapshot(entry) && !entry.header.is_checkpoint() &&
+             get_entry_key(entry.header) == key;
     });
   } else if (const auto unwritten = entries_.find(key); unwritten != entries_.end()) {
     EntryList replaced{unwritten->second};
@@ -154,6 +151,31 @@ void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& head
                         remove_unused_files();
                       });
   if (environment_.clock->get_time() >= maintenance_time_) maintain_files();
+}
+
+bool SearchLog::needs_copy(const wire::EntryHeader& header) const {
+  const bool is_replaced = header.is_checkpoint() && header.step() < state_.checkpoint_step() &&
+                           header.epoch() <= state_.epoch() && is_in_history(header, state_);
+  return !is_replaced && !entries_.contains(get_entry_key(header));
+}
+
+std::shared_ptr<SegmentFile> SearchLog::begin_copy(const wire::EntryHeader& header) {
+  if (header.kind() == wire::ENTRY_KIND_SNAPSHOT) return create_file();
+  if (!trace_file_) trace_file_ = create_file();
+  return trace_file_;
+}
+
+void SearchLog::finish_copy(LogEntry entry) {
+  if (is_closed_ || entries_.contains(get_entry_key(entry.header))) return;
+  const bool has_new_checkpoints = read_newer_state(entry.header);
+  add_entry(std::move(entry));
+  if (has_new_checkpoints) apply_checkpoints();
+  if (environment_.clock->get_time() >= maintenance_time_) maintain_files();
+}
+
+void SearchLog::abandon_copy() {
+  trace_file_ = nullptr;
+  remove_unused_files();
 }
 
 std::shared_ptr<SegmentFile> SearchLog::create_file() {
@@ -191,6 +213,10 @@ void SearchLog::maintain_files() {
         maintenance_time_ = environment_.clock->get_time() +
                             node_.tuning.snapshot_interval / kSyncsPerSnapshotInterval;
         is_full_ = output_bytes_ > *free_bytes;
+        remove_entries([&](const LogEntry& entry) {
+          return is_snapshot(entry) && entry.header.is_copy() &&
+                 count_content_bytes(entry.content) > *free_bytes;
+        });
         if (output_bytes_ / 2 <= *free_bytes) return;
         record_probe("engine.discard_full_log");
         output_file_ = nullptr;
@@ -198,30 +224,90 @@ void SearchLog::maintain_files() {
       });
 }
 
-void SearchLog::remove_obsolete_entries(const wire::SearchState& state) {
+bool SearchLog::read_state(const wire::SearchState& state) {
+  state_.set_epoch(state.epoch());
+  state_.set_step(state.step());
+  const bool had_solution = solution_step_.has_value();
+  solution_step_ =
+      state.solution_keys().empty()
+          ? std::nullopt
+          : std::optional(std::min(state.step(), solution_step_.value_or(state.step())));
+  if (!state_.step_spans().empty() &&
+      get_history_id(state_, state.step()) == get_history_id(state, state.step()) &&
+      state_.step_spans_size() == state.step_spans_size() &&
+      state_.checkpoint_step() == state.checkpoint_step() &&
+      state_.pending_checkpoint_step() == state.pending_checkpoint_step())
+    return had_solution != solution_step_.has_value();
+  *state_.mutable_step_spans() = state.step_spans();
+  state_.set_checkpoint_step(state.checkpoint_step());
+  state_.set_pending_checkpoint_step(state.pending_checkpoint_step());
+  return true;
+}
+
+// A node outside the search learns of the checkpoints only from their snapshots.
+bool SearchLog::read_newer_state(const wire::EntryHeader& header) {
+  return header.has_state() &&
+         Age(header.epoch(), header.step()) > Age(state_.epoch(), state_.step()) &&
+         read_state(header.state());
+}
+
+bool SearchLog::is_protected(const wire::EntryHeader& header) const {
+  const auto needs_entry = [&](std::uint64_t checkpoint_step) {
+    if (checkpoint_step == 0) return false;
+    if (header.kind() == wire::ENTRY_KIND_TRACE)
+      return !solution_step_ || checkpoint_step < *solution_step_;
+    return header.is_checkpoint() && header.step() == checkpoint_step;
+  };
+  return (needs_entry(state_.checkpoint_step()) || needs_entry(state_.pending_checkpoint_step())) &&
+         is_in_history(header, state_);
+}
+
+EntryList SearchLog::list_protected_entries() const {
+  EntryList entries;
+  for (const auto& [key, entry] : entries_) {
+    if (is_protected(entry->header)) entries.push_back(entry);
+  }
+  return entries;
+}
+
+EntryPointer SearchLog::find_protected_entry(const EntryKey& key) const {
+  const auto entry = entries_.find(key);
+  return entry != entries_.end() && is_protected(entry->second->header) ? entry->second : nullptr;
+}
+
+void SearchLog::update_checkpoints(const wire::SearchState& state) {
   // The entries before a checkpoint can then be removed as whole files.
   if (state.pending_checkpoint_step() == state.step()) output_file_ = nullptr;
-  const bool has_new_checkpoint =
-      std::exchange(checkpoint_step_, state.checkpoint_step()) != state.checkpoint_step();
-  if (!std::exchange(has_new_snapshot_, false) && !has_new_checkpoint) return;
+  const bool has_new_checkpoints = read_state(state);
+  if (std::exchange(has_new_snapshot_, false) || has_new_checkpoints) apply_checkpoints();
+}
 
-  using Age = std::pair<std::uint64_t, std::uint64_t>;
+void SearchLog::apply_checkpoints() {
+  remove_obsolete_entries();
+  for (const EntryPointer& entry : list_protected_entries()) handle_protected_entry_(entry->header);
+}
+
+void SearchLog::remove_obsolete_entries() {
   const auto get_age = [](const LogEntry& entry) {
     return Age(entry.header.epoch(), entry.header.step());
   };
   Age durable_age;  // Of this node's newest own snapshot of this history on the disk.
   for (const auto& [key, entry] : entries_) {
     if (is_snapshot(*entry) && entry->content.file && !entry->header.is_copy() &&
-        is_in_history(entry->header, state)) {
+        is_in_history(entry->header, state_)) {
       durable_age = std::max(durable_age, get_age(*entry));
     }
   }
   remove_entries([&](const LogEntry& entry) {
     const std::uint64_t step = entry.header.step();
-    if (is_output(entry)) return is_full_ && step < std::min(checkpoint_step_, durable_age.second);
-    if (!is_snapshot(entry)) return false;
-    if (!is_checkpoint(entry)) return get_age(entry) < durable_age;
-    return step < checkpoint_step_ && get_age(entry) != durable_age;
+    if (is_output(entry))
+      return is_full_ && step < std::min(state_.checkpoint_step(), durable_age.second);
+    if (!is_snapshot(entry) || is_protected(entry.header)) return false;
+    const bool is_replaced =
+        entry.header.is_checkpoint() &&
+        step < std::max(state_.checkpoint_step(), state_.pending_checkpoint_step());
+    return get_age(entry) < durable_age ||
+           (is_replaced && (entry.header.is_copy() || get_age(entry) != durable_age));
   });
 }
 
@@ -277,15 +363,9 @@ void SearchLog::remove_unused_files() {
   }
 }
 
-EntryList SearchLog::list_saved_entries() const {
-  EntryList entries;
-  for (const auto& [key, entry] : entries_) entries.push_back(entry);
-  return entries;
-}
-
 EntryList SearchLog::list_entries() const {
-  EntryList entries = list_saved_entries();
-  entries.insert(entries.begin(), kept_snapshots_.begin(), kept_snapshots_.end());
+  EntryList entries = kept_snapshots_;
+  for (const auto& [key, entry] : entries_) entries.push_back(entry);
   std::ranges::stable_sort(entries, std::greater<>(),
                            [](const EntryPointer& entry) { return entry->header.step(); });
   return entries;

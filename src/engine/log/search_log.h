@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "engine/log/entry_writer.h"
@@ -36,8 +38,27 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::shared_ptr<EntryWriter> begin_output();
   void finish_output(EntryWriter& writer, const wire::EntryHeader& header);
 
-  // Removes the entries that the confirmed checkpoint of `state` and newer snapshots replace.
-  void remove_obsolete_entries(const wire::SearchState& state);
+  // Returns false if the log has the entry, or if a later checkpoint has replaced it.
+  [[nodiscard]] bool needs_copy(const wire::EntryHeader& header) const;
+  // Returns the file for another node's entry. One of the next two methods ends the copy.
+  std::shared_ptr<SegmentFile> begin_copy(const wire::EntryHeader& header);
+  void finish_copy(LogEntry entry);
+  void abandon_copy();
+
+  // Takes the history and the checkpoints from `state`, and removes the entries that they and newer
+  // snapshots replace.
+  void update_checkpoints(const wire::SearchState& state);
+
+  // An entry is protected while it must exist on two nodes: a snapshot of the confirmed or the
+  // pending checkpoint, or a trace entry that a search from either would need. `handler` receives
+  // each entry that becomes protected, possibly more than once.
+  void set_protection_handler(std::function<void(const wire::EntryHeader&)> handler) {
+    handle_protected_entry_ = std::move(handler);
+  }
+  [[nodiscard]] EntryList list_protected_entries() const;
+  // Returns nullptr unless the entry exists and is protected.
+  [[nodiscard]] EntryPointer find_protected_entry(const EntryKey& key) const;
+
   // Removes an unreadable entry, and those that follow it in its file.
   void remove_damaged_entries(const LogEntry& damaged);
   void remove_kept_snapshots();
@@ -48,22 +69,20 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
 
   // Returns the entries by descending step.
   [[nodiscard]] EntryList list_entries() const;
-  // Omits the kept snapshots.
-  [[nodiscard]] EntryList list_saved_entries() const;
   [[nodiscard]] EntryList list_trace_entries(std::uint64_t history_id, std::uint64_t step) const;
 
   // Returns true if a checkpoint should replace the output entries.
   [[nodiscard]] bool is_full() const { return is_full_; }
 
-  // The process that holds the other copy of a trace entry, or 0.
-  BootId& get_copy_holder(const wire::EntryHeader& header) {
-    return copy_holders_[get_key(header)];
-  }
-
  private:
-  using EntryKey = std::tuple<std::uint64_t, int, std::uint64_t, Slot>;
+  using Age = std::pair<std::uint64_t, std::uint64_t>;  // The epoch and the step.
 
-  static EntryKey get_key(const wire::EntryHeader& header);
+  // Returns true if the set of protected entries can have changed.
+  bool read_state(const wire::SearchState& state);
+  bool read_newer_state(const wire::EntryHeader& header);
+  [[nodiscard]] bool is_protected(const wire::EntryHeader& header) const;
+  void apply_checkpoints();
+  void remove_obsolete_entries();
   void add_entry(LogEntry entry);
   std::shared_ptr<SegmentFile> create_file();
   std::shared_ptr<EntryWriter> create_writer(std::shared_ptr<SegmentFile> file);
@@ -83,7 +102,6 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   MemoryReservation index_memory_;
 
   std::map<EntryKey, EntryPointer> entries_;
-  std::map<EntryKey, BootId> copy_holders_;
   EntryList kept_snapshots_;
   EntryList deferred_entries_;
   std::vector<std::shared_ptr<SegmentFile>> files_;
@@ -91,7 +109,10 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::shared_ptr<SegmentFile> trace_file_;
 
   std::uint64_t output_bytes_ = 0;
-  std::uint64_t checkpoint_step_ = 0;
+  // The epoch, step, history and checkpoints of the newest state that this node knows.
+  wire::SearchState state_;
+  std::optional<std::uint64_t> solution_step_;  // The first known state with a solution.
+  std::function<void(const wire::EntryHeader&)> handle_protected_entry_;
   TimePoint maintenance_time_;  // When it is next due.
   bool is_saving_snapshot_ = false;
   bool has_new_snapshot_ = false;

@@ -23,6 +23,12 @@ struct RecordHeader {
 
 }  // namespace
 
+std::vector<LogBlock> decode_block_index(std::string_view bytes) {
+  std::vector<LogBlock> blocks(bytes.size() / sizeof(LogBlock));
+  bytes.copy(reinterpret_cast<char*>(blocks.data()), blocks.size() * sizeof(LogBlock));
+  return blocks;
+}
+
 std::vector<SegmentFile::Footer> SegmentFile::read_footers() {
   file_ = file_system_.open_file(name_);
   const std::uint64_t file_size = file_->get_size();
@@ -41,9 +47,7 @@ std::vector<SegmentFile::Footer> SegmentFile::read_footers() {
         footer.key_encoding_version() != kKeyEncodingVersion) {
       break;
     }
-    std::vector<LogBlock> blocks(footer.blocks().size() / sizeof(LogBlock));
-    footer.blocks().copy(reinterpret_cast<char*>(blocks.data()), blocks.size() * sizeof(LogBlock));
-    footers.push_back({footer.header(), std::move(blocks)});
+    footers.push_back({footer.header(), decode_block_index(footer.blocks())});
   }
   return footers;
 }

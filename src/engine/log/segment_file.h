@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "engine/protocol/engine.pb.h"
@@ -25,6 +26,9 @@ struct LogBlock {
   std::uint32_t crc32c = 0;
 };
 static_assert(sizeof(LogBlock) == 40);
+
+// Returns the blocks of `bytes`, which is an array of them.
+std::vector<LogBlock> decode_block_index(std::string_view bytes);
 
 // An append-only file of log entries, each of which is its blocks followed by its footer
 // (docs/recovery.md). One thread may append while others read. Every method blocks, and throws

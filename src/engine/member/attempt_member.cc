@@ -196,10 +196,7 @@ void AttemptMember::begin_round() {
   round_ = std::make_unique<Round>();
   // The rest of a lookahead step counts toward this round.
   round_->start_time = lookahead_time_ > Duration::zero() ? round_end_time_ : activity_time_;
-  if (replay_ || table->get_state().saves_snapshot()) {
-    if (auto snapshot = table->create_snapshot())
-      round_->snapshot = std::make_shared<LogEntry>(std::move(*snapshot));
-  }
+  if (replay_) round_->snapshot = replay_->create_snapshot();
   if (!table->has_large_input()) return start_exchange(table->plan_round());
 
   phase_ = Phase::kPlanning;
@@ -247,7 +244,7 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
   if (!summary.exceeds_position_limit() && summary.representation_error().empty()) {
     round_->log->publish_entries(table->get_state());
   }
-  if (replay_ && round_->snapshot) log_.keep_snapshot(*round_->snapshot);
+  if (round_->snapshot) log_.keep_snapshot(std::move(*round_->snapshot));
   round_ = nullptr;
   if (table_) {
     if (has_next_round(table->get_state())) send_joins(*table_, old_width, links_);
@@ -289,7 +286,12 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
 // A sole member frees its input as it reads it: no other node's failure can end its attempt.
 void AttemptMember::keep_snapshot() {
   const wire::SearchState& state = table_->get_state();
-  log_.remove_obsolete_entries(state);
+  log_.update_checkpoints(state);
+  if (state.saves_snapshot() && has_next_round(state) && table_->get_slot() < state.width()) {
+    LogEntry saved = table_->create_snapshot().value();
+    saved.header.set_is_checkpoint(state.pending_checkpoint_step() == state.step());
+    log_.save_entry(std::move(saved));
+  }
   std::optional<LogEntry> snapshot;
   if (state.members_size() > 1 || state.suspension() != wire::SUSPENSION_NONE)
     snapshot = table_->create_snapshot();

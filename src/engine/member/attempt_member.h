@@ -10,6 +10,7 @@
 
 #include "engine/exchange/attempt_links.h"
 #include "engine/exchange/round_exchange.h"
+#include "engine/log/copy_receiver.h"
 #include "engine/member/round_log.h"
 #include "engine/replay/replay_table.h"
 #include "jobs/search_service.h"
@@ -37,6 +38,8 @@ struct MemberJob {
   std::string job_id;
   std::shared_ptr<JobCounters> counters;
   std::shared_ptr<SearchLog> log;
+  std::shared_ptr<CopySender> copy_sender;
+  std::shared_ptr<CopyReceiver> copy_receiver;
   std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
 };
 
@@ -94,7 +97,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // The progress of the current round.
   struct Round {
     TimePoint start_time;
-    EntryPointer snapshot;
+    std::optional<LogEntry> snapshot;  // The input of a replayed step.
     RoundPlan plan;
     std::unique_ptr<RoundLog> log;
     std::unique_ptr<RoundExchange> exchange;
@@ -127,9 +130,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // member_round.cc: the work of kExecuting and kExchanging.
 
   void start_exchange(RoundPlan plan);
-  void restore_copies();
-  // A checkpoint is copied to a slot below `width`.
-  void save_snapshot(std::uint32_t width);
+  void hand_over_trace_entries();
   void advance_round();
   void read_frames();
   void start_tasks();

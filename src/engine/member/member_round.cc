@@ -17,41 +17,17 @@ void AttemptMember::start_exchange(RoundPlan plan) {
       std::make_unique<RoundExchange>(links_, node_, state, table.get_grid(), table.get_slot(),
                                       std::bind_front(&AttemptMember::receive_parcel, this));
 
-  if (!replay_) return save_snapshot(table.get_grid().get_width());
-  if (replay_->get_phase() == ReplayTable::Phase::kLoad) restore_copies();
-  if (replay_->get_phase() == ReplayTable::Phase::kResume)
-    save_snapshot(replay_->get_member_count());
+  if (replay_ && replay_->get_phase() == ReplayTable::Phase::kLoad) hand_over_trace_entries();
 }
 
-// A lost node has taken one copy of some checkpoint entries with it, and the next failure can come
-// before the replay ends. A leaving node is about to take the only copy of its trace entries.
-void AttemptMember::restore_copies() {
+// A leaving node is about to take the only copy of its trace entries.
+void AttemptMember::hand_over_trace_entries() {
   const Slot slot = replay_->get_slot();
   const int member_count = replay_->get_member_count();
-  const bool stays = std::cmp_less(slot, member_count);
-  const wire::SearchState& state = replay_->get_state();
-  if (stays && member_count == 1) return;
-  const Slot holder =
-      stays ? choose_replica_slot(state, slot, member_count, environment_) : slot % member_count;
-  round_->exchange->send_parcels(holder,
-                                 round_->log->copy_unreplicated_entries(state, member_count, holder,
-                                                                        /*only_repairs=*/true));
-  if (stays) return;
-  round_->exchange->send_parcels(
-      holder, round_->log->hand_over_trace_entries(state, replay_->get_plan(), holder));
-}
-
-void AttemptMember::save_snapshot(std::uint32_t width) {
-  const EntryPointer snapshot = std::move(round_->snapshot);
-  if (!snapshot) return;
-  log_.save_entry(*snapshot);
-  const wire::SearchState& state = get_table()->get_state();
-  if (state.pending_checkpoint_step() != state.step() || width == 1) return;
-  const Slot holder = choose_replica_slot(state, get_table()->get_slot(), width, environment_);
-  round_->exchange->send_parcels(holder, round_->log->copy_entry(snapshot, holder));
-  round_->exchange->send_parcels(
-      holder, round_->log->copy_unreplicated_entries(state, state.members_size(), holder,
-                                                     /*only_repairs=*/false));
+  if (std::cmp_less(slot, member_count)) return;
+  const Slot holder = slot % member_count;
+  round_->exchange->send_parcels(holder, round_->log->hand_over_trace_entries(
+                                             replay_->get_state(), replay_->get_plan(), holder));
 }
 
 void AttemptMember::advance_round() {
@@ -245,6 +221,8 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   add_sum(counters, kLateExpansionCounter,
           std::exchange(counters_.late_expansion_counts[driver_id_], 0));
   add_sum(counters, kFullLogCounter, log_.is_full() ? 1 : 0);
+  add_sum(counters, kCopiedCheckpointCounter,
+          job_->copy_sender->has_copies(table_->get_state().pending_checkpoint_step()) ? 1 : 0);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
   return report;
 }

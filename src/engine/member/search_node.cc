@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "engine/log/entry_listing.h"
 #include "engine/log/trace_lookup.h"
+#include "jobs/job_record.h"
 #include "runtime/roster.h"
 
 namespace neroli {
@@ -43,6 +44,11 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, MemberHost&
   }
   environment.network->add_disconnect_handler([this](NodeId peer) {
     for (const auto& [attempt_id, member] : members_) member->handle_disconnect(peer);
+    for (const auto& [job_id, job] : jobs_) {
+      if (!job.shared) continue;
+      job.shared->copy_receiver->handle_disconnect(peer);
+      job.shared->copy_sender->handle_disconnect(peer);
+    }
   });
   gatherer.set_handler(GatherService::kSearch, [this](NodeId origin, const std::string& payload,
                                                       const Reply& reply) {
@@ -73,8 +79,14 @@ const std::shared_ptr<MemberJob>& SearchNode::get_job(const std::string& job_id)
   std::shared_ptr<MemberJob>& job = jobs_[job_id].shared;
   if (!job) {
     const auto counters = std::make_shared<JobCounters>();
+    const auto log = std::make_shared<SearchLog>(environment_, resources_, job_id, counters);
+    const auto sender =
+        std::make_shared<CopySender>(environment_, resources_, job_id, log, counters);
+    log->set_protection_handler([weak_sender = std::weak_ptr(sender)](const auto& header) {
+      if (const auto live_sender = weak_sender.lock()) live_sender->add_entry(header);
+    });
     job = std::make_shared<MemberJob>(MemberJob{
-        job_id, counters, std::make_shared<SearchLog>(environment_, resources_, job_id, counters)});
+        job_id, counters, log, sender, std::make_shared<CopyReceiver>(environment_, log, sender)});
   }
   return job;
 }
@@ -234,7 +246,26 @@ void SearchNode::handle_message(NodeId sender, std::string message) {
     handle_frame(sender, std::move(message), false);
   } else if (type == SearchMessageType::kRelayedFrame) {
     handle_relayed_frame(std::move(message));
+  } else if (type == SearchMessageType::kCopyPart) {
+    handle_copy_part(sender, parse_engine_message<wire::CopyPart>(std::exchange(message, {})));
+  } else if (type == SearchMessageType::kCopyReply) {
+    const auto reply = parse_engine_message<wire::CopyReply>(message);
+    if (jobs_.contains(reply.job_id()))
+      get_job(reply.job_id())->copy_sender->handle_reply(sender, reply);
   }
+}
+
+void SearchNode::handle_copy_part(NodeId sender, wire::CopyPart part) {
+  // The job ID becomes a part of file names.
+  if (is_stopping_ || disk_watchdog_.is_hung() || !parse_job_id(part.job_id()) ||
+      host_.is_job_ended(part.job_id()))
+    return refuse_copy(*environment_.network, sender, part);
+  if (!has_read_files_) {
+    deferred_calls_.emplace_back([=, this] { handle_copy_part(sender, part); });
+    return;
+  }
+  const std::shared_ptr<CopyReceiver> receiver = get_job(part.job_id())->copy_receiver;
+  receiver->handle_part(sender, std::move(part));
 }
 
 void SearchNode::handle_relayed_frame(std::string message) {
@@ -298,6 +329,8 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
     return check_links(call.invite(), answer, reply);
 
+  // A node that has failed can have taken copies with it.
+  job.copy_sender->verify_copies();
   *answer->mutable_counters() = job.counters->totals;
   *answer->mutable_unreported_counters() = job.counters->unreported;
   EntryList entries = job.log->list_entries();

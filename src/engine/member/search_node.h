@@ -74,6 +74,7 @@ class SearchNode {
   void read_files();
   NodeResources plan_attempt_resources(const wire::Invite& invite);
   void handle_message(NodeId sender, std::string message);
+  void handle_copy_part(NodeId sender, wire::CopyPart part);
   void handle_relayed_frame(std::string message);
   void handle_frame(NodeId sender, std::string message, bool is_relayed);
   void handle_call(NodeId origin, const wire::SearchCall& call, const Reply& reply);

@@ -16,6 +16,8 @@ namespace neroli {
 enum class SearchMessageType : std::uint8_t {
   kAttemptFrame,
   kRelayedFrame,
+  kCopyPart,
+  kCopyReply,
 };
 
 // Fixed-size fields follow a message's payload, so that neither end copies the payload.

@@ -33,6 +33,7 @@ enum Counter : std::uint8_t {
   kOutputByteCounter,  // The runs that the depth steps wrote.
   kLookaheadMicrosecondCounter,
   kElapsedMicrosecondCounter,  // Of the rounds, on the driver.
+  kCopiedCheckpointCounter,    // Members whose part of the pending checkpoint has a second copy.
 };
 
 // An absent element reads as zero.

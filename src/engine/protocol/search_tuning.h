@@ -54,6 +54,8 @@ struct SearchTuning {
   // The members write their input to their own disks at this interval, unless that takes too long.
   Duration snapshot_interval = std::chrono::seconds(8);
   Duration solo_snapshot_interval = std::chrono::seconds(20);
+  // A search makes its first checkpoint after this time, if it has many positions by then.
+  Duration min_checkpoint_interval = std::chrono::seconds(1);
   // At most this many depths lie between two that are retained for the solution trace.
   std::uint32_t max_trace_interval = 8;
   // The trace may always generate this many successors between two retained depths.

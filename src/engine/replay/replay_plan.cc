@@ -55,6 +55,14 @@ IntervalSet find_untraced_intervals(const ListedEntries& entries, std::size_t ho
   return complement_intervals(std::move(traced));
 }
 
+bool has_whole_checkpoint(const ListedEntries& entries) {
+  std::vector<PrefixInterval> covered;
+  for (const ListedEntry& entry : entries) {
+    if (entry.header->is_checkpoint()) append_intervals(covered, entry.covered);
+  }
+  return complement_intervals(std::move(covered)).empty();
+}
+
 class ReplayPlanner {
  public:
   ReplayPlanner(const wire::SearchState& state,
@@ -79,8 +87,10 @@ class ReplayPlanner {
             intervals == missing_input_)
           return std::nullopt;
         result_.total_load += step_load_;
-        if (step >= state_.checkpoint_step()) result_.unprotected_load += step_load_;
+        if (result_.checkpoint_step == 0) result_.unprotected_load += step_load_;
       }
+      if (result_.checkpoint_step == 0 && has_whole_checkpoint(entries_))
+        result_.checkpoint_step = step;
       if (trace_steps.contains(step)) plan_trace_handover(step, intervals);
       missing_input_ = choose_snapshots(intervals, planned);
       if (intervals.empty() && planned.outputs().empty() && step < state_.step()) continue;

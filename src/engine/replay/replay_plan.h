@@ -14,7 +14,8 @@ struct PlannedReplay {
   wire::ReplayPlan plan;               // Without its widths.
   std::uint64_t replayed_load = 0;     // An estimate, in the unit of kRoleLoads.
   std::uint64_t total_load = 0;        // Of all earlier steps.
-  std::uint64_t unprotected_load = 0;  // Of those since the checkpoint.
+  std::uint64_t unprotected_load = 0;  // Of those since checkpoint_step.
+  std::uint64_t checkpoint_step = 0;   // The newest checkpoint that the listings have whole, or 0.
 };
 
 // Works backward from the step of `state`, and finds the prefixes of each step that must run again

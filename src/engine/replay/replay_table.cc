@@ -111,15 +111,7 @@ wire::RoundSummary& ReplayTable::get_report() {
 }
 
 std::optional<LogEntry> ReplayTable::create_snapshot() const {
-  if (phase_ == Phase::kReplay) return step_table_->create_snapshot();
-  if (phase_ != Phase::kResume || state_.pending_checkpoint_step() == 0 ||
-      slot_ >= plan_.resume_width())
-    return std::nullopt;
-  const IntervalSet intervals =
-      list_owned_intervals(*build_map(get_open_index(), intervals_.back()), slot_);
-  return LogEntry{create_entry_header(wire::ENTRY_KIND_SNAPSHOT, state_,
-                                      context_->invite.attempt_id(), slot_, intervals),
-                  {input_runs_.back()}};
+  return phase_ == Phase::kReplay ? step_table_->create_snapshot() : std::nullopt;
 }
 
 RoundPlan ReplayTable::plan_round() {
@@ -190,8 +182,12 @@ void ReplayTable::load_snapshot(RoundPlan& plan, std::size_t index,
     return;
   }
   record_probe("engine.read_snapshot");
+  EntryContent content = entry->content;
+  std::erase_if(content.blocks, [&](const LogBlock& block) {
+    return !have_overlap({&block.bounds, 1}, intervals);
+  });
   add_transfers(plan, index,
-                {.content = entry->content, .owners = build_own_map(intervals), .entry = entry},
+                {.content = std::move(content), .owners = build_own_map(intervals), .entry = entry},
                 /*is_routed_later=*/!stays);
 }
 
@@ -278,6 +274,7 @@ void ReplayTable::end_round(const wire::RoundSummary& summary) {
       *state_.mutable_expected_digests() = summary.read_digests();
     }
     state_.set_attempt_id(context_->invite.attempt_id());
+    if (plan_.abandons_conversion()) abandon_conversion(state_, state_.attempt_id());
     phase_ = Phase::kFinished;
   } else {
     if (phase_ == Phase::kReplay) end_replayed_step(summary);

@@ -1,0 +1,121 @@
+#include "engine/log/copy_receiver.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "engine/protocol/message_codec.h"
+
+namespace neroli {
+namespace {
+
+// Blocks, and throws CorruptDataError or StorageError.
+void write_fragment(wire::EntryFragment& fragment, std::map<std::uint32_t, LogEntry>& entries) {
+  std::vector<LogBlock> blocks = decode_block_index(fragment.blocks());
+  const auto is_outside = [&](const LogBlock& block) {
+    return block.offset + block.size > fragment.content().size();
+  };
+  if (!entries.contains(fragment.index()) || std::ranges::any_of(blocks, is_outside))
+    throw CorruptDataError(fmt::format("malformed fragment with index={}", fragment.index()));
+  auto& [header, content] = entries.at(fragment.index());
+  content.file->append_blocks(std::move(*fragment.mutable_content()), blocks);
+  content.blocks.insert(content.blocks.end(), blocks.begin(), blocks.end());
+  if (fragment.is_last()) content.file->append_footer(header, content.blocks);
+}
+
+// Spilled runs and the node's own snapshots come first. Blocks, and throws StorageError.
+void require_copy_space(FileSystem& file_system, std::uint64_t byte_count) {
+  constexpr std::uint64_t kMinFreeFactor = 3;
+  if (file_system.get_free_bytes() / kMinFreeFactor < byte_count)
+    throw StorageError(fmt::format("no space for copies with byte_count={}", byte_count));
+}
+
+}  // namespace
+
+void send_copy_reply(Network& network, NodeId receiver, const wire::CopyPart& part,
+                     wire::CopyReply reply) {
+  reply.set_job_id(part.job_id());
+  reply.set_transfer_id(part.transfer_id());
+  reply.set_sequence(part.sequence());
+  std::string message = reply.SerializeAsString();
+  append_trailer(message, SearchMessageType::kCopyReply);
+  network.send_message(receiver, Channel::kSearchControl, std::move(message));
+}
+
+void refuse_copy(Network& network, NodeId receiver, const wire::CopyPart& part) {
+  wire::CopyReply reply;
+  reply.set_is_refused(true);
+  send_copy_reply(network, receiver, part, std::move(reply));
+}
+
+CopyReceiver::CopyReceiver(Environment& environment, std::shared_ptr<SearchLog> log,
+                           std::shared_ptr<CopySender> copy_sender)
+    : environment_(environment), log_(std::move(log)), copy_sender_(std::move(copy_sender)) {}
+
+void CopyReceiver::handle_offer(NodeId sender, const wire::CopyPart& part) {
+  const auto transfer = std::make_shared<Transfer>();
+  transfer->id = part.transfer_id();
+  wire::CopyReply reply;
+  for (int index = 0; index < part.offer_size(); ++index) {
+    wire::EntryHeader header = part.offer(index).header();
+    if (!log_->needs_copy(header)) {
+      copy_sender_->set_holder(header, sender);
+      reply.add_stored_indices(index);
+      continue;
+    }
+    header.set_is_copy(true);
+    header.set_sender_id(sender);
+    transfer->entries[index] = {header, {.file = log_->begin_copy(header)}};
+    transfer->byte_count += part.offer(index).byte_count();
+  }
+  transfers_[sender] = transfer;
+  send_copy_reply(*environment_.network, sender, part, std::move(reply));
+}
+
+void CopyReceiver::handle_part(NodeId sender, wire::CopyPart part) {
+  if (part.sequence() == 0) return handle_offer(sender, part);
+  const auto found = transfers_.find(sender);
+  // The sender has given up on such a part's transfer, or will at its timeout.
+  if (found == transfers_.end() || found->second->id != part.transfer_id() ||
+      found->second->next_sequence != part.sequence())
+    return;
+  const std::shared_ptr<Transfer> transfer = found->second;
+  ++transfer->next_sequence;
+  const auto memory = std::make_shared<MemoryReservation>(
+      environment_.memory_accountant.charge_bytes(part.ByteSizeLong()));
+  const auto shared_part = std::make_shared<wire::CopyPart>(std::move(part));
+  const auto is_written = std::make_shared<bool>();
+  environment_.file_executor->submit_work(
+      [transfer, shared_part, is_written, file_system = environment_.file_system] {
+        *is_written = !capture_failure([&] {
+          if (shared_part->sequence() == 1) require_copy_space(*file_system, transfer->byte_count);
+          for (wire::EntryFragment& fragment : *shared_part->mutable_fragments())
+            write_fragment(fragment, transfer->entries);
+        });
+      },
+      [this, self = shared_from_this(), sender, transfer, shared_part, is_written, memory] {
+        if (*is_written) return finish_part(sender, *transfer, *shared_part);
+        transfer->entries.clear();
+        log_->abandon_copy();
+        refuse_copy(*environment_.network, sender, *shared_part);
+      });
+}
+
+void CopyReceiver::finish_part(NodeId sender, Transfer& transfer, const wire::CopyPart& part) {
+  wire::CopyReply reply;
+  for (const wire::EntryFragment& fragment : part.fragments()) {
+    if (!fragment.is_last()) continue;
+    const auto entry = transfer.entries.extract(fragment.index());
+    if (!entry) continue;
+    copy_sender_->set_holder(entry.mapped().header, sender);
+    log_->finish_copy(std::move(entry.mapped()));
+    reply.add_stored_indices(fragment.index());
+  }
+  send_copy_reply(*environment_.network, sender, part, std::move(reply));
+  // The sender has failed during the write, or has started anew.
+  const auto current = transfers_.find(sender);
+  if (current == transfers_.end() || current->second.get() != &transfer)
+    copy_sender_->verify_copies();
+}
+
+}  // namespace neroli

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+
+#include "engine/log/copy_sender.h"
+
+namespace neroli {
+
+// Answers `part`, which `receiver` has sent.
+void send_copy_reply(Network& network, NodeId receiver, const wire::CopyPart& part,
+                     wire::CopyReply reply);
+void refuse_copy(Network& network, NodeId receiver, const wire::CopyPart& part);
+
+// Writes the entries that other nodes' CopySenders send for one job, and adds them to its log. Must
+// be owned by a std::shared_ptr.
+class CopyReceiver : public std::enable_shared_from_this<CopyReceiver> {
+ public:
+  CopyReceiver(Environment& environment, std::shared_ptr<SearchLog> log,
+               std::shared_ptr<CopySender> copy_sender);
+
+  void handle_part(NodeId sender, wire::CopyPart part);
+  void handle_disconnect(NodeId peer) { transfers_.erase(peer); }
+
+ private:
+  struct Transfer {
+    std::uint64_t id = 0;
+    std::uint32_t next_sequence = 1;
+    std::uint64_t byte_count = 0;
+    // The incomplete ones, by their index in the offer. The file thread owns them during a write.
+    std::map<std::uint32_t, LogEntry> entries;
+  };
+
+  void handle_offer(NodeId sender, const wire::CopyPart& part);
+  void finish_part(NodeId sender, Transfer& transfer, const wire::CopyPart& part);
+
+  Environment& environment_;
+  std::shared_ptr<SearchLog> log_;
+  std::shared_ptr<CopySender> copy_sender_;
+  std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By sender.
+};
+
+}  // namespace neroli

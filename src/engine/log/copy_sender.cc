@@ -1,0 +1,238 @@
+#include "engine/log/copy_sender.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+#include "engine/protocol/message_codec.h"
+#include "runtime/roster.h"
+
+namespace neroli {
+namespace {
+
+constexpr std::size_t kMaxTransferCount = 3;
+constexpr std::size_t kMaxOfferSize = 256;
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(500);
+constexpr Duration kRefusalDelay = std::chrono::seconds(10);
+
+std::size_t get_copy_part_size(const NodeResources& node) {
+  constexpr std::size_t kMaxPartSize = std::size_t{512} << 10;
+  return std::min<std::size_t>(kMaxPartSize, node.memory.log_queue_bytes / 2);
+}
+
+}  // namespace
+
+CopySender::CopySender(Environment& environment, const NodeResources& node, std::string job_id,
+                       std::shared_ptr<SearchLog> log, std::shared_ptr<JobCounters> counters)
+    : environment_(environment),
+      node_(node),
+      job_id_(std::move(job_id)),
+      log_(std::move(log)),
+      counters_(std::move(counters)) {}
+
+void CopySender::add_entry(const wire::EntryHeader& header) {
+  const EntryKey key = get_entry_key(header);
+  if (holder_ids_.contains(key)) return;
+  unconfirmed_keys_.insert(key);
+  timer_ = environment_.clock->start_timer({}, [this] { start_transfers(); });
+}
+
+void CopySender::set_holder(const wire::EntryHeader& header, NodeId holder_id) {
+  holder_ids_[get_entry_key(header)] = holder_id;
+  unconfirmed_keys_.erase(get_entry_key(header));
+}
+
+void CopySender::verify_copies() {
+  for (const EntryPointer& entry : log_->list_protected_entries())
+    unconfirmed_keys_.insert(get_entry_key(entry->header));
+  start_transfers();
+}
+
+bool CopySender::has_copies(std::uint64_t step) const {
+  return unconfirmed_keys_.empty() || std::get<0>(*unconfirmed_keys_.begin()) > step;
+}
+
+// The oldest entries go first, because a recovery falls back to them. An entry goes to its last
+// known holder if possible, which may still have it.
+void CopySender::start_transfers() {
+  timer_ = nullptr;
+  if (unconfirmed_keys_.empty()) return;
+  const std::vector<NodeId> receivers = list_receivers();
+  std::set<EntryKey> active_keys;
+  for (const auto& [receiver, transfer] : transfers_) {
+    for (const EntryPointer& entry : transfer->entries) {
+      if (entry) active_keys.insert(get_entry_key(entry->header));
+    }
+  }
+  std::map<NodeId, EntryList> offers;
+  for (const EntryKey& key : std::set(unconfirmed_keys_)) {
+    const EntryPointer entry = log_->find_protected_entry(key);
+    if (!entry) {
+      unconfirmed_keys_.erase(key);
+      holder_ids_.erase(key);
+    }
+    if (!entry || receivers.empty() || active_keys.contains(key)) continue;
+    NodeId receiver = entry->header.is_copy() ? entry->header.sender_id() : receivers.front();
+    if (const auto holder = holder_ids_.find(key); holder != holder_ids_.end())
+      receiver = holder->second;
+    if (std::ranges::count(receivers, receiver) == 0) receiver = receivers.front();
+    const bool can_start =
+        !transfers_.contains(receiver) && transfers_.size() + offers.size() < kMaxTransferCount;
+    if (offers.contains(receiver) ? offers[receiver].size() < kMaxOfferSize : can_start)
+      offers[receiver].push_back(entry);
+  }
+  for (auto& [receiver, entries] : offers) {
+    Transfer& transfer = *(transfers_[receiver] = std::make_shared<Transfer>());
+    transfer.receiver = receiver;
+    transfer.entries = std::move(entries);
+    send_offer(transfer);
+  }
+  if (receivers.empty())
+    timer_ = environment_.clock->start_timer(kReconnectDelay, [this] { start_transfers(); });
+}
+
+std::vector<NodeId> CopySender::list_receivers() const {
+  const NodeId own_id = environment_.node_id;
+  std::vector<NodeId> node_ids = environment_.roster->list_neighbors(own_id);
+  std::erase_if(node_ids, [&](NodeId node_id) {
+    const auto retry_time = retry_times_.find(node_id);
+    return retry_time != retry_times_.end() && environment_.clock->get_time() < retry_time->second;
+  });
+  const std::string own_machine = get_machine_name(environment_, own_id);
+  std::ranges::sort(node_ids, {}, [&](NodeId node_id) {
+    return std::tuple(get_machine_name(environment_, node_id) == own_machine, node_id < own_id,
+                      node_id);
+  });
+  return node_ids;
+}
+
+void CopySender::send_offer(Transfer& transfer) {
+  transfer.id = environment_.generate_random();
+  wire::CopyPart part;
+  for (std::uint32_t index = 0; index < transfer.entries.size(); ++index) {
+    const LogEntry& entry = *transfer.entries[index];
+    wire::OfferedEntry& offered = *part.add_offer();
+    *offered.mutable_header() = entry.header;
+    offered.set_byte_count(count_content_bytes(entry.content));
+    std::vector<EntryContent> contents = divide_content(entry.content, get_copy_part_size(node_));
+    if (contents.empty()) contents.emplace_back();
+    for (EntryContent& content : contents)
+      transfer.unsent_fragments.push_back({index, std::move(content)});
+    transfer.unsent_fragments.back().is_last = true;
+  }
+  send_message(transfer, std::move(part));
+}
+
+void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
+  const auto found = transfers_.find(sender);
+  if (found == transfers_.end()) return;
+  const std::shared_ptr<Transfer> transfer = found->second;
+  if (reply.transfer_id() != transfer->id || reply.sequence() != transfer->sequence) return;
+  if (reply.is_refused()) {
+    record_probe("engine.copy_refused");
+    return fail_transfer(sender, kRefusalDelay);
+  }
+  transfer->timeout = nullptr;
+  ++transfer->sequence;
+  for (const std::uint32_t index : reply.stored_indices()) {
+    if (index >= transfer->entries.size() || !transfer->entries[index]) continue;
+    const EntryPointer entry = std::move(transfer->entries[index]);
+    if (reply.sequence() > 0 && holder_ids_.contains(get_entry_key(entry->header))) {
+      record_probe("engine.repair_checkpoint");
+    } else if (reply.sequence() > 0 && entry->header.kind() == wire::ENTRY_KIND_TRACE) {
+      record_probe("engine.copy_trace_entry");
+    }
+    set_holder(entry->header, sender);
+  }
+  send_next_part(transfer);
+}
+
+void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
+  std::vector<Fragment> fragments;
+  std::uint64_t byte_count = 0;
+  for (auto& unsent = transfer->unsent_fragments; !unsent.empty(); unsent.pop_front()) {
+    const EntryPointer& entry = transfer->entries[unsent.front().index];
+    if (!entry || !log_->find_protected_entry(get_entry_key(entry->header))) continue;
+    const std::uint64_t size = count_content_bytes(unsent.front().content);
+    if (!fragments.empty() && byte_count + size > get_copy_part_size(node_)) break;
+    byte_count += size;
+    fragments.push_back(std::move(unsent.front()));
+  }
+  if (fragments.empty()) return end_transfer(transfer->receiver);
+
+  // The content exists as blocks and as a message.
+  transfer->memory = node_.memory_accountant.charge_bytes(2 * byte_count);
+  const auto part = std::make_shared<wire::CopyPart>();
+  const auto is_readable = std::make_shared<bool>();
+  environment_.file_executor->submit_work(
+      [part, is_readable, fragments = std::move(fragments)]() mutable {
+        *is_readable = !capture_failure([&] {
+          for (const Fragment& fragment : std::exchange(fragments, {})) {
+            wire::EntryFragment& encoded = *part->add_fragments();
+            encoded.set_index(fragment.index);
+            encoded.set_is_last(fragment.is_last);
+            auto [buffer, blocks] = encode_blocks(fragment.content);
+            encoded.set_content(std::move(buffer));
+            encoded.set_blocks(std::string(view_bytes(std::span(blocks))));
+          }
+        });
+      },
+      [this, weak_self = weak_from_this(), weak_transfer = std::weak_ptr(transfer), part,
+       is_readable] {
+        const std::shared_ptr<CopySender> self = weak_self.lock();
+        const std::shared_ptr<Transfer> current = weak_transfer.lock();
+        if (!self || !current) return;
+        if (*is_readable) return send_message(*current, std::move(*part));
+        if (const EntryPointer& entry = current->entries[part->fragments().rbegin()->index()])
+          log_->remove_damaged_entries(*entry);
+        end_transfer(current->receiver);
+      });
+}
+
+void CopySender::send_message(Transfer& transfer, wire::CopyPart part) {
+  part.set_job_id(job_id_);
+  part.set_transfer_id(transfer.id);
+  part.set_sequence(transfer.sequence);
+  std::string message;
+  message.reserve(part.ByteSizeLong() + sizeof(SearchMessageType));
+  part.AppendToString(&message);
+  append_trailer(message, SearchMessageType::kCopyPart);
+  add_sum(counters_->pending, kCopiedByteCounter, message.size());
+  add_sum(counters_->pending, kByteCounter, message.size());
+  add_sum(counters_->pending, kMessageCounter, 2);
+
+  // An offer overtakes the search's frames, and its reply does not wait for a disk.
+  const bool is_offer = transfer.sequence == 0;
+  const SearchTuning& tuning = node_.tuning;
+  transfer.timeout = environment_.clock->start_timer(
+      (is_offer ? 2 * tuning.silence_timeout : tuning.stall_timeout) +
+          tuning.max_time_per_byte * std::ssize(message),
+      [this, receiver = transfer.receiver] { fail_transfer(receiver, kRefusalDelay); });
+  environment_.network->send_message(transfer.receiver,
+                                     is_offer ? Channel::kSearchControl : Channel::kSearchData,
+                                     std::move(message));
+}
+
+void CopySender::end_transfer(NodeId receiver) {
+  transfers_.erase(receiver);
+  start_transfers();
+}
+
+void CopySender::fail_transfer(NodeId receiver, Duration duration) {
+  transfers_.erase(receiver);
+  retry_times_[receiver] = environment_.clock->get_time() + duration;
+  invalidate_copies(receiver);
+}
+
+void CopySender::handle_disconnect(NodeId peer) {
+  transfers_.contains(peer) ? fail_transfer(peer, kReconnectDelay) : invalidate_copies(peer);
+}
+
+void CopySender::invalidate_copies(NodeId holder_id) {
+  for (const auto& [key, node_id] : holder_ids_) {
+    if (node_id == holder_id) unconfirmed_keys_.insert(key);
+  }
+  start_transfers();
+}
+
+}  // namespace neroli
