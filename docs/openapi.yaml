@@ -499,7 +499,8 @@ components:
         code:
           type: string
           enum: [invalid_request, invalid_puzzle, unauthorized, not_found, method_not_allowed,
-                 no_result, too_large, wrong_cluster, queue_full, unavailable, internal]
+                 no_result, too_large, wrong_cluster, queue_full, unavailable,
+                 insufficient_memory, internal]
         message: {type: string}
         key: {type: string, description: The puzzle key that has the error.}
         row: {type: integer, description: The grid row. The first is 1.}

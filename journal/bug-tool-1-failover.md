@@ -12,5 +12,5 @@
 **Cost.** A wrong token is sent to a majority of the nodes, at most 20, before the command exits. If only a minority answers, the
 command waits for `--timeout` first.
 
-**Tests.** `tests/cli/failover_test.py`. Its `test_refusal_is_not_retried` asserted that one 401 is final, and now uses 405. The pager's
-case takes two minutes, so only its script checks it.
+**Tests.** `tests/cli/failover_test.py`. Its `test_refusal_is_not_retried` asserted that one 401 is final, and now uses 405. `cli_blocked_output`
+checks the pager's case, and `cli_slow_link` an import whose upload exceeds the timeout of other requests.

@@ -17,4 +17,4 @@ another request, and lost its search. An attempt now counts toward an outage wit
 
 **Cost.** A script that polls `status` under `set -e` must allow exit status 1.
 
-**Tests.** `tests/cli/solve_process_test.py`. The full `TMPDIR` takes two minutes, so only its script checks it.
+**Tests.** `tests/cli/solve_process_test.py`. `cli_full_directory` checks the full `TMPDIR`.

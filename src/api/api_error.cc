@@ -16,7 +16,7 @@ struct ErrorKind {
 };
 
 // Indexed by ErrorCode.
-constexpr std::array<ErrorKind, 11> kErrorKinds{{{400, "invalid_request"},
+constexpr std::array<ErrorKind, 12> kErrorKinds{{{400, "invalid_request"},
                                                  {400, "invalid_puzzle"},
                                                  {401, "unauthorized"},
                                                  {404, "not_found"},
@@ -26,7 +26,8 @@ constexpr std::array<ErrorKind, 11> kErrorKinds{{{400, "invalid_request"},
                                                  {421, "wrong_cluster"},
                                                  {429, "queue_full"},
                                                  {500, "internal"},
-                                                 {503, "unavailable"}}};
+                                                 {503, "unavailable"},
+                                                 {503, "insufficient_memory"}}};
 
 const ErrorKind& get_kind(ErrorCode code) { return kErrorKinds.at(static_cast<std::size_t>(code)); }
 
@@ -64,7 +65,7 @@ nlohmann::ordered_json ApiError::encode_json() const {
 HttpResponse ApiError::create_response() const {
   HttpResponse response = create_json_response(get_status(), {{"error", encode_json()}});
   if (code_ == ErrorCode::kUnauthorized) response.headers["WWW-Authenticate"] = "Bearer";
-  if (code_ == ErrorCode::kQueueFull || code_ == ErrorCode::kUnavailable) {
+  if (code_ == ErrorCode::kQueueFull || get_status() == 503) {
     response.headers.emplace("Retry-After", "1");
   }
   return response;

@@ -24,6 +24,7 @@ enum class ErrorCode : std::uint8_t {
   kQueueFull,
   kInternal,
   kUnavailable,
+  kInsufficientMemory,
 };
 
 class ApiError : public std::runtime_error {

@@ -74,14 +74,15 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
         entry_memory_(budget_.get_accountant().charge_bytes(count_entry_bytes(entries_))) {}
 
   void produce_part(const Responder& respond) {
-    const std::size_t byte_count = select_part(budget_.select_part_bytes());
+    const std::size_t byte_count =
+        budget_.limit_job_bytes(select_part(budget_.select_part_bytes()));
     // A refused reservation fails only the entries of this part.
-    const auto send_part = [self = shared_from_this(), respond](HttpResponse part) {
+    const auto send_part = [self = shared_from_this(), respond, byte_count](HttpResponse part) {
       if (part.status == 200) return respond(std::move(part));
-      set_missing_errors(
-          std::span(self->entries_).subspan(self->part_begin_, self->part_end_ - self->part_begin_),
-          {.message =
-               "this node cannot free the memory for the job; retry, or raise its --memory"});
+      const auto error = std::make_shared<const ApiError>(self->budget_.create_refusal(byte_count));
+      for (std::size_t index = self->part_begin_; index < self->part_end_; ++index) {
+        if (!self->entries_[index].error) self->entries_[index].error = error;
+      }
       self->encode_part(Jobs(self->part_end_ - self->part_begin_), respond);
     };
     budget_.reserve_bytes(byte_count, send_part,
@@ -146,11 +147,15 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
         });
   }
 
-  [[nodiscard]] std::string format_part(const Jobs& jobs) const {
+  [[nodiscard]] std::string format_part(Jobs jobs) const {
     std::string text = part_begin_ == 0 ? R"({"entries":[)" : "";
     for (std::size_t index = part_begin_; index < part_end_; ++index) {
       if (index > 0) text += ',';
-      text += format_json(encode_reply_entry(entries_[index], jobs[index - part_begin_]));
+      const std::string entry = format_json(
+          encode_reply_entry(entries_[index], std::exchange(jobs[index - part_begin_], {})));
+      // The end of the list must not double the capacity of a long text.
+      text.reserve(text.size() + entry.size() + 3);
+      text += entry;
     }
     if (part_end_ == entries_.size()) text += "]}\n";
     return text;

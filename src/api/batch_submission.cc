@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <numeric>
 #include <span>
 #include <utility>
 
@@ -35,13 +36,24 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
                          : send_batch_reply(*call_, std::move(entries_));
     }
     const auto self = shared_from_this();
-    const std::size_t byte_count =
-        std::max(entries_.size() == 1 ? 0 : call_->reply_budget.get_max_part_bytes(),
-                 kResultCopyCount * std::exchange(required_result_bytes_, 0));
-    reserve_memory(create_step(call_, [self] { self->start_step(); }), byte_count,
-                   [self, byte_count](const ApiCallPointer& step) {
-                     self->run_step(byte_count / kResultCopyCount, step->respond);
-                   });
+    ReplyBudget& budget = call_->reply_budget;
+    const std::size_t result_bytes = std::exchange(required_result_bytes_, 0);
+    const std::size_t byte_count = std::max(entries_.size() == 1 ? 0 : budget.get_max_part_bytes(),
+                                            kResultCopyCount * result_bytes);
+    const std::size_t reserved_bytes = budget.limit_job_bytes(byte_count);
+    const auto end_step = [=, &budget](HttpResponse response) {
+      response.reservation.reset();
+      if (response.status >= 400) {
+        // Only the first submission needs the memory for a large result.
+        std::vector<std::size_t> indices(result_bytes > 0 ? 1 : self->submissions_.size());
+        std::iota(indices.begin(), indices.end(), 0);
+        self->refuse_submissions(indices, budget.create_refusal(reserved_bytes));
+      }
+      self->start_step();
+    };
+    budget.reserve_bytes(reserved_bytes, end_step, [self, byte_count](const Responder& release) {
+      self->run_step(byte_count / kResultCopyCount, release);
+    });
   }
 
  private:
@@ -60,7 +72,7 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
 
   void handle_error(const ServiceError& error) {
     if (!error.refused_indices.empty()) {
-      refuse_submissions(error);
+      refuse_submissions(error.refused_indices, convert_service_error(error));
     } else if (error.required_result_bytes > 0) {
       required_result_bytes_ = error.required_result_bytes;
     } else {
@@ -69,13 +81,13 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
     }
   }
 
-  void refuse_submissions(const ServiceError& error) {
-    const auto api_error = std::make_shared<const ApiError>(convert_service_error(error));
+  void refuse_submissions(const std::vector<std::size_t>& indices, const ApiError& error) {
+    const auto api_error = std::make_shared<const ApiError>(error);
     std::vector<JobSubmission> submissions = std::exchange(submissions_, {});
     std::size_t entry_index = next_entry_index_;
     for (std::size_t index = 0; index < submissions.size(); ++index, ++entry_index) {
       while (entries_.at(entry_index).error) ++entry_index;
-      if (std::ranges::binary_search(error.refused_indices, index)) {
+      if (std::ranges::binary_search(indices, index)) {
         entries_[entry_index].error = api_error;
       } else {
         submissions_.push_back(std::move(submissions[index]));

@@ -87,13 +87,15 @@ Json serialize_moves(const std::vector<Move>& moves, const auto& encode) {
     std::ranges::copy(format_json(encode(move)), std::back_inserter(text));
   }
   text.push_back(']');
+  text.shrink_to_fit();
   return Json::binary(std::move(text));
 }
 
-Json encode_compact_result(PuzzleResult result) {
-  const std::optional<std::vector<Move>> solution = std::exchange(result.solution, std::nullopt);
-  Json object = encode_result(result);
-  if (solution) object["solution"] = serialize_moves(*solution, encode_move);
+Json encode_compact_result(const PuzzleResult& result) {
+  Json object =
+      encode_result({result.reachable_positions, result.goal_positions, result.depth_histogram,
+                     result.solvable, result.optimal_moves, /*solution=*/std::nullopt});
+  if (result.solution) object["solution"] = serialize_moves(*result.solution, encode_move);
   return object;
 }
 

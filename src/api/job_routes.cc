@@ -39,7 +39,8 @@ HttpResponse create_list_response(const std::string& key, const auto& items, con
 }
 
 std::size_t estimate_job_bytes(const ApiCall& call, const std::string& job_id) {
-  return call.service.select_reply_part({&job_id, 1}, 0).byte_count;
+  return call.reply_budget.limit_job_bytes(
+      call.service.select_reply_part({&job_id, 1}, 0).byte_count);
 }
 
 // Responds with `encode(job)` for the job of the path. `extra_bytes` is the memory that `encode`
@@ -107,7 +108,8 @@ void submit_job(const ApiCallPointer& call, const std::shared_ptr<const JobSubmi
       call->respond(convert_service_error(*error).create_response());
     }
   };
-  reserve_memory(create_step(call, handle_result), kResultCopyCount * max_result_bytes,
+  reserve_memory(create_step(call, handle_result),
+                 call->reply_budget.limit_job_bytes(kResultCopyCount * max_result_bytes),
                  [=](const ApiCallPointer& step) {
                    step->service.submit_jobs({*submission},
                                              std::max(max_result_bytes, kMaxUnreservedResultBytes),

@@ -1,22 +1,23 @@
 #include "api/json_response.h"
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <utility>
 
 namespace neroli {
 namespace {
 
-bool has_serialized_member(const nlohmann::ordered_json& object) {
-  return std::any_of(object.begin(), object.end(), [](const nlohmann::ordered_json& member) {
-    return member.is_binary() || (member.is_object() && has_serialized_member(member));
-  });
+std::size_t count_serialized_bytes(const nlohmann::ordered_json& value) {
+  std::size_t byte_count = value.is_binary() ? value.get_binary().size() : 0;
+  if (value.is_object()) {
+    for (const nlohmann::ordered_json& member : value) byte_count += count_serialized_bytes(member);
+  }
+  return byte_count;
 }
 
 void append_json(const nlohmann::ordered_json& value, std::string& text) {
   if (value.is_binary()) {
     text.append(value.get_binary().begin(), value.get_binary().end());
-  } else if (value.is_object() && has_serialized_member(value)) {
+  } else if (count_serialized_bytes(value) > 0) {
     char separator = '{';
     for (const auto& [key, member] : value.items()) {
       text += std::exchange(separator, ',') + format_json(key) + ':';
@@ -32,6 +33,8 @@ void append_json(const nlohmann::ordered_json& value, std::string& text) {
 
 std::string format_json(const nlohmann::ordered_json& value) {
   std::string text;
+  // The margin is for the other members, so that a long text is not copied to twice its capacity.
+  text.reserve(count_serialized_bytes(value) * 5 / 4);
   append_json(value, text);
   return text;
 }

@@ -6,8 +6,6 @@
 #include <deque>
 #include <utility>
 
-#include "api/api_error.h"
-
 namespace neroli {
 namespace {
 
@@ -15,6 +13,14 @@ constexpr std::size_t kMaxSmallBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxPartBytes = std::size_t{16} << 20;
 constexpr Duration kReservationTimeout = std::chrono::seconds(5);
 constexpr Duration kReservationRetryDelay = std::chrono::milliseconds(20);
+constexpr std::size_t kMaxBorrowedBytes = std::size_t{20} << 20;
+
+ApiError create_memory_error(const MemoryAccountant& accountant, std::size_t byte_count) {
+  const bool is_permanent = byte_count > accountant.get_capacity_bytes();
+  return {is_permanent ? ErrorCode::kInsufficientMemory : ErrorCode::kUnavailable,
+          fmt::format("this node cannot free {} MiB for the request; {}, or raise its --memory",
+                      1 + (byte_count >> 20), is_permanent ? "use a larger node" : "retry")};
+}
 
 }  // namespace
 
@@ -81,10 +87,7 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
     Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
     if (!reservation) {
-      const std::string message =
-          fmt::format("this node cannot free {} MiB for the request; retry, or raise its --memory",
-                      1 + (waiter.byte_count >> 20));
-      return waiter.respond(ApiError(ErrorCode::kUnavailable, message).create_response());
+      return waiter.respond(create_memory_error(accountant_, waiter.byte_count).create_response());
     }
     reserved_bytes_ += waiter.byte_count;
     waiter.produce([this, memory = std::make_shared<MemoryReservation>(std::move(*reservation)),
@@ -138,6 +141,15 @@ std::size_t ReplyBudget::select_part_bytes() const {
   const bool is_full =
       accountant_.get_available_bytes(MemoryClass::kTransient) < get_max_part_bytes();
   return is_full ? std::min(get_max_part_bytes(), kMaxSmallBytes) : get_max_part_bytes();
+}
+
+std::size_t ReplyBudget::limit_job_bytes(std::size_t byte_count) const {
+  const std::size_t max_bytes = accountant_.get_capacity_bytes() / 2;
+  return byte_count <= max_bytes + kMaxBorrowedBytes ? std::min(byte_count, max_bytes) : byte_count;
+}
+
+ApiError ReplyBudget::create_refusal(std::size_t byte_count) const {
+  return create_memory_error(accountant_, byte_count);
 }
 
 const MemoryAccountant& ReplyBudget::get_accountant() const { return accountant_; }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "api/api_error.h"
 #include "http/http_message.h"
 #include "runtime/environment.h"
 
@@ -21,6 +22,11 @@ class ReplyBudget {
   [[nodiscard]] std::size_t get_max_part_bytes() const;
   // Returns that size, or on a full node one that is granted nevertheless.
   [[nodiscard]] std::size_t select_part_bytes() const;
+  // Returns the reservation for one job that needs `byte_count` bytes. Such large requests run one
+  // at a time, so they can also use a part of the memory that is set aside for the fixed buffers.
+  [[nodiscard]] std::size_t limit_job_bytes(std::size_t byte_count) const;
+  // Returns the error with which reserve_bytes refuses `byte_count` bytes.
+  [[nodiscard]] ApiError create_refusal(std::size_t byte_count) const;
   [[nodiscard]] const MemoryAccountant& get_accountant() const;
 
   // Calls `produce` once `byte_count` bytes are reserved. `produce` calls its argument once,

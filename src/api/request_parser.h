@@ -18,7 +18,7 @@ namespace neroli {
 inline constexpr std::size_t kMaxBatchEntryCount = 1000;
 inline constexpr std::size_t kMaxBatchBodySize = std::size_t{4} << 20;
 // Has room for the largest record in hexadecimal.
-inline constexpr std::size_t kMaxImportBodySize = (2 * kMaxRecordBytes) + 1024;
+inline constexpr std::size_t kMaxImportBodySize = (2 * kMaxImportedRecordBytes) + 1024;
 
 // Returns the names of the parameters that say how to read a puzzle.
 std::vector<std::string_view> list_check_parameters();

@@ -40,6 +40,12 @@ class RetryPolicy {
     backoff_ = kInitialBackoff;
   }
 
+  // Returns true if `reply` is final for entry `index`, because no node has the memory.
+  bool is_refused_by_all_nodes(std::size_t index, const JobReply& reply) {
+    return reply.exceeds_node_memory &&
+           ++refusal_counts_[index] >= cluster_.get_attempts_per_pass();
+  }
+
   // Throws UnavailableError once a pass over the nodes has failed, and the failures have lasted for
   // the client's retry_timeout. The time before the first one can be that of a blocked output.
   void prepare_retry(const std::string& last_error) {
@@ -65,6 +71,7 @@ class RetryPolicy {
   static constexpr milliseconds kMaxFailureInterval{15'000};
 
   FailoverClient& cluster_;
+  std::map<std::size_t, std::size_t> refusal_counts_;  // By the index of the entry.
   std::size_t failure_count_ = 0;
   Clock::time_point failure_time_;
   Clock::duration outage_duration_{};
@@ -128,7 +135,8 @@ void JobClient::resolve_entries(const std::string& path, const std::string& list
       std::vector<Json> items;
       for (std::size_t index = 0; index < replies.size() && items.size() < max_item_count;
            ++index) {
-        if (!is_retryable_status(replies[index].status)) continue;
+        if (!is_retryable_status(replies[index].status) || replies[index].exceeds_node_memory)
+          continue;
         indices.push_back(index);
         items.push_back(entries[index]);
       }
@@ -149,7 +157,8 @@ void JobClient::resolve_entries(const std::string& path, const std::string& list
       }
       std::optional<JobReply> failure;
       for (std::size_t index = 0; index < batch.size(); ++index) {
-        if (is_retryable_status(batch[index].status)) {
+        if (is_retryable_status(batch[index].status) &&
+            !retry_policy.is_refused_by_all_nodes(indices[index], batch[index])) {
           failure = std::move(batch[index]);
         } else {
           replies[indices[index]] = std::move(batch[index]);
@@ -197,7 +206,9 @@ void JobClient::wait_for_jobs(std::span<JobReply> replies, milliseconds poll_int
     std::vector<JobReply> batch = send_batch("/v1/batch/get", "ids", job_ids, poll_interval);
     std::optional<std::string> retry_reason;
     for (std::size_t index = 0; index < batch.size(); ++index) {
-      if (is_retryable_status(batch[index].status)) {
+      if (is_retryable_status(batch[index].status) &&
+          !retry_policy.is_refused_by_all_nodes(pending_replies[index] - replies.data(),
+                                                batch[index])) {
         retry_reason = batch[index].error;
         continue;
       }
@@ -278,7 +289,9 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
     replies.push_back(
         {.status = entry.at("status"),
          .job = std::move(entry["job"]),
-         .error = entry.contains("error") ? entry.at("error").value("message", "") : ""});
+         .error = entry.contains("error") ? entry.at("error").value("message", "") : "",
+         .exceeds_node_memory =
+             entry.value("/error/code"_json_pointer, "") == "insufficient_memory"});
   }
   return replies;
 }

@@ -20,6 +20,7 @@ struct JobReply {
   int status = 0;     // The HTTP status of this entry; is_retryable_status means "unknown".
   Json job;           // Null unless the status is 2xx.
   std::string error;  // Empty if the status is 2xx.
+  bool exceeds_node_memory = false;  // Only a node with more memory can answer.
 
   [[nodiscard]] bool is_pending() const { return is_pending_job(job); }
 };
@@ -43,7 +44,8 @@ class JobClient {
                                     const std::function<void(std::size_t)>& on_progress);
 
   // Updates `replies` until none is pending. Calls `on_update` first, and then at least once per
-  // `poll_interval` while the cluster answers. Tolerates outages of at least two minutes.
+  // `poll_interval` while the cluster answers. Tolerates outages of at least two minutes. A
+  // job that no node has the memory to report gets status 503.
   void wait_for_jobs(std::span<JobReply> replies, std::chrono::milliseconds poll_interval,
                      const std::function<void()>& on_update);
 

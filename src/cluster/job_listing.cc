@@ -51,23 +51,30 @@ std::pair<std::vector<ListKey>, std::vector<Record>> select_records(
 }  // namespace
 
 // A long solution takes about 6 times its stored size in a Job, and 3.5 times as JSON, and both
-// have spare capacity. One job at a time is also a parsed record.
+// have spare capacity. One job at a time is also a parsed record. Most of that is a constant per
+// move, so long labels take less.
 ReplyPart JobListing::select_reply_part(std::span<const JobId> ids, std::size_t max_bytes) const {
   constexpr std::size_t kFixedBytes = 2048;
   constexpr std::size_t kParsedBytesPerStoredByte = 10;
   constexpr std::size_t kPuzzleCopyCount = 4;
+  constexpr std::size_t kMaxStatisticsBytes = std::size_t{64} << 10;
   const RecordIndex& index = context_.replica.get_index();
   ReplyPart part;
   std::size_t parsed_bytes = 0;
   for (const JobId& id : ids) {
     std::size_t puzzle_bytes = index.get_puzzle_size(id);
     std::size_t other_bytes = index.get_record_size(id) - puzzle_bytes;
+    std::size_t move_count = index.get_move_count(id);
     if (index.get_version(id).state < RecordState::kComplete) {
       const JobId solution_id = compute_solution_record_id(id);
       // Its copy of the puzzle is read, but not decoded.
       puzzle_bytes += index.get_puzzle_size(solution_id) / 2;
       other_bytes += index.get_record_size(solution_id) - index.get_puzzle_size(solution_id);
+      move_count = index.get_move_count(solution_id);
     }
+    if (move_count > 0)
+      other_bytes =
+          std::min(other_bytes, (other_bytes / 3) + (8 * move_count) + kMaxStatisticsBytes);
     const std::size_t new_parsed_bytes =
         std::max(parsed_bytes, other_bytes * kParsedBytesPerStoredByte);
     const std::size_t job_bytes = kFixedBytes + (puzzle_bytes * kPuzzleCopyCount) +

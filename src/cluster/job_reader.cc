@@ -49,12 +49,36 @@ void JobReader::read_records(const std::vector<JobId>& ids, const RecordsCallbac
     if (context_.replica.get_stored_version(id).state >= RecordState::kComplete) continue;
     record_ids.push_back(compute_solution_record_id(id));
   }
-  replicator_.read_records(
-      record_ids, [callback, job_count = ids.size()](std::optional<std::vector<Record>> records) {
-        for (std::size_t index = 0; records && index < job_count; ++index) {
-          Record& record = (*records)[index];
-          if (record && record->summary.is_solution_record) record = nullptr;
-        }
+  replicator_.read_records(record_ids, [this, callback, job_count = ids.size()](
+                                           std::optional<std::vector<Record>> records) {
+    for (std::size_t index = 0; records && index < job_count; ++index) {
+      Record& record = (*records)[index];
+      if (record && record->summary.is_solution_record) record = nullptr;
+    }
+    records ? quarantine_copies(std::move(*records), callback) : callback(std::nullopt);
+  });
+}
+
+void JobReader::quarantine_copies(std::vector<Record> records, const RecordsCallback& callback) {
+  const RecordIndex& record_index = context_.replica.get_index();
+  std::vector<std::size_t> indices;
+  std::vector<Record> quarantined_records;
+  for (std::size_t index = 0; record_index.get_quarantined_count() > 0 && index < records.size();
+       ++index) {
+    if (get_version(records[index]).state != RecordState::kComplete) continue;
+    const std::optional<JobId> source_id = find_source_job_id(*records[index]);
+    if (!source_id || record_index.get_version(*source_id).state != RecordState::kQuarantined)
+      continue;
+    indices.push_back(index);
+    quarantined_records.push_back(quarantine_copy(*records[index]));
+  }
+  if (indices.empty()) return callback(std::move(records));
+  replicator_.write_records(
+      quarantined_records, {},
+      [callback, indices, records = std::move(records)](const auto& committed) mutable {
+        if (!committed) return callback(std::nullopt);
+        for (std::size_t index = 0; index < indices.size(); ++index)
+          records[indices[index]] = (*committed)[index];
         callback(std::move(records));
       });
 }

@@ -21,6 +21,10 @@ class JobReader {
   // Passes one record or null per ID, followed by the solution records, in one read of a majority.
   void read_records(const std::vector<JobId>& ids, const RecordsCallback& callback);
 
+  // Passes `records`, after it has quarantined on a majority those that repeat the result of a
+  // quarantined job. The callback may run inside the call.
+  void quarantine_copies(std::vector<Record> records, const RecordsCallback& callback);
+
   // Passes the progress of those of `jobs` that have started and not ended. In these two methods,
   // the callback may run inside the call.
   void gather_progress(const std::vector<Job>& jobs,

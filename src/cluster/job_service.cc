@@ -73,13 +73,16 @@ class ReplicatedJobService final : public JobService {
 
   void submit_jobs(std::vector<JobSubmission> submissions, std::size_t max_result_bytes,
                    ServiceCallback<std::vector<Job>> callback) override {
-    admission_.admit_jobs(std::move(submissions), max_result_bytes,
-                          forward_errors<std::vector<Record>>(
-                              callback, [this, callback](const std::vector<Record>& records) {
-                                std::vector<Job> jobs = convert_to_jobs(records);
-                                reader_.add_local_progress(jobs);
-                                callback(std::move(jobs));
-                              }));
+    const auto send_jobs = [this, callback](const std::vector<Record>& records) {
+      std::vector<Job> jobs = convert_to_jobs(records);
+      reader_.add_local_progress(jobs);
+      callback(std::move(jobs));
+    };
+    admission_.admit_jobs(
+        std::move(submissions), max_result_bytes,
+        forward_errors<std::vector<Record>>(callback, [=, this](std::vector<Record> records) {
+          reader_.quarantine_copies(std::move(records), require_majority(callback, send_jobs));
+        }));
   }
 
   [[nodiscard]] ReplyPart select_reply_part(std::span<const std::string> job_ids,
@@ -290,7 +293,16 @@ class ReplicatedJobService final : public JobService {
       } catch (const InputError& error) {
         return reject_argument(callback, error.what());
       }
-      write_records(std::move(selected_records), callback);
+      // A search can have ended since the read.
+      const auto check_committed = [=, this](const std::vector<Record>& committed_records) {
+        try {
+          plan_import(records, committed_records);
+        } catch (const InputError& error) {
+          return reject_argument(callback, error.what());
+        }
+        callback(std::monostate());
+      };
+      replicator_.write_records(selected_records, {}, require_majority(callback, check_committed));
     };
     try {
       plan_import(records, stored_records);  // A claim can already store a record.

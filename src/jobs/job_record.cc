@@ -44,8 +44,12 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
                      fields.tag().substr(0, kMaxTagBytes)};
   summary.puzzle_size = fields.canonical_puzzle().size();
   summary.is_solution_record = !fields.solved_job_id().empty();
-  if (static_cast<RecordState>(fields.state()) != RecordState::kComplete) return summary;
   const stored::Result& result = fields.outcome().result();
+  for (const stored::Move& move : result.solution().moves()) {
+    if (move.piece_source() != 0)
+      summary.omitted_bytes += get_move_piece(result.solution(), move).size();
+  }
+  if (static_cast<RecordState>(fields.state()) != RecordState::kComplete) return summary;
   if (result.has_optimal_moves())
     summary.optimal_moves = static_cast<std::int64_t>(result.optimal_moves());
   if (result.reachable_positions() > 0)
@@ -63,6 +67,21 @@ Record index_record(const stored::JobRecord& fields, std::string bytes) {
                                          decode_options(fields), fields.is_reusable()),
       .bytes = std::move(bytes),
       .summary = summarize_job(fields)});
+}
+
+stored::Solution& get_mutable_solution(stored::JobRecord& fields) {
+  return *fields.mutable_outcome()->mutable_result()->mutable_solution();
+}
+
+// Reverses compact_record.
+Record expand_record(const StoredRecord& record) {
+  stored::JobRecord fields = parse_fields(record);
+  stored::Solution& solution = get_mutable_solution(fields);
+  for (stored::Move& move : *solution.mutable_moves()) {
+    if (move.piece_source() != 0) move.set_piece(get_move_piece(solution, move));
+    move.clear_piece_source();
+  }
+  return encode_record(std::move(fields), record.version.state);
 }
 
 }  // namespace
@@ -165,6 +184,21 @@ Record clear_reusable_flag(const Record& record) {
   return encode_record(std::move(fields), record->version.state);
 }
 
+Record compact_record(const Record& record) {
+  if (record->bytes.size() <= kMaxRecordBytes) return record;
+  stored::JobRecord fields = parse_fields(*record);
+  if (!fields.outcome().result().has_solution()) return record;
+  std::map<std::string, std::uint32_t> first_move_numbers;
+  std::uint32_t move_number = 0;
+  for (stored::Move& move : *get_mutable_solution(fields).mutable_moves()) {
+    const auto [entry, is_first] = first_move_numbers.try_emplace(move.piece(), ++move_number);
+    if (is_first) continue;
+    move.clear_piece();
+    move.set_piece_source(entry->second);
+  }
+  return encode_record(std::move(fields), record->version.state);
+}
+
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second) {
   const SearchOutcome first_outcome = decode_outcome(first);
   const SearchOutcome second_outcome = decode_outcome(second);
@@ -182,20 +216,36 @@ Record merge_record_pair(const Record& first, const Record& second) {
     return higher;
   }
   stored::JobRecord fields = parse_fields(*higher);
-  const stored::Outcome other_outcome = parse_fields(*lower).outcome();
+  const stored::JobRecord other_fields = parse_fields(*lower);
+  if (other_fields.yields_to_search() && fields.is_reusable()) return higher;
+  const stored::Outcome& other_outcome = other_fields.outcome();
   if (have_equal_results(fields.outcome(), other_outcome)) {
     record_probe("records_equal_results_merged");
     return higher;
   }
   record_probe("records_quarantined");
-  if (higher->bytes.size() + lower->bytes.size() < kMaxRecordBytes) {
+  if (higher->bytes.size() + lower->bytes.size() + lower->summary.omitted_bytes < kMaxRecordBytes) {
     *fields.mutable_conflicting_outcome() = other_outcome;
   }
   fields.set_error(fmt::format(
       "quarantined: two searches returned different results (node {}: {} positions, node {}: {} "
       "positions); check those machines, then submit the puzzle with another key and force",
-      fields.driver_id(), fields.outcome().result().reachable_positions(),
-      parse_fields(*lower).driver_id(), other_outcome.result().reachable_positions()));
+      fields.driver_id(), fields.outcome().result().reachable_positions(), other_fields.driver_id(),
+      other_outcome.result().reachable_positions()));
+  return encode_record(std::move(fields), RecordState::kQuarantined);
+}
+
+std::optional<JobId> find_source_job_id(const StoredRecord& record) {
+  const std::string source_id = parse_fields(record).reused_job_id();
+  return source_id.size() == sizeof(JobId) ? std::optional(decode_job_id(source_id)) : std::nullopt;
+}
+
+Record quarantine_copy(const StoredRecord& record) {
+  stored::JobRecord fields = parse_fields(record);
+  fields.set_error(fmt::format(
+      "quarantined: it repeats the result of the quarantined job {}; submit the puzzle with "
+      "another key",
+      boost::algorithm::hex_lower(fields.reused_job_id())));
   return encode_record(std::move(fields), RecordState::kQuarantined);
 }
 
@@ -264,6 +314,7 @@ std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
 }
 
 std::string format_exported_record(const StoredRecord& record) {
+  if (record.summary.omitted_bytes > 0) return format_exported_record(*expand_record(record));
   return std::string(parse_fields(record).solution_only() ? kSolutionOnlyExportPrefix
                                                           : kExportPrefix) +
          format_digest_and_bytes(record);
@@ -276,6 +327,8 @@ Record parse_exported_record(std::string_view line) {
   try {
     Record record =
         decode_record(decode_hexadecimal(line.substr(line.rfind(':') + 1)).value_or(""));
+    // The memory for an import is reserved by the size of its text.
+    if (record->summary.omitted_bytes > 0) throw CorruptDataError("a move has no piece label");
     if (format_digest_and_bytes(*record) == line.substr(kExportPrefix.size())) return record;
   } catch (const CorruptDataError& error) {
     throw InputError(fmt::format("record is corrupt: {}", error.what()));

@@ -15,8 +15,9 @@ namespace neroli {
 
 // A larger result fails its job.
 inline constexpr std::size_t kMaxOutcomeBytes = std::size_t{16} << 20;
-// A larger record is not imported, because it might not fit into a message between nodes.
+// An import compacts a larger record, because it might not fit into a message between nodes.
 inline constexpr std::size_t kMaxRecordBytes = kMaxMessageSize - (std::size_t{2} << 20);
+inline constexpr std::size_t kMaxImportedRecordBytes = std::size_t{500} << 20;
 
 // A null Record stands for a job of which there is no record.
 using Record = std::shared_ptr<const StoredRecord>;
@@ -49,12 +50,22 @@ stored::JobRecord parse_fields(const StoredRecord& record);
 // Returns `record` without is_reusable.
 Record clear_reusable_flag(const Record& record);
 
+// Returns `record`, or an equivalent one that has each piece label once if it exceeds
+// kMaxRecordBytes. Only release 0.4.0 and earlier wrote such records.
+Record compact_record(const Record& record);
+
 // Compares everything but the statistics.
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second);
 
 // Returns the higher of two records of one job, or a quarantined record if both are complete and
-// their results differ. Commutative; either record may be null.
+// their results differ, unless the lower one yields to the search of the higher one. Commutative;
+// either record may be null.
 Record merge_record_pair(const Record& first, const Record& second);
+
+// Returns the ID of the job whose result the complete `record` repeats, if there is one.
+std::optional<JobId> find_source_job_id(const StoredRecord& record);
+// Returns the quarantined record of a job that repeats the result of a quarantined job.
+Record quarantine_copy(const StoredRecord& record);
 
 // Returns the cancelled record of the job. One with `progress` outranks one without.
 Record create_cancellation(const StoredRecord& record, const SearchProgress& progress);

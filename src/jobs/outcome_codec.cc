@@ -1,5 +1,7 @@
 #include "jobs/outcome_codec.h"
 
+#include <utility>
+
 namespace neroli {
 namespace {
 
@@ -76,6 +78,13 @@ void encode_result(const PuzzleResult& result, stored::Result& encoded) {
   }
 }
 
+const std::string& get_move_piece(const stored::Solution& solution, const stored::Move& move) {
+  const std::uint32_t number = move.piece_source();
+  return number == 0 || std::cmp_greater(number, solution.moves_size())
+             ? move.piece()
+             : solution.moves(static_cast<int>(number - 1)).piece();
+}
+
 PuzzleResult decode_result(const stored::Result& encoded) {
   PuzzleResult result;
   result.reachable_positions = encoded.reachable_positions();
@@ -84,8 +93,9 @@ PuzzleResult decode_result(const stored::Result& encoded) {
   if (encoded.has_solvable()) result.solvable = encoded.solvable();
   if (encoded.has_optimal_moves()) result.optimal_moves = encoded.optimal_moves();
   if (encoded.has_solution()) result.solution.emplace();
+  if (result.solution) result.solution->reserve(encoded.solution().moves_size());
   for (const stored::Move& move : encoded.solution().moves()) {
-    result.solution->push_back({move.piece(), move.path()});
+    result.solution->push_back({get_move_piece(encoded.solution(), move), move.path()});
   }
   return result;
 }

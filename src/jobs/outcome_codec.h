@@ -9,6 +9,8 @@
 namespace neroli {
 
 void encode_result(const PuzzleResult& result, stored::Result& encoded);
+// Resolves the piece_source of `move`.
+const std::string& get_move_piece(const stored::Solution& solution, const stored::Move& move);
 PuzzleResult decode_result(const stored::Result& encoded);
 
 void encode_progress(const SearchProgress& progress, stored::Progress& encoded);

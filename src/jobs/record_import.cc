@@ -53,6 +53,11 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   fields.set_tag(stored_fields.tag());
   fields.set_priority(stored_fields.priority());
   fields.clear_is_reusable();
+  if (state == RecordState::kComplete) {
+    // The outcome of a search has a higher generation.
+    fields.set_yields_to_search(true);
+    fields.clear_generation();
+  }
   return encode_record(std::move(fields), state);
 }
 

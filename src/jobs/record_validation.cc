@@ -139,7 +139,7 @@ void validate_record(const StoredRecord& record) {
 Record parse_valid_record(std::string_view line) {
   Record record;
   try {
-    record = parse_exported_record(line);
+    record = compact_record(parse_exported_record(line));
     validate_record(*record);
     return record;
   } catch (const InputError& error) {

@@ -4,16 +4,19 @@ Never regenerate the fixture. Release 0.4.0 wrote its data directories, backup.j
 ended-jobs.jsonl, which is its output of `status --json`. The directories also hold the job
 huge-label, whose result aborted two of the nodes. invalid-backup.json is from a cluster of release
 0.3.0 that had imported backup.json, and had then completed a job with 0 positions.
+LARGE_BACKUP is from a single node of release 0.4.0, and has a result of 65 MiB.
 """
 
 import hashlib
 import json
+import lzma
 import shutil
 
 from support import HUARONG_DAO, NODE_RESOURCES, PARKING, REPOSITORY, CommandTest, run_tests
 from upgrade_test import NONCE_PATTERN
 
 FIXTURE = REPOSITORY / "tests" / "fixtures" / "records-0.4.0.tar.xz"
+LARGE_BACKUP = FIXTURE.with_name("large-result-0.4.0.json.xz")
 INVALID_JOB_ID = "e6219558d269e1fe90ec39bc0d4622dac9efb5cba3f84ce7d4e7ab9a3f5b9f8c"
 SIDE = 32
 
@@ -119,6 +122,21 @@ class BackupTest(CommandTest):
         self.use_new_cluster("second", 3)
         self.run_neroli("import", "backup.json")
         self.assertEqual(self.run_json("jobs"), expected_jobs)
+
+    def test_result_that_exceeds_a_message_is_restored(self):
+        text = lzma.decompress(LARGE_BACKUP.read_bytes()).decode()
+        config = self.start_cluster("new", 3, ("--threads", 1, "--memory", "2GiB"))
+        self.environment["NEROLI_CONFIG"] = str(config)
+        self.run_neroli("import", self.write_file("backup.json", text))
+        [job] = self.run_json("jobs", "--timeout", 300)
+        self.assertEqual({move["piece"] for move in job["result"]["solution"]}, {"A" * 130_000})
+        exported = json.loads(self.run_neroli("export", "--timeout", 300).stdout)
+        self.assertTrue(exported["records"] == json.loads(text)["records"])
+
+        self.run_neroli("cluster", "down", "--dir", "new")
+        self.run_neroli("cluster", "up", "--dir", "new", *NODE_RESOURCES)
+        errors = self.run_neroli("result", job["id"], "--timeout", 1, expected_status=3).stderr
+        self.assertIn("use a larger node, or raise its --memory", errors)
 
     def test_label_length_is_limited(self):
         for length, status in ((64, 0), (65, 2)):

@@ -42,7 +42,7 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         pass
 
 
-class FailoverTest(CommandTest):
+class MockClusterCase(CommandTest):
     def setUp(self):
         super().setUp()
         self.requests = []
@@ -64,6 +64,8 @@ class FailoverTest(CommandTest):
         self.addCleanup(server.shutdown)
         return server.server_port
 
+
+class FailoverTest(MockClusterCase):
     def test_unknown_outcomes_are_retried_on_other_nodes_with_the_same_key(self):
         self.replies = [DISCONNECT, (503, ERROR), create_batch_reply(429), create_batch_reply(202)]
         self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
@@ -126,6 +128,18 @@ class FailoverTest(CommandTest):
             self.replies = [refusal, create_batch_reply(202), create_batch_reply(202)]
             self.run_neroli("submit", PARKING, PARKING, "--timeout", 1)
             self.assertEqual([len(body["entries"]) for _, _, body in self.requests], [2, 1, 1])
+
+    def test_job_that_no_node_can_report_fails_only_its_entry(self):
+        error = {"code": "insufficient_memory", "message": "scripted size"}
+        refusal = {"status": 503, "error": error}
+        [ended] = create_batch_reply(200, state="cancelled")[1]["entries"]
+        for first_replies in ([], [create_batch_reply(202, 202)]):
+            self.replies = [*first_replies, (200, {"entries": [refusal, ended]})]
+            self.replies += [(200, {"entries": [refusal]})] * 2
+            config = ("--config", self.environment["NEROLI_CONFIG"])
+            rows = self.run_json("solve", PARKING, PARKING, *config, expected_status=3)
+            self.assertEqual([row["state"] for row in rows], ["unknown", "cancelled"])
+            self.assertEqual((rows[0]["error"], self.replies), ("scripted size", []))
 
     def test_polling_reuses_the_connection(self):
         self.replies = [create_batch_reply(200)] * 3 + [create_batch_reply(200, state="cancelled")]

@@ -26,6 +26,13 @@ void publish_scripted_solution(TestCluster& cluster, const Job& job) {
   cluster.simulator.run_for(1s);
 }
 
+void quarantine_job(TestCluster& cluster, const Job& job) {
+  stored::JobRecord fields = read_job_fields(cluster, job);
+  fields.mutable_outcome()->mutable_result()->set_goal_positions(1);
+  get_value(cluster.call_service<std::monostate>(
+      0, &JobService::write_records, std::vector{encode_record(fields, RecordState::kComplete)}));
+}
+
 TEST(ResultReuseTest, InvalidOutcomeFailsItsJobAndInvalidSolutionIsNotShown) {
   TestCluster cluster(3);
   const Job job = cluster.submit_job(0, "held invalid");
@@ -58,15 +65,64 @@ TEST(ResultReuseTest, ReusesNeitherAQuarantinedResultNorItsCopyNorItsSolution) {
   cluster.simulator.run_for(1s);
   ASSERT_EQ(cluster.submit_job(1, "held").reused_job_id, job.id);
 
-  stored::JobRecord fields = read_job_fields(cluster, job);
-  fields.mutable_outcome()->mutable_result()->set_goal_positions(1);
-  get_value(cluster.call_service<std::monostate>(
-      0, &JobService::write_records, std::vector{encode_record(fields, RecordState::kComplete)}));
+  quarantine_job(cluster, job);
   cluster.simulator.run_for(3s);
   ASSERT_EQ(cluster.count_holders(job.id, RecordState::kQuarantined), 3);
   for (const JobOptions options : {JobOptions{}, JobOptions{.solution_only = true}}) {
     EXPECT_FALSE(get_value(cluster.submit_jobs(1, {{"", "held", "", options}})).at(0).outcome);
   }
+}
+
+TEST(ResultReuseTest, QuarantineReachesTheCopiesOfAResult) {
+  TestCluster cluster(3);
+  const Job job = cluster.solve_job(0, "small");
+  const JobSubmission repeated{"", "small", "key", {}};
+  const Job copy = cluster.submit_job(0, "small");
+  ASSERT_EQ(copy.reused_job_id, job.id);
+  ASSERT_EQ(get_value(cluster.submit_jobs(0, {repeated})).at(0).reused_job_id, job.id);
+  quarantine_job(cluster, job);
+  cluster.simulator.run_for(3s);
+  EXPECT_THAT(get_value(cluster.get_job(1, copy.id)).error, HasSubstr("quarantined job " + job.id));
+  EXPECT_GE(cluster.count_holders(copy.id, RecordState::kQuarantined), 2);
+  EXPECT_EQ(get_value(cluster.submit_jobs(0, {repeated})).at(0).state, JobState::kFailed);
+}
+
+TEST(ResultReuseTest, NodeThatHasMissedAQuarantineDoesNotReuseTheResult) {
+  for (const JobOptions options : {JobOptions{}, JobOptions{.solution_only = true}}) {
+    TestCluster cluster(3);
+    const Job job = cluster.submit_job(0, "held");
+    publish_scripted_solution(cluster, job);
+    cluster.get_search(0).complete_search(job.id);
+    cluster.simulator.run_for(1s);
+    ASSERT_TRUE(get_value(cluster.get_job(2, job.id)).outcome);
+    cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
+    quarantine_job(cluster, job);
+    cluster.simulator.get_network().heal_links();
+    ASSERT_EQ(cluster.get_stored_state(2, job.id), RecordState::kComplete);
+    EXPECT_FALSE(get_value(cluster.submit_jobs(2, {{"", "held", "", options}})).at(0).has_ended());
+  }
+}
+
+TEST(ResultReuseTest, FalseResultThatIsImportedAsTheSearchEndsQuarantinesNoJob) {
+  std::size_t searched_count = 0;
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    TestCluster cluster(3, seed);
+    const Job job = cluster.submit_job(0, "held");
+    cluster.simulator.run_for(100ms);
+    stored::JobRecord fields = read_job_fields(cluster, job);
+    fields.set_generation(seed % 3);
+    fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
+    cluster.simulator.schedule_action(seed * seed * 1us, [&] {
+      if (cluster.get_search(0).get_progress(job.id)) cluster.get_search(0).complete_search(job.id);
+    });
+    import_fields(cluster, 1, fields, RecordState::kComplete);
+    cluster.simulator.run_for(3s);
+    const Job ended = get_value(cluster.get_job(2, job.id));
+    ASSERT_EQ(ended.state, JobState::kComplete) << "seed=" << seed;
+    searched_count += ended.outcome->result == compute_scripted_result("held") ? 1 : 0;
+  }
+  EXPECT_GT(searched_count, 0);
+  EXPECT_LT(searched_count, 60);
 }
 
 TEST(ResultReuseTest, ReusesAResultWithMoreFieldsWithoutThem) {

@@ -16,16 +16,16 @@ def format_grid(cell_index, background):
     return [cells[index : index + SIDE] for index in range(0, len(cells), SIDE)]
 
 
-def create_ring_puzzle(label_length):
+def create_ring_puzzle(label_length, row_count=15, column_count=30):
     """Returns a winding ring with one empty cell, which one piece travels halfway around."""
     ring = []
-    for row in range(0, 12, 2):
-        columns = list(range(2, SIDE))[:: -1 if row % 4 else 1]
+    for row in range(0, row_count, 2):
+        columns = list(range(2, column_count))[:: -1 if row % 4 else 1]
         ring += [(row, column) for column in columns] + [(row + 1, columns[-1])]
-    ring[-1:] = [(10, 1), *((row, 0) for row in range(10, -1, -1)), (0, 1)]
+    ring[-1:] = [(row_count - 1, 1), *((row, 0) for row in range(row_count - 1, -1, -1)), (0, 1)]
 
     def draw_pieces(cells):
-        grid = [["#"] * SIDE for _ in range(11)]
+        grid = [["#"] * column_count for _ in range(row_count)]
         for row, column in ring:
             grid[row][column] = "."
         for index, (row, column) in enumerate(cells):
@@ -135,12 +135,21 @@ class RequestIsolationTest(ClusterTestCase):
         self.start_cluster(1, "--memory=64MiB")
         self.call_api("POST", "/v1/records", 200, {"records": records})
 
-    def test_result_that_the_driver_cannot_report_completes_its_job(self):
+    def test_result_of_megabytes_is_read_and_reused_on_the_smallest_node(self):
         self.start_cluster(1, "--memory=64MiB")
-        job = self.submit_job(create_ring_puzzle(label_length=64))
-        reply = self.call_api("GET", JOB_PATH, 503, id=job["id"], wait=60)
-        self.assertIn("--memory", reply["error"]["message"])
-        self.assertEqual(self.call_api("GET", "/v1/jobs", 200, state="failed")["jobs"], [])
+        puzzle = create_ring_puzzle(label_length=64)
+        job_id = self.submit_job(puzzle)["id"]
+        wait_until(
+            lambda: self.call_api("GET", "/v1/jobs", 200, state="queued,running")["jobs"] == [],
+            "the job has ended",
+        )
+        result = self.call_api("GET", JOB_PATH, 200, id=job_id)["result"]
+        self.assertGreater(len(json.dumps(result)), 2 << 20)
+        [entry] = self.post_batch("get", {"ids": [job_id]})
+        self.assertEqual(entry["job"]["result"], result)
+        entries = self.post_batch("submit", {"entries": [{"puzzle": puzzle}] * 2})
+        self.assertEqual([entry["job"]["result"] for entry in entries], [result] * 2)
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
 
     def test_imported_queue_beyond_the_limit_can_be_listed(self):
         self.start_cluster(1, "--memory=1GiB")

@@ -22,8 +22,6 @@ add_known_bug(large_puzzle_memory timing "peak RSS" large_puzzle_memory.py)
 add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_volume.py)
 add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_volume.py --case
               majority)
-add_known_bug(large_result_unreadable timing "cannot free" large_result_unreadable.py)
-add_known_bug(large_result_ends_solve timing "result_count=1" large_result_unreadable.py --case solve)
 add_known_bug(matrices_time_limit timing "failed at depth=0" matrices_time_limit.py)
 add_known_bug(small_job_delay timing "small job is (queued|running)" small_job_delay.py)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)

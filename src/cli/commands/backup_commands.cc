@@ -103,8 +103,8 @@ class ImportTally {
 // A node can lack the memory for a large record, which must not keep back the other records.
 void import_large_record(const Options& options, const Json& line, ImportTally& tally) {
   const auto report_refusal = std::bind_front(&ImportTally::report_refusal, &tally);
-  if (line.get_ref<const std::string&>().size() > 2 * kMaxRecordBytes) {
-    return report_refusal(line, fmt::format("it exceeds {} MiB", kMaxRecordBytes >> 20));
+  if (line.get_ref<const std::string&>().size() > 2 * kMaxImportedRecordBytes) {
+    return report_refusal(line, fmt::format("it exceeds {} MiB", kMaxImportedRecordBytes >> 20));
   }
   try {
     connect_to_cluster(options).import_records({&line, 1}, report_refusal);

@@ -99,8 +99,9 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   entry.submitted_at_us = record.submitted_at_us;
   entry.reachable_positions = summary.reachable_positions;
   entry.optimal_moves = static_cast<std::int32_t>(summary.optimal_moves);
-  entry.record_size = record.bytes.size();
-  entry.puzzle_share = 256 * summary.puzzle_size / (record.bytes.size() + 1);
+  const std::size_t record_size = record.bytes.size() + summary.omitted_bytes;
+  entry.record_size = record_size;
+  entry.puzzle_share = 256 * summary.puzzle_size / (record_size + 1);
   entry.is_committed = false;
   entry.is_solution_record = summary.is_solution_record;
   const RecordVersion previous = std::exchange(entry.version, record.version);
@@ -128,6 +129,11 @@ std::size_t RecordIndex::get_record_size(const JobId& id) const {
 std::size_t RecordIndex::get_puzzle_size(const JobId& id) const {
   const Entry* const entry = find_entry(id);
   return entry == nullptr ? 0 : std::size_t{entry->record_size} * entry->puzzle_share / 256;
+}
+
+std::size_t RecordIndex::get_move_count(const JobId& id) const {
+  const Entry* const entry = find_entry(id);
+  return entry == nullptr ? 0 : std::max(entry->optimal_moves, 0);
 }
 
 bool RecordIndex::contains_versions(const RecordIndex& other) const {

@@ -68,10 +68,9 @@ void copy_stored_result(const stored::JobRecord& source, stored::JobRecord& fiel
 }
 
 // A solution record stays complete when its job is quarantined.
-bool is_solution_of_quarantined_job(const Replica& replica, const stored::JobRecord& source) {
-  return !source.solved_job_id().empty() &&
-         replica.get_stored_version(decode_job_id(source.solved_job_id())).state ==
-             RecordState::kQuarantined;
+JobId get_searched_job_id(const StoredRecord& source) {
+  return source.summary.is_solution_record ? decode_job_id(parse_fields(source).solved_job_id())
+                                           : source.id;
 }
 
 }  // namespace
@@ -152,7 +151,27 @@ void Admission::select_submissions(const std::shared_ptr<Batch>& batch,
   batch->submissions.resize(count);
   stored_results.resize(count);
   batch->stored_results = std::move(stored_results);
-  assignments_.choose_drivers(count, std::bind_front(&Admission::propose_batch, this, batch));
+  verify_sources(batch);
+}
+
+void Admission::verify_sources(const std::shared_ptr<Batch>& batch) {
+  const auto choose_drivers = [this, batch] {
+    assignments_.choose_drivers(batch->submissions.size(),
+                                std::bind_front(&Admission::propose_batch, this, batch));
+  };
+  std::vector<Proposal> reads;
+  for (const Record& source : batch->stored_results) {
+    if (source) reads.push_back({get_searched_job_id(*source), nullptr, /*needs_round=*/true});
+  }
+  if (reads.empty()) return choose_drivers();
+  replicator_.commit_proposals(std::move(reads), {}, [=, this](const auto& records) {
+    if (!records) return batch->callback(create_unavailable_error(context_));
+    auto record = records->begin();
+    for (Record& source : batch->stored_results) {
+      if (source && get_version(*record++).state == RecordState::kQuarantined) source = nullptr;
+    }
+    choose_drivers();
+  });
 }
 
 Record Admission::create_record(const Batch& batch, std::size_t index, const JobId& id,
@@ -173,8 +192,7 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   if (!batch.stored_results[index])
     return encode_record(std::move(fields), RecordState::kSubmitted);
   const stored::JobRecord source = parse_fields(*batch.stored_results[index]);
-  if (!can_reuse_result(source, submission) ||
-      is_solution_of_quarantined_job(context_.replica, source)) {
+  if (!can_reuse_result(source, submission)) {
     return encode_record(std::move(fields), RecordState::kSubmitted);
   }
   copy_stored_result(source, fields);

@@ -46,6 +46,8 @@ class Admission {
   // Shortens the batch to fit `max_result_bytes`, and proposes it.
   void select_submissions(const std::shared_ptr<Batch>& batch, std::size_t max_result_bytes,
                           std::vector<Record> stored_results);
+  // Drops the stored results of jobs that a majority shows as quarantined, and proposes the batch.
+  void verify_sources(const std::shared_ptr<Batch>& batch);
   void propose_batch(const std::shared_ptr<Batch>& batch, const std::vector<ProcessId>& drivers);
   // Each of `selected_records` is the same element of `new_records`, or an earlier record.
   void commit_batch(Batch& batch, const std::vector<Record>& new_records,

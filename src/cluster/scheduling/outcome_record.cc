@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -38,6 +39,8 @@ Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outc
                              RecordValidator validator) {
   try {
     stored::JobRecord complete_fields = fields;
+    // It outranks a result that an import writes meanwhile.
+    complete_fields.set_generation(std::max(fields.generation(), 1U));
     *complete_fields.mutable_outcome() = encode_outcome(outcome);
     return encode_reusable_record(std::move(complete_fields), validator);
   } catch (const InputError& error) {
