@@ -15,4 +15,6 @@ stop for 60 s. Refusing to start searches was rejected: small jobs would wait fo
 
 **Tests.** `PlannedStopTest.JobThatStartsDuringTheAnalysisIsHandedOver` and `JobThatStartsDuringAHandoverIsHandedOver` fail without the fix.
 
-**Still open.** A job that starts or grows during that last handover is recovered, and repeats at most the work done since.
+**The last handover.** A job that started or grew during it was still recovered. The node now keeps adding searches that
+have grown, but starts no new job during that handover, which bounds the stop as well. Such a job waits for the exit, and
+its change of driver counts in `recoveries`. `JobThatArrivesDuringTheLastHandoverRepeatsNoWork` shows it.

@@ -13,3 +13,17 @@ answered had none.
 **Cost.** A large job can show as `queued` until the coordinator's first answer arrives.
 
 **Test.** `JobProgressTest.WaitingForTheCoordinatorIsNoSearchTime`.
+
+## Waiting for a thread
+
+**Found by** a model that tested the fix of the table budget. A job with forced matrices and `max_seconds=4` failed at
+depth 0 beside another job.
+
+**Cause.** With little spare memory, the tasks of two jobs do not run beside each other. The first step waited almost 4 s
+behind the other job's table construction, and that counted as search time.
+
+**Fix.** The driver measures the time in which the job has queued tasks and no running one, and subtracts it.
+
+**Cost.** On a shared node, `max_seconds` allows more wall time.
+
+**Test.** `JobProgressTest.WaitingForAThreadIsNoSearchTime`.

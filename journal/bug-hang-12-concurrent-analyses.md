@@ -11,7 +11,22 @@ searches gave up theirs.
 **Fix.** An analysis that lacks memory beside other analyses or searches starts again and runs alone. Large analyses run one per thread,
 and give up their slots. The limit of 64 applies only to the jobs of packs.
 
-**Cost.** An analysis can run twice. A small job still waits while earlier large jobs of its class run their first
-depths, because nothing tells them apart before that.
+**Cost.** An analysis can run twice.
 
 **Tests.** `AnalysisTaskTest` and `SearchSlotTest`.
+
+## A queue of large jobs
+
+**Found by** a model that tested that fix. A small job still waited for the first depths of all earlier large jobs, and
+for their ends if those had filled the memory for searches.
+
+**Cause.** The queue is ordered by priority and age, and only its search showed that a job is small.
+
+**Fix.** While large jobs delay the queue, the driver computes a cheap forecast of each queued job. Two jobs of each of
+two size classes may pass. Behind 80 large jobs, the small one took 0.5 s.
+
+**Rejected.** Starting the newest job on trial: one that proves large keeps its memory, or must repeat its work.
+
+**Cost.** Milliseconds per delayed job. A narrow search whose forecast exceeds 67 million positions still waits.
+
+**Test.** `SmallJobTest.PassesLargeJobsThatFillTheMemoryForSearches`.

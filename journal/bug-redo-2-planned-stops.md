@@ -13,4 +13,6 @@
 
 **Cost.** A paused job runs about three steps per handover on other jobs' machines. A stop can wait for an analysis.
 
-**Still open.** An analysis that outlasts the 60 s of a stop is lost, and the next driver repeats the search.
+**A long analysis** outlasted the 60 s of a stop, and the next driver repeated the search. After 45 s, the driver now
+sends the search's outcome with its request for a successor, which only analyzes it. That adds a field to the wire
+protocol. `AnalysisThatOutlastsTheStopMovesWithoutItsSearch` shows it.

@@ -38,8 +38,16 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
   }
 }
 
+void RunningJob::start_job() {
+  request_.searched_outcome ? start_analysis() : driver_->start_job();
+}
+
 SearchProgress RunningJob::get_search_progress() const {
   SearchProgress progress = driver_->get_progress();
+  if (analysis_ && progress.depth_histogram.empty()) {
+    progress.depth_histogram = request_.searched_outcome->result.depth_histogram;
+    progress.positions_so_far = request_.searched_outcome->result.reachable_positions;
+  }
   if (analysis_ && analysis_->is_waiting())
     progress.waiting_reason = "other jobs are using the threads or the memory of its driver";
   return progress;
@@ -72,14 +80,20 @@ SearchProgress RunningJob::get_progress() const {
 }
 
 void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outcome) {
-  const SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
+  SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
   if (searched == nullptr || !request_.options.analyze) return end_job(std::move(outcome));
-  is_analyzing_distributed_search_ = !searched->statistics.timeline.empty();
-  auto complete_job = [this, analyzed = *searched](PuzzleAnalysis analysis) mutable {
+  request_.searched_outcome = std::make_shared<SearchOutcome>(std::move(*searched));
+  start_analysis();
+}
+
+void RunningJob::start_analysis() {
+  auto complete_job = [this](PuzzleAnalysis analysis) {
+    SearchOutcome analyzed = *request_.searched_outcome;
     analyzed.analysis = std::move(analysis);
     end_job(std::move(analyzed));
   };
-  analysis_.emplace(environment_, analysis_load_, request_.canonical_puzzle, searched->result,
+  analysis_.emplace(environment_, analysis_load_, request_.canonical_puzzle,
+                    request_.searched_outcome->result,
                     AnalysisTask::Callbacks{std::move(complete_job),
                                             std::bind_front(&RunningJob::end_job, this)});
   if (analysis_->is_large()) host_.release_slot(request_.job_id);

@@ -19,16 +19,22 @@ class RunningJob {
   RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
              AnalysisLoad& analysis_load, SearchRequest request, std::function<void()> handle_end);
 
+  void start_job();
   [[nodiscard]] std::shared_ptr<JobDriver> get_driver() const { return driver_; }
   [[nodiscard]] SearchProgress get_progress() const;
   [[nodiscard]] bool is_analyzing_distributed_search() const {
-    return is_analyzing_distributed_search_;
+    return analysis_ && request_.searched_outcome->statistics.bytes_sent > 0;
+  }
+  // Precondition: is_analyzing_distributed_search().
+  void hand_over_analysis() {
+    host_.hand_over_analysis(request_.job_id, *request_.searched_outcome);
   }
 
  private:
   [[nodiscard]] SearchProgress get_search_progress() const;
   void enforce_time_limit();
   void handle_search_end(std::variant<SearchOutcome, std::string> outcome);
+  void start_analysis();
   void end_job(std::variant<SearchOutcome, std::string> outcome);
 
   Environment& environment_;
@@ -40,7 +46,6 @@ class RunningJob {
   JobForecaster forecaster_;
   std::optional<AnalysisTask> analysis_;
   std::unique_ptr<Timer> time_limit_timer_;
-  bool is_analyzing_distributed_search_ = false;
 };
 
 }  // namespace neroli

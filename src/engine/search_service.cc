@@ -5,14 +5,20 @@
 #include <set>
 #include <utility>
 
+#include "base/errors.h"
+#include "design/forecast/placement_count.h"
 #include "engine/driver/planned_stop.h"
 #include "engine/running_job.h"
+#include "puzzle/canonical_form.h"
 
 namespace neroli {
 namespace {
 
 constexpr Duration kSweepInterval = std::chrono::seconds(1);
 constexpr std::uint64_t kSweepsPerFileListing = 10;
+// An analysis that moves starts again, so a stopping node gives it most of its 60 s.
+constexpr Duration kMaxAnalysisWait = std::chrono::seconds(45);
+constexpr Duration kAnalysisHandoverInterval = std::chrono::seconds(1);
 
 class NodeMemberService : public MemberService {
  public:
@@ -73,13 +79,16 @@ class NodeSearchService : public SearchService {
   void start_search(SearchRequest request) override {
     const std::string job_id = request.job_id;
     if (jobs_.contains(job_id)) return;
+    // The next driver starts it. A job that this node has taken over must be passed on.
+    if (planned_stop_ && !planned_stop_->admits_new_jobs() && request.earlier_driver_count == 0)
+      return;
     if (const std::optional<NodeId> lost_id = request.lost_driver_id) {
       exclusions_.record_failed_links({{node_.get_resources().node_id, *lost_id}});
     }
     const auto erase_job = [this, job_id] { jobs_.erase(job_id); };
     jobs_.try_emplace(job_id, node_, host_, exclusions_, analysis_load_, std::move(request),
                       erase_job);
-    jobs_.at(job_id).get_driver()->start_job();
+    jobs_.at(job_id).start_job();
   }
 
   void stop_search(const std::string& job_id) override {
@@ -88,6 +97,7 @@ class NodeSearchService : public SearchService {
   }
 
   void hand_over_searches(std::function<void()> completion) override {
+    schedule_analysis_handover(kMaxAnalysisWait);
     PlannedStop::DrivenJobs driven_jobs{
         .request_handover =
             [this](const std::string& job_id) {
@@ -96,6 +106,23 @@ class NodeSearchService : public SearchService {
         .has_pending_analysis = [this] { return has_pending_analysis(); }};
     planned_stop_ =
         std::make_unique<PlannedStop>(node_, std::move(driven_jobs), std::move(completion));
+  }
+
+  void estimate_positions(std::string canonical_puzzle,
+                          std::function<void(std::optional<double>)> completion) override {
+    constexpr std::size_t kEffortDivisor = 32;
+    Environment& environment = node_.get_environment();
+    const auto count = std::make_shared<std::optional<double>>();
+    environment.compute_executor->submit_short_work(
+        [count, text = std::move(canonical_puzzle), accountant = environment.memory_accountant] {
+          const MemoryReservation reservation = accountant.charge_bytes(kEstimateMemoryBytes);
+          try {
+            *count = estimate_position_count(deserialize_puzzle(text), kEffortDivisor);
+          } catch (const InputError&) {
+            count->reset();  // The search reports the error.
+          }
+        },
+        [count, completion = std::move(completion)] { completion(*count); });
   }
 
   [[nodiscard]] std::optional<SearchProgress> get_progress(
@@ -112,8 +139,17 @@ class NodeSearchService : public SearchService {
     return job != jobs_.end() && job->second.get_driver()->handle_leave(node_id);
   }
 
-  // An analysis cannot move, and its successor would repeat the search. Without a majority, its
-  // result could not be stored.
+  // Each request goes to another successor.
+  void schedule_analysis_handover(Duration delay) {
+    analysis_handover_timer_ = node_.get_environment().clock->start_timer(delay, [this] {
+      for (auto& [job_id, job] : jobs_) {
+        if (job.is_analyzing_distributed_search()) job.hand_over_analysis();
+      }
+      schedule_analysis_handover(kAnalysisHandoverInterval);
+    });
+  }
+
+  // Without a majority, an analysis could neither store its result nor move.
   bool has_pending_analysis() {
     for (const auto& [job_id, job] : jobs_) {
       if (job.is_analyzing_distributed_search()) awaited_job_ids_.insert(job_id);
@@ -134,6 +170,7 @@ class NodeSearchService : public SearchService {
   std::map<std::string, RunningJob> jobs_;
   std::set<std::string> awaited_job_ids_;  // By a node that stops.
   std::unique_ptr<PlannedStop> planned_stop_;
+  std::unique_ptr<Timer> analysis_handover_timer_;
 };
 
 }  // namespace

@@ -13,6 +13,8 @@
 
 namespace neroli {
 
+struct SearchOutcome;
+
 struct SearchRequest {
   std::string job_id;            // Lowercase hexadecimal.
   std::string canonical_puzzle;  // From serialize_puzzle (puzzle/canonical_form.h).
@@ -21,6 +23,8 @@ struct SearchRequest {
   std::uint32_t earlier_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
   std::optional<NodeId> lost_driver_id = std::nullopt;
+  // Not null if the previous driver has finished the search, so that only the analysis remains.
+  std::shared_ptr<const SearchOutcome> searched_outcome = nullptr;
 };
 
 // How one depth spent its time. Durations are means over the nodes that took part.
@@ -70,6 +74,7 @@ struct SearchProgress {
   double elapsed_seconds = 0;  // Excludes the time for which the job has waited.
   std::optional<double> estimated_positions = std::nullopt;
   std::optional<double> estimated_remaining_seconds = std::nullopt;
+  double thread_wait_seconds = 0;  // For which its tasks on this node have waited behind others.
 };
 
 // What a job that has outgrown one core asks for.
@@ -112,6 +117,8 @@ class SearchHost : public MemberHost {
   virtual void release_share(const std::string& job_id) = 0;
   // Lets another search start, because the rest of this one is a large analysis.
   virtual void release_slot(const std::string& job_id) = 0;
+  // Asks another node to drive the job, and to analyze `outcome`. The request may have no effect.
+  virtual void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) = 0;
   // Publishes the optimal solution of a search that continues. Only the first call counts.
   virtual void report_solution(const std::string& job_id, std::vector<Move> solution) = 0;
   // Exactly one of these two ends each search that is not stopped.
@@ -138,6 +145,11 @@ class SearchService : public MemberService {
   virtual void start_search(SearchRequest request) = 0;
   // Stops driving the job. Its log stays until is_job_ended holds.
   virtual void stop_search(const std::string& job_id) = 0;
+
+  // Passes a rough count of the puzzle's positions, if it finds one, to `completion`. That runs
+  // later.
+  virtual void estimate_positions(std::string canonical_puzzle,
+                                  std::function<void(std::optional<double>)> completion) = 0;
 
   // Returns std::nullopt unless this node drives the job.
   [[nodiscard]] virtual std::optional<SearchProgress> get_progress(

@@ -7,7 +7,6 @@ function(add_known_bug name kind symptom script)
 endfunction()
 
 # The longest tests start first.
-add_known_bug(stop_during_long_analysis timing "is_repeated=True" stop_during_long_analysis.py)
 add_known_bug(frequent_kills timing "no new depth" repeated_failures.py)
 add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(frequent_wipes timing "restarts at depth 0" repeated_failures.py --fault wipe
@@ -22,8 +21,6 @@ add_known_bug(large_puzzle_memory timing "peak RSS" large_puzzle_memory.py)
 add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_volume.py)
 add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_volume.py --case
               majority)
-add_known_bug(matrices_time_limit timing "failed at depth=0" matrices_time_limit.py)
-add_known_bug(small_job_delay timing "small job is (queued|running)" small_job_delay.py)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)

@@ -39,5 +39,17 @@ TEST(JobProgressTest, WaitingForTheCoordinatorIsNoSearchTime) {
   EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
 }
 
+TEST(JobProgressTest, WaitingForAThreadIsNoSearchTime) {
+  for (const std::size_t depth : {std::size_t{0}, kFaultDepth}) {
+    LargeJob job(create_large_job_scenario(1, 1), get_large_job_puzzle());
+    job.submit_job(0, {.max_seconds = 4});
+    if (depth > 0) job.wait_for_depth(0, depth);
+    // As another job's long task does. The event thread continues.
+    job.cluster.simulator.block_executor(0, ExecutorKind::kCompute, 8s);
+    const Job ended = job.wait_for_end(0);
+    EXPECT_TRUE(ended.outcome) << ended.error;
+  }
+}
+
 }  // namespace
 }  // namespace neroli::simulation

@@ -110,6 +110,15 @@ TEST(PlannedStopTest, DriverFinishesTheAnalysisOfADistributedSearch) {
   expect_no_repeated_work(job, 1);
 }
 
+TEST(PlannedStopTest, AnalysisThatOutlastsTheStopMovesWithoutItsSearch) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  run_until_analysis(job);
+  job.cluster.simulator.block_executor(0, ExecutorKind::kCompute, 1h);
+  EXPECT_GT(terminate_nodes(job, {0}), 30s);
+  expect_no_repeated_work(job, 1);
+  EXPECT_TRUE(job.wait_for_end(1).outcome.value().analysis);
+}
+
 TEST(PlannedStopTest, JobThatStartsDuringTheAnalysisIsHandedOver) {
   LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
   run_until_analysis(job);
@@ -127,6 +136,28 @@ TEST(PlannedStopTest, JobThatStartsDuringAHandoverIsHandedOver) {
     job.submit_job(0, {.max_positions = 100'000});
   });
   expect_no_repeated_work(job, 1);
+}
+
+TEST(PlannedStopTest, JobThatArrivesDuringTheLastHandoverRepeatsNoWork) {
+  for (Duration delay = 0ms; delay < 2s; delay += 250ms) {
+    RunningJob job(create_long_job_scenario(3, 1), 5);
+    Simulator& simulator = job.simulator;
+    std::size_t depth = 0;  // Of the last job, when the node stops.
+    terminate_nodes(job, {0}, [&] {
+      // The handover of this job outlasts that of the first.
+      simulator.run_for(500ms);
+      job.submit_job(0, {.max_positions = 100'000});
+      simulator.run_for(delay);
+      job.submit_job(0, {.max_positions = 200'000});
+      job.wait_for_job(1, [&](const Job& current) {
+        if (!simulator.is_running(0)) return true;
+        if (current.progress) depth = current.progress->depth_histogram.size();
+        return false;
+      });
+    });
+    const std::uint64_t recovery_count = job.verify_result(1).recoveries;
+    EXPECT_TRUE(depth == 0 || recovery_count == 0) << "delay=" << delay / 1ms << " ms";
+  }
 }
 
 TEST(PlannedStopTest, RecoveriesAreCountedAcrossAStopOfAllNodes) {

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/probe.h"
+#include "jobs/outcome_codec.h"
 
 namespace neroli {
 namespace {
@@ -19,7 +20,8 @@ constexpr Duration kDriverPingTimeout = std::chrono::milliseconds(150);
 
 void request_driver_handover(const Environment& environment, Gatherer& gatherer,
                              const Membership& membership, const std::string& job_id,
-                             NodeId driver_id, std::uint64_t attempt_id, bool is_planned) {
+                             NodeId driver_id, std::uint64_t attempt_id, bool is_planned,
+                             const SearchOutcome* searched_outcome) {
   std::vector<NodeId> candidates = membership.list_nodes(NodeState::kReady);
   std::erase(candidates, driver_id);
   if (candidates.empty()) return;
@@ -34,6 +36,8 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
   request.mutable_handover()->set_job_id(decode_hexadecimal(job_id).value_or(""));
   request.mutable_handover()->set_driver_id(driver_id);
   request.mutable_handover()->set_is_planned(is_planned);
+  if (searched_outcome != nullptr)
+    *request.mutable_handover()->mutable_searched_outcome() = encode_outcome(*searched_outcome);
   gatherer.gather_replies(
       {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
       [](const GatherReplies&) {});
@@ -50,7 +54,10 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
     return;
   }
   const bool is_resignation = origin == request.driver_id();
-  const auto pass_check = [this, id, suspect = *assignment, is_resignation,
+  std::shared_ptr<const SearchOutcome> outcome;
+  if (request.has_searched_outcome())
+    outcome = std::make_shared<SearchOutcome>(decode_outcome(request.searched_outcome()));
+  const auto pass_check = [this, id, suspect = *assignment, is_resignation, outcome,
                            is_planned = request.is_planned(),
                            remaining_count = std::make_shared<int>(is_resignation ? 1 : 2)] {
     const Assignments::Assignment* current = assignments_.find_assignment(id);
@@ -64,7 +71,7 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
     ++context_.metrics.jobs_reassigned;
     const Environment& environment = context_.environment;
     take_over_job_(change_driver(*suspect.record, {environment.node_id, environment.boot_id}),
-                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id));
+                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome);
   };
   replicator_.read_records({id}, [pass_check](const auto& records) {
     if (records) pass_check();

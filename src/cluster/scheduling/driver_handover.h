@@ -5,22 +5,25 @@
 #include <utility>
 
 #include "cluster/scheduling/assignments.h"
+#include "jobs/search_service.h"
 
 namespace neroli {
 
 // Asks one node to replace `driver_id`. All members of one attempt ask the same node.
 void request_driver_handover(const Environment& environment, Gatherer& gatherer,
                              const Membership& membership, const std::string& job_id,
-                             NodeId driver_id, std::uint64_t attempt_id, bool is_planned);
+                             NodeId driver_id, std::uint64_t attempt_id, bool is_planned,
+                             const SearchOutcome* searched_outcome = nullptr);
 
 // Gives a large job to another driver as soon as its members find the driver silent, or the driver
 // resigns. It needs no coordinator, which may be the same node. A lost request costs only time: the
 // coordinator replaces a dead driver, and a live one repeats the failure.
 class DriverHandover {
  public:
-  // Receives the uncommitted record that names this node, and the driver that it replaces
-  // unless that one still works.
-  using TakeoverHandler = std::function<void(const Record&, std::optional<NodeId> lost_driver_id)>;
+  // Receives the uncommitted record that names this node, the driver that it replaces
+  // unless that one still works, and any SearchRequest::searched_outcome.
+  using TakeoverHandler = std::function<void(const Record&, std::optional<NodeId> lost_driver_id,
+                                             std::shared_ptr<const SearchOutcome>)>;
 
   DriverHandover(RecordContext context, Membership& membership, Replicator& replicator,
                  const Assignments& assignments, TakeoverHandler take_over_job)

@@ -18,6 +18,10 @@ constexpr std::size_t kMinSearchCount = 4;
 // Large jobs leave their slots to others. Each keeps a frontier while it waits, so the jobs of a
 // pack get only this many of those slots.
 constexpr std::size_t kMaxExemptSearchCount = 64;
+// The searches of one size class that can start before the earlier jobs of the queue.
+constexpr std::size_t kPassingSearchCount = 2;
+// The queue is estimated once no search that started without an estimate has ended for this long.
+constexpr Duration kEstimateDelay = milliseconds(100);
 // The state and the tasks of a started search, and its tables, which grow with the puzzle.
 constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
 constexpr std::size_t kSearchBytesPerRecordByte = 5;
@@ -68,11 +72,11 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
     const JobRank rank = compute_job_rank(*assignment->record);
     jobs_.emplace(id, DrivenJob{assignment->record, rank, submission_time});
     if (is_full_mesh(context_.environment)) commit_submission(assignment->record);
-    queue_.insert(rank);
+    queue_.add_job(rank);
     return schedule_starts();
   }
   if (found == jobs_.end()) return;
-  queue_.erase(found->second.rank);
+  queue_.remove_job(found->second.rank);
   if (found->second.solution_timer) commit_solution(found->second);
   jobs_.erase(found);
   share_client_.release_share(id);
@@ -89,10 +93,14 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   schedule_starts();
 }
 
-void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_driver_id) {
+void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
+                              std::shared_ptr<const SearchOutcome> searched_outcome) {
   observe_record(record, std::nullopt);
   const auto found = jobs_.find(record->id);
-  if (found != jobs_.end()) found->second.lost_driver_id = lost_driver_id;
+  if (found != jobs_.end()) {
+    found->second.lost_driver_id = lost_driver_id;
+    found->second.searched_outcome = std::move(searched_outcome);
+  }
   commit_record(record, {});
 }
 
@@ -115,8 +123,12 @@ void Scheduler::record_search_count() {
 // The SearchService must not be called from inside a SearchHost method.
 void Scheduler::schedule_starts() {
   record_search_count();
-  if (start_timer_ || queue_.empty()) return;
+  if (start_timer_ || queue_.is_empty()) return;
   start_timer_ = context_.environment.clock->start_timer({}, [this] { start_searches(); });
+}
+
+bool Scheduler::is_large_job(const JobId& id) const {
+  return share_client_.has_request(id) || jobs_.at(id).has_released_slot;
 }
 
 // The searches of a higher class do not count, so that a pack does not delay a single job.
@@ -127,8 +139,7 @@ bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
   for (const JobId& id : running_ids_) {
     if (jobs_.at(id).rank.scheduling_class > scheduling_class) continue;
     ++running_count;
-    if (share_client_.has_request(id) || jobs_.at(id).has_released_slot)
-      ++(share_client_.has_machines(id) ? granted_count : waiting_count);
+    if (is_large_job(id)) ++(share_client_.has_machines(id) ? granted_count : waiting_count);
   }
   const Environment& environment = context_.environment;
   if (running_count < kMinSearchCount) return true;
@@ -140,11 +151,26 @@ bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
   return running_count < slot_count + granted_count + waiting_count;
 }
 
+// A few jobs of each size class pass the queue, however many larger ones have started.
+std::optional<JobRank> Scheduler::find_startable_job() const {
+  if (queue_.is_empty()) return std::nullopt;
+  if (const JobRank first = queue_.get_first_job(); can_start_search(first.scheduling_class))
+    return first;
+  const std::optional<JobRank> smallest = queue_.find_smallest_job();
+  if (!smallest) return std::nullopt;
+  const std::size_t running_count = std::ranges::count_if(running_ids_, [&](const JobId& id) {
+    return jobs_.at(id).size_class == queue_.get_size_class(*smallest);
+  });
+  return running_count < kPassingSearchCount ? smallest : std::nullopt;
+}
+
 void Scheduler::start_searches() {
   start_timer_.reset();
-  while (!queue_.empty() && can_start_search(queue_.begin()->scheduling_class)) {
-    const JobId id = queue_.extract(queue_.begin()).value().id;
-    const DrivenJob& job = jobs_.at(id);
+  while (const std::optional<JobRank> rank = find_startable_job()) {
+    const JobId id = rank->id;
+    DrivenJob& job = jobs_.at(id);
+    job.size_class = queue_.get_size_class(*rank);
+    queue_.remove_job(*rank);
     const stored::JobRecord fields = parse_fields(*job.record);
     running_ids_.insert(id);
     record_search_count();
@@ -153,9 +179,32 @@ void Scheduler::start_searches() {
                            .canonical_puzzle = fields.canonical_puzzle(),
                            .options = decode_options(fields),
                            .earlier_driver_count = fields.generation(),
-                           .lost_driver_id = job.lost_driver_id});
+                           .lost_driver_id = job.lost_driver_id,
+                           .searched_outcome = std::move(job.searched_outcome)});
   }
-  has_backlog_ = has_backlog_ || queue_.size() >= kMinBacklogSize;
+  has_backlog_ = has_backlog_ || queue_.get_size() >= kMinBacklogSize;
+  estimate_queued_job();
+}
+
+// An estimate takes as long as a small search, so only a queue that large jobs delay gets them.
+void Scheduler::estimate_queued_job() {
+  const std::optional<JobRank> rank = queue_.find_unestimated_job();
+  if (is_estimating_ || !rank ||
+      std::ranges::none_of(running_ids_, std::bind_front(&Scheduler::is_large_job, this)))
+    return;
+  Clock& clock = *context_.environment.clock;
+  if (const TimePoint now = clock.get_time(); now < next_estimate_time_) {
+    estimate_timer_ =
+        clock.start_timer(next_estimate_time_ - now, [this] { estimate_queued_job(); });
+    return;
+  }
+  is_estimating_ = true;
+  search_->estimate_positions(parse_fields(*jobs_.at(rank->id).record).canonical_puzzle(),
+                              [this, rank = *rank](std::optional<double> position_count) {
+                                is_estimating_ = false;
+                                queue_.set_estimate(rank, position_count);
+                                schedule_starts();
+                              });
 }
 
 std::vector<NodeId> Scheduler::list_live_nodes() {
@@ -195,6 +244,12 @@ void Scheduler::replace_driver(const std::string& job_id, NodeId driver_id,
                                std::uint64_t attempt_id, bool is_planned) {
   request_driver_handover(context_.environment, context_.gatherer, membership_, job_id, driver_id,
                           attempt_id, is_planned);
+}
+
+void Scheduler::hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) {
+  const Environment& environment = context_.environment;
+  request_driver_handover(environment, context_.gatherer, membership_, job_id, environment.node_id,
+                          environment.generate_random(), /*is_planned=*/true, &outcome);
 }
 
 bool Scheduler::is_job_ended(const std::string& job_id) {
@@ -262,13 +317,15 @@ std::optional<stored::JobRecord> Scheduler::finish_search(const std::string& job
   const DrivenJob& job = jobs_.at(*id);
   stored::JobRecord fields = parse_fields(*job.record);
   const Clock& clock = *context_.environment.clock;
+  if (!job.size_class) next_estimate_time_ = clock.get_time() + kEstimateDelay;
   const std::chrono::duration<double> elapsed =
       job.submission_time ? clock.get_time() - *job.submission_time
                           : clock.get_wall_time().time_since_epoch() -
                                 std::chrono::microseconds(fields.submitted_at_us());
   fields.set_elapsed_seconds(std::max(elapsed.count(), 0.0));
-  if (queue_.empty() && std::ranges::all_of(running_ids_, std::bind_front(&ShareClient::has_request,
-                                                                          &share_client_))) {
+  if (queue_.is_empty() &&
+      std::ranges::all_of(running_ids_,
+                          std::bind_front(&ShareClient::has_request, &share_client_))) {
     has_backlog_ = false;
   }
   schedule_starts();

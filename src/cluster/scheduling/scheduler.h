@@ -11,7 +11,7 @@
 #include "cluster/scheduling/assignments.h"
 
 #include "cluster/scheduling/driver_handover.h"
-#include "cluster/scheduling/job_rank.h"
+#include "cluster/scheduling/job_queue.h"
 #include "cluster/scheduling/share_client.h"
 #include "cluster/scheduling/share_server.h"
 #include "jobs/job_service.h"
@@ -45,6 +45,7 @@ class Scheduler final : public SearchHost {
   void request_share(const std::string& job_id, ShareDemand demand, ShareHandler on_share) override;
   void release_share(const std::string& job_id) override;
   void release_slot(const std::string& job_id) override;
+  void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) override;
   void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
                       bool is_planned) override;
   bool is_job_ended(const std::string& job_id) override;
@@ -59,21 +60,27 @@ class Scheduler final : public SearchHost {
     JobRank rank;
     std::optional<TimePoint> submission_time;
     std::optional<NodeId> lost_driver_id{};
+    std::shared_ptr<const SearchOutcome> searched_outcome{};
     Record committed_record{};  // What the commit of `record` has returned; null until then.
     Record pending_outcome{};   // Waits for `committed_record`.
     std::optional<std::vector<Move>> solution{};
     std::unique_ptr<Timer> solution_timer{};  // Until the commit of `solution` starts.
     bool has_released_slot = false;
+    std::optional<SizeClass> size_class{};       // From the start, if the queue has estimated it.
     std::unique_ptr<Timer> resignation_timer{};  // From the end of the search.
   };
 
   void handle_request(NodeId origin, const std::string& payload,
                       const std::function<void(std::string)>& reply);
-  void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id);
+  void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
+                     std::shared_ptr<const SearchOutcome> searched_outcome);
   void record_search_count();
   void schedule_starts();
   [[nodiscard]] bool can_start_search(SchedulingClass scheduling_class) const;
+  [[nodiscard]] bool is_large_job(const JobId& id) const;
+  [[nodiscard]] std::optional<JobRank> find_startable_job() const;
   void start_searches();
+  void estimate_queued_job();
 
   // Frees the slot of the job's search, and returns the job's fields with its elapsed_seconds.
   // Returns std::nullopt if the search was stopped.
@@ -97,11 +104,14 @@ class Scheduler final : public SearchHost {
   ShareServer share_server_;
   DriverHandover handover_;
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
-  std::set<JobRank> queue_;
+  JobQueue queue_;
   std::set<JobId> running_ids_;
   MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.
   std::unique_ptr<Timer> start_timer_;
+  bool is_estimating_ = false;
+  TimePoint next_estimate_time_ = TimePoint::min();
+  std::unique_ptr<Timer> estimate_timer_;
   std::unique_ptr<SearchService> search_;
 };
 

@@ -205,18 +205,20 @@ std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_b
   return bound > 0 && bound < kMaxPlacementCount ? std::optional(bound) : std::nullopt;
 }
 
-std::optional<double> estimate_position_count(const Puzzle& puzzle) {
+std::optional<double> estimate_position_count(const Puzzle& puzzle, std::size_t effort_divisor) {
   constexpr std::size_t kMaxSuccessorWordCount = 2'000'000;
   constexpr std::size_t kStateBudget = 400'000;
   const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
   const std::size_t words_per_position =
       (space->get_max_move_count() + 1) * space->get_key_word_count();
-  LocalSearch search(space, {.max_positions = kMaxSuccessorWordCount / words_per_position});
+  LocalSearch search(space, {.max_positions = std::max<std::size_t>(
+                                 1, kMaxSuccessorWordCount / effort_divisor / words_per_position)});
   while (search.complete_next_depth()) {
   }
   const auto found_count = static_cast<double>(search.get_position_count());
   if (search.get_state() == LocalSearchState::kComplete) return found_count;
-  const std::optional<double> placement_count = count_placements(puzzle, kStateBudget);
+  const std::optional<double> placement_count =
+      count_placements(puzzle, kStateBudget / effort_divisor);
   return placement_count >= found_count ? placement_count : std::nullopt;
 }
 

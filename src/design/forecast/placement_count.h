@@ -14,8 +14,8 @@ namespace neroli {
 std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_budget);
 
 // Returns the reachable positions of a small puzzle, and otherwise count_placements. Takes about
-// 0.2 s and at most kEstimateMemoryBytes.
-std::optional<double> estimate_position_count(const Puzzle& puzzle);
+// 0.2 s divided by `effort_divisor`, and at most kEstimateMemoryBytes.
+std::optional<double> estimate_position_count(const Puzzle& puzzle, std::size_t effort_divisor = 1);
 
 inline constexpr std::size_t kEstimateMemoryBytes = std::size_t{8} << 20;
 

@@ -67,8 +67,13 @@ SearchProgress JobDriver::get_progress() const {
   progress.node_count = width_;
   progress.elapsed_seconds =
       static_cast<double>(get_sum(state_.counters(), kElapsedMicrosecondCounter)) / 1e6;
+  progress.thread_wait_seconds = std::chrono::duration<double>(get_thread_wait_time()).count();
   progress.waiting_reason = is_waiting_for_tables_ ? kTableBudgetError : waiting_reason_;
   return progress;
+}
+
+Duration JobDriver::get_thread_wait_time() const {
+  return thread_wait_time_->get_total(environment_.clock->get_time());
 }
 
 void JobDriver::begin_attempt(bool is_recovery) {
@@ -88,6 +93,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
       std::make_shared<MemberSelector>(node_, exclusions_, request_.job_id, invite);
   attempt_->member = node_.accept_invite(request_.job_id, environment_.node_id, invite);
   attempt_->member->set_observer(this);
+  thread_wait_time_ = node_.get_counters(request_.job_id)->thread_wait_time;
   try {
     attempt_->member->get_context();
   } catch (const InputError& error) {
@@ -145,8 +151,10 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
                  (environment_.clock->get_time() - recovery_time_) / std::chrono::milliseconds(1));
   }
   attempt_->holder_count = std::max<std::size_t>(attempt_->holder_count, width_);
+  const Duration earlier_wait_time = std::exchange(round_end_wait_time_, get_thread_wait_time());
   add_sum(node_.get_counters(request_.job_id)->pending, kElapsedMicrosecondCounter,
-          elapsed / std::chrono::microseconds(1));
+          (elapsed - std::clamp(round_end_wait_time_ - earlier_wait_time, {}, elapsed)) /
+              std::chrono::microseconds(1));
   if (failure_policy_.record_progress(state.progress())) exclusions_.record_progress();
   attempt_->snapshot_schedule.add_round(state, summary);
   if (solution_keys_.empty()) {

@@ -74,6 +74,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   template <typename Callback>
   auto bind_to_attempt(Callback callback);
 
+  [[nodiscard]] Duration get_thread_wait_time() const;
   void begin_attempt(bool is_recovery);
   void end_attempt();
   void plan_resumption(MemberSelection selection);
@@ -127,6 +128,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::vector<KeyWord> solution_keys_;
   std::vector<DepthTiming> timeline_;
   std::uint32_t width_ = 1;
+  std::shared_ptr<ThreadWaitTime> thread_wait_time_ = std::make_shared<ThreadWaitTime>();
+  Duration round_end_wait_time_{};  // Its total at the end of the last round.
   ShareTracker share_{tuning_};
   std::string waiting_reason_;
   FailurePolicy failure_policy_;

@@ -39,9 +39,8 @@ void PlannedStop::schedule_poll(Duration delay) {
     std::erase_if(driverless_poll_counts_,
                   [&](const auto& entry) { return !driver_ids.contains(entry.first); });
     const bool has_analysis = driven_jobs_ && driven_jobs_->has_pending_analysis();
-    if (driven_jobs_ && adds_late_jobs_) add_late_jobs(driver_ids);
-    // Late jobs alone admit no further ones, or a long queue would prolong the stop to its timeout.
-    adds_late_jobs_ =
+    if (driven_jobs_) add_late_jobs(driver_ids);
+    admits_new_jobs_ =
         has_analysis || std::ranges::any_of(initial_job_ids_, [&](const auto& job_id) {
           return driverless_poll_counts_.contains(job_id);
         });

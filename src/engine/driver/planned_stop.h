@@ -27,6 +27,10 @@ class PlannedStop {
   PlannedStop(SearchNode& node, std::optional<DrivenJobs> driven_jobs,
               std::function<void()> completion);
 
+  // Returns false once only jobs that started or grew after the signal delay the stop. A long queue
+  // would otherwise prolong it to its timeout.
+  [[nodiscard]] bool admits_new_jobs() const { return admits_new_jobs_; }
+
  private:
   void add_late_jobs(const std::map<std::string, NodeId>& driver_ids);
   void schedule_poll(Duration delay);
@@ -36,7 +40,7 @@ class PlannedStop {
   std::optional<DrivenJobs> driven_jobs_;
   std::function<void()> completion_;
   std::set<std::string> initial_job_ids_;
-  bool adds_late_jobs_ = true;
+  bool admits_new_jobs_ = true;
   // By unfinished job: how often in a row its last driver has answered that it no longer drives.
   std::map<std::string, int> driverless_poll_counts_;
   std::size_t running_poll_count_ = 0;

@@ -89,10 +89,15 @@ void AttemptMember::submit_work(
     std::function<void()> work,
     std::function<void(const std::optional<wire::Failure>&)> completion) {
   ++running_work_count_;
+  const Clock& clock = *environment_.clock;
+  counters_.thread_wait_time->record_submission(clock.get_time());
   const auto failure = std::make_shared<std::optional<wire::Failure>>();
   // The worker drops what `work` holds, which can be the last reference to a puzzle's tables.
-  auto run_work = [failure, work = std::move(work), node_id = node_.node_id]() mutable {
+  auto run_work = [failure, work = std::move(work), node_id = node_.node_id,
+                   wait_time = counters_.thread_wait_time, &clock]() mutable {
+    wait_time->record_start(clock.get_time());
     *failure = capture_failure(node_id, std::exchange(work, nullptr));
+    wait_time->record_end(clock.get_time());
   };
   auto finish_work = [this, self = shared_from_this(), context = context_, failure,
                       completion = std::move(completion)]() mutable {

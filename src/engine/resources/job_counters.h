@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 
 #include "engine/protocol/round_summary.h"
 #include "engine/resources/speed_estimate.h"
+#include "engine/resources/thread_wait_time.h"
 #include "runtime/environment.h"
 
 namespace neroli {
@@ -22,6 +24,7 @@ struct JobCounters {
   SumList totals;      // The whole job's, at the last round that this node completed.
   SumList unreported;  // This node's report on the round after that, if that round was aborted.
   SpeedEstimate speed;
+  std::shared_ptr<ThreadWaitTime> thread_wait_time = std::make_shared<ThreadWaitTime>();
   StorageFailures storage_failures;
   TimePoint retired_until = TimePoint::min();  // The node was a straggler, and takes no work.
   // Not yet in any report. By driver, because a concurrent submission starts a second search.
