@@ -27,3 +27,13 @@ behind the other job's table construction, and that counted as search time.
 **Cost.** On a shared node, `max_seconds` allows more wall time.
 
 **Test.** `JobProgressTest.WaitingForAThreadIsNoSearchTime`.
+
+## A pause after a lookahead
+
+**Found by** a model that tested 0.4.1 before its release. A low-priority job failed for `max_seconds` as it resumed.
+
+**Cause.** After a lookahead, a round's time starts at the end of the previous round, and so included the pause.
+
+**Fix.** Resuming or joining moves that time. It costs nothing.
+
+**Test.** `JobProgressTest.PauseAfterALookaheadIsNoSearchTime`.

@@ -51,5 +51,23 @@ TEST(JobProgressTest, WaitingForAThreadIsNoSearchTime) {
   }
 }
 
+TEST(JobProgressTest, PauseAfterALookaheadIsNoSearchTime) {
+  for (const std::size_t depth : {20, 25, 30, 35}) {
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.tuning.min_lookahead_key_count = 1;
+    LargeJob job(scenario, get_large_job_puzzle());
+    const std::string paused_id = job.submit_job(0, {.force = true}, JobPriority::kLow);
+    job.wait_for_depth(0, depth);
+    for (NodeId node_id = 0; node_id < 3; ++node_id) job.submit_job(node_id, {.force = true});
+    job.select_job(paused_id);
+    job.wait_for_job(0, [](const Job& reply) { return reply.state == JobState::kQueued; });
+    const auto is_running = [](const Job& reply) { return reply.state == JobState::kRunning; };
+    const SearchProgress resumed = job.wait_for_job(0, is_running).progress.value();
+    const Job advanced = job.wait_for_depth(0, resumed.depth_histogram.size() + 3);
+    EXPECT_LT(advanced.progress.value().elapsed_seconds, resumed.elapsed_seconds + 10)
+        << "depth=" << depth;
+  }
+}
+
 }  // namespace
 }  // namespace neroli::simulation

@@ -33,6 +33,7 @@ std::optional<ShareDemand> ShareTracker::update_demand(const wire::SearchState& 
 
 bool ShareTracker::clear_demand() {
   share_.reset();
+  max_width_ = UINT32_MAX;
   is_driver_idle_ = false;
   return std::exchange(demand_, std::nullopt).has_value();
 }
@@ -63,7 +64,9 @@ void ShareTracker::add_directives(const wire::SearchState& state, TimePoint now,
       std::find_if_not(member_ids.begin() + 1, member_ids.end(), is_granted) - member_ids.begin();
   if (granted_count > 0) is_driver_idle_ = !is_granted(member_ids.front());
   directives.set_is_driver_idle(is_driver_idle_);
-  directives.set_max_width(std::max(state.width(), granted_width));
+  // state.width() lags behind the limit. Following it upward would widen to revoked slots again.
+  max_width_ = std::max(std::min(state.width(), max_width_), granted_width);
+  directives.set_max_width(max_width_);
 
   const std::uint32_t usable_count = granted_width - (is_driver_idle_ ? 1 : 0);
   const bool is_fragmented =
@@ -74,8 +77,9 @@ void ShareTracker::add_directives(const wire::SearchState& state, TimePoint now,
   }
   mismatch_time_ = mismatch_time_.value_or(now);
   if (usable_count > 0 && now - *mismatch_time_ < tuning_.share_change_delay) return;
-  is_fragmented ? directives.set_requests_suspension(true)
-                : directives.set_max_width(granted_width);
+  if (is_fragmented) return directives.set_requests_suspension(true);
+  max_width_ = granted_width;
+  directives.set_max_width(max_width_);
 }
 
 }  // namespace neroli

@@ -39,6 +39,7 @@ class ShareTracker {
   const SearchTuning& tuning_;
   std::optional<ShareDemand> demand_;
   std::optional<MachineShare> share_;
+  std::uint32_t max_width_ = UINT32_MAX;  // Of the last directives.
   bool is_driver_idle_ = false;
   bool exceeds_table_budget_ = false;
   std::optional<TimePoint> mismatch_time_;  // Since then, the members have not fitted the share.

@@ -56,6 +56,8 @@ void AttemptMember::accept_join(wire::Join join) {
 }
 
 void AttemptMember::resume() {
+  // After a lookahead, a round starts at this time, and must not include the pause.
+  round_end_time_ = environment_.clock->get_time();
   run_and_advance([&] { phase_ = Phase::kReady; });
 }
 
@@ -175,6 +177,7 @@ void AttemptMember::install_join(const wire::Join& join) {
   if (join.state().round() < next_round_) return;
   record_probe("engine.join");
   const Slot slot = find_own_slot(join, environment_);
+  round_end_time_ = environment_.clock->get_time();
   phase_ = Phase::kReady;
   if (!join.has_replay()) {
     table_ = std::make_shared<MemberTable>(get_context(), slot, join.state(),
