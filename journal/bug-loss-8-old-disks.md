@@ -29,3 +29,19 @@
 **Cost.** One more survey per restart: a few milliseconds in a full mesh, and up to 0.5 ms per node in a larger cluster.
 
 **Tests.** `CatchUpTest.OldStoreLosesItsMarkBesideALiveNodeWhoseStoreHangs` and `OldStoreLosesItsMarkInAnInterruptedRestart`.
+
+## A database that is restored alone
+
+**Found by** a model that tested the detection of copies before its release.
+
+**Symptom.** A node whose directory held only a saved `jobs.db` kept its mark, and answered 404 beside a node that had missed the jobs.
+
+**Cause.** Any store without `jobs.db-meta` was taken for one of an earlier release.
+
+**Fix.** The file is written before the migration commits, so a store of version 3 without it is a copy.
+
+**What remains.** A copy from before the upgrade is exactly what the first start of 0.4.1 finds, so only a later boot record on another node shows it. A modification time before the birth time would show some copies, but also every directory that was moved to a new disk for the upgrade.
+
+**Cost.** A damaged `jobs.db-meta` unmarks its store.
+
+**Test.** `SqliteRecordStoreTest.DatabaseWithoutItsMetadataLosesItsReplicaState`.

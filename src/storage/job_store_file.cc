@@ -149,7 +149,8 @@ void verify_absent_database(const std::filesystem::path& path, bool had_records)
 
 }  // namespace
 
-sqlite::Database open_job_store_file(const std::filesystem::path& path) {
+sqlite::Database open_job_store_file(const std::filesystem::path& path,
+                                     const std::function<void()>& before_migration) {
   const StoreMetadata metadata = read_store_metadata(path).value_or(StoreMetadata{});
   const bool had_records = metadata.last_written_version.state != RecordState::kAbsent;
   verify_absent_database(path, had_records);
@@ -173,6 +174,7 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path) {
   }
   if (format_version > 0) verify_structure(database);
   if (had_records) verify_last_write(database, metadata);
+  if (format_version < kFormatVersion && before_migration) before_migration();
   for (std::int64_t version = format_version; version < kFormatVersion; ++version) {
     sqlite::execute_sql(database,
                         fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}",

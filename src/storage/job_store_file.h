@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/errors.h"
 #include "storage/sqlite_database.h"
@@ -17,6 +18,10 @@ class UnknownStoreFormatError : public StorageError {
 // empties its log. Closing the connection writes no checkpoint. Leaves the files unchanged and
 // throws CorruptDataError if they are damaged, UnknownStoreFormatError, or StorageError if they are
 // in use, unreadable or not writable.
-sqlite::Database open_job_store_file(const std::filesystem::path& path);
+//
+// Calls `before_migration`, if set, before it changes an intact store of an earlier format or an
+// empty database.
+sqlite::Database open_job_store_file(const std::filesystem::path& path,
+                                     const std::function<void()>& before_migration = nullptr);
 
 }  // namespace neroli

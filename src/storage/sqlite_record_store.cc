@@ -17,10 +17,20 @@
 namespace neroli {
 namespace {
 
+// Records that the current files are the node's own.
+void adopt_store_files(const std::filesystem::path& path) {
+  renew_store_origin(path);
+  write_store_metadata(path, {read_file_identity(path)}, /*is_synced=*/true);
+}
+
 // The open database. Its constructor throws like open_job_store_file.
 struct StoreConnection {
   explicit StoreConnection(const std::filesystem::path& path)
-      : database(open_job_store_file(path)),
+      : database(open_job_store_file(path,
+                                     [&path] {
+                                       // Only the earlier formats have no metadata.
+                                       if (!read_store_metadata(path)) adopt_store_files(path);
+                                     })),
         table(database.get()),
         monitor(database.get(), path),
         metadata{read_file_identity(path)} {
@@ -30,13 +40,13 @@ struct StoreConnection {
       metadata = *stored_metadata;
       return;
     }
-    if (stored_metadata) {
+    // A salvaged store has no replica state to lose.
+    if (table.read_replica_state() != "") {
       spdlog::warn("job store {} is a copy, so it may lack jobs until it has caught up",
                    path.string());
       monitor.run_transaction([&] { table.write_replica_state(""); });
     }
-    renew_store_origin(path);
-    write_store_metadata(path, metadata, /*is_synced=*/true);
+    adopt_store_files(path);
   }
 
   sqlite::Database database;

@@ -622,6 +622,22 @@ TEST_F(SqliteRecordStoreTest, CopyKeepsItsRecordsAndLosesItsReplicaState) {
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked again");
 }
 
+TEST_F(SqliteRecordStoreTest, DatabaseWithoutItsMetadataLosesItsReplicaState) {
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  const std::string database = read_file(path_);
+  remove_all_files();
+  std::ofstream(path_, std::ios::binary) << database;
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
+}
+
+TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2KeepsItsReplicaState) {
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
+  for (const char* suffix : {"-meta", "-origin"}) std::filesystem::remove(get_path(suffix));
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+}
+
 TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredInPlaceLosesItsReplicaState) {
   for (const bool is_open_during_backup : {false, true}) {
     SCOPED_TRACE(testing::Message() << "is_open_during_backup=" << is_open_during_backup);
