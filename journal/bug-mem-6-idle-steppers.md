@@ -14,3 +14,16 @@ still not charged. Keeping no surplus stepper at all changed nothing.
 **Cost.** A search creates its stepper again after an eviction.
 
 **Tests.** `StepperPoolTest.EvictsIdleSteppersBeyondTheMemoryPlan`.
+
+## The forecast's arrays
+
+**Found by** a model that measured the margins of the tests.
+
+**Symptom.** `cli_limits` failed now and then on busy cores: three open boards of 32 × 32 cells took up to 67 of 64 MiB.
+
+**Cause.** A heap profile showed 8 MiB of arrays for each job's placement count, of which two can run at once.
+
+**Fix.** The groups share the arrays of their last member, and an anchor takes 2 bytes, which leaves 2.5 MiB. The median
+peak fell from 58 to 55 MiB. Evicting runs before the count changed nothing.
+
+**Tests.** `PieceGroupsTest.ArraysOfTheMostPiecesOnTheLargestBoardTakeUnder3MiB`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "puzzle/cell_grid.h"
 #include "puzzle/position.h"
@@ -43,17 +44,25 @@ std::vector<std::size_t> assign_group_ids(const Puzzle& puzzle, std::vector<Boar
   return group_ids;
 }
 
-void count_completions(std::size_t cell_count, PieceGroup& group) {
-  group.emplace_back().completion_counts.assign(cell_count + 1, 1);
-  for (GroupMember& member : group) {
-    member.next_anchors.assign(cell_count + 1, cell_count);
-    for (std::size_t cell = cell_count; cell-- > 0;) {
-      member.next_anchors[cell] = member.anchors[cell] ? cell : member.next_anchors[cell + 1];
-    }
+// Sets the arrays of `member`, whose anchors are known.
+void store_arrays(GroupMember& member, std::vector<double> completion_counts) {
+  const std::size_t cell_count = completion_counts.size() - 1;
+  std::vector<CellIndex> next_anchors(cell_count + 1, static_cast<CellIndex>(cell_count));
+  for (std::size_t cell = cell_count; cell-- > 0;) {
+    next_anchors[cell] =
+        member.anchors[cell] ? static_cast<CellIndex>(cell) : next_anchors[cell + 1];
   }
+  const auto arrays =
+      std::make_shared<const std::pair<std::vector<double>, std::vector<CellIndex>>>(
+          std::move(completion_counts), std::move(next_anchors));
+  member.completion_counts = arrays->first;
+  member.next_anchors = arrays->second;
+  member.storage = arrays;
+}
+
+void count_completions(std::size_t cell_count, PieceGroup& group) {
   for (std::size_t index = group.size() - 1; index-- > 0;) {
-    std::vector<double>& counts = group[index].completion_counts;
-    counts.resize(cell_count + 1);
+    std::vector<double> counts(cell_count + 1);
     std::size_t anchor_distance = 1;  // The least distance to the next member's anchor.
     while (group[index].is_in_lane && (group[index].shape >> anchor_distance).any())
       ++anchor_distance;
@@ -63,6 +72,7 @@ void count_completions(std::size_t cell_count, PieceGroup& group) {
                                   ? group[index + 1].completion_counts[cell + anchor_distance]
                                   : 0);
     }
+    store_arrays(group[index], std::move(counts));
   }
 }
 
@@ -76,6 +86,8 @@ std::vector<PieceGroup> create_piece_groups(const Puzzle& puzzle) {
   for (std::size_t index = 0; index < pieces.size(); ++index) {
     piece_indices[group_ids[index]][pieces[index].piece->start_anchor] = index;
   }
+  GroupMember last_member;
+  store_arrays(last_member, std::vector<double>(puzzle.terrain.size() + 1, 1));
   std::vector<PieceGroup> groups;
   for (const auto& [group_id, indices] : piece_indices) {
     PieceGroup& group = groups.emplace_back();
@@ -84,8 +96,10 @@ std::vector<PieceGroup> create_piece_groups(const Puzzle& puzzle) {
                        anchors[index],
                        /*is_in_lane=*/group_id >= pieces.size(),
                        {},
-                       {}});
+                       {},
+                       nullptr});
     }
+    group.push_back(last_member);
     count_completions(puzzle.terrain.size(), group);
   }
   return groups;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <span>
 #include <vector>
 
 #include "search/moves/reachable_anchors.h"
@@ -12,9 +14,11 @@ struct GroupMember {
   bool is_in_lane = false;
   // Element c counts the ways to give this member and the later ones ascending anchors from cell c
   // on. They may overlap, except in a lane. It has one element more than the board has cells.
-  std::vector<double> completion_counts;
+  std::span<const double> completion_counts;
   // Element c is the first anchor from cell c on, or the cell count. It has the same size.
-  std::vector<std::size_t> next_anchors;
+  std::span<const CellIndex> next_anchors;
+  // Holds both arrays. The last members of all groups share theirs.
+  std::shared_ptr<const void> storage;
 };
 
 // Pieces whose anchors are ascending in every position: the straight pieces of one lane, or
