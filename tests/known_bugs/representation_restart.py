@@ -1,6 +1,6 @@
 """A search must not start again without a fault.
 
-The labels of this lot exceed 65,536 column states. --control omits car A.
+The tables of one bucket of this lot's labels exceed a node of 64 MiB. --control gives it 2 GiB.
 """
 
 import rig
@@ -12,8 +12,8 @@ ROWS = (
 
 
 def check_promise(arguments):
-    rows = (ROWS.replace("A", ".") if arguments.control else ROWS).split()
-    cluster = rig.Cluster(["2GiB"] * 3)
+    rows = ROWS.split()
+    cluster = rig.Cluster(["2GiB" if arguments.control else "64MiB"] * 3)
     text = f'kind = "parking"\ntarget = "X"\nmetric = "step"\nstart = {rows}\n'
     job_id = cluster.submit_job(0, text)["id"]
 

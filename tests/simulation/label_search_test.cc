@@ -4,6 +4,7 @@
 #include <string>
 
 #include "puzzle/canonical_form.h"
+#include "puzzle/formats/test_helpers.h"
 #include "puzzle/resolver.h"
 #include "tests/simulation/large_job.h"
 
@@ -73,6 +74,28 @@ TEST(LabelSearchTest, EnforcesThePositionLimitBeforeItCountsARecord) {
   const Job job = run_lot_job(create_independent_lot(20, 4), {.max_positions = 1000});
   EXPECT_THAT(job.error, HasSubstr("max_positions=1000"));
   EXPECT_GT(get_probe_counts().count("engine.position_limit_within_depth"), 0);
+}
+
+TEST(LabelSearchTest, ReplacesFullTablesWithoutANewSearch) {
+  SolvedPuzzle lot;
+  lot.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({
+      "kind": "parking", "target": "X", "metric": "step", "start": [
+      "AA..", ".B..", ".B..", "....", "..CC", "....", ".D..", ".D..", ".EE.", "....", "XX..",
+      "FF..", "GG.H", "...H", ".J..", ".J..", "....", "....", "...L", "...L", "....", "...."]})"));
+  const JobOptions options{.find_hardest_start = true};
+  const SearchOutcome expected = run_lot_job(lot, options).outcome.value();
+
+  Scenario scenario = create_large_job_scenario(3, 1);
+  for (NodeId node_id = 0; node_id < 3; ++node_id) scenario.memory_capacities[node_id] = 10 << 20;
+  LargeJob job(scenario, lot);
+  const std::uint64_t earlier_count = get_probe_counts()["search.replace_automaton"];
+  job.submit_job(0, options);
+  const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+  EXPECT_GT(get_probe_counts()["search.replace_automaton"], earlier_count);
+  EXPECT_EQ(outcome.result, expected.result);
+  EXPECT_EQ(outcome.hardest_start, expected.hardest_start);
+  EXPECT_EQ(outcome.statistics.representation, RepresentationKind::kLabels);
+  EXPECT_EQ(outcome.statistics.recoveries, 0);
 }
 
 TEST(LabelSearchTest, ChoosesPositionsForASmallLot) {

@@ -102,6 +102,12 @@ void ColumnAutomaton::reserve_memory(std::size_t byte_count) {
   if (used_bytes_ > memory_.get_byte_count()) {
     resize_table_memory(accountant_, memory_, used_bytes_ + kSpareBytes);
   }
+  const auto is_near = [](std::uint64_t count, std::uint64_t limit) {
+    return count > limit / 3 * 2;
+  };
+  if (is_near(state_count_, kStateIdCount) || is_near(alternative_count_, kMaxAlternativeCount) ||
+      is_near(used_bytes_, accountant_.get_capacity_bytes() / kCapacityPerTableByte))
+    is_nearly_full_ = true;
 }
 
 std::span<const Component> ColumnAutomaton::intern_components(std::size_t column,

@@ -78,6 +78,8 @@ class ColumnAutomaton {
   [[nodiscard]] const LabelLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::size_t get_state_count() const { return state_count_.load(); }
   [[nodiscard]] std::size_t get_byte_count() const { return used_bytes_.load(); }
+  // Returns true if what remains of a limit should be left to the buckets in progress.
+  [[nodiscard]] bool is_nearly_full() const { return is_nearly_full_.load(); }
   [[nodiscard]] const ColumnState& get_state(StateId state) const { return states_[state]; }
   [[nodiscard]] int sum_max_costs(std::span<const StateId> states) const {
     int sum = 0;
@@ -173,6 +175,8 @@ class ColumnAutomaton {
   Table<Transition> departures_;
   Table<Conflicts> conflicts_;
   Table<Transition> alternatives_;
+
+  std::atomic<bool> is_nearly_full_ = false;
 
   alignas(64) std::mutex mutex_;
   std::atomic<std::size_t> state_count_ = 0;

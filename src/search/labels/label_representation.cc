@@ -41,8 +41,8 @@ class LabelRepresentation final : public Representation {
         layout_memory_(reserve_layout_memory(layout_, accountant)),
         space_(std::move(space)),
         row_moves_(build_row_moves(layout_)),
-        automaton_(std::make_unique<ColumnAutomaton>(layout_, accountant)),
-        context_{*space_, row_moves_, *automaton_, accountant} {}
+        automata_(std::make_unique<AutomatonSource>(layout_, accountant)),
+        context_{*space_, row_moves_, *automata_, accountant} {}
 
   [[nodiscard]] std::unique_ptr<DepthStepper> create_stepper(
       std::size_t scratch_byte_limit) const override {
@@ -55,17 +55,18 @@ class LabelRepresentation final : public Representation {
     CHECK(role == kCandidateRole && keys.size() == space_->get_key_word_count(),
           "labels can only start a search, but role={} has {} words", static_cast<int>(role),
           keys.size());
-    const PositionAddress address = locate_position(*automaton_, split_key(keys));
+    const std::shared_ptr<ColumnAutomaton> automaton = automata_->get_automaton();
+    const PositionAddress address = locate_position(*automaton, split_key(keys));
     const LaneArray<CellMask> blocked_cells = layout_.list_blocked_cells(address.key);
     Buffer<Label> labels(1);
     labels[0].key = address.key;
     for (std::size_t column = 0; column < layout_.columns.size(); ++column) {
-      const auto components = automaton_->get_components(column, blocked_cells[column]);
-      labels[0].states[column] = automaton_->get_source_state(
+      const auto components = automaton->get_components(column, blocked_cells[column]);
+      labels[0].states[column] = automaton->get_source_state(
           components[layout_.columns[column].get_key_field(address.key)], address.indices[column]);
     }
     std::vector<OwnedRun> runs;
-    CandidateWriter<Label>(*automaton_).write_labels(labels, partition_map, runs);
+    CandidateWriter<Label>(*automaton).write_labels(labels, partition_map, runs);
     return runs;
   }
 
@@ -82,9 +83,9 @@ class LabelRepresentation final : public Representation {
       for (const Chunk& chunk : run.chunks) {
         const auto bucket_queries = select_queries({chunk.first_prefix, chunk.last_prefix});
         if (bucket_queries.empty()) continue;
-        load_table(get_chunk_slice(run, chunk).payload, table);
+        const auto automaton = load_table(get_chunk_slice(run, chunk).payload, table);
         for (const Query& query : bucket_queries) {
-          if (!has_depth(table, query.key, depth)) continue;
+          if (!has_depth(*automaton, table, query.key, depth)) continue;
           found_keys.insert(found_keys.end(), query.key.begin(), query.key.end());
         }
       }
@@ -99,12 +100,12 @@ class LabelRepresentation final : public Representation {
     LabelTable<Label> table;
     std::vector<LabelView> views;
     for (const Chunk& chunk : run.chunks) {
-      load_table(get_chunk_slice(run, chunk).payload, table);
+      const auto automaton = load_table(get_chunk_slice(run, chunk).payload, table);
       views.resize(table.labels.size());
       for (const Label& label : table.labels) {
         const RecordLabels labels = table.remove_record(label.key, depth, views.data());
         if (labels.empty()) continue;
-        if (auto position = find_smallest_position(*automaton_, label.key, labels)) {
+        if (auto position = find_smallest_position(*automaton, label.key, labels)) {
           update_minimum(smallest, std::move(*position));
         }
       }
@@ -113,7 +114,7 @@ class LabelRepresentation final : public Representation {
   }
 
   [[nodiscard]] std::size_t get_growing_table_bytes() const override {
-    return layout_memory_.get_byte_count() + automaton_->get_byte_count();
+    return layout_memory_.get_byte_count() + automata_->get_byte_count();
   }
 
  private:
@@ -137,19 +138,23 @@ class LabelRepresentation final : public Representation {
     return queries;
   }
 
-  void load_table(std::string_view payload, LabelTable<Label>& table) const {
+  // Returns the automaton whose state IDs the table then has.
+  std::shared_ptr<ColumnAutomaton> load_table(std::string_view payload,
+                                              LabelTable<Label>& table) const {
+    std::shared_ptr<ColumnAutomaton> automaton = automata_->get_automaton();
     table.labels.clear();
-    LabelDecoder(*automaton_).decode_labels(payload, table.labels);
+    LabelDecoder(*automaton).decode_labels(payload, table.labels);
     table.index_labels();
+    return automaton;
   }
 
-  [[nodiscard]] bool has_depth(const LabelTable<Label>& table, std::span<const KeyWord> key,
-                               std::uint64_t depth) const {
-    const PositionAddress address = locate_position(*automaton_, split_key(key));
+  [[nodiscard]] bool has_depth(ColumnAutomaton& automaton, const LabelTable<Label>& table,
+                               std::span<const KeyWord> key, std::uint64_t depth) const {
+    const PositionAddress address = locate_position(automaton, split_key(key));
     int min_depth = std::numeric_limits<int>::max();
     table.visit_record(address.key, [&](LabelIndex index) {
-      min_depth = std::min(
-          min_depth, evaluate_label(*automaton_, table.labels[index].get_view(depth), address));
+      min_depth = std::min(min_depth,
+                           evaluate_label(automaton, table.labels[index].get_view(depth), address));
     });
     return min_depth == 0;
   }
@@ -158,7 +163,7 @@ class LabelRepresentation final : public Representation {
   MemoryReservation layout_memory_;
   std::shared_ptr<const PositionSpace> space_;
   RowMoves row_moves_;
-  std::unique_ptr<ColumnAutomaton> automaton_;
+  std::unique_ptr<AutomatonSource> automata_;
   LabelContext context_;
 };
 

@@ -30,12 +30,33 @@ std::string_view take_only_payload(std::span<const RecordView>& records, KeyWord
   return bucket.empty() ? std::string_view() : bucket.front().payload;
 }
 
+// The state of one step that does not depend on an automaton.
+struct LabelTask {
+  explicit LabelTask(const StepInput& step_input)
+      : input(step_input),
+        label_writer(*input.partition_map, output.runs[kPreviousRole]),
+        tombstone_writer(*input.partition_map, output.runs[kPrivateRole]) {}
+
+  const StepInput& input;
+  RoleArray<std::span<const RecordView>> records;  // Those that are not yet processed.
+  StepOutput output;
+  RecordWriter label_writer;
+  RecordWriter tombstone_writer;
+  std::optional<Position> smallest_goal;
+  std::size_t unreported_label_count = 0;
+  std::uint64_t min_uncounted_positions = 0;
+  std::uint64_t reported_position_count = 0;
+  std::size_t undrained_bytes = 0;
+};
+
+// Processes buckets with one automaton.
 template <typename Label>
-class LabelStepper final : public DepthStepper {
+class BucketProcessor {
  public:
-  LabelStepper(const LabelContext& context, std::size_t scratch_byte_limit)
+  BucketProcessor(const LabelContext& context, ColumnAutomaton& automaton,
+                  std::size_t scratch_byte_limit)
       : space_(context.space),
-        automaton_(context.automaton),
+        automaton_(automaton),
         max_freed_diameter_(context.row_moves.max_freed_diameter),
         scratch_byte_limit_(scratch_byte_limit),
         accountant_(context.accountant),
@@ -47,28 +68,24 @@ class LabelStepper final : public DepthStepper {
         expander_(create_label_expander<Label>(context.row_moves, automaton_)),
         candidate_writer_(automaton_) {}
 
-  StepOutput run_step(const StepInput& input) override {
-    Task task(input);
-    RoleArray<std::span<const RecordView>> records;
-    for (const RunRole role : kStepInputRoles) {
-      task.output.read_digests[role] =
-          list_records(input.slices[role], input.intervals, input_records_[role]);
-      records[role] = input_records_[role];
-    }
-    retirer_.begin_step(input.depth, input.collect_goals);
+  // Returns false if buckets remain, because the automaton is nearly full.
+  bool process_buckets(LabelTask& task) {
+    retirer_.begin_step(task.input.depth, task.input.collect_goals, task.output);
     remote_candidates_.clear();
-    while (const std::optional<KeyWord> prefix = find_first_prefix(records)) {
-      load_bucket(task, *prefix, records);
+    while (const std::optional<KeyWord> prefix = find_first_prefix(task.records)) {
+      load_bucket(task, *prefix, task.records);
       finish_bucket(task, *prefix);
+      if (automaton_.is_nearly_full()) break;
     }
     flush_output(task, 0);
-    complete_output(task);
-    return std::move(task.output);
+    report_progress(task);
+    task.output.position_counts = retirer_.get_histogram();
+    task.output.first_counted_depth = retirer_.get_first_counted_depth();
+    task.output.goal_count = retirer_.get_goal_count();
+    return !find_first_prefix(task.records);
   }
 
-  [[nodiscard]] std::uint64_t get_excess_bytes() const override {
-    return excess_memory_.get_byte_count();
-  }
+  [[nodiscard]] std::uint64_t get_excess_bytes() const { return excess_memory_.get_byte_count(); }
 
  private:
   static constexpr std::size_t kMaxUnsentBytes = std::size_t{1} << 20;
@@ -76,22 +93,7 @@ class LabelStepper final : public DepthStepper {
   // Beside a label, its candidate and its copy in a payload: the table, the filter and the views.
   static constexpr std::size_t kScratchBytesPerLabel = (3 * sizeof(Label)) + 200;
 
-  struct Task {
-    explicit Task(const StepInput& step_input)
-        : input(step_input),
-          label_writer(*input.partition_map, output.runs[kPreviousRole]),
-          tombstone_writer(*input.partition_map, output.runs[kPrivateRole]) {}
-
-    const StepInput& input;
-    StepOutput output;
-    RecordWriter label_writer;
-    RecordWriter tombstone_writer;
-    std::optional<Position> smallest_goal;
-    std::size_t unreported_label_count = 0;
-    std::uint64_t min_uncounted_positions = 0;
-    std::uint64_t reported_position_count = 0;
-    std::size_t undrained_bytes = 0;
-  };
+  using Task = LabelTask;
 
   static std::optional<KeyWord> find_first_prefix(
       const RoleArray<std::span<const RecordView>>& records) {
@@ -266,24 +268,12 @@ class LabelStepper final : public DepthStepper {
     task.input.report_progress(count - std::exchange(task.reported_position_count, count), {});
   }
 
-  void complete_output(Task& task) const {
-    task.label_writer.finish_runs();
-    task.tombstone_writer.finish_runs();
-    report_progress(task);
-    StepOutput& output = task.output;
-    output.position_counts = retirer_.get_histogram();
-    output.first_counted_depth = retirer_.get_first_counted_depth();
-    output.goal_count = retirer_.get_goal_count();
-    if (task.smallest_goal) output.smallest_goal = space_.encode_position(*task.smallest_goal);
-  }
-
   const PositionSpace& space_;
   ColumnAutomaton& automaton_;
   int max_freed_diameter_;
   std::size_t scratch_byte_limit_;
   MemoryAccountant accountant_;
   MemoryReservation excess_memory_;
-  RoleArray<std::vector<RecordView>> input_records_;
   LabelDecoder decoder_;
   LabelEncoder encoder_;
   LabelTable<Label> table_;
@@ -294,6 +284,49 @@ class LabelStepper final : public DepthStepper {
   std::unique_ptr<LabelExpander<Label>> expander_;
   Buffer<Label> remote_candidates_;
   CandidateWriter<Label> candidate_writer_;
+};
+
+template <typename Label>
+class LabelStepper final : public DepthStepper {
+ public:
+  LabelStepper(const LabelContext& context, std::size_t scratch_byte_limit)
+      : context_(context), scratch_byte_limit_(scratch_byte_limit) {}
+
+  StepOutput run_step(const StepInput& input) override {
+    LabelTask task(input);
+    for (const RunRole role : kStepInputRoles) {
+      task.output.read_digests[role] =
+          list_records(input.slices[role], input.intervals, input_records_[role]);
+      task.records[role] = input_records_[role];
+    }
+    while (!process_buckets(task)) {
+    }
+    task.label_writer.finish_runs();
+    task.tombstone_writer.finish_runs();
+    if (task.smallest_goal)
+      task.output.smallest_goal = context_.space.encode_position(*task.smallest_goal);
+    return std::move(task.output);
+  }
+
+  [[nodiscard]] std::uint64_t get_excess_bytes() const override {
+    return processor_ ? processor_->get_excess_bytes() : 0;
+  }
+
+ private:
+  bool process_buckets(LabelTask& task) {
+    const std::shared_ptr<ColumnAutomaton> automaton = context_.automata.get_automaton();
+    if (automaton != automaton_.lock()) {
+      processor_.emplace(context_, *automaton, scratch_byte_limit_);
+      automaton_ = automaton;
+    }
+    return processor_->process_buckets(task);
+  }
+
+  LabelContext context_;
+  std::size_t scratch_byte_limit_;
+  RoleArray<std::vector<RecordView>> input_records_;
+  std::weak_ptr<ColumnAutomaton> automaton_;  // Of processor_. An idle stepper does not retain it.
+  std::optional<BucketProcessor<Label>> processor_;
 };
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/memory_accountant.h"
-#include "search/labels/column_automaton.h"
+#include "search/labels/automaton_source.h"
 #include "search/labels/row_moves.h"
 #include "search/moves/position_space.h"
 #include "search/step/depth_stepper.h"
@@ -15,7 +15,7 @@ namespace neroli::labels {
 struct LabelContext {
   const PositionSpace& space;
   const RowMoves& row_moves;
-  ColumnAutomaton& automaton;
+  AutomatonSource& automata;
   MemoryAccountant accountant;  // For a bucket that exceeds the scratch memory.
 };
 

@@ -11,6 +11,7 @@
 #include "search/labels/depth_counter.h"
 #include "search/labels/record_queries.h"
 #include "search/labels/tombstone_list.h"
+#include "search/step/depth_stepper.h"
 
 namespace neroli::labels {
 
@@ -27,13 +28,15 @@ class RecordRetirer {
         tombstones_(tombstones),
         counter_(create_depth_counter(automaton)) {}
 
-  void begin_step(std::uint64_t depth, bool collects_goals) {
+  // Continues the counts of `output`.
+  void begin_step(std::uint64_t depth, bool collects_goals, const StepOutput& output) {
     depth_ = depth;
     collects_goals_ = collects_goals;
     const auto max_age = static_cast<std::uint64_t>(automaton_.get_layout().diameter) + 1;
     first_depth_ = -static_cast<int>(std::min(depth, max_age));
-    histogram_.assign(2 - first_depth_, 0);
-    goal_count_ = 0;
+    histogram_ = output.position_counts;
+    histogram_.resize(2 - first_depth_);
+    goal_count_ = output.goal_count;
     goal_labels_.clear();
   }
 
