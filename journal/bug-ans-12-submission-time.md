@@ -6,10 +6,17 @@
 
 **Cause.** An imported record replaced the stored one if its version was higher. Without the coordinator, each submitter read that the job was absent, and wrote its own record.
 
-**Fix.** An import keeps the submission time of a stored job, and claims a new one. A majority chooses the time of a new job by single-decree Paxos: always with up to 32 nodes, and on a grid when the coordinator does not answer.
+**Fix.** An import keeps the submission time of a stored job, and claims a new one. A majority chooses the time of a new job by single-decree Paxos.
 
-**Not fixed.** Votes are in memory, so a restart of a voter while the winning submitter is paused between its claim and its write can allow a second time. On a grid, a submission that the coordinator has answered can differ from one that it has not.
+The first fix left two cases, which the simulator then reproduced:
 
-**Cost.** With up to 32 nodes, a new job with a key takes two rounds in place of one round trip to the coordinator.
+| case | cause | fix |
+| --- | --- | --- |
+| The other nodes restart while the winning submitter is cut off between its claim and its write, or it is away for 10 minutes. | Votes are in memory, and expired. | A new process copies the votes of its neighbors before it votes. A vote expires only on a node with more than 5,000. |
+| Above 32 nodes, the coordinator is cut off together with one submitter. | There, the coordinator chose the record while it answered. | That path is deleted. |
 
-**Tests.** `StableListingTest.ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordinatorIsPaused` and `ResultReuseTest.ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinishedJob`.
+**Rejected.** Syncing each vote: a disk can be lost too, so the votes would also have to be copied. A request for a vote that is delayed beyond a whole restart of another voter is not covered; excluding that takes a third round.
+
+**Cost.** A new job with a key takes three rounds in place of one round trip to the coordinator, on a grid too. Each start of a node sends one message to each neighbor.
+
+**Tests.** `StableListingTest.ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordinatorIsPaused`, `SubmissionTimeSurvivesARollingRestartWhileItsProposerIsCutOff`, `GridShowsOneSubmissionTimeIfOnlyOneSubmitterReachesTheCoordinator` and `ResultReuseTest.ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinishedJob`.

@@ -67,7 +67,7 @@ class ReplicatedJobService final : public JobService {
         replicator_(context_),
         assignments_(context_, membership_, replicator_),
         scheduler_(context_, membership_, replicator_, assignments_, create_search, validator),
-        admission_(context_, membership_, replicator_, assignments_, scheduler_),
+        admission_(context_, replicator_, assignments_, scheduler_),
         reader_(context_, replicator_, scheduler_),
         listing_(context_, replicator_, reader_) {}
 
@@ -247,6 +247,7 @@ class ReplicatedJobService final : public JobService {
     membership_.announce_readiness();
     catch_up_.update_attempt();
     assignments_.reassign_orphaned_jobs();
+    admission_.get_claims().handle_readiness_change();
   }
 
   void handle_view_update() {

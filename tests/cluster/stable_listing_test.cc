@@ -199,6 +199,64 @@ TEST(StableListingTest, ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordi
   }
 }
 
+// Appends the job to `jobs` if `node` accepts it.
+void start_keyed_submission(TestCluster& cluster, NodeId node, std::vector<Job>& jobs) {
+  cluster.get_service(node).submit_jobs({{"name", "held", "key", {}}}, SIZE_MAX,
+                                        [&](const auto& result) {
+                                          if (!get_error(result))
+                                            jobs.push_back(get_value(result).at(0));
+                                        });
+}
+
+void expect_one_submission_time(TestCluster& cluster, const std::vector<Job>& jobs) {
+  cluster.simulator.run_for(10s);
+  const Job final_job = get_value(cluster.get_job(0, jobs.at(0).id));
+  for (const Job& job : jobs) EXPECT_EQ(job.submitted_at, final_job.submitted_at);
+}
+
+TEST(StableListingTest, SubmissionTimeSurvivesARollingRestartWhileItsProposerIsCutOff) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TestCluster cluster(5, seed);
+    // The record of node 0 reaches no other node, but its votes do.
+    cluster.simulator.get_network().set_message_hook([](const simulation::Message& message) {
+      const bool has_record = message.payload.find("held") != std::string::npos;
+      return simulation::MessageAction{.copy_count = has_record ? 0U : 1U};
+    });
+    std::vector<Job> jobs;
+    start_keyed_submission(cluster, 0, jobs);
+    cluster.simulator.run_for(100ms);
+    cluster.simulator.get_network().partition_nodes({0});
+    cluster.simulator.get_network().set_message_hook(nullptr);
+    cluster.simulator.run_for(seed % 4 == 0 ? 15min : 1min);
+    for (NodeId node = 1; node < 5; ++node) {
+      cluster.simulator.restart_node(node);
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_service(node).is_healthy(); }, 30s));
+    }
+    start_keyed_submission(cluster, 1, jobs);
+    cluster.simulator.run_for(5s);
+    cluster.simulator.get_network().heal_links();
+    expect_one_submission_time(cluster, jobs);
+  }
+}
+
+TEST(StableListingTest, GridShowsOneSubmissionTimeIfOnlyOneSubmitterReachesTheCoordinator) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TestCluster cluster(36, seed);
+    const NodeId coordinator_id = cluster.get_coordinator_id();
+    const NodeId first_id = (coordinator_id + 1) % 36;
+    cluster.simulator.get_network().partition_nodes({coordinator_id, first_id});
+    std::vector<Job> jobs;
+    start_keyed_submission(cluster, first_id, jobs);
+    cluster.simulator.run_for(10ms);
+    start_keyed_submission(cluster, (coordinator_id + 2) % 36, jobs);
+    cluster.simulator.run_for(10s);
+    cluster.simulator.get_network().heal_links();
+    expect_one_submission_time(cluster, jobs);
+  }
+}
+
 TEST(StableListingTest, ExportHasTheSolutionOfEachJobThatItShowsAsFailed) {
   TestCluster cluster(1);
   std::vector<std::string> ids;

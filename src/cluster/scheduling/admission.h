@@ -14,13 +14,13 @@ namespace neroli {
 // results, enforces the queue limits and names the drivers.
 class Admission {
  public:
-  Admission(RecordContext context, const Membership& membership, Replicator& replicator,
-            Assignments& assignments, Scheduler& scheduler)
+  Admission(RecordContext context, Replicator& replicator, Assignments& assignments,
+            Scheduler& scheduler)
       : context_(context),
         replicator_(replicator),
         assignments_(assignments),
         scheduler_(scheduler),
-        claims_(context, membership, replicator, assignments) {}
+        claims_(context, replicator) {}
 
   // Passes one record per submission, followed by the solution records of repeated ones, or nulls.
   // The callback never runs inside the call.

@@ -8,10 +8,74 @@ namespace {
 
 constexpr Duration kPhaseTimeout = std::chrono::seconds(3);
 constexpr Duration kSlotRemovalInterval = std::chrono::seconds(1);
-// For a job whose proposer has not written a record.
+constexpr Duration kRecoveryTimeout = std::chrono::milliseconds(500);
+// The proposer of a job without a record may only be paused, so its slot expires only while the
+// node has more than kMaxOldSlotCount.
 constexpr Duration kSlotLifetime = std::chrono::minutes(10);
+constexpr std::size_t kMaxOldSlotCount = 5000;
 
 }  // namespace
+
+TimeConsensus::TimeConsensus(RecordContext context) : context_(context) {
+  context.gatherer.set_handler(
+      GatherService::kClaims,
+      [this](NodeId /*origin*/, const std::string& payload, const auto& reply) {
+        answer_claim(parse_message<wire::Claim>(payload), reply);
+      });
+}
+
+// In a full mesh, half of all nodes include another member of any majority that this node was in.
+void TimeConsensus::recover_votes() {
+  if (!context_.replica.is_ready() || std::exchange(has_started_recovery_, true)) return;
+  const Environment& environment = context_.environment;
+  const auto source_count = std::make_shared<std::size_t>();
+  const auto merge_votes = [this, source_count](NodeId /*node*/, const GatherReply& reply) {
+    const auto message = parse_message<wire::VoteReply>(reply.payload);
+    if (message.is_ready()) ++*source_count;
+    for (const wire::SubmissionTime& time : message.accepted_times()) {
+      const Ballot ballot{time.ballot().term(), time.ballot().random_id()};
+      Slot& slot = slots_[decode_job_id(time.id())];
+      if (ballot <= slot.accepted_ballot) continue;
+      slot = {ballot, ballot, time.submitted_at_us(), context_.environment.clock->get_time()};
+    }
+  };
+  const auto finish_recovery = [this](const GatherReplies&) {
+    has_recovered_ = true;
+    if (!is_removal_scheduled_) remove_old_slots();
+    for (const auto& answer : std::exchange(deferred_votes_, {})) answer();
+  };
+  context_.gatherer.gather_replies(
+      {GatherService::kClaims,
+       list_grid_neighbors(environment.node_id, environment.get_node_count()),
+       wire::Claim().SerializeAsString(), kRecoveryTimeout,
+       [source_count, node_count = environment.get_node_count()](const GatherReplies&) {
+         return 2 * *source_count >= node_count;
+       },
+       merge_votes},
+      finish_recovery);
+}
+
+void TimeConsensus::answer_claim(const wire::Claim& claim,
+                                 const std::function<void(std::string)>& reply) {
+  if (claim.has_vote()) {
+    const auto answer = [=, this] { reply(answer_vote(claim.vote()).SerializeAsString()); };
+    return has_started_recovery_ && !has_recovered_ ? deferred_votes_.push_back(answer) : answer();
+  }
+  wire::VoteReply message;
+  message.set_is_ready(has_recovered_);
+  for (const auto& [id, slot] : slots_) encode_accepted_time(id, slot, message);
+  reply(message.SerializeAsString());
+}
+
+void TimeConsensus::encode_accepted_time(const JobId& id, const Slot& slot,
+                                         wire::VoteReply& reply) {
+  if (slot.accepted_ballot == Ballot{}) return;
+  wire::SubmissionTime& accepted = *reply.add_accepted_times();
+  accepted.set_id(encode_job_id(id));
+  accepted.set_submitted_at_us(slot.accepted_time_us);
+  accepted.mutable_ballot()->set_term(slot.accepted_ballot.first);
+  accepted.mutable_ballot()->set_random_id(slot.accepted_ballot.second);
+}
 
 void TimeConsensus::propose_times(const TimesByJobId& times,
                                   const std::function<void(BallotResult)>& callback) {
@@ -77,7 +141,7 @@ void TimeConsensus::run_phase(Ballot ballot, bool is_acceptance, const TimesByJo
 
 wire::VoteReply TimeConsensus::answer_vote(const wire::Vote& vote) {
   wire::VoteReply reply;
-  if (!context_.replica.is_ready()) return reply;
+  if (!context_.replica.is_ready() || !has_recovered_) return reply;
   reply.set_is_ready(true);
   const Ballot ballot{vote.ballot().term(), vote.ballot().random_id()};
   highest_term_ = std::max(highest_term_, ballot.first);
@@ -98,12 +162,8 @@ wire::VoteReply TimeConsensus::answer_vote(const wire::Vote& vote) {
     if (vote.is_acceptance()) {
       slot.accepted_ballot = ballot;
       slot.accepted_time_us = time.submitted_at_us();
-    } else if (slot.accepted_ballot != Ballot{}) {
-      wire::SubmissionTime& accepted = *reply.add_accepted_times();
-      accepted.set_id(time.id());
-      accepted.set_submitted_at_us(slot.accepted_time_us);
-      accepted.mutable_ballot()->set_term(slot.accepted_ballot.first);
-      accepted.mutable_ballot()->set_random_id(slot.accepted_ballot.second);
+    } else {
+      encode_accepted_time(id, slot, reply);
     }
   }
   if (!std::exchange(is_removal_scheduled_, true)) remove_old_slots();
@@ -113,7 +173,7 @@ wire::VoteReply TimeConsensus::answer_vote(const wire::Vote& vote) {
 void TimeConsensus::remove_old_slots() {
   const TimePoint now = context_.environment.clock->get_time();
   std::erase_if(slots_, [&](const auto& entry) {
-    return now - entry.second.vote_time > kSlotLifetime ||
+    return (now - entry.second.vote_time > kSlotLifetime && slots_.size() > kMaxOldSlotCount) ||
            context_.replica.get_stored_version(entry.first).state != RecordState::kAbsent;
   });
   is_removal_scheduled_ = !slots_.empty();
