@@ -10,7 +10,7 @@
 
 A tester, also a model, then broke the first fix by importing while a client repeated the same keys. An import now claims its new jobs like a submission, and leaves an unfinished job of another submission to its search. It refuses the backup's result for such a job, because another tester found that `import` counted the discarded result as restored.
 
-A false record of the very submission that an earlier import left unfinished could still quarantine that job, if its search ended in the same few milliseconds (`FalseResultThatIsImportedAsTheSearchEndsQuarantinesNoJob`). A result that an import writes over a stored job now has generation 0 and a flag, and a searched result outranks it. The import checks the committed record again, and refuses its own if it has lost. A reader can see the false result until the search's record arrives.
+A false record of the very submission that an earlier import left unfinished could still quarantine that job, if its search ended in the same few milliseconds (`FalseResultThatIsImportedAsTheSearchEndsQuarantinesNoJob`). A searched result now [outranks](bug-upgrade-quarantines-job.md) an imported one. The import checks the committed record again, and refuses its own if it has lost. A reader can see the false result until the search's record arrives.
 
 **Cost.** After an upgrade or a restore, the first job of each puzzle searches again. An import takes four more rounds.
 

@@ -69,6 +69,11 @@ Record index_record(const stored::JobRecord& fields, std::string bytes) {
       .summary = summarize_job(fields)});
 }
 
+bool has_searched_result(const RecordVersion& version) {
+  return version.state >= RecordState::kComplete &&
+         (version.generation & kSearchedGenerationBit) != 0;
+}
+
 stored::Solution& get_mutable_solution(stored::JobRecord& fields) {
   return *fields.mutable_outcome()->mutable_result()->mutable_solution();
 }
@@ -179,7 +184,8 @@ stored::JobRecord parse_fields(const StoredRecord& record) {
 
 Record clear_reusable_flag(const Record& record) {
   stored::JobRecord fields = parse_fields(*record);
-  if (!fields.is_reusable()) return record;
+  if (!fields.is_reusable() && !has_searched_result(record->version)) return record;
+  fields.set_generation(fields.generation() & ~kSearchedGenerationBit);
   fields.clear_is_reusable();
   return encode_record(std::move(fields), record->version.state);
 }
@@ -212,12 +218,12 @@ Record merge_record_pair(const Record& first, const Record& second) {
   const Record& lower = is_ascending ? first : second;
   const Record& higher = is_ascending ? second : first;
   if (get_version(lower).state != RecordState::kComplete ||
-      higher->version.state != RecordState::kComplete || lower->version == higher->version) {
+      higher->version.state != RecordState::kComplete || lower->version == higher->version ||
+      has_searched_result(lower->version) != has_searched_result(higher->version)) {
     return higher;
   }
   stored::JobRecord fields = parse_fields(*higher);
   const stored::JobRecord other_fields = parse_fields(*lower);
-  if (other_fields.yields_to_search() && fields.is_reusable()) return higher;
   const stored::Outcome& other_outcome = other_fields.outcome();
   if (have_equal_results(fields.outcome(), other_outcome)) {
     record_probe("records_equal_results_merged");

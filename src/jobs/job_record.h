@@ -18,6 +18,9 @@ inline constexpr std::size_t kMaxOutcomeBytes = std::size_t{16} << 20;
 // An import compacts a larger record, because it might not fit into a message between nodes.
 inline constexpr std::size_t kMaxRecordBytes = kMaxMessageSize - (std::size_t{2} << 20);
 inline constexpr std::size_t kMaxImportedRecordBytes = std::size_t{500} << 20;
+// Set in the generation of a result that this cluster has searched with release 0.4.1 or later, and
+// of its copies. Such a result outranks an imported one and one of an earlier release.
+inline constexpr std::uint32_t kSearchedGenerationBit = std::uint32_t{1} << 31;
 
 // A null Record stands for a job of which there is no record.
 using Record = std::shared_ptr<const StoredRecord>;
@@ -47,7 +50,7 @@ Record encode_record(stored::JobRecord fields, RecordState state);
 // Validates bytes from a peer or an export. Throws CorruptDataError.
 Record decode_record(std::string bytes);
 stored::JobRecord parse_fields(const StoredRecord& record);
-// Returns `record` without is_reusable.
+// Returns `record` without is_reusable and kSearchedGenerationBit.
 Record clear_reusable_flag(const Record& record);
 
 // Returns `record`, or an equivalent one that has each piece label once if it exceeds
@@ -58,7 +61,7 @@ Record compact_record(const Record& record);
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second);
 
 // Returns the higher of two records of one job, or a quarantined record if both are complete and
-// their results differ, unless the lower one yields to the search of the higher one. Commutative;
+// their results differ, unless only one has kSearchedGenerationBit. Commutative;
 // either record may be null.
 Record merge_record_pair(const Record& first, const Record& second);
 

@@ -52,13 +52,7 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   fields.set_name(stored_fields.name());
   fields.set_tag(stored_fields.tag());
   fields.set_priority(stored_fields.priority());
-  fields.clear_is_reusable();
-  if (state == RecordState::kComplete) {
-    // The outcome of a search has a higher generation.
-    fields.set_yields_to_search(true);
-    fields.clear_generation();
-  }
-  return encode_record(std::move(fields), state);
+  return clear_reusable_flag(encode_record(std::move(fields), state));
 }
 
 }  // namespace neroli

@@ -103,6 +103,23 @@ TEST(ResultReuseTest, NodeThatHasMissedAQuarantineDoesNotReuseTheResult) {
   }
 }
 
+TEST(ResultReuseTest, ResultOfAnEarlierReleaseThatArrivesLateQuarantinesNoJob) {
+  TestCluster cluster(3);
+  const Job searched = cluster.solve_job(0, "small");
+  for (const Job& job : {searched, cluster.submit_job(0, "small")}) {
+    stored::JobRecord fields = read_job_fields(cluster, job);
+    fields.clear_is_reusable();
+    fields.set_generation(3);
+    fields.mutable_outcome()->mutable_result()->set_goal_positions(1);
+    get_value(cluster.call_service<std::monostate>(
+        1, &JobService::write_records, std::vector{encode_record(fields, RecordState::kComplete)}));
+    cluster.simulator.run_for(3s);
+    const Job final_job = get_value(cluster.get_job(2, job.id));
+    ASSERT_EQ(final_job.state, JobState::kComplete);
+    EXPECT_EQ(final_job.outcome->result, compute_scripted_result("small"));
+  }
+}
+
 TEST(ResultReuseTest, FalseResultThatIsImportedAsTheSearchEndsQuarantinesNoJob) {
   std::size_t searched_count = 0;
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {

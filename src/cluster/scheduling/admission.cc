@@ -64,6 +64,7 @@ void copy_stored_result(const stored::JobRecord& source, stored::JobRecord& fiel
     outcome.mutable_result()->clear_goal_positions();
     outcome.mutable_result()->clear_depth_histogram();
   }
+  fields.set_generation(kSearchedGenerationBit);
   fields.set_reused_job_id(source.solved_job_id().empty() ? source.id() : source.solved_job_id());
 }
 

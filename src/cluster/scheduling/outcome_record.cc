@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
@@ -21,6 +20,7 @@ Record encode_reusable_record(stored::JobRecord fields, RecordValidator validato
                     size, kMaxOutcomeBytes >> 20));
   }
   fields.set_is_reusable(true);
+  fields.set_generation(fields.generation() | kSearchedGenerationBit);
   Record record = encode_record(std::move(fields), RecordState::kComplete);
   try {
     validator(*record);
@@ -39,8 +39,6 @@ Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outc
                              RecordValidator validator) {
   try {
     stored::JobRecord complete_fields = fields;
-    // It outranks a result that an import writes meanwhile.
-    complete_fields.set_generation(std::max(fields.generation(), 1U));
     *complete_fields.mutable_outcome() = encode_outcome(outcome);
     return encode_reusable_record(std::move(complete_fields), validator);
   } catch (const InputError& error) {
