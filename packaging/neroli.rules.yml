@@ -19,9 +19,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is unhealthy while others serve. Read its log."}
       - alert: NeroliNodeSlow
+        # A straggler leaves the search, and soon reports no speed, so its last one counts.
         expr: >-
-          neroli_search_thread_speed > 0
-          < on (job) group_left quantile by (job) (0.5, neroli_search_thread_speed > 0) / 4
+          last_over_time(((neroli_search_thread_speed > 0)
+          / on (job) group_left quantile by (job) (0.5, neroli_search_thread_speed > 0))[5m:15s])
+          < 0.25
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} searches at under a quarter of the median speed."}
@@ -30,7 +32,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Two searches of one job disagreed. Keep the logs and data directories."}
       - alert: NeroliStoreErrors
-        expr: increase(neroli_store_errors_total[10m]) > 0
+        # The errors of a start precede the first sample, so they show no increase.
+        expr: >-
+          increase(neroli_store_errors_total[10m]) > 0
+          or (neroli_store_errors_total > 0 and time() - neroli_start_timestamp_seconds < 600)
         labels: {severity: warning}
         annotations: {summary: "The disk of {{ $labels.instance }} is full or failing."}
       - alert: NeroliPeersRejected

@@ -71,6 +71,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close_socket();
 
   [[nodiscard]] const std::string& get_remote_address() const { return remote_address_; }
+  [[nodiscard]] bool has_verified_key() const {
+    return tls_session_ && tls_session_->has_verified_key();
+  }
 
   std::optional<NodeId> peer_id;  // Set by the observer.
 

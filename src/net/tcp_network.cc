@@ -201,14 +201,16 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
     inbound_connections_.back()->adopt_socket(std::move(socket));
   }
 
-  // Closes the oldest unidentified connection of the address that has the most. So a peer completes
-  // its handshake among idle connections, and during a flood from another address.
+  // Closes the oldest unidentified connection of the address that has the most, and prefers those
+  // that have not used the secret. So a peer completes its handshake during a flood.
   void evict_inbound_connection() {
     std::map<std::string_view, std::size_t> counts;
     for (const auto& connection : inbound_connections_) ++counts[connection->get_remote_address()];
-    Connection& connection = **std::ranges::max_element(
-        inbound_connections_, {},
-        [&](const auto& candidate) { return counts.at(candidate->get_remote_address()); });
+    Connection& connection =
+        **std::ranges::max_element(inbound_connections_, {}, [&](const auto& candidate) {
+          return std::pair(!candidate->has_verified_key(),
+                           counts.at(candidate->get_remote_address()));
+        });
     ++counters_.rejected_connection_count;
     take_inbound_connection(connection)->close_socket();
   }
@@ -277,6 +279,11 @@ class PeerNetwork final : public TcpNetwork, private ConnectionObserver {
       return;
     }
     const Hello hello = decode_hello(message.payload);
+    // A worker restarts under a new ID, and its peers dial the old one until they learn that.
+    if (!peer_id && hello.receiver != options_.node_id &&
+        std::min(hello.receiver, options_.node_id) >= kMinWorkerId) {
+      return take_inbound_connection(connection)->close_socket();
+    }
     const bool is_valid_id =
         hello.sender < options_.addresses.size() || hello.sender >= kMinWorkerId;
     if (hello.receiver != options_.node_id || hello.sender == options_.node_id || !is_valid_id ||

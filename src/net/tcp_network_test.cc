@@ -286,6 +286,34 @@ TEST_F(TcpNetworkTest, FloodFromAnotherAddressDoesNotEvictAHandshake) {
   EXPECT_FALSE(slow_peer.is_closed());
 }
 
+TEST_F(TcpNetworkTest, FloodFromTheSameAddressDoesNotEvictAHandshakeWithTheSecret) {
+  const TestNode& node = start_node(0);
+  RawClient slow_peer(ports_[0]);
+  const TlsContext context(kSecret);
+  std::string client_hello;
+  TlsSession(context, TlsRole::kClient).decrypt_bytes({}, client_hello, nullptr);
+  slow_peer.send_bytes(client_hello);
+  ASSERT_TRUE(wait_until([&] { return !slow_peer.receive_bytes().empty(); }));
+  std::deque<RawClient> clients;
+  for (int index = 0; index < 100; ++index) clients.emplace_back(ports_[0]);
+  ASSERT_TRUE(wait_until([&] { return node.get_counters().rejected_connection_count >= 30; }));
+  EXPECT_FALSE(slow_peer.is_closed());
+}
+
+TEST_F(TcpNetworkTest, DialOfTheWorkerThatHadTheAddressIsNoRejection) {
+  const TestNode& node = start_node(0);
+  const ReservedPort port;
+  TcpNetworkOptions options = create_options(kMinWorkerId + 1);
+  options.bind_address = port.get_address();
+  const TestNode& worker = start_node(options);
+  node.network->set_roster(
+      Roster(ports_.size(), {{kMinWorkerId, format_network_address(port.get_address())}}));
+  node.send_message(kMinWorkerId, "for the previous process");
+  ASSERT_TRUE(wait_until([&] { return std::ranges::count(node.disconnects, kMinWorkerId) > 0; }));
+  EXPECT_THAT(worker.messages, IsEmpty());
+  EXPECT_EQ(worker.get_counters().rejected_connection_count, 0);
+}
+
 TEST_F(TcpNetworkTest, WorkersStayWithinTheSocketLimitAndDisplaceNoNode) {
   TcpNetworkOptions options = create_options(0);
   options.max_additional_socket_count = 2;

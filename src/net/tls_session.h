@@ -55,6 +55,8 @@ class TlsSession {
   void encrypt_bytes(std::string_view plaintext, std::string& output);
 
   [[nodiscard]] bool is_established() const { return is_established_; }
+  // True once the peer has used the key. A server knows that from the client's first message.
+  [[nodiscard]] bool has_verified_key() const { return SSL_session_reused(ssl_.get()) == 1; }
 
  private:
   static const BIO_METHOD* get_bio_method();

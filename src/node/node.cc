@@ -120,6 +120,9 @@ void Node::hand_over_searches(std::function<void()> completion) {
 }
 
 void Node::start_protocols() {
+  for (ThreadPool* executor : {&compute_executor_, &file_executor_, &record_executor_}) {
+    executor->start_first_thread();
+  }
   if (environment_.is_worker()) {
     spdlog::info("worker {} starts: cluster={:016x} peer={} threads={} memory={}MiB",
                  options_.node_id, options_.config.cluster_id, environment_.worker_address,

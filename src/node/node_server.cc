@@ -172,6 +172,8 @@ void NodeServer::run_in_foreground() {
   StopSignals stop_signals(parts_->io_context, parts_->node);
   request_low_thread_latency();
   Node& node = parts_->node;
+  parts_->api_executor.start_first_thread();
+  parts_->bulk_executor.start_first_thread();
   node.start_protocols();
   handle_each_signal(parts_->reload_signal, [this] { parts_->reload_credentials(); });
   parts_->router =

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <pthread.h>
 
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -102,6 +103,26 @@ TEST_F(NodeServerTest, SolvesAJobAndKeepsItAcrossARestartOfAllNodes) {
   for (NodeId node_id = 0; node_id < kNodeCount; ++node_id) start_node(node_id);
   const std::string target = "GET /v1/jobs/" + job.at("id").get<std::string>();
   EXPECT_EQ(wait_for_job(2, "complete", target).at("result"), job.at("result"));
+}
+
+TEST_F(NodeServerTest, SolvesAJobAtTheLimitOnThreads) {
+  // A node that answers has started.
+  for (const ReservedPort& port : http_ports_) {
+    RawClient client(port);
+    client.send_bytes(format_request("GET /healthz", ""));
+    ASSERT_TRUE(run_until(sleep_briefly, [&] { return client.is_closed(); }));
+  }
+  // No stack of this size fits in the address space, so every pthread_create fails.
+  pthread_attr_t original_attributes;
+  pthread_getattr_default_np(&original_attributes);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, std::size_t{1} << 60);
+  ASSERT_EQ(pthread_setattr_default_np(&attributes), 0);
+  wait_for_job(0, "complete", "POST /v1/jobs?wait=10",
+               read_workload_text("small-huarong-dao-piece.toml"));
+  pthread_setattr_default_np(&original_attributes);
+  for (pthread_attr_t* used : {&attributes, &original_attributes}) pthread_attr_destroy(used);
 }
 
 TEST_F(NodeServerTest, StopsDuringASearchAndALongPoll) {

@@ -14,6 +14,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+const auto kProcessStartTime = std::chrono::system_clock::now();
+
 // Returns why the node is not healthy, or nullptr.
 const char* find_health_fault(const Node& node, const HttpServer& http_server) {
   const auto expiry = http_server.get_certificate_expiry();
@@ -143,6 +145,8 @@ void write_http_metrics(const HttpServer& http_server, MetricsWriter& writer) {
 void write_process_metrics(const NodeOptions& options, MetricsWriter& writer) {
   const ProcessUsage usage = get_process_usage();
   writer.write_metric("neroli_compute_threads", "The value of --threads.", options.thread_count);
+  writer.write_metric("neroli_start_timestamp_seconds", "Unix time at which the process started.",
+                      std::chrono::system_clock::to_time_t(kProcessStartTime));
   writer.write_metric("neroli_memory_limit_bytes", "The value of --memory.",
                       options.memory_limit_bytes);
   writer.write_metric("neroli_peak_resident_memory_bytes", "Peak resident memory since the start.",

@@ -25,6 +25,10 @@ ThreadPool::ThreadPool(boost::asio::io_context& io_context, std::size_t thread_c
       priority_(priority),
       thread_name_(std::move(thread_name)) {}
 
+void ThreadPool::start_first_thread() {
+  if (threads_.empty()) threads_.emplace_back([this] { run_tasks(); });
+}
+
 void ThreadPool::submit_work(std::function<void()> work, std::function<void()> completion) {
   submit_task({.work = std::move(work), .completion = std::move(completion)});
 }

@@ -31,6 +31,10 @@ class ThreadPool final : public Executor {
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
 
+  // Starts the first thread, so that no later submission fails at the system's limit on threads.
+  // Throws std::system_error.
+  void start_first_thread();
+
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
   // While no other short work runs, it may start on one thread beyond `thread_count`.
   void submit_short_work(std::function<void()> work, std::function<void()> completion) override;

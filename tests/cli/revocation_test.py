@@ -99,19 +99,37 @@ class OwnCertificateTest(RevocationCase):
             self.assertEqual({name: self.read_file(name) for name in files}, files)
             (self.directory / "main/http.crt").unlink(missing_ok=True)
 
-    def test_rotation_creates_a_certificate_if_the_directory_has_none(self):
+    def run_with_public_address(self, script):
         """Runs in a private network namespace, because loopback addresses use no TLS."""
         namespace = ("unshare", "--user", "--map-root-user", "--net")
         if subprocess.run([*namespace, "true"], capture_output=True).returncode != 0:
             self.skipTest("cannot create a network namespace")
+        script = "ip link set lo up && ip address add 192.0.2.1/32 dev lo" + script
+        return self.run_program(*namespace, "sh", "-ec", script, BINARY).stdout
+
+    def test_rotation_creates_a_certificate_if_the_directory_has_none(self):
         script = """
-            ip link set lo up && ip address add 192.0.2.1/32 dev lo
             sed -i '/http_address/s/127.0.0.1/192.0.2.1/' main/cluster.toml
             "$0" cluster rotate token certificate --dir main
             trap '"$0" cluster down --dir main' EXIT
             "$0" cluster up --dir main --threads 1 --memory 256MiB
         """
-        self.assertIn("https://", self.run_program(*namespace, "sh", "-ec", script, BINARY).stdout)
+        self.assertIn("https://", self.run_with_public_address(script))
+
+    def test_revocation_needs_no_private_key_that_only_the_hosts_have(self):
+        self.install_local_ssh()
+        script = """
+            echo 192.0.2.1 >hosts
+            trap '"$0" cluster down --dir tls' EXIT
+            "$0" cluster up --dir tls --hosts hosts --threads 1 --memory 256MiB
+            mkdir client && cp tls/cluster.toml tls/http.crt client
+            "$0" cluster add-token alice --dir tls >client/token
+            "$0" cluster status --dir client
+            rm tls/http.key
+            "$0" cluster revoke-token alice --dir tls
+            ! "$0" cluster status --dir client
+        """
+        self.assertIn("refuses the token", self.run_with_public_address(script))
 
     def test_rotation_refuses_a_certificate_that_the_configuration_would_not_use(self):
         config_text = self.read_file("cluster.toml")

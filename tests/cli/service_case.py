@@ -14,6 +14,12 @@ class ServiceCase(CommandTest):
         self.addCleanup(process.kill)
         return process
 
+    def install_local_ssh(self):
+        """Later commands find an ssh that runs its last argument on this machine."""
+        ssh = self.write_file("bin/ssh", '#!/bin/sh\nshift $(($# - 1))\nexec sh -c "$1"\n')
+        ssh.chmod(0o755)
+        self.environment["PATH"] = f"{ssh.parent}:{self.environment['PATH']}"
+
     def get_cluster_output(self, command, directory="main"):
         """Returns the standard output and standard error of a command that may fail."""
         arguments = [BINARY, "cluster", command, "--dir", self.directory / directory]

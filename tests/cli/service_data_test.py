@@ -49,10 +49,7 @@ class ServiceDataTest(ServiceCase):
         self.assert_up_needs_the_explicit_setting()
 
     def test_up_refuses_after_a_service_on_a_host(self):
-        # This ssh runs its last argument on this machine.
-        ssh = self.write_file("bin/ssh", '#!/bin/sh\nshift $(($# - 1))\nexec sh -c "$1"\n')
-        ssh.chmod(0o755)
-        self.environment["PATH"] = f"{ssh.parent}:{self.environment['PATH']}"
+        self.install_local_ssh()
         self.initialize_cluster("--hosts", self.write_file("hosts", "127.0.0.1"))
         self.run_service("main")
         self.assert_up_needs_the_explicit_setting()

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -31,6 +32,10 @@ class InstallTest(unittest.TestCase):
         self.assertTrue((self.prefix / "lib/systemd/system/neroli@.service").is_file())
         notice = self.prefix / "share/doc/neroli/licenses/libcsv-dev"
         self.assertIn("Lesser General Public", notice.read_text())
+        manual_directory = self.prefix / "share/doc/neroli"
+        for path in [*manual_directory.glob("*.md"), *manual_directory.glob("docs/*.md")]:
+            for target in re.findall(r"\]\(([\w./-]+\.md)[)#]", path.read_text()):
+                self.assertTrue((path.parent / target).exists(), f"{path.name} links to {target}")
         self.assert_solves_example(
             self.prefix / "bin/neroli", self.prefix / "share/neroli/examples/huarong-dao.toml"
         )
