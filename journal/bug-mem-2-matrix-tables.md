@@ -17,3 +17,5 @@ memory. The arrays by band and by line count as scratch memory.
 
 An independent model then showed that concurrent jobs each used the whole limit. A node now builds only one large block
 at a time.
+
+`TableLimitTest` covers the bound on goal masks, and concurrent builders.

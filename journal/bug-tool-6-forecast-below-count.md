@@ -10,6 +10,11 @@
 
 **Failed attempts.** The margin alone left 0.0005 times the count on the widest lot. Priorities proportional to the share, instead of its square root, lost every sample on two workloads.
 
-**Cost.** A sampled count takes about twice as long, and is higher. It is still no proven bound: `parking-slide-2g` gets 0.96 times its count.
+**Cost.** A sampled count takes about twice as long, and is higher.
 
 **Test.** `PlacementCountTest.IsAnUpperBoundOfALotWithManyLanes`.
+
+**A second margin.** `parking-slide-2g` still got 0.96 times its count, because all five samples were low. A sampled figure
+of `check` is now multiplied by 1.5, which `SamplesLargeDesigns` checks, and every workload's is above its count. That is
+still no proof. Bounds that need no samples ignore the overlaps of pieces or their numbers, and were not built: they
+would be too high by orders of magnitude.

@@ -92,11 +92,25 @@ void RunningJob::start_analysis() {
     analyzed.analysis = std::move(analysis);
     end_job(std::move(analyzed));
   };
-  analysis_.emplace(environment_, analysis_load_, request_.canonical_puzzle,
-                    request_.searched_outcome->result,
-                    AnalysisTask::Callbacks{std::move(complete_job),
-                                            std::bind_front(&RunningJob::end_job, this)});
+  analysis_.emplace(
+      environment_, analysis_load_, request_.canonical_puzzle, request_.searched_outcome->result,
+      AnalysisTask::Callbacks{std::move(complete_job),
+                              std::bind_front(&RunningJob::handle_analysis_failure, this)});
   if (analysis_->is_large()) host_.release_slot(request_.job_id);
+}
+
+// A fault can have moved the job to a node with less memory than the one that accepted it.
+void RunningJob::handle_analysis_failure(const std::string& error) {
+  constexpr Duration kRetryDelay = std::chrono::seconds(2);
+  if (!analysis_->lacks_memory() || request_.earlier_driver_count == 0) return end_job(error);
+  host_.hand_over_analysis_to_largest_node(
+      request_.job_id, request_.searched_outcome,
+      [this, error, kRetryDelay, lifetime = std::weak_ptr(lifetime_)](bool is_requested) {
+        if (lifetime.expired()) return;
+        if (!is_requested) return end_job(error);
+        handover_timer_ = environment_.clock->start_timer(
+            kRetryDelay, [this, error] { handle_analysis_failure(error); });
+      });
 }
 
 void RunningJob::end_job(std::variant<SearchOutcome, std::string> outcome) {

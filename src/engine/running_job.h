@@ -35,6 +35,7 @@ class RunningJob {
   void enforce_time_limit();
   void handle_search_end(std::variant<SearchOutcome, std::string> outcome);
   void start_analysis();
+  void handle_analysis_failure(const std::string& error);
   void end_job(std::variant<SearchOutcome, std::string> outcome);
 
   Environment& environment_;
@@ -46,6 +47,8 @@ class RunningJob {
   JobForecaster forecaster_;
   std::optional<AnalysisTask> analysis_;
   std::unique_ptr<Timer> time_limit_timer_;
+  std::unique_ptr<Timer> handover_timer_;
+  std::shared_ptr<int> lifetime_ = std::make_shared<int>();  // Callbacks hold it weakly.
 };
 
 }  // namespace neroli

@@ -93,7 +93,7 @@ class PackDesignTest(CommandTest):
     def test_check_estimates_the_position_count(self):
         small, large = self.run_json("check", HUARONG_DAO, LARGE_PUZZLE)
         self.assertEqual(small["estimated_positions"], 25955)
-        self.assertAlmostEqual(large["estimated_positions"] / 38.8e9, 1, delta=0.3)
+        self.assertAlmostEqual(large["estimated_positions"] / 38.8e9, 1.7, delta=0.3)
         self.assertIn("at most about 26,000", self.run_neroli("check", HUARONG_DAO).stdout)
 
     def generate_pack(self, *arguments):

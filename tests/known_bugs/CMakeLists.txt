@@ -23,7 +23,7 @@ add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_vo
 add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_volume.py --case
               majority)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
+add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job_delay.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 
-add_known_bug(forecast_below_count deterministic "estimated_positions=[0-9]" forecast_below_count.py)

@@ -50,6 +50,25 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldThePlanPassesTheJobOn) {
   }
 }
 
+TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) {
+  SolvedPuzzle lot;  // 9^7 positions.
+  lot.canonical_puzzle =
+      serialize_puzzle(parse_puzzle(R"({"kind": "parking", "target": "A", "start": [
+      "AA........", "BB........", "CC........", "DD........", "EE........", "FF........",
+      "GG........"]})"));
+  for (const NodeId small_id : {1, 2}) {
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.memory_capacities[small_id] = 1'000'000;
+    LargeJob job(scenario, lot);
+    job.submit_job(0, {.analyze = true});
+    job.cluster.simulator.crash_node(0);
+    const Job ended = job.wait_for_end(3 - small_id);
+    ASSERT_TRUE(ended.outcome) << ended.error;
+    EXPECT_EQ(ended.outcome->result.reachable_positions, 4'782'969);
+    EXPECT_TRUE(ended.outcome->analysis);
+  }
+}
+
 TEST(MemberLimitTest, AutoCountsNoDepthBeyondTheSolutionTowardThePositionLimit) {
   SolvedPuzzle lot;
   lot.canonical_puzzle =

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/gather/gather.pb.h"
+#include "runtime/gather/gatherer.h"
 #include "tests/simulation/large_job.h"
 
 namespace neroli::simulation {
@@ -135,6 +137,28 @@ TEST(SharingTest, PausesADistributedSearchForLongWithoutLosingWork) {
       job.wait_for_job(0, [](const Job& reply) { return reply.state != JobState::kRunning; });
   EXPECT_THAT(paused.waiting_reason, testing::ContainsRegex("such as [0-9a-f]{64}"));
   verify_single_expansion(job);
+}
+
+TEST(SharingTest, DriverThatCannotReachTheCoordinatorPassesItsJobOn) {
+  constexpr NodeId kNodeCount = 36;
+  Scenario scenario = create_large_job_scenario(kNodeCount, 1);
+  scenario.tuning.max_waiting_frontier = 10;
+  LargeJob job(scenario, get_large_job_puzzle(), {.wait_timeout = 2min});
+  const NodeId coordinator_id = job.get_coordinator_id();
+  const NodeId driver_id = (coordinator_id + 14) % kNodeCount;
+  // A grid's routes are not symmetric: heartbeats can arrive while these requests have no route.
+  job.cluster.simulator.get_network().set_message_hook([&](Message& message) {
+    wire::GatherMessage gather;
+    if (message.receiver == coordinator_id && message.channel == Channel::kGather &&
+        gather.ParseFromString(message.payload) && gather.has_call() &&
+        gather.call().origin() == driver_id &&
+        gather.call().service() == static_cast<std::uint32_t>(GatherService::kScheduler)) {
+      message.payload.clear();
+    }
+    return MessageAction{};
+  });
+  job.submit_job(driver_id);
+  EXPECT_EQ(job.wait_for_end(coordinator_id).outcome.value().result, get_large_job_puzzle().result);
 }
 
 TEST(SharingTest, LostMachineDelaysOnlyTheJobThatUsedIt) {

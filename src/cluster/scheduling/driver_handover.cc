@@ -15,6 +15,20 @@ namespace {
 constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 // Short, because the driver has already missed a member's timeout and its attempt has ended.
 constexpr Duration kDriverPingTimeout = std::chrono::milliseconds(150);
+constexpr Duration kCapacityTimeout = std::chrono::seconds(3);
+
+void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
+                   NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome) {
+  wire::SchedulerRequest request;
+  request.mutable_handover()->set_job_id(decode_hexadecimal(job_id).value_or(""));
+  request.mutable_handover()->set_driver_id(driver_id);
+  request.mutable_handover()->set_is_planned(is_planned);
+  if (searched_outcome != nullptr)
+    *request.mutable_handover()->mutable_searched_outcome() = encode_outcome(*searched_outcome);
+  gatherer.gather_replies(
+      {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
+      [](const GatherReplies&) {});
+}
 
 }  // namespace
 
@@ -32,15 +46,37 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
     boost::hash_combine(hash, node);
     return std::pair(node / column_count == driver_id / column_count, hash);
   });
+  send_handover(gatherer, successor_id, job_id, driver_id, is_planned, searched_outcome);
+}
+
+void request_handover_to_largest_node(const Environment& environment, Gatherer& gatherer,
+                                      const Membership& membership, const std::string& job_id,
+                                      std::shared_ptr<const SearchOutcome> outcome,
+                                      std::function<void(bool is_requested)> completion) {
   wire::SchedulerRequest request;
-  request.mutable_handover()->set_job_id(decode_hexadecimal(job_id).value_or(""));
-  request.mutable_handover()->set_driver_id(driver_id);
-  request.mutable_handover()->set_is_planned(is_planned);
-  if (searched_outcome != nullptr)
-    *request.mutable_handover()->mutable_searched_outcome() = encode_outcome(*searched_outcome);
+  request.mutable_capacity();
+  std::vector<NodeId> node_ids = membership.list_nodes(NodeState::kReady);
+  if (std::ranges::count(node_ids, environment.node_id) == 0)
+    node_ids.push_back(environment.node_id);
   gatherer.gather_replies(
-      {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
-      [](const GatherReplies&) {});
+      {GatherService::kScheduler, std::move(node_ids), request.SerializeAsString(),
+       kCapacityTimeout},
+      [&environment, &gatherer, job_id, outcome = std::move(outcome),
+       completion = std::move(completion)](const GatherReplies& replies) {
+        std::uint64_t max_bytes = environment.memory_accountant.get_capacity_bytes();
+        std::optional<NodeId> successor_id;
+        for (const auto& [node_id, reply] : replies) {
+          wire::CapacityReply capacity;
+          if (!capacity.ParseFromString(reply.payload) || capacity.capacity_bytes() <= max_bytes)
+            continue;
+          max_bytes = capacity.capacity_bytes();
+          successor_id = node_id;
+        }
+        if (successor_id)
+          send_handover(gatherer, *successor_id, job_id, environment.node_id, /*is_planned=*/true,
+                        outcome.get());
+        completion(successor_id.has_value());
+      });
 }
 
 // The read runs beside the ping. It keeps a cut-off node from writing a record that would later

@@ -15,6 +15,12 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
                              NodeId driver_id, std::uint64_t attempt_id, bool is_planned,
                              const SearchOutcome* searched_outcome = nullptr);
 
+// See SearchHost::hand_over_analysis_to_largest_node. The references must outlive the call.
+void request_handover_to_largest_node(const Environment& environment, Gatherer& gatherer,
+                                      const Membership& membership, const std::string& job_id,
+                                      std::shared_ptr<const SearchOutcome> outcome,
+                                      std::function<void(bool is_requested)> completion);
+
 // Gives a large job to another driver as soon as its members find the driver silent, or the driver
 // resigns. It needs no coordinator, which may be the same node. A lost request costs only time: the
 // coordinator replaces a dead driver, and a live one repeats the failure.

@@ -46,7 +46,8 @@ Scheduler::Scheduler(RecordContext context, Membership& membership, Replicator& 
       replicator_(replicator),
       assignments_(assignments),
       validator_(validator),
-      share_client_(context.environment, context.gatherer, membership),
+      share_client_(context.environment, context.gatherer, membership,
+                    [this] { resign_waiting_jobs(); }),
       share_server_(context.environment, context.gatherer, membership),
       handover_(context, membership, replicator, assignments,
                 std::bind_front(&Scheduler::take_over_job, this)),
@@ -252,6 +253,13 @@ void Scheduler::hand_over_analysis(const std::string& job_id, const SearchOutcom
                           environment.generate_random(), /*is_planned=*/true, &outcome);
 }
 
+void Scheduler::hand_over_analysis_to_largest_node(
+    const std::string& job_id, std::shared_ptr<const SearchOutcome> outcome,
+    std::function<void(bool is_requested)> completion) {
+  request_handover_to_largest_node(context_.environment, context_.gatherer, membership_, job_id,
+                                   std::move(outcome), std::move(completion));
+}
+
 bool Scheduler::is_job_ended(const std::string& job_id) {
   const std::optional<JobId> id = parse_job_id(job_id);
   return id && context_.replica.is_job_ended(*id);
@@ -358,6 +366,17 @@ void Scheduler::schedule_resignation(DrivenJob& job, Duration delay) {
   });
 }
 
+// On a grid, heartbeats can also reach a node that cannot reach the coordinator.
+void Scheduler::resign_waiting_jobs() {
+  const Environment& environment = context_.environment;
+  if (is_full_mesh(environment)) return;
+  for (const JobId& id : running_ids_) {
+    if (!share_client_.has_request(id) || share_client_.has_machines(id)) continue;
+    replace_driver(format_job_id(id), environment.node_id, environment.generate_random(),
+                   /*is_planned=*/true);
+  }
+}
+
 void Scheduler::store_outcome(const Record& outcome) {
   const auto found = jobs_.find(outcome->id);
   if (found == jobs_.end()) return;
@@ -439,6 +458,11 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
       if (is_job_ended(job_id)) ended.add_ids(job_id);
     }
     return reply(ended.SerializeAsString());
+  }
+  if (request.has_capacity()) {
+    wire::CapacityReply capacity;
+    capacity.set_capacity_bytes(context_.environment.memory_accountant.get_capacity_bytes());
+    return reply(capacity.SerializeAsString());
   }
   if (request.has_handover()) handover_.handle_request(origin, request.handover());
   if (!request.has_progress()) return reply({});

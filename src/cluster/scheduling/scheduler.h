@@ -46,6 +46,9 @@ class Scheduler final : public SearchHost {
   void release_share(const std::string& job_id) override;
   void release_slot(const std::string& job_id) override;
   void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) override;
+  void hand_over_analysis_to_largest_node(
+      const std::string& job_id, std::shared_ptr<const SearchOutcome> outcome,
+      std::function<void(bool is_requested)> completion) override;
   void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
                       bool is_planned) override;
   bool is_job_ended(const std::string& job_id) override;
@@ -87,6 +90,7 @@ class Scheduler final : public SearchHost {
   std::optional<stored::JobRecord> finish_search(const std::string& job_id);
   void publish_outcome(const Record& outcome);
   void schedule_resignation(DrivenJob& job, Duration delay);
+  void resign_waiting_jobs();
   void store_outcome(const Record& outcome);
   void commit_solution(DrivenJob& job, const std::function<void()>& on_committed = nullptr);
   void commit_submission(const Record& record);

@@ -6,6 +6,8 @@ namespace neroli {
 namespace {
 
 constexpr Duration kShareRefreshInterval = std::chrono::milliseconds(500);
+// By then, a dead coordinator has been replaced.
+constexpr Duration kMaxSilenceDuration = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -35,6 +37,7 @@ bool ShareClient::has_machines(const JobId& job_id) const {
 void ShareClient::handle_view_update() {
   const bool has_new_coordinator =
       std::exchange(ballot_, membership_.get_ballot()) != membership_.get_ballot();
+  if (has_new_coordinator) silence_start_time_.reset();
   if (has_new_coordinator && !requests_.empty()) schedule_send({});
 }
 
@@ -61,7 +64,11 @@ void ShareClient::send_requests() {
   send_time_ = TimePoint::max();
   if (!requests_.empty()) schedule_send(kShareRefreshInterval);
   const std::optional<NodeId> coordinator_id = membership_.get_coordinator_id();
-  if (!coordinator_id) return;
+  if (!coordinator_id) return silence_start_time_.reset();
+  const TimePoint now = environment_.clock->get_time();
+  silence_start_time_ =
+      requests_.empty() ? std::nullopt : std::optional(silence_start_time_.value_or(now));
+  if (now - silence_start_time_.value_or(now) >= kMaxSilenceDuration) handle_silence_();
   wire::SchedulerRequest envelope;
   wire::ShareRequests& message = *envelope.mutable_share_requests();
   message.set_boot_id(environment_.boot_id);
@@ -71,7 +78,9 @@ void ShareClient::send_requests() {
                             {*coordinator_id},
                             envelope.SerializeAsString(),
                             kShareRequestLifetime},
-                           [](const GatherReplies&) {});
+                           [this](const GatherReplies& replies) {
+                             if (!replies.empty()) silence_start_time_.reset();
+                           });
 }
 
 }  // namespace neroli

@@ -14,8 +14,13 @@ namespace neroli {
 // coordinator, a job keeps its share.
 class ShareClient {
  public:
-  ShareClient(Environment& environment, Gatherer& gatherer, const Membership& membership)
-      : environment_(environment), gatherer_(gatherer), membership_(membership) {}
+  // `handle_silence` runs repeatedly while a known coordinator has long answered no request.
+  ShareClient(Environment& environment, Gatherer& gatherer, const Membership& membership,
+              std::function<void()> handle_silence)
+      : environment_(environment),
+        gatherer_(gatherer),
+        membership_(membership),
+        handle_silence_(std::move(handle_silence)) {}
 
   // See SearchHost::request_share.
   void request_share(const JobRank& rank, std::uint32_t generation, const ShareDemand& demand,
@@ -40,9 +45,11 @@ class ShareClient {
   Environment& environment_;
   Gatherer& gatherer_;
   const Membership& membership_;
+  std::function<void()> handle_silence_;
   Ballot ballot_;
   std::map<JobId, Request> requests_;
   std::uint64_t sequence_ = 0;
+  std::optional<TimePoint> silence_start_time_;  // Of the first request since the last answer.
   TimePoint send_time_ = TimePoint::max();
   std::unique_ptr<Timer> send_timer_;
 };

@@ -54,6 +54,8 @@ AnalysisTask::~AnalysisTask() {
 
 bool AnalysisTask::is_large() const { return result_.reachable_positions > kPositionsPerSlice; }
 
+bool AnalysisTask::lacks_memory() const { return state_ && state_->lacks_memory; }
+
 void AnalysisTask::start_when_admitted() {
   const bool has_search = load_.has_active_search();
   const bool has_free_thread =

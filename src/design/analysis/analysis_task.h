@@ -40,6 +40,8 @@ class AnalysisTask {
 
   [[nodiscard]] bool is_large() const;
   [[nodiscard]] bool is_waiting() const { return state_ == nullptr; }
+  // Returns true if it has failed, although it had the node's memory to itself.
+  [[nodiscard]] bool lacks_memory() const;
 
  private:
   struct State;

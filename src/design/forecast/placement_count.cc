@@ -189,7 +189,8 @@ class PlacementCounter {
 
 }  // namespace
 
-std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_budget) {
+std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_budget,
+                                       double sampling_margin) {
   const std::vector<PieceGroup> groups = create_piece_groups(puzzle);
   std::vector<double> counts;
   for (std::uint64_t seed = 0; seed < kSampleCount; ++seed) {
@@ -201,13 +202,18 @@ std::optional<double> count_placements(const Puzzle& puzzle, std::size_t state_b
   }
   // One sample is more often too low than too high, so the greatest is used, with a margin.
   const auto [min_count, max_count] = std::ranges::minmax(counts);
-  const double bound = std::round(max_count + ((max_count - min_count) / 4));
+  const double bound =
+      counts.size() == 1
+          ? std::round(max_count)
+          : std::round(sampling_margin * (max_count + ((max_count - min_count) / 4)));
   return bound > 0 && bound < kMaxPlacementCount ? std::optional(bound) : std::nullopt;
 }
 
 std::optional<double> estimate_position_count(const Puzzle& puzzle, std::size_t effort_divisor) {
   constexpr std::size_t kMaxSuccessorWordCount = 2'000'000;
   constexpr std::size_t kStateBudget = 400'000;
+  // All samples can be too low together, and their range then understates the error.
+  constexpr double kSamplingMargin = 1.5;
   const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
   const std::size_t words_per_position =
       (space->get_max_move_count() + 1) * space->get_key_word_count();
@@ -218,7 +224,7 @@ std::optional<double> estimate_position_count(const Puzzle& puzzle, std::size_t 
   const auto found_count = static_cast<double>(search.get_position_count());
   if (search.get_state() == LocalSearchState::kComplete) return found_count;
   const std::optional<double> placement_count =
-      count_placements(puzzle, kStateBudget / effort_divisor);
+      count_placements(puzzle, kStateBudget / effort_divisor, kSamplingMargin);
   return placement_count >= found_count ? placement_count : std::nullopt;
 }
 

@@ -51,8 +51,14 @@ TEST(PlacementCountTest, IsAnUpperBoundOfALotWithManyLanes) {
 }
 
 TEST(PlacementCountTest, SamplesLargeDesigns) {
-  EXPECT_NEAR(estimate_position_count(read_workload("sliding-step-40g")).value() / 38.8e9, 1, 0.3);
-  EXPECT_NEAR(estimate_position_count(read_workload("parking-slide-2g")).value() / 1.6e9, 1, 0.3);
+  for (const auto& [name, position_count] :
+       {std::pair("sliding-step-40g", 38.8e9), {"parking-slide-2g", 1.6e9}}) {
+    const Puzzle puzzle = read_workload(name);
+    EXPECT_NEAR(count_placements(puzzle, 400'000).value() / position_count, 1, 0.3) << name;
+    const double bound = estimate_position_count(puzzle).value();
+    EXPECT_GT(bound, 1.1 * position_count) << name;
+    EXPECT_LT(bound, 2 * position_count) << name;
+  }
 }
 
 }  // namespace
