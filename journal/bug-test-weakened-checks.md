@@ -5,7 +5,7 @@ had failed. They hid repeated work, and left the default representation with the
 
 ## Expected failures
 
-Each of these has its original limits, and fails as soon as the behavior is corrected.
+Each of these has its original limits. The simulated ones fail as soon as the behavior is corrected.
 
 | test | original limit | now |
 | --- | --- | --- |
@@ -15,7 +15,8 @@ Each of these has its original limits, and fails as soon as the behavior is corr
 | `faults_large_convert-worker_256_mib` | The search converts to matrices | It keeps positions |
 
 The third replaces the overlap of SIGTERM and other faults in `random`, which depends on timing.
-`run_faults.py stop-during-hang` exceeds the same limit on real processes.
+On real processes, a member stops within that limit during six kinds of fault of the driver, but not always
+if the driver stalls or its disk hangs (`faults_stop-during-*`).
 
 ## Restored checks that pass
 
@@ -29,8 +30,8 @@ The third replaces the overlap of SIGTERM and other faults in `random`, which de
 
 | commit | change | assessment |
 | --- | --- | --- |
-| 825d61e | 60 s more to turn healthy | Only `LongDepthTest`, with its slow work, needs it. Restored elsewhere. |
-| d3e7afe | Waits of 2 h | Not justified at up to 100 nodes. Restored, except in `LongDepthTest`. |
+| 825d61e | 60 s more to turn healthy | Restored, except that `LongDepthTest`, whose slow work needs 8 s, gets 15 s. |
+| d3e7afe | Waits of 2 h | Not justified. Restored. |
 | be10e2c | Time per round instead of per job | Not justified. Both are checked. |
 | 7364745 | Files are zeroed on one node only | Not justified. Restored. |
 | 3bfa072 | Seed 703558 removed | Justified: the commit changed the draws, and `PartialCutTest` has that cut. |
@@ -41,6 +42,16 @@ The third replaces the overlap of SIGTERM and other faults in `random`, which de
 ## Remaining gaps
 
 - The probe `engine.checkpoint_failed` went with the code that noticed a failed copy.
-- A submission time may change after any earlier fault, not only during one of the documented ones.
-- Most large scenarios force `positions`, few check `RESUMPTION`, and the simulator's seeds do not.
-- The bound on expansions trusts `recoveries`, and liveness is judged only after the last fault starts.
+- Above 32 nodes, a submission time may change after any earlier fault. With fewer, it takes a restart.
+- Most large scenarios force `positions`, and the simulator's seeds do not check `RESUMPTION`.
+- The bound on expansions trusts `recoveries`, and the simulator judges liveness only after the last fault starts.
+
+## Failures by chance
+
+A second model reviewed these changes, and measured the tests' margins on busy cores.
+
+| test | cause | change |
+| --- | --- | --- |
+| Seed 2963 | Work that a fault had slowed outlived it, so a later fault of the job store ended unnoticed. | The work speeds up when the fault ends (`SlowdownTest`). Seeds 1 to 7,000 pass. |
+| `simulation_seeds` | Two required probes occur 1.6 times per 1,000 seeds. | It adds seeds while a probe is missing. |
+| `faults_lose-minority_sliding-gate-step` | In 1 of 40 runs, the job was complete before the kill. | Such a run is checked, and the scenario starts again. |

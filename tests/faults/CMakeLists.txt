@@ -76,12 +76,24 @@ function(add_large_scenario scenario workload representation)
 endfunction()
 
 foreach(scenario IN ITEMS
-        no-fault lose-worker lose-driver lose-minority wipe-minorities kill-periodically
-        wipe-periodically coordinator-before-commit driver-before-commit coordinator-during-commit
-        driver-during-commit minority-after-commit kill-all kill-all-damaged partition cut-link
-        cut-one-way cut-many-links pause-coordinator pause-driver stall-worker stall-driver
-        slow-worker-link slow-driver-link kill-recovery damage-logs layout-change rolling-restart)
+        no-fault lose-worker lose-driver wipe-minorities kill-periodically wipe-periodically
+        coordinator-during-commit driver-during-commit minority-after-commit kill-all
+        kill-all-damaged stall-worker stall-driver slow-worker-link slow-driver-link damage-logs
+        layout-change rolling-restart)
   add_large_scenario(${scenario} sliding-step-2g positions)
+endforeach()
+# One or two of the 9 nodes are faulty, and their shares of the work can be above average.
+foreach(scenario IN ITEMS coordinator-before-commit driver-before-commit cut-link cut-one-way
+                          pause-coordinator pause-driver)
+  add_large_scenario(${scenario} sliding-step-2g positions --max-repeated-share 0.35)
+endforeach()
+# Four nodes are faulty, by the middle of the search.
+foreach(scenario IN ITEMS lose-minority partition cut-many-links kill-recovery)
+  add_large_scenario(${scenario} sliding-step-2g positions --max-repeated-share 0.6)
+endforeach()
+foreach(scenario IN ITEMS lose-minority kill-recovery pause-driver)
+  add_large_scenario(${scenario} sliding-step-2g auto --memory 512 1024 768
+                     --max-repeated-share 0.6)
 endforeach()
 foreach(scenario IN ITEMS damage-spill fail-writes)
   add_large_scenario(${scenario} sliding-step-2g positions --memory 128)
