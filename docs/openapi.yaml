@@ -624,7 +624,7 @@ components:
                       description: Some piece of the class covers one of these lists of cells.
                       items: {type: array, items: {type: integer}}
               empty_cells: {type: array, items: {type: integer}}
-        canonical_form: {type: string, description: The text that the job stores and hashes.}
+        canonical_form: {type: string, description: The text from which the job ID is computed.}
         native:
           allOf: [{$ref: "#/components/schemas/NativePuzzle"}]
           description: Only from `POST /v1/check`. The puzzle as a body for `POST /v1/jobs`.

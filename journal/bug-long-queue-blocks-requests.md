@@ -6,8 +6,12 @@
 
 **Cause.** Every node keeps every unfinished record in memory and charged all of it to its accountant. Only a submission checked the limit, so the queue could take all the memory that requests need.
 
-**Fix.** A node charges the queue only up to its own limit. The memory monitor sees the rest, and leaves room for requests. A node that is full nevertheless serves shorter pages.
+**Fix.** A node charges the queue only up to a quarter of what its accountant grants. The memory monitor sees the rest, and leaves room for requests. A node that is full nevertheless serves shorter pages.
 
-**Not fixed.** Such a queue still takes a small node beyond `--memory`. That needs a queue of which only a part is in memory.
+A large node still accepted a queue that took the small ones to 96 of 64 MiB. Each node now reports its limit to the coordinator, and the heartbeats announce the lowest.
 
-**Test.** `request_isolation_test`: `test_imported_queue_beyond_the_limit_can_be_listed`.
+**Cost.** The smallest node limits the queue of the whole cluster.
+
+**Not fixed.** An import is exempt from the limit, and a restart with less memory keeps the queue, so either can take a node beyond `--memory`. That needs a queue of which only a part is in memory.
+
+**Test.** `request_isolation_test`: `test_imported_queue_beyond_the_limit_can_be_listed`; `JobServiceTest.LimitsTheQueueToAQuarterOfTheMemoryOfTheSmallestNode`.

@@ -8,6 +8,10 @@
 
 **Fix.** The index knows which share of a record is the puzzle, and the estimate counts that four times. The reader of canonical puzzles no longer lists all tokens. A refused part of a batch answers its entries with 503.
 
-**Not fixed.** The driver of such a job still peaks above 100 MiB. A heap profile shows about 20 copies of the puzzle at once, in the gather's messages, the invitations and the records, and 11 MB in the choice of the key layout. The import of its record is admitted on any node, and can exceed the limit too. They need shared buffers in all of these layers.
+The driver still peaked above 100 MiB. A heap profile showed about 20 copies of the puzzle at once, in the gather's messages, the invitations and the records, and 11 MB in each goal tree. A puzzle above 64 KiB is now stored with bit masks for its lists of cells, which here takes a sixteenth. Its job ID still comes from the canonical form. A goal's long list of empty cells is one condition of the tree.
 
-**Test.** `request_isolation_test`: `test_largest_puzzle_is_read_and_restored_on_the_smallest_node`.
+**Rejected.** Shared buffers in every layer that copies the puzzle. Deflate: its output can differ between versions, and records are compared as bytes.
+
+**Cost.** Records, and so backups of version 2, can have a second form of puzzle text. The records of earlier releases keep the long form, and their memory use.
+
+**Test.** `request_isolation_test`: `test_largest_puzzle_is_read_and_restored_on_the_smallest_node`; `CanonicalFormTest.CompactFormHasCellMasks`.

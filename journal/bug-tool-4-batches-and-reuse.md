@@ -11,9 +11,8 @@
 | A cancelled job lost its `progress`. | A cancellation without it could have the higher digest. | One with it has a higher generation, and the driver adds it. |
 | A result with `hardest_start` or `analyze` was not reused without them. | The lookup needed equal options. | It tries each set of options that has the requested fields. |
 | A pack that repeated large results counted as single jobs. | The size of the step decided. | The size of the request decides. |
+| The queue limit was 4 MiB of `--memory 64MiB`, not a quarter. | It was a share of what the fixed buffers leave. | It is a quarter of `--memory`. With a full queue of large searches, such a node peaked at 51 MiB. |
 | A key of 200 non-ASCII characters, an indented JSON pack and `POST /healthz` got a wrong status. | Bytes were counted; the stated format was tested; public paths were no routes. | Characters are counted; the recognized format is tested; 405. |
-
-**Not fixed.** The queue limit is a quarter of the memory that is left beside the fixed buffers; the docs said a quarter of `--memory`, and are corrected.
 
 **Cost.** Up to six lookups per submission. A reused job can show the counters of a source with a second search, which the checkers now allow for reused jobs.
 

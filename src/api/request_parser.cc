@@ -214,12 +214,20 @@ JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::s
   if (puzzle.goals.empty() && parse_flag(values, "solution_only")) {
     reject_request("`solution_only` needs a puzzle with a goal");
   }
-  return {.name = puzzle.name,
-          .canonical_puzzle = serialize_puzzle(puzzle),
-          .idempotency_key = key.value_or(""),
-          .options = parse_job_options(values),
-          .tag = tag,
-          .priority = parse_priority(values["priority"])};
+  // A job's driver holds about 20 copies of the stored text.
+  constexpr std::size_t kMaxStoredCanonicalBytes = std::size_t{64} << 10;
+  JobSubmission submission{.name = puzzle.name,
+                           .canonical_puzzle = serialize_puzzle(puzzle),
+                           .idempotency_key = key.value_or(""),
+                           .options = parse_job_options(values),
+                           .tag = tag,
+                           .priority = parse_priority(values["priority"])};
+  if (submission.canonical_puzzle.size() > kMaxStoredCanonicalBytes) {
+    std::string text = serialize_compact_puzzle(puzzle);
+    if (2 * text.size() < submission.canonical_puzzle.size())
+      submission.compact_puzzle = std::move(text);
+  }
+  return submission;
 }
 
 json::value_t get_parameter_type(const std::string& name) {

@@ -33,6 +33,8 @@ struct JobSubmission {
   std::string tag{};  // Empty: none. Like the name, it does not enter the ID.
   JobPriority priority = JobPriority::kNormal;  // Does not enter the ID.
   bool is_in_pack = false;  // The submission is one of a pack that takes several calls.
+  // If not empty, the record has this result of serialize_compact_puzzle instead.
+  std::string compact_puzzle{};
 };
 
 // Only kComplete is final: a search that races with a failure or a cancellation can overtake it.

@@ -15,6 +15,7 @@
 #include "base/probe.h"
 #include "jobs/job_query.h"
 #include "jobs/outcome_codec.h"
+#include "puzzle/canonical_form.h"
 #include "puzzle/definition.h"
 
 namespace neroli {
@@ -43,6 +44,8 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
   JobSummary summary{convert_to_lowercase(fields.name().substr(0, kMaxNameBytes)),
                      fields.tag().substr(0, kMaxTagBytes)};
   summary.puzzle_size = fields.canonical_puzzle().size();
+  summary.omitted_puzzle_bytes =
+      estimate_canonical_size(fields.canonical_puzzle()) - summary.puzzle_size;
   summary.is_solution_record = !fields.solved_job_id().empty();
   const stored::Result& result = fields.outcome().result();
   for (const stored::Move& move : result.solution().moves()) {

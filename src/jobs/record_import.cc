@@ -6,8 +6,22 @@
 
 #include "base/errors.h"
 #include "jobs/outcome_codec.h"
+#include "puzzle/canonical_form.h"
 
 namespace neroli {
+namespace {
+
+// A backup of an earlier release does not have the compact form. Throws InputError.
+bool are_equal_puzzles(const std::string& first, const std::string& second) {
+  const auto expand_text = [](const std::string& text) {
+    return estimate_canonical_size(text) == text.size()
+               ? text
+               : serialize_puzzle(deserialize_puzzle(text));
+  };
+  return first == second || expand_text(first) == expand_text(second);
+}
+
+}  // namespace
 
 Record merge_imported_record(const Record& imported, const Record& stored,
                              const Record& stored_solution) {
@@ -22,10 +36,11 @@ Record merge_imported_record(const Record& imported, const Record& stored,
         fmt::format("job {} exists with another {}",
                     format_job_id(job_id.empty() ? imported->id : decode_job_id(job_id)), subject));
   };
-  require_agreement(fields.canonical_puzzle() == stored_fields.canonical_puzzle() &&
-                        decode_options(fields) == decode_options(stored_fields) &&
-                        fields.solved_job_id() == stored_fields.solved_job_id(),
-                    "puzzle or options");
+  require_agreement(
+      are_equal_puzzles(fields.canonical_puzzle(), stored_fields.canonical_puzzle()) &&
+          decode_options(fields) == decode_options(stored_fields) &&
+          fields.solved_job_id() == stored_fields.solved_job_id(),
+      "puzzle or options");
   const RecordState state = imported->version.state;
   if (stored->version.state == RecordState::kComplete && state >= RecordState::kComplete) {
     require_agreement(state == RecordState::kComplete &&

@@ -39,8 +39,9 @@ struct JobSummary {
   std::int64_t optimal_moves = -1;  // Both are -1 if the job has none.
   std::int64_t reachable_positions = -1;
   bool is_solution_record = false;
-  std::size_t puzzle_size = 0;    // Of the canonical puzzle, in bytes.
-  std::size_t omitted_bytes = 0;  // Of the labels that compact_record has removed.
+  std::size_t puzzle_size = 0;           // Of the canonical puzzle, in bytes.
+  std::size_t omitted_bytes = 0;         // Of the labels that compact_record has removed.
+  std::size_t omitted_puzzle_bytes = 0;  // Estimated, if the puzzle has the compact form.
 };
 
 // An immutable encoded record. Every other field is derived from `bytes`.

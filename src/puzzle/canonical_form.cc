@@ -7,10 +7,15 @@
 //   list of classes, one per line: HORIZONTAL VERTICAL MASK, list of ROW COLUMN,
 //                                  list of LABEL ANCHOR
 //   list of goals, one per line: list of (CLASS_INDEX, list of ANCHOR), list of EMPTY_CELL
+//
+// The compact form starts with "neroli-compact-puzzle 1". There, an ascending list of over an
+// eighth of the cells is one token instead: "x" and a hexadecimal digit per four cells, the first
+// in bit 0.
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <set>
 #include <utility>
@@ -24,6 +29,8 @@ namespace neroli {
 namespace {
 
 constexpr std::string_view kHeader = "neroli-puzzle 1\n";
+constexpr std::string_view kCompactHeader = "neroli-compact-puzzle 1\n";
+constexpr std::string_view kMaskDigits = "0123456789abcdef";
 
 void require_valid(bool is_valid, std::string_view cause) {
   if (!is_valid) throw InputError(fmt::format("invalid canonical puzzle: {}", cause));
@@ -56,6 +63,7 @@ class TokenReader {
   int read_length(int minimum) { return read_integer(minimum, std::ssize(remaining_text_)); }
 
   std::vector<CellIndex> read_cells(const Puzzle& puzzle, int min_count) {
+    if (remaining_text_.starts_with('x')) return read_cell_mask(puzzle.terrain.size());
     std::vector<CellIndex> cells;
     for (int count = read_length(min_count); count > 0; --count) {
       cells.push_back(static_cast<CellIndex>(read_index(puzzle.terrain.size())));
@@ -64,6 +72,19 @@ class TokenReader {
   }
 
  private:
+  std::vector<CellIndex> read_cell_mask(std::size_t cell_count) {
+    const std::string_view digits = read_token().substr(1);
+    require_valid(digits.size() == (cell_count + 3) / 4,
+                  "a cell mask differs in size from the board");
+    std::vector<CellIndex> cells;
+    for (std::size_t cell = 0; cell < cell_count; ++cell) {
+      if (((kMaskDigits.find(digits[cell / 4]) >> (cell % 4)) & 1) != 0)
+        cells.push_back(static_cast<CellIndex>(cell));
+    }
+    require_valid(!cells.empty(), "a cell mask is empty");
+    return cells;
+  }
+
   std::string_view remaining_text_;  // A list of all tokens would take several times its size.
 };
 
@@ -140,12 +161,22 @@ void validate_start(const Puzzle& puzzle) {
                 "the classes are not ascending");
 }
 
-}  // namespace
+std::string format_cell_mask(const std::vector<CellIndex>& cells, std::size_t cell_count) {
+  std::string digits((cell_count + 3) / 4, '\0');
+  for (const CellIndex cell : cells) digits[cell / 4] += static_cast<char>(1 << (cell % 4));
+  for (char& digit : digits) digit = kMaskDigits[digit];
+  return digits;
+}
 
-std::string serialize_puzzle(const Puzzle& puzzle) {
-  std::string text(kHeader);
+std::string format_puzzle_text(const Puzzle& puzzle, bool is_compact) {
+  std::string text(is_compact ? kCompactHeader : kHeader);
   const auto output = std::back_inserter(text);
   const auto append_cells = [&](const std::vector<CellIndex>& cells) {
+    if (is_compact && 8 * cells.size() > puzzle.terrain.size() &&
+        std::ranges::adjacent_find(cells, std::greater_equal()) == cells.end()) {
+      text += " x" + format_cell_mask(cells, puzzle.terrain.size());
+      return;
+    }
     fmt::format_to(output, " {}", cells.size());
     for (const CellIndex cell : cells) fmt::format_to(output, " {}", cell);
   };
@@ -179,9 +210,25 @@ std::string serialize_puzzle(const Puzzle& puzzle) {
   return text;
 }
 
+}  // namespace
+
+std::string serialize_puzzle(const Puzzle& puzzle) {
+  return format_puzzle_text(puzzle, /*is_compact=*/false);
+}
+
+std::string serialize_compact_puzzle(const Puzzle& puzzle) {
+  return format_puzzle_text(puzzle, /*is_compact=*/true);
+}
+
+// A digit of a mask stands for up to four cells of four characters each.
+std::size_t estimate_canonical_size(std::string_view text) {
+  return text.size() * (text.starts_with(kCompactHeader) ? 16 : 1);
+}
+
 Puzzle deserialize_puzzle(std::string_view canonical_puzzle) {
-  require_valid(canonical_puzzle.starts_with(kHeader), "the format version is not 1");
-  TokenReader reader(canonical_puzzle.substr(kHeader.size()));
+  const bool is_compact = canonical_puzzle.starts_with(kCompactHeader);
+  require_valid(is_compact || canonical_puzzle.starts_with(kHeader), "the format version is not 1");
+  TokenReader reader(canonical_puzzle.substr((is_compact ? kCompactHeader : kHeader).size()));
   Puzzle puzzle;
   puzzle.kind = parse_kind(reader.read_token());
   puzzle.metric = parse_metric(reader.read_token());
@@ -200,7 +247,8 @@ Puzzle deserialize_puzzle(std::string_view canonical_puzzle) {
     puzzle.goals.push_back(read_goal(reader, puzzle));
   }
   // Each puzzle has one spelling, so equal hashes mean equal puzzles and conversely.
-  require_valid(serialize_puzzle(puzzle) == canonical_puzzle, "the text is not in canonical form");
+  require_valid(format_puzzle_text(puzzle, is_compact) == canonical_puzzle,
+                "the text is not in canonical form");
   return puzzle;
 }
 

@@ -11,7 +11,13 @@ namespace neroli {
 // equal for equal puzzles whichever file they came from.
 std::string serialize_puzzle(const Puzzle& puzzle);
 
-// The inverse of serialize_puzzle; the name is empty. Throws InputError.
+// Returns a text of the same puzzle in which a long list of cells is a bit mask.
+std::string serialize_compact_puzzle(const Puzzle& puzzle);
+// Returns about the size that serialize_puzzle gives for the puzzle of `text`, which either
+// function has written.
+std::size_t estimate_canonical_size(std::string_view text);
+
+// The inverse of both; the name is empty. Throws InputError.
 Puzzle deserialize_puzzle(std::string_view canonical_puzzle);
 
 }  // namespace neroli

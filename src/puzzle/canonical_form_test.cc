@@ -31,6 +31,18 @@ TEST(CanonicalFormTest, MatchesVersion1) {
   EXPECT_EQ(deserialize_puzzle(kVersion1Text), puzzle);
 }
 
+TEST(CanonicalFormTest, CompactFormHasCellMasks) {
+  const std::string text = boost::replace_first_copy(
+      boost::replace_first_copy(std::string(kVersion1Text), "neroli-", "neroli-compact-"),
+      "1 0 1 4 1 0", "1 0 x01 x10");
+  EXPECT_EQ(serialize_compact_puzzle(deserialize_puzzle(kVersion1Text)), text);
+  EXPECT_EQ(serialize_puzzle(deserialize_puzzle(text)), kVersion1Text);
+  for (const char* mask : {"x1", "x100", "x00", "xg0", "x14", "1 0"})
+    EXPECT_THROW(deserialize_puzzle(boost::replace_last_copy(text, "x10", mask)), InputError)
+        << mask;
+  EXPECT_THROW(deserialize_puzzle(boost::replace_first_copy(text, "compact-", "")), InputError);
+}
+
 TEST(CanonicalFormTest, IsEqualForEquivalentDefinitions) {
   EXPECT_EQ(serialize_definition({.name = "one", .kind = PuzzleKind::kParking, .start = "AA."}),
             serialize_definition({.name = "two",

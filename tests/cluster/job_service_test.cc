@@ -214,6 +214,14 @@ TEST(JobServiceTest, RefusesABatchBeyondTheQueueLimits) {
   EXPECT_EQ(cluster.get_service(0).get_metrics().unfinished_job_count, 0);
 }
 
+TEST(JobServiceTest, LimitsTheQueueToAQuarterOfTheMemoryOfTheSmallestNode) {
+  TestCluster cluster(3);
+  cluster.simulator.get_environment(2).memory_limit_bytes = std::size_t{64} << 20;
+  cluster.simulator.run_for(3s);
+  const auto result = cluster.submit_jobs(0, create_pack(std::string(1 << 20, 'x'), 17));
+  EXPECT_EQ(std::get<ServiceError>(result).refused_indices, (std::vector<std::size_t>{15, 16}));
+}
+
 TEST(JobServiceTest, ListsEveryAcceptedJobNewestFirstOnANodeThatMissedThem) {
   TestCluster cluster(3);
   cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);

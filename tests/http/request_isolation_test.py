@@ -130,6 +130,8 @@ class RequestIsolationTest(ClusterTestCase):
         self.assertEqual(status, 202, content)
         job = self.call_api("GET", JOB_PATH, 200, id=json.loads(content)["id"], wait=60)
         self.assertEqual(job["result"]["reachable_positions"], SIDE * SIDE)
+        self.assertEqual(job["result"]["goal_positions"], len(goals))
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
 
         records = self.call_api("GET", "/v1/records", 200)["records"]
         self.start_cluster(1, "--memory=64MiB")

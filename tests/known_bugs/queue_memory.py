@@ -1,6 +1,6 @@
-"""A queue that a large node accepts must not take the small nodes beyond --memory.
+"""An imported queue must not take a node beyond --memory.
 
-Node 0 has 2 GiB, and gets batches of large jobs until it refuses one. --control gives it 64 MiB.
+A node of 2 GiB exports 50,000 unfinished jobs, and one of 64 MiB imports them. --control has 5,000.
 """
 
 import tomllib
@@ -11,24 +11,21 @@ MEMORY_MEBIBYTES = 64
 
 
 def check_promise(arguments):
-    memory_size = f"{MEMORY_MEBIBYTES}MiB"
-    cluster = rig.Cluster([memory_size if arguments.control else "2GiB", memory_size, memory_size])
+    source = rig.Cluster(["2GiB"], base_port=rig.BASE_PORT + 100)
     entry = {
         "puzzle": tomllib.loads(rig.read_workload("sliding-step-40g")),
         "representation": "positions",
     }
+    for _ in range(5 if arguments.control else 50):
+        source.submit_batch(0, [entry] * 1000)
+    backup_path = source.directory / "backup.json"
+    rig.run_neroli("export", backup_path, "--config", source.config_path)
+    source.kill_nodes([0])
 
-    def get_peak():
-        return max(map(cluster.get_peak_rss_mebibytes, (1, 2)))
-
-    for _ in range(50):
-        if (
-            cluster.submit_batch(0, [entry] * 1000)[-1]["status"] != 202
-            or get_peak() > MEMORY_MEBIBYTES
-        ):
-            break
-    is_violated = rig.wait_until(lambda: get_peak() > MEMORY_MEBIBYTES, 5)
-    return is_violated, f"peak RSS {get_peak():.1f} of {MEMORY_MEBIBYTES} MiB"
+    cluster = rig.Cluster([f"{MEMORY_MEBIBYTES}MiB"])
+    rig.run_neroli("import", backup_path, "--config", cluster.config_path, check=False)
+    peak = cluster.get_peak_rss_mebibytes(0)
+    return peak > MEMORY_MEBIBYTES, f"peak RSS {peak:.1f} of {MEMORY_MEBIBYTES} MiB"
 
 
 rig.run_case(check_promise)

@@ -29,6 +29,11 @@ wire::MembershipReply parse_reply(const GatherReply& reply) {
   return parse_message<wire::MembershipReply>(reply.payload);
 }
 
+// Whole mebibytes keep the replies of similar nodes equal, so that a gather combines them.
+std::uint64_t compute_queue_limit(const Environment& environment) {
+  return std::min<std::uint64_t>(kMaxQueuedBytes, environment.memory_limit_bytes / 4 >> 20 << 20);
+}
+
 std::string encode_ping() {
   wire::MembershipRequest request;
   request.mutable_ping();
@@ -68,6 +73,10 @@ Membership::Membership(Environment& environment, Gatherer& gatherer, JobMetrics&
 
 void Membership::announce_readiness() {
   if (is_full_mesh(environment_)) request_heartbeat();
+}
+
+std::uint64_t Membership::get_max_queued_bytes() const {
+  return std::min(max_queued_bytes_, compute_queue_limit(environment_));
 }
 
 bool Membership::has_heard_coordinator(Duration period) const {
@@ -128,6 +137,7 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
   reply.set_is_ready(listener_.is_ready());
   reply.set_is_coordinator(coordinator_ != nullptr);
   reply.set_term(max_term_);
+  reply.set_max_queued_bytes(compute_queue_limit(environment_));
   return reply;
 }
 
@@ -151,6 +161,7 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
   schedule_campaign(kElectionTimeout);
 
   useful_machine_count_ = heartbeat.useful_machine_count();
+  if (heartbeat.max_queued_bytes() > 0) max_queued_bytes_ = heartbeat.max_queued_bytes();
   if (heartbeat.has_roster() && heartbeat.roster_id() != roster_id_) {
     std::vector<Worker> workers;
     for (const wire::Worker& worker : heartbeat.roster().workers())

@@ -57,6 +57,9 @@ class Membership {
   void ping_nodes(std::vector<NodeId> nodes, Duration timeout,
                   std::function<void(std::map<NodeId, BootId>)> callback);
 
+  // Returns the bytes of unfinished jobs that the node with the least memory can hold.
+  [[nodiscard]] std::uint64_t get_max_queued_bytes() const;
+
  private:
   wire::MembershipReply handle_request(NodeId origin, const wire::MembershipRequest& request);
   bool accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbeat);
@@ -85,6 +88,7 @@ class Membership {
   std::vector<NodeState> view_;  // Indexed by the positions of Environment::roster.
   std::uint64_t roster_id_ = 0;
   std::uint32_t useful_machine_count_ = 0;
+  std::uint64_t max_queued_bytes_ = kMaxQueuedBytes;  // From the heartbeats.
   std::vector<TimePoint> next_hint_times_;  // Until then, a peer's disconnects are ignored.
   Ballot ballot_;                           // Of the last accepted heartbeat.
   std::optional<NodeId> coordinator_id_;

@@ -99,9 +99,11 @@ void RecordIndex::insert_record(const StoredRecord& record) {
   entry.submitted_at_us = record.submitted_at_us;
   entry.reachable_positions = summary.reachable_positions;
   entry.optimal_moves = static_cast<std::int32_t>(summary.optimal_moves);
-  const std::size_t record_size = record.bytes.size() + summary.omitted_bytes;
+  const std::size_t record_size =
+      record.bytes.size() + summary.omitted_bytes + summary.omitted_puzzle_bytes;
   entry.record_size = record_size;
-  entry.puzzle_share = 256 * summary.puzzle_size / (record_size + 1);
+  entry.puzzle_share =
+      256 * (summary.puzzle_size + summary.omitted_puzzle_bytes) / (record_size + 1);
   entry.is_committed = false;
   entry.is_solution_record = summary.is_solution_record;
   const RecordVersion previous = std::exchange(entry.version, record.version);

@@ -29,7 +29,7 @@ class RecordIndex {
   void insert_record(const StoredRecord& record);
 
   [[nodiscard]] RecordVersion get_version(const JobId& id) const;
-  // Returns the size of the record in bytes, with its omitted_bytes, or 0.
+  // Returns the size of the record in bytes, with what its compact forms omit, or 0.
   [[nodiscard]] std::size_t get_record_size(const JobId& id) const;
   // Returns the part of that size that is the puzzle, rounded down by less than 1% of the record.
   [[nodiscard]] std::size_t get_puzzle_size(const JobId& id) const;

@@ -107,6 +107,8 @@ void Admission::admit_jobs(std::vector<JobSubmission> submissions, std::size_t m
                                                environment.generate_random());
     }
     ids.push_back(compute_job_id(submission));
+    if (!submission.compact_puzzle.empty())
+      std::exchange(submission.compact_puzzle, {}).swap(submission.canonical_puzzle);
     const bool is_new = context_.replica.get_index().get_record_size(ids.back()) == 0;
     puzzle_hashes.push_back(is_new ? list_puzzle_hashes(submission) : std::vector<std::uint64_t>{});
   }
@@ -134,15 +136,11 @@ void Admission::select_submissions(const std::shared_ptr<Batch>& batch,
   for (; count < stored_results.size(); ++count) {
     const JobId& id = batch->ids[count];
     // The caller holds the puzzle whether or not the job is new.
-    const std::size_t puzzle_size = batch->submissions[count].canonical_puzzle.size();
-    const auto add_record = [&](std::size_t size) {
-      byte_count += size - std::min(size, puzzle_size);
-    };
-    if (const std::size_t record_size = record_index.get_record_size(id); record_size > 0) {
-      add_record(record_size);
-      add_record(record_index.get_record_size(compute_solution_record_id(id)));
-    }
-    if (stored_results[count]) add_record(stored_results[count]->bytes.size());
+    for (const JobId& record_id : {id, compute_solution_record_id(id)})
+      byte_count +=
+          record_index.get_record_size(record_id) - record_index.get_puzzle_size(record_id);
+    if (const Record& source = stored_results[count])
+      byte_count += source->bytes.size() - source->summary.puzzle_size;
     if (byte_count > max_result_bytes) break;
   }
   if (count == 0 && !stored_results.empty()) {

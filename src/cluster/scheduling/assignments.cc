@@ -65,15 +65,11 @@ void Assignments::observe_record(const Record& record) {
     jobs_by_driver_[driver].insert(record->id);
     byte_count_ += estimate_queued_bytes(*record);
   }
-  // An import, an upgrade or a larger node can exceed the limit. Charging that excess would leave
-  // no memory for the requests and searches that empty the queue.
-  memory_.set_byte_count(std::min(byte_count_, get_max_byte_count()));
+  // A larger charge would leave no memory for the requests and searches that empty the queue. The
+  // memory monitor sees the rest.
+  memory_.set_byte_count(std::min<std::uint64_t>(
+      byte_count_, context_.environment.memory_accountant.get_capacity_bytes() / 4));
   context_.metrics.unfinished_job_count = assignments_.size();
-}
-
-// Queued jobs cannot be evicted, and finish only if searches have memory.
-std::size_t Assignments::get_max_byte_count() const {
-  return std::min(kMaxQueuedBytes, context_.environment.memory_accountant.get_capacity_bytes() / 4);
 }
 
 const Assignments::Assignment* Assignments::find_assignment(const JobId& id) const {

@@ -46,7 +46,9 @@ class Assignments {
   // Returns the sum of estimate_queued_bytes over the jobs.
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   // Submissions are refused beyond this get_byte_count().
-  [[nodiscard]] std::size_t get_max_byte_count() const;
+  [[nodiscard]] std::size_t get_max_byte_count() const {
+    return membership_.get_max_queued_bytes();
+  }
 
   // Passes the drivers for `job_count` new jobs: this node, and some of its grid neighbors if the
   // jobs are many or this node cannot store records. The callback may run inside the call.

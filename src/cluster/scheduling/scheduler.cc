@@ -116,7 +116,9 @@ void Scheduler::record_search_count() {
   context_.metrics.running_search_count = running_ids_.size();
   std::size_t byte_count = 0;
   for (const JobId& id : running_ids_) {
-    byte_count += kSearchBytes + (kSearchBytesPerRecordByte * jobs_.at(id).record->bytes.size());
+    const StoredRecord& record = *jobs_.at(id).record;
+    byte_count += kSearchBytes + (kSearchBytesPerRecordByte *
+                                  (record.bytes.size() + record.summary.omitted_puzzle_bytes));
   }
   search_memory_.set_byte_count(byte_count);
 }

@@ -9,6 +9,8 @@ namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxWholeGoalCount = 4;
+// A node per cell would take 11 MB for the goals of the largest puzzle.
+constexpr std::size_t kMaxSplitEmptyCellCount = 128;
 
 // The indices of a goal's conditions.
 using ConditionPath = std::vector<std::uint32_t>;
@@ -36,6 +38,10 @@ std::vector<ConditionPath> split_goals(const std::vector<Goal>& goals,
     }
     std::ranges::stable_sort(goal.placements, {}, &GoalPlacement::class_index);
     for (const auto& [class_index, anchors] : goal.placements) add_condition(class_index, anchors);
+    if (goal.empty_cells.size() > kMaxSplitEmptyCellCount) {
+      add_condition(kNoClass, goal.empty_cells);
+      continue;
+    }
     for (const CellIndex cell : goal.empty_cells) add_condition(kNoClass, {cell});
   }
   return paths;

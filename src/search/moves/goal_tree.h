@@ -18,7 +18,7 @@ struct GoalTree {
     std::uint32_t end_index = 0;  // Of its subtree.
   };
 
-  // One placement or empty cell each, or whole goals if those are few.
+  // One placement, empty cell or long list of empty cells each, or whole goals if those are few.
   std::vector<Goal> conditions;
   std::vector<Node> nodes;  // In preorder.
   std::size_t level_count = 0;
