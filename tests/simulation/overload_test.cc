@@ -74,7 +74,8 @@ TEST_P(LongDepthTest, PowerLossInADepthOfMinutesCostsOneRecovery) {
 
 TEST(OverloadTest, PowerLossAfterADepthOfMinutesCostsOneRecovery) {
   constexpr std::size_t kNodeCount = 80;
-  const SolvedPuzzle& puzzle = get_workload("small-shapes");
+  // A shallower search can end before the invited nodes have joined.
+  const SolvedPuzzle& puzzle = get_large_job_puzzle();
   LargeJob job(create_large_job_scenario(kNodeCount, 1), puzzle);
   Simulator& simulator = job.cluster.simulator;
   job.submit_job(0);

@@ -65,8 +65,10 @@ SearchProgress JobDriver::get_progress() const {
       state_.depth() - std::min(state_.depth(), state_.unfinished_depth_count())));
   for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
   progress.node_count = width_;
+  const std::chrono::microseconds round_time(
+      get_sum(state_.counters(), kElapsedMicrosecondCounter));
   progress.elapsed_seconds =
-      static_cast<double>(get_sum(state_.counters(), kElapsedMicrosecondCounter)) / 1e6;
+      std::max(0.0, std::chrono::duration<double>(round_time - counted_wait_time_).count());
   progress.thread_wait_seconds = std::chrono::duration<double>(get_thread_wait_time()).count();
   progress.waiting_reason = is_waiting_for_tables_ ? kTableBudgetError : waiting_reason_;
   return progress;
@@ -152,9 +154,9 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
   }
   attempt_->holder_count = std::max<std::size_t>(attempt_->holder_count, width_);
   const Duration earlier_wait_time = std::exchange(round_end_wait_time_, get_thread_wait_time());
+  counted_wait_time_ += std::clamp(round_end_wait_time_ - earlier_wait_time, {}, elapsed);
   add_sum(node_.get_counters(request_.job_id)->pending, kElapsedMicrosecondCounter,
-          (elapsed - std::clamp(round_end_wait_time_ - earlier_wait_time, {}, elapsed)) /
-              std::chrono::microseconds(1));
+          elapsed / std::chrono::microseconds(1));
   if (failure_policy_.record_progress(state.progress())) exclusions_.record_progress();
   attempt_->snapshot_schedule.add_round(state, summary);
   if (solution_keys_.empty()) {

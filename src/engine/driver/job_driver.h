@@ -130,6 +130,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::uint32_t width_ = 1;
   std::shared_ptr<ThreadWaitTime> thread_wait_time_ = std::make_shared<ThreadWaitTime>();
   Duration round_end_wait_time_{};  // Its total at the end of the last round.
+  Duration counted_wait_time_{};    // Its part of kElapsedMicrosecondCounter.
   ShareTracker share_{tuning_};
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
