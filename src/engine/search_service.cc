@@ -10,6 +10,7 @@
 #include "engine/driver/planned_stop.h"
 #include "engine/running_job.h"
 #include "puzzle/canonical_form.h"
+#include "runtime/peer_health.h"
 
 namespace neroli {
 namespace {
@@ -83,7 +84,9 @@ class NodeSearchService : public SearchService {
     if (planned_stop_ && !planned_stop_->admits_new_jobs() && request.earlier_driver_count == 0)
       return;
     if (const std::optional<NodeId> lost_id = request.lost_driver_id) {
-      exclusions_.record_failed_links({{node_.get_resources().node_id, *lost_id}});
+      exclusions_.record_failure(
+          create_failure(wire::FAILURE_CAUSE_LINK, node_.get_resources().node_id, *lost_id,
+                         node_.has_just_disconnected(*lost_id) ? kRefusalReason : ""));
     }
     const auto erase_job = [this, job_id] { jobs_.erase(job_id); };
     jobs_.try_emplace(job_id, node_, host_, exclusions_, analysis_load_, std::move(request),

@@ -135,6 +135,30 @@ TEST(ReplayTest, WipesThatInterruptEveryReplayDoNotRestartTheSearch) {
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
+TEST(ReplayTest, StepThatTakesLongerThanTheIntervalOfTheWipesEnds) {
+  Scenario scenario = create_long_job_scenario(9, 1);
+  scenario.tuning.min_task_key_count = 1;
+  scenario.tuning.max_task_key_count = 2;
+  RunningJob job(scenario, 40);
+  const Duration start_time = job.simulator.get_time();
+  job.wait_for_depth(0, 44);
+  const Duration step_time = (job.simulator.get_time() - start_time) / 4;
+  for (NodeId count = 0; job.wait_for_depth(0, 0).progress.value().depth_histogram.size() < 48;
+       ++count) {
+    ASSERT_LT(count, 40);
+    const NodeId node_id = 1 + count % 8;
+    job.simulator.crash_node(node_id);
+    job.simulator.get_disk(node_id).restore_snapshot({});
+    job.simulator.run_for(100ms);
+    job.simulator.start_node(node_id);
+    job.simulator.run_for(2 * step_time / 3);
+  }
+  job.verify_result(0);
+  EXPECT_GT(job.count_probes("engine.reuse_cached_tasks"), 0);
+  EXPECT_EQ(job.count_probes("engine.digest_mismatch"), 0);
+  EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+}
+
 TEST(ReplayTest, SoleMemberResumesFromItsCopyAlthoughItsHolderWasWipedBefore) {
   Scenario scenario = create_long_job_scenario(3, 1);
   scenario.tuning.positions_per_thread = 10'000;

@@ -159,7 +159,9 @@ void schedule_snapshot(wire::SearchState& state, const wire::RoundSummary& summa
     state.clear_pending_checkpoint_step();
   }
   state.set_saves_snapshot(summary.requests_snapshot());
-  if (summary.requests_checkpoint()) request_checkpoint(state);
+  if (summary.requests_checkpoint() ||
+      (state.step() < state.frequent_checkpoint_end() && state.pending_checkpoint_step() == 0))
+    request_checkpoint(state);
 }
 
 // Precondition: complete_depth has applied `summary`, and returned `has_next_depth`.

@@ -37,7 +37,7 @@ void ExclusionList::record_failure(const wire::Failure& failure) {
       // A crashed process is soon replaced, and until then no invitation waits for it.
       NodeHistory& history = histories_[node_id];
       if (failure.detail() == kRefusalReason) {
-        history.excluded_until -= (history.excluded_until - history.suspicion_time) * 7 / 8;
+        history.excluded_until -= (history.excluded_until - history.suspicion_time) * 31 / 32;
       }
     }
   } else if (failure.cause() != wire::FAILURE_CAUSE_DISK &&

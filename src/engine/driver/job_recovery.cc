@@ -169,7 +169,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
   outage_start_time_ = outage_start_time_.value_or(now);
   if (now - *outage_start_time_ < plan.max_delay) {
     record_probe("engine.wait_for_holders");
-    return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout / 4));
+    return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout) / 4);
   }
   outage_start_time_.reset();
   if (!plan.is_handover) {

@@ -39,9 +39,12 @@ void MemberSelector::invite_first_members(std::vector<NodeId> node_ids,
   const bool checks_links =
       exclusions_.needs_link_check() ||
       std::ranges::any_of(node_ids, std::bind_front(&ExclusionList::is_unverified, &exclusions_));
+  // A restarted node with an empty disk would be a large part of a small cluster's members.
+  constexpr std::size_t kMaxSmallClusterSize = 4;
+  const bool requires_entries = !usable_ids && node_ids.size() > kMaxSmallClusterSize;
   send_invitation({.node_ids = std::move(node_ids),
                    .unusable_ids = std::move(unusable_ids),
-                   .requires_entries = !usable_ids,
+                   .requires_entries = requires_entries,
                    .lists_entries = true,
                    .checks_links = checks_links,
                    .completion = std::move(completion)});

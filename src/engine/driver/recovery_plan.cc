@@ -12,6 +12,7 @@
 #include "engine/driver/snapshot_schedule.h"
 #include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
+#include "engine/round/step_cache.h"
 
 namespace neroli {
 namespace {
@@ -20,6 +21,7 @@ namespace {
 constexpr std::uint64_t kLoadPerPosition = 12;
 constexpr Duration kMaxPowerLossDelay = std::chrono::seconds(60);
 constexpr Duration kMaxMassLossDelay = std::chrono::seconds(5);
+constexpr Duration kMaxRestartDelay = std::chrono::milliseconds(300);
 
 // Returns the states of the snapshots, the best first.
 std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
@@ -84,7 +86,7 @@ bool is_replay_diverging(const wire::SearchState& state, const PlannedReplay& re
     return attempt_count >= kMaxAttemptCount && 3 * replay.replayed_load > 2 * replay.total_load;
   constexpr std::uint64_t kMaxInterruptionCount = 3;
   constexpr int kMaxShortStepCount = 4;
-  return attempt_count >= kMaxInterruptionCount && state.step() > replay.checkpoint_step + 1 &&
+  return attempt_count >= kMaxInterruptionCount && state.step() > replay.checkpoint_step &&
          (2 * replay.replayed_load > replay.unprotected_load ||
           replay.plan.steps_size() > kMaxShortStepCount);
 }
@@ -142,12 +144,26 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   if (!plan.is_handover) count_recovery(plan.counters, input.earlier_driver_count);
 
   plan.max_delay = choose_max_delay(state, input, plan.replayed_share);
+  // While failures recur, the next one comes before a restarted node could get ranges. Among few
+  // members, it would do more work than they do during this delay.
+  constexpr std::size_t kMaxWaitingMemberCount = 3;
+  if (!plan.is_handover && get_sum(plan.counters, kRecoveryCounter) > 1 && state.width() > 1 &&
+      input.members.size() <= std::min(kMaxWaitingMemberCount, node.node_count - 1))
+    plan.max_delay = std::max(plan.max_delay, kMaxRestartDelay);
 
   wire::Join& join = plan.join.emplace();
   wire::SearchState& resumed = *join.mutable_state() = state;
   *resumed.mutable_counters() = plan.counters;
   resumed.mutable_members()->Assign(input.members.begin(), input.members.end());
   resumed.set_round(0);
+  resumed.set_resumed_step(state.step());
+  // If an attempt lasts for so few steps, a replay of even one of them takes much of the next.
+  constexpr std::uint64_t kShortAttemptStepCount = 2;
+  if (!plan.is_handover && state.resumed_step() > 0 && state.checkpoint_step() > 0 &&
+      state.step() <= state.resumed_step() + kShortAttemptStepCount)
+    resumed.set_frequent_checkpoint_end(state.step() + kShortAttemptStepCount + 1);
+  replay.plan.set_spreads_lost_ranges(!plan.is_handover && state.resumed_step() == state.step() &&
+                                      is_step_cached(state, state.step()));
   resumed.set_epoch(plan.epoch);
   resumed.clear_suspension();
   schedule_checkpoint(input, replay, node, plan);
@@ -216,9 +232,12 @@ SumList recover_counters(const InviteReplies& replies, SumList known_counters, d
     if (get_expanded_count(reply.counters()) == expanded_count)
       add_sums(aborted, reply.unreported_counters());
   }
-  add_sums(known_counters, aborted);
   const double lost_count =
       static_cast<double>(get_expanded_count(aborted)) * lost_share / (1 - lost_share);
+  // Cached results count when a round reports them, or when they are discarded.
+  if (const std::uint64_t cached_count = get_sum(aborted, kCachedExpansionCounter))
+    aborted[kExpandedCounter] -= cached_count;
+  add_sums(known_counters, aborted);
   add_sum(known_counters, kExpandedCounter,
           static_cast<std::uint64_t>(lost_count) + logged_count -
               std::min(logged_count, expanded_count));

@@ -1,6 +1,7 @@
 #include "engine/log/copy_receiver.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -9,8 +10,11 @@
 namespace neroli {
 namespace {
 
-// Blocks, and throws CorruptDataError or StorageError.
-void write_fragment(wire::EntryFragment& fragment, std::map<std::uint32_t, LogEntry>& entries) {
+using EntriesByIndex = std::map<std::uint32_t, LogEntry>;
+
+// Moves the entry that `fragment` completes. Blocks, and throws CorruptDataError or StorageError.
+void write_fragment(wire::EntryFragment& fragment, EntriesByIndex& entries,
+                    EntriesByIndex& complete_entries) {
   std::vector<LogBlock> blocks = decode_block_index(fragment.blocks());
   const auto is_outside = [&](const LogBlock& block) {
     return block.offset + block.size > fragment.content().size();
@@ -20,7 +24,9 @@ void write_fragment(wire::EntryFragment& fragment, std::map<std::uint32_t, LogEn
   auto& [header, content] = entries.at(fragment.index());
   content.file->append_blocks(std::move(*fragment.mutable_content()), blocks);
   content.blocks.insert(content.blocks.end(), blocks.begin(), blocks.end());
-  if (fragment.is_last()) content.file->append_footer(header, content.blocks);
+  if (!fragment.is_last()) return;
+  content.file->append_footer(header, content.blocks);
+  complete_entries.insert(entries.extract(fragment.index()));
 }
 
 // Spilled runs and the node's own snapshots come first. Blocks, and throws StorageError.
@@ -84,37 +90,39 @@ void CopyReceiver::handle_part(NodeId sender, wire::CopyPart part) {
   const auto memory = std::make_shared<MemoryReservation>(
       environment_.memory_accountant.charge_bytes(part.ByteSizeLong()));
   const auto shared_part = std::make_shared<wire::CopyPart>(std::move(part));
-  const auto is_written = std::make_shared<bool>();
+  const auto complete_entries = std::make_shared<std::optional<EntriesByIndex>>();
   environment_.file_executor->submit_work(
-      [transfer, shared_part, is_written, file_system = environment_.file_system] {
-        *is_written = !capture_failure([&] {
+      [transfer, shared_part, complete_entries, file_system = environment_.file_system] {
+        const auto failure = capture_failure([&] {
           if (shared_part->sequence() == 1) require_copy_space(*file_system, transfer->byte_count);
+          EntriesByIndex entries;
           for (wire::EntryFragment& fragment : *shared_part->mutable_fragments())
-            write_fragment(fragment, transfer->entries);
+            write_fragment(fragment, transfer->entries, entries);
+          *complete_entries = std::move(entries);
         });
+        // The later parts then fail too, so no entry has a gap.
+        if (failure) transfer->entries.clear();
       },
-      [this, self = shared_from_this(), sender, transfer, shared_part, is_written, memory] {
-        if (*is_written) return finish_part(sender, *transfer, *shared_part);
-        transfer->entries.clear();
+      [this, self = shared_from_this(), sender, transfer, shared_part, complete_entries, memory] {
+        if (*complete_entries)
+          return finish_part(sender, *transfer, *shared_part, std::move(**complete_entries));
         log_->abandon_copy();
         refuse_copy(*environment_.network, sender, *shared_part);
       });
 }
 
-void CopyReceiver::finish_part(NodeId sender, Transfer& transfer, const wire::CopyPart& part) {
+void CopyReceiver::finish_part(NodeId sender, const Transfer& transfer, const wire::CopyPart& part,
+                               EntriesByIndex entries) {
   wire::CopyReply reply;
-  for (const wire::EntryFragment& fragment : part.fragments()) {
-    if (!fragment.is_last()) continue;
-    const auto entry = transfer.entries.extract(fragment.index());
-    if (!entry) continue;
-    copy_sender_->set_holder(entry.mapped().header, sender);
-    log_->finish_copy(std::move(entry.mapped()));
-    reply.add_stored_indices(fragment.index());
+  for (auto& [index, entry] : entries) {
+    copy_sender_->set_holder(entry.header, sender);
+    log_->finish_copy(std::move(entry));
+    reply.add_stored_indices(index);
   }
   send_copy_reply(*environment_.network, sender, part, std::move(reply));
   // The sender has failed during the write, or has started anew.
   const auto current = transfers_.find(sender);
-  if (current == transfers_.end() || current->second.get() != &transfer)
+  if (!entries.empty() && (current == transfers_.end() || current->second.get() != &transfer))
     copy_sender_->verify_copies();
 }
 

@@ -28,12 +28,13 @@ class CopyReceiver : public std::enable_shared_from_this<CopyReceiver> {
     std::uint64_t id = 0;
     std::uint32_t next_sequence = 1;
     std::uint64_t byte_count = 0;
-    // The incomplete ones, by their index in the offer. The file thread owns them during a write.
+    // The incomplete ones, by their index in the offer. After the offer, the file thread owns them.
     std::map<std::uint32_t, LogEntry> entries;
   };
 
   void handle_offer(NodeId sender, const wire::CopyPart& part);
-  void finish_part(NodeId sender, Transfer& transfer, const wire::CopyPart& part);
+  void finish_part(NodeId sender, const Transfer& transfer, const wire::CopyPart& part,
+                   std::map<std::uint32_t, LogEntry> entries);
 
   Environment& environment_;
   std::shared_ptr<SearchLog> log_;

@@ -20,6 +20,15 @@ std::size_t get_copy_part_size(const NodeResources& node) {
   return std::min<std::size_t>(kMaxPartSize, node.memory.log_queue_bytes / 2);
 }
 
+// The window grows while replies are quick, so that the parts delay no frames on a slow link.
+std::size_t adapt_copy_window(std::size_t window_size, Duration delay, const NodeResources& node) {
+  constexpr std::uint64_t kMaxWindowSize = 16;
+  if (delay > node.tuning.silence_timeout / 4) return std::max<std::size_t>(window_size / 2, 1);
+  const std::uint64_t memory_limit =
+      node.memory_accountant.get_headroom_bytes() / 4 / get_copy_part_size(node);
+  return std::min(window_size + 1, std::clamp<std::uint64_t>(memory_limit, 1, kMaxWindowSize));
+}
+
 }  // namespace
 
 CopySender::CopySender(Environment& environment, const NodeResources& node, std::string job_id,
@@ -120,6 +129,8 @@ void CopySender::send_offer(Transfer& transfer) {
       transfer.unsent_fragments.push_back({index, std::move(content)});
     transfer.unsent_fragments.back().is_last = true;
   }
+  transfer.unanswered_parts.push_back({environment_.clock->get_time(), {}});
+  restart_timeout(transfer);
   send_message(transfer, std::move(part));
 }
 
@@ -127,13 +138,19 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
   const auto found = transfers_.find(sender);
   if (found == transfers_.end()) return;
   const std::shared_ptr<Transfer> transfer = found->second;
-  if (reply.transfer_id() != transfer->id || reply.sequence() != transfer->sequence) return;
+  if (reply.transfer_id() != transfer->id || reply.sequence() != transfer->reply_count ||
+      transfer->unanswered_parts.empty())
+    return;
   if (reply.is_refused()) {
     record_probe("engine.copy_refused");
     return fail_transfer(sender, kRefusalDelay);
   }
-  transfer->timeout = nullptr;
-  ++transfer->sequence;
+  if (transfer->reply_count++ > 0) {
+    const Duration delay =
+        environment_.clock->get_time() - transfer->unanswered_parts.front().start_time;
+    transfer->window_size = adapt_copy_window(transfer->window_size, delay, node_);
+  }
+  transfer->unanswered_parts.pop_front();
   for (const std::uint32_t index : reply.stored_indices()) {
     if (index >= transfer->entries.size() || !transfer->entries[index]) continue;
     const EntryPointer entry = std::move(transfer->entries[index]);
@@ -144,10 +161,12 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
     }
     set_holder(entry->header, sender);
   }
-  send_next_part(transfer);
+  while (transfer->unanswered_parts.size() < transfer->window_size && send_next_part(transfer)) {
+  }
+  transfer->unanswered_parts.empty() ? end_transfer(sender) : restart_timeout(*transfer);
 }
 
-void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
+bool CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
   std::vector<Fragment> fragments;
   std::uint64_t byte_count = 0;
   for (auto& unsent = transfer->unsent_fragments; !unsent.empty(); unsent.pop_front()) {
@@ -158,11 +177,12 @@ void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
     byte_count += size;
     fragments.push_back(std::move(unsent.front()));
   }
-  if (fragments.empty()) return end_transfer(transfer->receiver);
+  if (fragments.empty()) return false;
 
-  // The content exists as blocks and as a message.
-  transfer->memory = node_.memory_accountant.charge_bytes(2 * byte_count);
   const auto part = std::make_shared<wire::CopyPart>();
+  part->set_sequence(transfer->reply_count + transfer->unanswered_parts.size());
+  transfer->unanswered_parts.push_back(
+      {environment_.clock->get_time(), node_.memory_accountant.charge_bytes(byte_count)});
   const auto is_readable = std::make_shared<bool>();
   environment_.file_executor->submit_work(
       [part, is_readable, fragments = std::move(fragments)]() mutable {
@@ -187,12 +207,24 @@ void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
           log_->remove_damaged_entries(*entry);
         end_transfer(current->receiver);
       });
+  return true;
 }
 
-void CopySender::send_message(Transfer& transfer, wire::CopyPart part) {
+// An offer overtakes the search's frames, and its reply does not wait for a disk.
+void CopySender::restart_timeout(Transfer& transfer) {
+  const SearchTuning& tuning = node_.tuning;
+  const Duration timeout =
+      transfer.reply_count == 0
+          ? 2 * tuning.silence_timeout
+          : tuning.stall_timeout +
+                tuning.max_time_per_byte * static_cast<std::int64_t>(get_copy_part_size(node_));
+  transfer.timeout = environment_.clock->start_timer(
+      timeout, [this, receiver = transfer.receiver] { fail_transfer(receiver, kRefusalDelay); });
+}
+
+void CopySender::send_message(const Transfer& transfer, wire::CopyPart part) {
   part.set_job_id(job_id_);
   part.set_transfer_id(transfer.id);
-  part.set_sequence(transfer.sequence);
   std::string message;
   message.reserve(part.ByteSizeLong() + sizeof(SearchMessageType));
   part.AppendToString(&message);
@@ -200,17 +232,9 @@ void CopySender::send_message(Transfer& transfer, wire::CopyPart part) {
   add_sum(counters_->pending, kCopiedByteCounter, message.size());
   add_sum(counters_->pending, kByteCounter, message.size());
   add_sum(counters_->pending, kMessageCounter, 2);
-
-  // An offer overtakes the search's frames, and its reply does not wait for a disk.
-  const bool is_offer = transfer.sequence == 0;
-  const SearchTuning& tuning = node_.tuning;
-  transfer.timeout = environment_.clock->start_timer(
-      (is_offer ? 2 * tuning.silence_timeout : tuning.stall_timeout) +
-          tuning.max_time_per_byte * std::ssize(message),
-      [this, receiver = transfer.receiver] { fail_transfer(receiver, kRefusalDelay); });
-  environment_.network->send_message(transfer.receiver,
-                                     is_offer ? Channel::kSearchControl : Channel::kSearchData,
-                                     std::move(message));
+  environment_.network->send_message(
+      transfer.receiver, part.sequence() == 0 ? Channel::kSearchControl : Channel::kSearchData,
+      std::move(message));
 }
 
 void CopySender::end_transfer(NodeId receiver) {

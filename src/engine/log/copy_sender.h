@@ -40,14 +40,19 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
     EntryContent content;
     bool is_last = false;
   };
-  // The copying of several entries to one receiver. It has one unanswered message at a time.
+  struct UnansweredPart {
+    TimePoint start_time;
+    MemoryReservation memory;
+  };
+  // The copying of several entries to one receiver.
   struct Transfer {
     NodeId receiver = 0;
     std::uint64_t id = 0;
-    std::uint32_t sequence = 0;  // Of the unanswered message, or else of the next one.
-    EntryList entries;           // As offered. Those that are stored become null.
+    std::uint32_t reply_count = 0;
+    std::size_t window_size = 1;  // The most unanswered parts.
+    EntryList entries;            // As offered. Those that are stored become null.
     std::deque<Fragment> unsent_fragments;
-    MemoryReservation memory;
+    std::deque<UnansweredPart> unanswered_parts;
     std::unique_ptr<Timer> timeout;
   };
 
@@ -55,8 +60,10 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   // Returns the neighbors that have not failed recently, the best receiver first.
   [[nodiscard]] std::vector<NodeId> list_receivers() const;
   void send_offer(Transfer& transfer);
-  void send_next_part(const std::shared_ptr<Transfer>& transfer);
-  void send_message(Transfer& transfer, wire::CopyPart part);
+  // Returns false if nothing is left to send.
+  bool send_next_part(const std::shared_ptr<Transfer>& transfer);
+  void restart_timeout(Transfer& transfer);
+  void send_message(const Transfer& transfer, wire::CopyPart part);
   void end_transfer(NodeId receiver);
   // The next transfers use other receivers for `duration`.
   void fail_transfer(NodeId receiver, Duration duration);

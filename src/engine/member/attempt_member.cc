@@ -64,6 +64,9 @@ void AttemptMember::resume() {
 void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (phase_ == Phase::kFailed) return;
   record_aborted_work(failure);
+  // The cached runs can be the cause.
+  if (failure.cause() != wire::FAILURE_CAUSE_LINK && failure.cause() != wire::FAILURE_CAUSE_STOPPED)
+    job_->step_cache.discard_results();
   phase_ = Phase::kFailed;
   failure_ = failure;
   links_.close_links(failure);
@@ -194,6 +197,7 @@ void AttemptMember::install_join(const wire::Join& join) {
 void AttemptMember::begin_round() {
   representation_pin_ = context_->prepared->catalog.pin_representations();
   activity_time_ = environment_.clock->get_time();
+  if (table_) read_step_cache();
   if (table_ && table_->is_single_task_round()) return start_single_task_rounds();
   const std::shared_ptr<RoundTable> table = get_table();
   round_ = std::make_unique<Round>();
@@ -208,6 +212,18 @@ void AttemptMember::begin_round() {
               [this, plan](const auto& /*failure*/) {
                 run_and_advance([&] { start_exchange(std::move(*plan)); });
               });
+}
+
+void AttemptMember::read_step_cache() {
+  const wire::SearchState& state = table_->get_state();
+  StepCache& cache = job_->step_cache;
+  if (is_step_cached(state, state.step()) && state.action() == wire::ROUND_ACTION_STEP &&
+      state.suspension() != wire::SUSPENSION_BARRIER && !table_->is_single_task_round()) {
+    table_->set_cached_results(cache.begin_step(table_->create_snapshot().value()));
+  } else {
+    cache.discard_results();
+  }
+  counters_.late_expansion_counts[driver_id_] += cache.take_discarded_count();
 }
 
 void AttemptMember::start_single_task_rounds() {
@@ -250,6 +266,7 @@ void AttemptMember::end_round(const wire::RoundSummary& summary) {
   if (round_->snapshot) log_.keep_snapshot(std::move(*round_->snapshot));
   round_ = nullptr;
   if (table_) {
+    job_->step_cache.end_step(invite_.attempt_id());
     if (has_next_round(table->get_state())) send_joins(*table_, old_width, links_);
     return publish_round_end(summary, elapsed);
   }

@@ -40,6 +40,7 @@ struct MemberJob {
   std::shared_ptr<SearchLog> log;
   std::shared_ptr<CopySender> copy_sender;
   std::shared_ptr<CopyReceiver> copy_receiver;
+  StepCache step_cache = {};
   std::shared_ptr<PreparedPuzzle> prepared = nullptr;  // Its tables take seconds to build.
 };
 
@@ -121,6 +122,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   [[nodiscard]] std::shared_ptr<RoundTable> get_table() const;
   void install_join(const wire::Join& join);
   void begin_round();
+  void read_step_cache();
   void start_single_task_rounds();
   void end_round(const wire::RoundSummary& summary);
   void publish_round_end(const wire::RoundSummary& summary, Duration elapsed);

@@ -64,6 +64,9 @@ void AttemptMember::start_tasks() {
     submit_task(round.plan.input, std::move(round.plan.tasks[round.started_task_count++]),
                 [this](TaskRun& run) {
                   ++round_->finished_task_count;
+                  if (const auto* step = std::get_if<StepTask>(&run.task);
+                      step != nullptr && round_->plan.input->caches_output)
+                    job_->step_cache.add_task(invite_.attempt_id(), *step, run.result);
                   get_table()->add_result(run.result);
                   for (MigrationTask& task : run.result.deferred_tasks)
                     round_->plan.tasks.emplace_back(std::move(task));

@@ -43,6 +43,8 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, MemberHost&
     });
   }
   environment.network->add_disconnect_handler([this](NodeId peer) {
+    if (peer < environment_.get_node_count())
+      disconnect_times_[peer] = environment_.clock->get_time();
     for (const auto& [attempt_id, member] : members_) member->handle_disconnect(peer);
     for (const auto& [job_id, job] : jobs_) {
       if (!job.shared) continue;
@@ -144,6 +146,12 @@ std::shared_ptr<AttemptMember> SearchNode::accept_invite(const std::string& job_
         environment_, plan_attempt_resources(invite), host_, get_job(job_id), driver_id, invite);
   }
   return members_.at(invite.attempt_id());
+}
+
+bool SearchNode::has_just_disconnected(NodeId peer) const {
+  const auto time = disconnect_times_.find(peer);
+  return time != disconnect_times_.end() &&
+         environment_.clock->get_time() - time->second < resources_.tuning.silence_timeout;
 }
 
 bool SearchNode::is_member_active(std::uint64_t attempt_id) const {

@@ -55,6 +55,9 @@ class SearchNode {
   // could then take minutes. Call it as often.
   void check_processor();
 
+  // Returns true if the connection to `peer` has just failed, which mostly shows a crash.
+  [[nodiscard]] bool has_just_disconnected(NodeId peer) const;
+
   // From now on, the node tells every driver that it only hands its entries over.
   void begin_stop() { is_stopping_ = true; }
   // Returns the node that has last invited this one, by job.
@@ -95,6 +98,7 @@ class SearchNode {
   bool has_read_files_ = false;
   std::vector<std::function<void()>> deferred_calls_;  // Until has_read_files_.
   std::uint64_t attempt_count_ = 0;                    // Those that this node has driven.
+  std::map<NodeId, TimePoint> disconnect_times_;       // Of nodes.
   std::map<std::string, Job> jobs_;
   std::map<std::uint64_t, std::shared_ptr<AttemptMember>> members_;  // By attempt ID.
 };

@@ -34,6 +34,7 @@ enum Counter : std::uint8_t {
   kLookaheadMicrosecondCounter,
   kElapsedMicrosecondCounter,  // Of the rounds, on the driver.
   kCopiedCheckpointCounter,    // Members whose part of the pending checkpoint has a second copy.
+  kCachedExpansionCounter,     // The part of kExpandedCounter that a StepCache holds.
 };
 
 // An absent element reads as zero.

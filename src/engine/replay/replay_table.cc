@@ -306,7 +306,10 @@ PartitionMap ReplayTable::choose_open_pieces() const {
   if (empty_slots.empty() || plan_.resume_width() < plan_.previous_width()) return pieces;
   record_probe("engine.replace_lost_members");
   for (std::size_t index = 0; index < pieces.owners.size(); ++index) {
-    pieces.owners[index] = empty_slots[index % empty_slots.size()];
+    const bool is_spread = plan_.spreads_lost_ranges() && index % 2 == 1;
+    const std::size_t turn = plan_.spreads_lost_ranges() ? index / 2 : index;
+    pieces.owners[index] =
+        is_spread ? turn % plan_.resume_width() : empty_slots[turn % empty_slots.size()];
   }
   return pieces;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/probe.h"
 #include "engine/algorithm/search_state.h"
 #include "engine/algorithm/trace_interval.h"
 #include "engine/balance/load_profile.h"
@@ -108,6 +109,7 @@ std::shared_ptr<RoundInput> MemberTable::create_round_input() const {
   input->depth = state_.depth();
   input->representation_id = state_.representation_id();
   input->output_map = partition_plan_.output_map;
+  input->caches_output = cached_results_.has_value();
   // Gap-coded keys do not compress.
   input->compresses_parcels = state_.table_load() > 0;
   const bool counts_goals = !state_.is_measuring_distance();
@@ -198,6 +200,7 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
     }
   }
   load_ = compute_load(weight_runs(runs));
+  const IntervalSet open_intervals = subtract_intervals(intervals, route_cached_results(plan));
   Lookahead lookahead = std::exchange(lookahead_, Lookahead());
   add_sums(*report_.mutable_counters(), lookahead.get_counters());
   // A task of matrices reads a slice of hundreds of candidate runs, so fewer tasks are faster.
@@ -207,11 +210,28 @@ void MemberTable::plan_step(RoundPlan& plan, const RunTable& runs,
                                    RepresentationKind::kMatrices &&
                                partition_plan_.grid.get_width() == 1 &&
                                context_->node.run_store->is_mostly_free();
-  add_step_tasks(plan, runs, subtract_intervals(intervals, lookahead.list_intervals()),
+  add_step_tasks(plan, runs, subtract_intervals(open_intervals, lookahead.list_intervals()),
                  get_task_key_count() * kLoadPerKey * (has_large_tasks ? kLargeTaskFactor : 1));
   for (CompletionTask& task : std::move(lookahead).create_completion_tasks(runs)) {
     plan.tasks.emplace_back(std::move(task));
   }
+}
+
+IntervalSet MemberTable::route_cached_results(RoundPlan& plan) {
+  StepResults results = std::exchange(cached_results_, std::nullopt).value_or(StepResults());
+  if (results.intervals.empty()) return {};
+  record_probe("engine.reuse_cached_tasks");
+  load_ = 0;  // The round's time says nothing about the speed.
+  merge_summary(report_, results.summary);
+  admitted_runs_ = results.output[kPreviousRole];
+  const IntervalSet foreign_intervals =
+      subtract_intervals(IntervalSet(1), list_owned_intervals(*partition_plan_.output_map, slot_));
+  // Unlike a step's output, that of these tasks is no larger than their input.
+  const std::uint64_t key_count = context_->node.memory.task_buffer_bytes / (2 * sizeof(KeyWord)) /
+                                  context_->space->get_key_word_count();
+  for (const RunRole role : kRunRoles)
+    plan_migration(plan, results.output[role], role, foreign_intervals, key_count);
+  return std::move(results.intervals);
 }
 
 RoundPlan MemberTable::plan_preparation() const {
@@ -249,7 +269,8 @@ RoundPlan MemberTable::plan_lookahead() {
   const std::uint64_t accepted_count = compute_load({{runs_[kAcceptedRole]}});
   if (accepted_count < node.tuning.min_lookahead_key_count * node.memory.worker_count ||
       state_.action() != wire::ROUND_ACTION_STEP || is_choice_due() ||
-      state_.suspension() != wire::SUSPENSION_NONE || !node.run_store->is_mostly_free() ||
+      is_step_cached(state_, state_.step() + 1) || state_.suspension() != wire::SUSPENSION_NONE ||
+      !node.run_store->is_mostly_free() ||
       get_sum(report_.counters(), kOutputByteCounter) >
           node.memory.task_bytes * node.memory.worker_count * node.tuning.lookahead_step_count) {
     return {};
@@ -288,8 +309,9 @@ void MemberTable::add_step_tasks(RoundPlan& plan, const RunTable& runs,
 }
 
 void MemberTable::plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
-                                 std::span<const PrefixInterval> lost_intervals) {
-  const std::uint64_t max_key_count = get_task_key_count() / 2;
+                                 std::span<const PrefixInterval> lost_intervals,
+                                 std::uint64_t min_key_count) {
+  const std::uint64_t max_key_count = std::max(min_key_count, get_task_key_count() / 2);
   std::uint64_t key_count = max_key_count;
   for (const auto& run : runs) {
     if (!have_overlap({&run->get_bounds(), 1}, lost_intervals)) {

@@ -10,6 +10,7 @@
 #include "engine/round/lookahead.h"
 #include "engine/round/round_table.h"
 #include "engine/round/round_task.h"
+#include "engine/round/step_cache.h"
 
 namespace neroli {
 
@@ -34,6 +35,10 @@ class MemberTable final : public RoundTable {
 
   // Returns true if the next round is one task, on this member alone, and saves no snapshot.
   [[nodiscard]] bool is_single_task_round() const;
+
+  // Makes the next round, a step, route `results` instead of running their intervals, and return
+  // all output of its other tasks for a StepCache.
+  void set_cached_results(StepResults results) { cached_results_ = std::move(results); }
 
   RoundPlan plan_round() override;
   void add_run(ParcelTag tag, RunRole role, std::shared_ptr<StoredRun> run) override;
@@ -62,8 +67,11 @@ class MemberTable final : public RoundTable {
                       const std::vector<PrefixInterval>& intervals, std::uint64_t max_load) const;
   void plan_step(RoundPlan& plan, const RunTable& runs,
                  const std::vector<PrefixInterval>& intervals);
+  // Returns the intervals that need no task.
+  IntervalSet route_cached_results(RoundPlan& plan);
   void plan_migration(RoundPlan& plan, const RunList& runs, RunRole next_role,
-                      std::span<const PrefixInterval> lost_intervals);
+                      std::span<const PrefixInterval> lost_intervals,
+                      std::uint64_t min_key_count = 0);
   void plan_entries(RoundPlan& plan, const RunTable& runs) const;
   [[nodiscard]] wire::EntryHeader create_entry_header(wire::EntryKind kind) const;
   [[nodiscard]] RoundPlan plan_preparation() const;
@@ -85,6 +93,7 @@ class MemberTable final : public RoundTable {
   PartitionPlan partition_plan_;
   RunTable runs_;  // Input of the next round.
   Lookahead lookahead_;
+  std::optional<StepResults> cached_results_;
   std::shared_ptr<const LoadProfile> table_loads_;
   IntervalSet unprepared_intervals_{PrefixInterval{}};
   // The rest describes the current round.

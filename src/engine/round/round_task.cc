@@ -129,7 +129,16 @@ void run_task(const RoundInput& input, StepTask& task, TaskResult& result) {
   StepOutput output = run_step(input, task, kAcceptedRole, result);
   task.runs = {};
   task.shared_candidates = nullptr;
+  for (const RunRole role : kRunRoles) {
+    for (const OwnedRun& owned : output.runs[role]) {
+      if (input.caches_output && !is_local(owned, input))
+        result.sent_runs[role].push_back(store_run(owned.run, input, result));
+    }
+  }
   record_output(input, std::move(output), result);
+  SumList& counters = *result.summary.mutable_counters();
+  if (input.caches_output)
+    add_sum(counters, kCachedExpansionCounter, get_sum(counters, kExpandedCounter));
   result.admitted_runs = result.local_runs[kPreviousRole];
 }
 

@@ -34,7 +34,8 @@ struct RoundInput {
   bool collects_goals = false;
   bool samples_neighbors = false;
   bool compresses_parcels = false;
-  bool is_lookahead = false;  // All output stays local, because its owners are not yet known.
+  bool caches_output = false;  // See TaskResult::sent_runs.
+  bool is_lookahead = false;   // All output stays local, because its owners are not yet known.
 
   // Can take long. Throws RepresentationError.
   [[nodiscard]] const Representation& get_representation() const {
@@ -52,6 +53,7 @@ struct TaskResult {
   RunTable local_runs;    // Input of the next round.
   RunList admitted_runs;  // Those of local_runs that a step has written in kPreviousRole.
   std::map<Slot, std::string> parcels;  // By destination.
+  RunTable sent_runs;                   // With caches_output: those in the parcels of a StepTask.
   // The output that did not fit in `parcels`. The caller must run these tasks in the same round.
   std::vector<MigrationTask> deferred_tasks;
   std::shared_ptr<const LoadProfile> table_loads;  // Only of a TableLoadTask.

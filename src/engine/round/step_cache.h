@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "engine/round/round_task.h"
+
+namespace neroli {
+
+// Returns true if the members keep the results of their tasks of `step`, which costs a second copy
+// of its output. They do for the first steps of an attempt, once failures recur.
+bool is_step_cached(const wire::SearchState& state, std::uint64_t step);
+
+// The combined results of StepTasks.
+struct StepResults {
+  IntervalSet intervals;
+  RunTable output;  // All that the tasks have written, for any owner.
+  wire::RoundSummary summary;
+};
+
+// The results of the tasks that one node has finished in a step that has not ended. A later attempt
+// that gives the node the same input only routes them, so a step can outlast several attempts.
+class StepCache {
+ public:
+  // Starts the step whose input on this node is `snapshot`, and returns its earlier results, if
+  // they are of that input. From then on, the next two methods ignore every other attempt.
+  StepResults begin_step(const LogEntry& snapshot);
+  void add_task(std::uint64_t attempt_id, const StepTask& task, const TaskResult& result);
+  // Drops the results, which the ended round has reported.
+  void end_step(std::uint64_t attempt_id);
+
+  void discard_results();
+  // Returns the expansions of the results that have been discarded since the last call.
+  std::uint64_t take_discarded_count() { return std::exchange(discarded_count_, 0); }
+
+ private:
+  wire::EntryHeader header_;  // Only the step, history ID and attempt ID.
+  std::vector<std::weak_ptr<StoredRun>> input_;
+  StepResults results_;
+  std::uint64_t discarded_count_ = 0;
+};
+
+}  // namespace neroli
