@@ -182,6 +182,36 @@ def wipe_periodically(large: LargeJob) -> None:
     large.require_resumption(max_repeated_share=1)
 
 
+def fail_nodes_in_turn(large: LargeJob, wipes_disk: bool) -> None:
+    """Restarts the next node every 2 s, 30 times. The search must reach a new depth every 45 s."""
+    cluster = large.cluster
+    max_position_count, advance_time = 0, get_time()
+    for node_id in itertools.islice(itertools.cycle(cluster.node_ids), 1, 31):
+        if large.wait_for_end(timeout=2):
+            break
+        position_count = large.job.get("progress", {}).get("positions_so_far", 0)
+        if position_count > max_position_count:
+            max_position_count, advance_time = position_count, get_time()
+        if get_time() - advance_time > 45:
+            raise ScenarioError(f"the search reaches no new depth at {max_position_count=}")
+        cluster.wait_until_healthy(cluster.node_ids)
+        cluster.kill_nodes([node_id])
+        if wipes_disk:
+            cluster.wipe_disks([node_id])
+        cluster.start_nodes([node_id])
+    large.require_resumption(max_repeated_share=1)
+
+
+def lose_sole_member(large: LargeJob) -> None:
+    """The workload must be too narrow for a second member."""
+    large.wait_for_fraction(0.5)
+    if (node_count := large.job["progress"]["node_count"]) > 1:
+        raise ScenarioError(f"the search has {node_count=}")
+    large.destroy_nodes([large.get_role_id("driver")])
+    large.require_recovery()
+    large.require_resumption(max_repeated_share=0.5)
+
+
 def lose_node_before_commit(large: LargeJob, role: str) -> None:
     node_id = large.get_role_id(role)
     large.wait_for_fraction(0.999)
@@ -478,6 +508,9 @@ SCENARIOS: dict[str, Callable[[LargeJob], None]] = {
     "wipe-minorities": wipe_minorities_in_turn,
     "kill-periodically": kill_periodically,
     "wipe-periodically": wipe_periodically,
+    "kill-in-turn": functools.partial(fail_nodes_in_turn, wipes_disk=False),
+    "wipe-in-turn": functools.partial(fail_nodes_in_turn, wipes_disk=True),
+    "lose-sole-member": lose_sole_member,
     "coordinator-before-commit": functools.partial(lose_node_before_commit, role="coordinator"),
     "driver-before-commit": functools.partial(lose_node_before_commit, role="driver"),
     "coordinator-during-commit": functools.partial(lose_node_during_commit, role="coordinator"),

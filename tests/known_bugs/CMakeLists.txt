@@ -7,13 +7,7 @@ function(add_known_bug name kind symptom script)
 endfunction()
 
 # The longest tests start first.
-add_known_bug(frequent_kills timing "no new depth" repeated_failures.py)
 add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
-add_known_bug(frequent_wipes timing "restarts at depth 0" repeated_failures.py --fault wipe
-              --symptom restart)
-add_known_bug(
-  sole_member timing "restarts at depth 0" repeated_failures.py --workload untuned-sliding-10x10
-  --symptom restart --order driver --max-faults 1 --period 0 --start-fraction 0.5)
 add_known_bug(small_successor timing "is_discarded=True" small_successor.py)
 add_known_bug(open_boards_memory timing "peak RSS" open_boards_memory.py)
 add_known_bug(queue_memory timing "peak RSS" queue_memory.py)

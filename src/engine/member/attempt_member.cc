@@ -43,6 +43,7 @@ std::shared_ptr<const AttemptContext> AttemptMember::get_context() {
 
 void AttemptMember::start_search(wire::SearchState state) {
   run_and_advance([&] {
+    listed_entries_.clear();
     log_.remove_kept_snapshots();
     table_ = std::make_shared<MemberTable>(get_context(), 0, std::move(state), PartitionPlan{});
     phase_ = Phase::kReady;
@@ -71,6 +72,7 @@ void AttemptMember::fail_attempt(const wire::Failure& failure) {
   failure_ = failure;
   links_.close_links(failure);
   unread_frames_.clear();
+  listed_entries_.clear();
   if (context_) context_->stopper.stop_tasks();
   // The job holds the prepared puzzle, so the context is small.
   context_ = nullptr;
@@ -182,12 +184,13 @@ void AttemptMember::install_join(const wire::Join& join) {
   const Slot slot = find_own_slot(join, environment_);
   round_end_time_ = environment_.clock->get_time();
   phase_ = Phase::kReady;
+  EntryList entries = std::exchange(listed_entries_, {});
   if (!join.has_replay()) {
     table_ = std::make_shared<MemberTable>(get_context(), slot, join.state(),
                                            decode_partition_plan(join.partition_plan()));
     return;
   }
-  replay_ = std::make_shared<ReplayTable>(get_context(), slot, join, log_.list_entries());
+  replay_ = std::make_shared<ReplayTable>(get_context(), slot, join, std::move(entries));
   if (get_sum(join.state().counters(), kRecoveryCounter) == 0) return;
   for (const auto& [driver_id, count] : std::exchange(counters_.late_expansion_counts, {})) {
     counters_.late_expansion_counts[driver_id_] += count;

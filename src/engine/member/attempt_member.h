@@ -59,6 +59,12 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   [[nodiscard]] const wire::Invite& get_invite() const { return invite_; }
   void set_observer(AttemptObserver* observer) { observer_ = observer; }
 
+  // Keeps the entries that the driver plans a replay with. A copy that arrives meanwhile can remove
+  // them from the log.
+  void set_listed_entries(EntryList entries) {
+    if (phase_ == Phase::kIdle && !has_ended_round()) listed_entries_ = std::move(entries);
+  }
+
   // Starts at depth 0 as the only member. `state` comes from create_initial_state.
   void start_search(wire::SearchState state);
   // Ignores a repeated `join`.
@@ -170,6 +176,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   std::shared_ptr<ReplayTable> replay_;
   std::unique_ptr<Round> round_;
 
+  EntryList listed_entries_;  // Until the member starts.
   std::unique_ptr<wire::Join> pending_join_;
   std::uint64_t next_round_ = 0;                        // This member has ended all earlier rounds.
   std::deque<std::pair<NodeId, Frame>> unread_frames_;  // Of this round or a later one.

@@ -345,6 +345,8 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   std::erase_if(entries, [&](const EntryPointer& entry) {
     return call.invite().omits_outputs() && entry->header.kind() == wire::ENTRY_KIND_OUTPUT;
   });
+  if (const auto member = members_.find(call.invite().attempt_id()); member != members_.end())
+    member->second->set_listed_entries(entries);
   environment_.compute_executor->submit_short_work(
       [answer, entries = std::move(entries)] { encode_listing(entries, *answer); },
       [this, answer, reply, invite = call.invite()] { check_links(invite, answer, reply); });
