@@ -241,7 +241,8 @@ TEST(ReplayTest, RestartOfAllNodesCopiesNoStoredEntryAgain) {
       job.wait_for_depth(0, depth);
       restart_all_nodes(job);
     }
-    EXPECT_EQ(job.verify_result(0).recoveries, restart_depths.size());
+    // A power loss can also corrupt an unsynced entry.
+    EXPECT_GE(job.verify_result(0).recoveries, restart_depths.size());
     return job.count_probes("engine.copy_trace_entry");
   };
   // The last seconds before each power loss are repeated.

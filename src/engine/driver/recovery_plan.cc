@@ -162,8 +162,11 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   if (!plan.is_handover && state.resumed_step() > 0 && state.checkpoint_step() > 0 &&
       state.step() <= state.resumed_step() + kShortAttemptStepCount)
     resumed.set_frequent_checkpoint_end(state.step() + kShortAttemptStepCount + 1);
-  replay.plan.set_spreads_lost_ranges(!plan.is_handover && state.resumed_step() == state.step() &&
-                                      is_step_cached(state, state.step()));
+  // Among few members, the next lost range would be half of the step, and lie in every snapshot.
+  constexpr std::uint32_t kMinSpreadingWidth = 5;
+  replay.plan.set_spreads_lost_ranges(
+      !plan.is_handover && replay.plan.resume_width() >= kMinSpreadingWidth &&
+      state.resumed_step() == state.step() && is_step_cached(state, state.step()));
   resumed.set_epoch(plan.epoch);
   resumed.clear_suspension();
   schedule_checkpoint(input, replay, node, plan);

@@ -162,6 +162,19 @@ class ReplayPlanner {
     result_.plan.set_source_count(result_.plan.source_count() + 1);
   }
 
+  // Spreads the reading of copies over their holders.
+  Slot choose_copy_holder(const ListedEntry& copy) {
+    Slot holder = copy.holder;
+    for (const ListedEntry& entry : entries_) {
+      if (entry.header->kind() == wire::ENTRY_KIND_SNAPSHOT &&
+          entry.attempt_id == copy.attempt_id && entry.header->slot() == copy.header->slot() &&
+          copy_counts_[entry.holder] < copy_counts_[holder])
+        holder = entry.holder;
+    }
+    ++copy_counts_[holder];
+    return holder;
+  }
+
   // Returns the part of `missing` that no snapshot has.
   IntervalSet choose_snapshots(IntervalSet missing, wire::ReplayStep& planned) {
     for (const auto& group : group_by_attempt(entries_, wire::ENTRY_KIND_SNAPSHOT)) {
@@ -173,7 +186,7 @@ class ReplayPlanner {
         wire::SnapshotSource& source = *planned.add_snapshots();
         source.set_attempt_id(entry->attempt_id);
         source.set_slot(entry->header->slot());
-        source.set_holder(entry->holder);
+        source.set_holder(entry->header->is_copy() ? choose_copy_holder(*entry) : entry->holder);
         source.set_is_copy(entry->header->is_copy());
         *source.mutable_intervals() = IntervalDeltaCoder().encode_next(used);
         result_.plan.set_source_count(result_.plan.source_count() + 1);
@@ -187,7 +200,8 @@ class ReplayPlanner {
   std::vector<ListingReader> readers_;
   ListedEntries entries_;  // Of the current step.
   std::uint64_t step_load_;
-  IntervalSet missing_input_;  // Of the step after it.
+  IntervalSet missing_input_;        // Of the step after it.
+  std::map<Slot, int> copy_counts_;  // By holder: those that it reads.
   IntervalDeltaCoder coder_;
   PlannedReplay result_;
 };
