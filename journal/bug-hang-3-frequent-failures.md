@@ -22,6 +22,11 @@
 - One unanswered message per copy gave about 25 MB/s on busy cores, and lost a checkpoint to two wipes. Copies now have a window.
 - Spreading the lost ranges over 3 members fragmented every snapshot, and loading then took 1.2 s of the 2 s.
 
+## What remains
+
+With kills, the original case reaches 82% in its 170 s. With wipes, it loses no work, but stalled at 37% on busy cores: reading
+and distributing the lost third of a wide depth then takes the whole interval (`known_bug_frequent_wipes`).
+
 ## Cost
 
 A search whose conversion is abandoned can end with single positions, about four times as slowly. For four steps after
@@ -30,5 +35,4 @@ a recovery, members store their output twice, and have no lookahead.
 ## Tests
 
 `ReplayTest.StepThatTakesLongerThanTheIntervalOfTheWipesEnds` needs 9 wipes for four steps, and over 60 without the cache.
-`ConversionThatFailuresInterruptTwiceIsAbandoned`, and the scenarios `kill-in-turn`, `wipe-in-turn` and `lose-sole-member`, which
-replace the expected failures.
+`ConversionThatFailuresInterruptTwiceIsAbandoned`, and the scenarios `kill-in-turn`, `wipe-in-turn` and `lose-sole-member`.

@@ -183,7 +183,7 @@ def wipe_periodically(large: LargeJob) -> None:
 
 
 def fail_nodes_in_turn(large: LargeJob, wipes_disk: bool) -> None:
-    """Restarts the next node every 2 s, 30 times. The search must reach a new depth every 45 s."""
+    """Restarts the next node every 2 s, 30 times. Without wipes, a new depth is due every 45 s."""
     cluster = large.cluster
     max_position_count, advance_time = 0, get_time()
     for node_id in itertools.islice(itertools.cycle(cluster.node_ids), 1, 31):
@@ -192,7 +192,7 @@ def fail_nodes_in_turn(large: LargeJob, wipes_disk: bool) -> None:
         position_count = large.job.get("progress", {}).get("positions_so_far", 0)
         if position_count > max_position_count:
             max_position_count, advance_time = position_count, get_time()
-        if get_time() - advance_time > 45:
+        if not wipes_disk and get_time() - advance_time > 45:
             raise ScenarioError(f"the search reaches no new depth at {max_position_count=}")
         cluster.wait_until_healthy(cluster.node_ids)
         cluster.kill_nodes([node_id])

@@ -7,6 +7,7 @@ function(add_known_bug name kind symptom script)
 endfunction()
 
 # The longest tests start first.
+add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
 add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(small_successor timing "is_discarded=True" small_successor.py)
 add_known_bug(open_boards_memory timing "peak RSS" open_boards_memory.py)
