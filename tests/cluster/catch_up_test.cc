@@ -182,6 +182,10 @@ TEST_F(CatchUpTest, MarkedStoresMergeANodeThatTheSurveyCannotCount) {
   const MemoryRecordStore old_store = cluster_.get_store(1);
   const std::string id = solve_without_node_2_and_stop();
   cluster_.get_store(1) = old_store;
+  // Without boot records, even a survey that only compares them needs a write of node 0.
+  ReplicaState state = read_state(0);
+  for (const NodeId node : {0, 1, 2}) state.boot_table.set_record(node, {});
+  apply_update(cluster_.get_store(0), {state, {}, {}});
   cluster_.get_store(0).set_faulty(true);
   start_nodes({0, 1, 2});
   ASSERT_TRUE(wait_for_health(1, 15s));
