@@ -9,8 +9,10 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
+#include <map>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 
@@ -81,12 +83,30 @@ class HttpConnection::Implementation {
     if (result) throw system_error(result);
   }
 
+  // A node listens only on IPv4 if its name has such an address. That family therefore comes first,
+  // with a timeout of its own, and its error says whether the node runs.
+  void connect_socket() {
+    std::map<bool, std::vector<asio::ip::tcp::endpoint>> endpoints_by_is_v6;
+    for (const auto& entry : asio::ip::tcp::resolver(io_context_)
+                                 .resolve(replace_localhost(endpoint_.address.host),
+                                          std::to_string(endpoint_.address.port))) {
+      endpoints_by_is_v6[entry.endpoint().address().is_v6()].push_back(entry.endpoint());
+    }
+    beast::error_code first_error;
+    for (const auto& family : endpoints_by_is_v6) {
+      try {
+        tcp_stream_.expires_after(kConnectTimeout);
+        return run_operation(
+            [&](auto handler) { tcp_stream_.async_connect(family.second, handler); });
+      } catch (const system_error& error) {
+        if (!first_error) first_error = error.code();
+      }
+    }
+    throw system_error(first_error);
+  }
+
   void open_connection(std::chrono::milliseconds handshake_timeout) {
-    const auto addresses = asio::ip::tcp::resolver(io_context_)
-                               .resolve(replace_localhost(endpoint_.address.host),
-                                        std::to_string(endpoint_.address.port));
-    tcp_stream_.expires_after(kConnectTimeout);
-    run_operation([&](auto handler) { tcp_stream_.async_connect(addresses, handler); });
+    connect_socket();
     tcp_stream_.socket().set_option(asio::ip::tcp::no_delay(true));
     buffer_.clear();
     if (!tls_context_) return;

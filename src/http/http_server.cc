@@ -388,11 +388,14 @@ class BeastServer final : public HttpServer {
   BeastServer(boost::asio::io_context& io_context, HttpServerOptions options)
       : state_{.options = std::move(options)},
         listener_(io_context, state_.options.address, state_.options.listener_descriptor) {
-    reload_certificate();
+    reload_certificate(state_.options.certificate_file, state_.options.private_key_file);
   }
 
-  void reload_certificate() override {
+  void reload_certificate(const std::filesystem::path& certificate_file,
+                          const std::filesystem::path& private_key_file) override {
     if (state_.options.certificate_file.empty()) return;
+    state_.options.certificate_file = certificate_file;
+    state_.options.private_key_file = private_key_file;
     // Each open connection holds a reference to the previous SSL_CTX.
     state_.tls_context = load_tls_context(state_.options);
     certificate_expiry_ = read_certificate_expiry(*state_.tls_context);

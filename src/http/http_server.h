@@ -49,7 +49,8 @@ class HttpServer {
   [[nodiscard]] virtual const HttpCounters& get_counters() const = 0;
   // New connections use the current contents of the files. Throws InputError and changes nothing
   // if they are invalid.
-  virtual void reload_certificate() = 0;
+  virtual void reload_certificate(const std::filesystem::path& certificate_file,
+                                  const std::filesystem::path& private_key_file) = 0;
   // Returns std::nullopt for plain HTTP.
   [[nodiscard]] virtual std::optional<std::chrono::sys_seconds> get_certificate_expiry() const = 0;
 };

@@ -18,6 +18,8 @@ inline constexpr std::size_t kMaxThreadCount = 1024;
 
 struct NodeOptions {
   ClusterConfig config;
+  std::filesystem::path
+      config_file;  // If not empty, SIGHUP reads the paths of the credentials from it.
   NodeId node_id = 0;
   // If set, the process is a worker that its peers reach there, and node_id is drawn at random.
   std::optional<NetworkAddress> worker_address;

@@ -8,6 +8,7 @@
 
 #include "api/request_parser.h"
 #include "api/router.h"
+#include "base/errors.h"
 #include "http/http_server.h"
 #include "node/api_tokens.h"
 #include "node/descriptor_budget.h"
@@ -121,7 +122,16 @@ struct NodeServer::Parts final : RouterHost {
   }
 
   void reload_credentials() {
-    const ClusterConfig& config = node.get_options().config;
+    const ClusterConfig& config = credential_config;
+    reload_credential("paths of the credentials", [&] {
+      const std::filesystem::path& config_file = node.get_options().config_file;
+      if (config_file.empty()) return;
+      ClusterConfig new_config = load_cluster_config(config_file);
+      if (new_config.cluster_id != config.cluster_id) {
+        throw InputError(config_file.string() + " describes another cluster");
+      }
+      credential_config = std::move(new_config);
+    });
     reload_credential("token", [&] { tokens[kMainTokenName] = read_api_token(config); });
     reload_credential("client tokens", [&] {
       // A malformed line must not keep the token of a removed line valid.
@@ -137,7 +147,7 @@ struct NodeServer::Parts final : RouterHost {
     if (http_server->get_certificate_expiry()) {
       reload_credential("certificate", [&] {
         CertificateFiles new_files = read_certificate_files(config);
-        http_server->reload_certificate();
+        http_server->reload_certificate(config.http_certificate_file, config.http_key_file);
         certificate_files = std::move(new_files);
       });
     }
@@ -157,6 +167,7 @@ struct NodeServer::Parts final : RouterHost {
   std::unique_ptr<HttpServer> http_server;
   ThreadPool api_executor;
   ThreadPool bulk_executor;
+  ClusterConfig credential_config = node.get_options().config;  // Only its paths are used.
   ApiTokens tokens;
   std::string secret;
   CertificateFiles certificate_files;  // Empty without HTTPS.

@@ -41,6 +41,30 @@ class ConnectionTest(ServiceCase):
             *(sys.executable, "-c", SILENT_NAME_SERVER, "sh", "-ec", script, BINARY, PARKING),
         )
 
+    def test_commands_need_no_ipv6_for_a_name_with_both_families(self):
+        """Runs in private namespaces, first without an IPv6 route and then with a silent one."""
+        namespace = ("unshare", "--user", "--map-root-user", "--net", "--mount", "sh", "-ec")
+        self.write_file("hosts", "2001:db8::2 node.test\n192.0.2.1 node.test\n")
+        setup = f"""
+            mount -n --bind {self.directory}/hosts /etc/hosts
+            ip link set lo up; ip address add 192.0.2.1/32 dev lo
+            add_silent_route() {{
+                ip address add 2001:db8::1/128 dev lo; ip route add 2001:db8::2 dev lo
+            }}
+        """
+        if subprocess.run([*namespace, setup + "add_silent_route"], capture_output=True).returncode:
+            self.skipTest("cannot configure IPv6 and /etc/hosts in a private namespace")
+        self.install_local_ssh()
+        script = """
+            echo node.test >names
+            trap '"$0" cluster down --dir main' EXIT
+            "$0" cluster up --dir main --hosts names --threads 1 --memory 256MiB
+            "$0" cluster restart --dir main
+            add_silent_route
+            "$0" cluster status --dir main
+        """
+        self.run_program(*namespace, setup + script, BINARY)
+
     def test_workers_beyond_the_descriptor_limit_are_not_admitted(self):
         self.addCleanup(self.run_cluster, "down")
         command = (BINARY, "cluster", "up", "--dir", "main", "--local", 1, *NODE_RESOURCES)

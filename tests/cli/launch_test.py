@@ -40,6 +40,13 @@ class UsedDirectoryTest(CommandTest):
         self.assertIn("node 0 did not start", self.run_cluster("up", expected_status=3).stderr)
         self.run_neroli("result", self.job_id)
 
+    def test_inaccessible_data_directory_leaves_the_other_nodes_running(self):
+        self.remove_data(2)
+        # Even root cannot resolve a loop.
+        (self.directory / "main/node-2").symlink_to("node-2")
+        self.assertIn("node 2 did not start", self.run_cluster("up", expected_status=3).stderr)
+        self.run_neroli("result", self.job_id)
+
     def test_port_in_use_leaves_the_other_nodes_running(self):
         host, port = tomllib.loads(self.config.read_text())["nodes"][2]["peer_address"].split(":")
         with socket.create_server((host, int(port))):

@@ -116,6 +116,21 @@ class OwnCertificateTest(RevocationCase):
         """
         self.assertIn("https://", self.run_with_public_address(script))
 
+    def test_reload_applies_a_certificate_under_a_new_name(self):
+        script = """
+            sed -i '/http_address/s/127.0.0.1/192.0.2.1/' main/cluster.toml
+            "$0" cluster rotate certificate --dir main
+            trap '"$0" cluster down --dir main' EXIT
+            "$0" cluster up --dir main --threads 1 --memory 256MiB
+            openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=own \\
+                -addext subjectAltName=IP:192.0.2.1 -keyout main/own.key -out main/own.crt
+            sed -i -e '1i http_certificate_file = "own.crt"' -e '1i http_key_file = "own.key"' \\
+                main/cluster.toml
+            "$0" cluster reload --dir main
+            "$0" cluster status --dir main
+        """
+        self.assertIn("1 of 1 nodes are healthy", self.run_with_public_address(script))
+
     def test_revocation_needs_no_private_key_that_only_the_hosts_have(self):
         self.install_local_ssh()
         script = """

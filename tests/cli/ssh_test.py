@@ -106,6 +106,13 @@ class SshTest(SshCase):
             self.run_cluster("up")
         self.assertTrue((self.remote_directory / "127.0.0.1/node-0/jobs.db").exists())
 
+    def test_replacement_leaves_a_saved_copy_of_its_directory(self):
+        self.start_hosts(HOSTS)
+        self.run_cluster("down", "--id", 0)
+        copy = (self.remote_directory / "127.0.0.1").rename(self.remote_directory / "saved")
+        self.run_cluster("up")
+        self.assertTrue((copy / "node-0/jobs.db").exists())
+
     def test_remote_directory_changes_only_with_the_data(self):
         self.start_hosts(HOSTS)
         job_id = self.solve_job()

@@ -12,6 +12,7 @@ add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(small_successor timing "is_discarded=True" small_successor.py)
 add_known_bug(open_boards_memory timing "peak RSS" open_boards_memory.py)
 add_known_bug(queue_memory timing "peak RSS" queue_memory.py)
+add_known_bug(deleted_host_directory timing "pid is lost" deleted_host_directory.py)
 add_known_bug(failed_allocation timing "bad_alloc" failed_allocation.py)
 add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_volume.py)
 add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_volume.py --case

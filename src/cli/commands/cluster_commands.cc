@@ -150,6 +150,7 @@ ExitStatus run_node(const Options& options) {
   NodeOptions node_options =
       create_node_options(load_cluster_config(options.config_file), options.node_id,
                           options.data_directory, options.resources);
+  node_options.config_file = options.config_file;
   node_options.worker_address = options.worker_address;
   node_options.bind_address = options.bind_address;
   if (options.worker_address) {

@@ -54,8 +54,13 @@ class LocalLauncher final : public NodeLauncher {
     StoreSurvey survey;
     for (const NodeId node_id : node_ids) {
       const std::filesystem::path path = get_path(node_id, "") / "jobs.db";
-      const bool has_store = is_regular_file(path) && file_size(path) > 0;
-      (has_store ? survey.stored_ids : survey.empty_ids).push_back(node_id);
+      try {
+        const bool has_store = is_regular_file(path) && file_size(path) > 0;
+        (has_store ? survey.stored_ids : survey.empty_ids).push_back(node_id);
+      } catch (const std::filesystem::filesystem_error& error) {
+        survey.failures.push_back(fmt::format("node {} did not start: cannot access {}: {}",
+                                              node_id, path.string(), error.code().message()));
+      }
     }
     return survey;
   }

@@ -18,7 +18,7 @@ using LaunchFailure = std::string;
 // Part of the failure of reload_nodes for a node of a release before 0.4.0, also over ssh.
 inline constexpr std::string_view kCannotReloadMessage = "cannot reload credentials";
 
-// The nodes of a host that failed are in neither list.
+// A node whose host or directory has failed is in neither list.
 struct StoreSurvey {
   std::vector<NodeId> stored_ids;  // These nodes have a job store.
   std::vector<NodeId> empty_ids;

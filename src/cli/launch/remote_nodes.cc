@@ -31,6 +31,8 @@ std::string format_listing_script(const std::string& remote_directory, const std
       R"(pid=0; store=0; owner=none; )"
       R"(if test -r "$node.pid"; then read -r pid <"$node.pid" || :; fi; {1} || pid=0; )"
       R"(case $pid:$node in 0:{3}/*) ;; 0:*/node-{4}) )"
+      R"(host=${{node%%/*}}; if test -s "$host/cluster.toml"; then )"
+      R"(grep -qiF -e "$host:" -e "$host]:" -- "$host/cluster.toml" || continue; fi; )"
       R"(if test -e "$node.pid"; then flock -nsE 75 "$node.pid" true || test $? -ne 75 || continue; )"
       R"(fi;; esac; )"
       R"(if test -s "$node/jobs.db"; then store=1; fi; )"

@@ -28,7 +28,8 @@ struct RemoteNode {
 };
 
 // Returns a shell script that prints the listing for RemoteNodes, and changes nothing. It omits a
-// directory of `node_ids` under another name than `host` that a process of another machine uses.
+// directory of `node_ids` under another name than `host` that a process of another machine uses,
+// or whose own cluster.toml has no such host, as in a copy that the operator has saved.
 std::string format_listing_script(const std::string& remote_directory, const std::string& host,
                                   std::uint64_t cluster_id, std::span<const NodeId> node_ids);
 
