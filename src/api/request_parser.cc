@@ -13,6 +13,7 @@
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/enum_names.h"
+#include "puzzle/formats/entry_parser.h"
 #include "puzzle/formats/format_recognition.h"
 #include "puzzle/formats/native_format.h"
 #include "puzzle/formats/native_location.h"
@@ -26,9 +27,10 @@ using nlohmann::json;
 constexpr double kMaxWaitSeconds = 60;
 constexpr std::size_t kDefaultPageSize = 100;
 constexpr std::size_t kMaxIdempotencyKeySize = 256;
-// Parsed values take up to 100 times the memory of their text, so these two bound their counts.
+// Parsed values take up to 100 times the memory of their text, so these three bound their counts.
 constexpr std::ptrdiff_t kMaxDelimiterCount = 200'000;
-constexpr std::ptrdiff_t kMaxForeignLineCount = 4000;
+constexpr std::ptrdiff_t kMaxForeignLineCount = 40'000;  // For a pack of the tallest boards.
+constexpr std::size_t kMaxTextEntryCount = 4000;
 // A canonical puzzle can be much larger than its source.
 constexpr std::size_t kMaxBatchPuzzleBytes = std::size_t{8} << 20;
 
@@ -156,7 +158,16 @@ std::vector<PuzzleEntry> parse_text(std::string_view text, const ReadOptions& op
     throw ApiError(ErrorCode::kTooLarge,
                    fmt::format("the text has more than {} lines; split it", kMaxForeignLineCount));
   }
-  return parse_puzzle_entries(text, /*path=*/"", options);
+  std::vector<PuzzleEntry> entries;
+  visit_text_entries(text, /*path=*/"", options, [&](PuzzleEntry entry) {
+    if (entries.size() == kMaxTextEntryCount) {
+      throw ApiError(
+          ErrorCode::kTooLarge,
+          fmt::format("the text has more than {} puzzles; split it", kMaxTextEntryCount));
+    }
+    entries.push_back(std::move(entry));
+  });
+  return entries;
 }
 
 Puzzle parse_single_puzzle(std::string_view text, const ReadOptions& options,

@@ -95,6 +95,9 @@ class RequestIsolationTest(ClusterTestCase):
         pack = json.dumps([{"start": ["AB.", "..."], "name": "x"}] * 900, indent=1)
         self.assertEqual(len(self.call_api("POST", "/v1/check", 200, pack)["entries"]), 900)
         self.call_api("POST", "/v1/check", 413, f"{PARKING_LINE}\n" * 4001)
+        grids = "......\n..B...\nAAB...\n......\n......\n......\n\n" * 1000
+        self.assertEqual(len(self.call_api("POST", "/v1/check", 200, grids)["entries"]), 1000)
+        self.call_api("POST", "/v1/check", 413, "A.\n" * 40_001)
 
     def test_repeated_submissions_and_cancellations_stay_within_the_memory_limit(self):
         self.start_cluster(1, "--memory=128MiB")
