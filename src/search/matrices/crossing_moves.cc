@@ -99,8 +99,14 @@ HWY_NOINLINE std::span<const ActiveProduct> pick_lines(const MatrixVisit& visit,
   const std::span windows(visit.tables->get_array<LineWindow>(set.windows[parity]),
                           set.window_counts[parity]);
   const auto* targets = visit.tables->get_array<std::uint16_t>(set.target_lines[parity]);
-  std::uint32_t* const picked_lines =
-      scratch.lists[0].reserve_words(windows.size() * kPartLaneCount);
+  // The windows of an open board are many and nearly empty, so a large list gets its exact size.
+  constexpr std::size_t kMaxUncountedLineCount = 1 << 16;
+  std::size_t max_count = windows.size() * kPartLaneCount;
+  if (max_count > kMaxUncountedLineCount) {
+    max_count = kPartLaneCount;
+    for (const LineWindow& window : windows) max_count += hwy::PopCount(window.line_bits);
+  }
+  std::uint32_t* const picked_lines = scratch.lists[0].reserve_words(max_count);
   auto* const products = reinterpret_cast<ActiveProduct*>(
       scratch.lists[1].reserve_words(std::size_t{2} * set.product_count));
   std::size_t product_count = 0;
