@@ -14,9 +14,11 @@
 
 namespace neroli {
 
-BlockBuilder::BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes)
+BlockBuilder::BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes,
+                           std::function<void(std::size_t)> charge_bytes)
     : plan_(plan),
       max_bytes_(max_bytes),
+      charge_bytes_(std::move(charge_bytes)),
       lines_{LineSet(plan.board, plan.graph, kPrefixSide),
              LineSet(plan.board, plan.graph, kSuffixSide)} {}
 
@@ -116,7 +118,7 @@ void BlockBuilder::add_column_crossings(const MatrixBlock& block) {
 }
 
 const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
-  TableLimit limit(max_bytes_);
+  TableLimit limit(max_bytes_, charge_bytes_);
   // Offset 0 means that there is no table.
   tables_ = {.words = std::move(tables_.words)};
   tables_.words.assign(1, 0);

@@ -15,13 +15,19 @@ class TableLimit;
 class BlockBuilder {
  public:
   // `plan` must outlive the builder. A block that needs more than about `max_bytes` is an error.
-  BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes);
+  // `charge_bytes` receives the builder's size while it builds a large block.
+  BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes,
+               std::function<void(std::size_t)> charge_bytes = nullptr);
 
   // The result is valid until the next call. Throws RepresentationError.
   const BlockTables& build_tables(const MatrixBlock& block);
-  // The other arrays are about twice as large as the tables.
+  // Beside the edges, the other arrays are about twice as large as the tables.
   [[nodiscard]] std::size_t estimate_byte_count() const {
-    return (3 * tables_.words.capacity() * sizeof(std::uint32_t)) + max_line_bytes_;
+    std::size_t edge_count = 0;
+    for (const auto& [edges, direct_edges] : edges_)
+      edge_count += edges.capacity() + direct_edges.capacity();
+    return (3 * tables_.words.capacity() * sizeof(std::uint32_t)) +
+           (edge_count * 2 * sizeof(std::uint32_t)) + max_line_bytes_;
   }
 
  private:
@@ -33,6 +39,7 @@ class BlockBuilder {
 
   const MatrixPlan& plan_;
   std::size_t max_bytes_;
+  std::function<void(std::size_t)> charge_bytes_;
   std::size_t max_line_bytes_ = 0;  // Of lines_, over all blocks so far.
   std::array<LineSet, 2> lines_;    // By side.
   std::array<LineSet::Bitmap, 2> bitmaps_;

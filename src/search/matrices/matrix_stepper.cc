@@ -28,7 +28,8 @@ class MatrixStepper final : public DepthStepper {
         accountant_(accountant),
         excess_memory_(accountant.charge_bytes(0)),
         scratch_byte_limit_(scratch_byte_limit),
-        builder_(plan, std::max(accountant.get_capacity_bytes(), kMinBuilderBytes)),
+        builder_(plan, std::max(accountant.get_capacity_bytes(), kMinBuilderBytes),
+                 [this](std::size_t byte_count) { charge_excess_memory(byte_count); }),
         successors_(plan.blocks_by_band.size() * kMatricesPerBand) {}
 
   StepOutput run_step(const StepInput& input) override {
@@ -240,9 +241,9 @@ class MatrixStepper final : public DepthStepper {
   }
 
   // The largest block so far decides the scratch memory.
-  void charge_excess_memory() {
+  void charge_excess_memory(std::size_t builder_bytes = 0) {
     const std::size_t byte_count = scratch_.get_byte_count() + successors_.get_capacity_bytes() +
-                                   builder_.estimate_byte_count();
+                                   std::max(builder_bytes, builder_.estimate_byte_count());
     if (byte_count <= scratch_byte_limit_ + excess_memory_.get_byte_count()) return;
     excess_memory_.set_byte_count(byte_count - scratch_byte_limit_);
     accountant_.restore_headroom();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -15,7 +16,10 @@ namespace neroli {
 class TableLimit {
  public:
   // A builder holds each part of a block's tables up to three times.
-  explicit TableLimit(std::size_t max_builder_bytes) : max_part_bytes_(max_builder_bytes / 3) {}
+  // `charge_bytes` receives that size as the parts of a large block grow.
+  explicit TableLimit(std::size_t max_builder_bytes,
+                      std::function<void(std::size_t)> charge_bytes = nullptr)
+      : max_part_bytes_(max_builder_bytes / 3), charge_bytes_(std::move(charge_bytes)) {}
 
   // Can block. Throws RepresentationError.
   void admit_part(std::size_t byte_count) {
@@ -26,10 +30,12 @@ class TableLimit {
           "bit matrices cannot hold the tables of one block at this --memory");
     if (byte_count > max_part_bytes_ / kLargeBlockDivisor && !lock_)
       lock_ = std::unique_lock(large_block_mutex);
+    if (charge_bytes_ && lock_) charge_bytes_(3 * byte_count);
   }
 
  private:
   std::size_t max_part_bytes_;
+  std::function<void(std::size_t)> charge_bytes_;
   std::unique_lock<std::mutex> lock_;
 };
 
