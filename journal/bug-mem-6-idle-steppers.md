@@ -27,3 +27,7 @@ still not charged. Keeping no surplus stepper at all changed nothing.
 peak fell from 58 to 55 MiB. Evicting runs before the count changed nothing.
 
 **Tests.** `PieceGroupsTest.ArraysOfTheMostPiecesOnTheLargestBoardTakeUnder3MiB`.
+
+**The task lists.** The expected failure showed once in three runs, at 129 MiB. A heap profile gave the task lists 25 MB:
+every task had the size of a completion task with its inline result. That result is now behind a pointer. Six runs then
+peaked at 108 to 115 MiB. That margin is too small for a test on loaded machines, so `RoundTaskTest` bounds the size.

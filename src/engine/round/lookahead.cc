@@ -11,7 +11,8 @@ void Lookahead::add_step(std::vector<PrefixInterval> intervals, TaskResult resul
   const auto successor = std::ranges::upper_bound(
       tasks_, intervals.front().first, {},
       [](const CompletionTask& task) { return task.step.intervals.front().first; });
-  tasks_.insert(successor, {{std::move(intervals), {}}, std::move(result)});
+  tasks_.insert(successor,
+                {{std::move(intervals), {}}, std::make_shared<TaskResult>(std::move(result))});
 }
 
 std::vector<PrefixInterval> Lookahead::list_intervals() const {
@@ -43,7 +44,7 @@ std::vector<CompletionTask> Lookahead::create_completion_tasks(const RunTable& r
   for (std::size_t index = 0; index < steps.size(); ++index) {
     CompletionTask& task = tasks_[index];
     task.step = std::move(steps[index]);
-    add_older_runs(task.lookahead.local_runs[kPreviousRole], task.step.runs);
+    add_older_runs(task.lookahead->local_runs[kPreviousRole], task.step.runs);
   }
   return std::move(tasks_);
 }

@@ -143,7 +143,7 @@ void run_task(const RoundInput& input, StepTask& task, TaskResult& result) {
 }
 
 void run_task(const RoundInput& input, CompletionTask& task, TaskResult& result) {
-  result.summary = std::move(task.lookahead.summary);
+  result.summary = std::move(task.lookahead->summary);
   if (!task.step.runs[kCandidateRole].empty() || !task.step.shared_candidates->empty()) {
     record_probe("engine.complete_lookahead");
     // The lookahead can have found the same successors, so the next round must check them.
@@ -159,13 +159,13 @@ void run_task(const RoundInput& input, CompletionTask& task, TaskResult& result)
       record_probe("engine.correct_lookahead");
       clear_digest(*result.summary.mutable_written_digests(), kAcceptedRole);
       output.runs[kAcceptedRole] =
-          subtract_from_accepted(input, output.runs[kPreviousRole], task.lookahead);
+          subtract_from_accepted(input, output.runs[kPreviousRole], *task.lookahead);
     }
     record_output(input, std::move(output), result);
   }
   task.step = {};
   for (const RunRole role : kRunRoles) {
-    route_to_owners(input, std::exchange(task.lookahead.local_runs[role], {}), role, result);
+    route_to_owners(input, std::exchange(task.lookahead->local_runs[role], {}), role, result);
   }
   task.lookahead = {};
   result.admitted_runs = result.local_runs[kPreviousRole];

@@ -73,7 +73,8 @@ struct StepTask {
 // Adds the late candidates to a step that ran ahead of its round, and routes the output of both.
 struct CompletionTask {
   StepTask step;
-  TaskResult lookahead;
+  // Not inline: it would quintuple the size of a RoundTask, and a round has thousands.
+  std::shared_ptr<TaskResult> lookahead;
 };
 // Reports the key with the smallest Position of a run in kOlderRole.
 struct SelectionTask {

@@ -26,6 +26,15 @@ TEST(TableLimitTest, AdmitsOneLargeBlockAtATimeAndAnySmallOnes) {
   large.get();
 }
 
+TEST(TableLimitTest, ChargesALargeBlockWhileItIsBuilt) {
+  std::size_t charged_bytes = 0;
+  TableLimit limit(3 << 20, [&](std::size_t byte_count) { charged_bytes = byte_count; });
+  limit.admit_part(1 << 10);
+  EXPECT_EQ(charged_bytes, 0);
+  limit.admit_part(1 << 19);
+  EXPECT_EQ(charged_bytes, 3 << 19);
+}
+
 TEST(TableLimitTest, BoundsTheGoalMasks) {
   const auto plan =
       choose_matrix_plan(read_workload("small-huarong-dao-step"), get_matrix_plan_limits(1 << 30));
