@@ -56,3 +56,9 @@ per 16 positions found so far.
 A larger loss looked like the plan's, but remained with positions forced: with 32 threads, `sliding-slide-30m` took
 0.67 s instead of 0.32 s. Each pool thread that took a task woke another one while it held the lock, which doubled the
 context switches. Without that, it takes 0.36 s, and 0.39 s with the plan.
+
+## Nine nodes of 256 MiB
+
+`auto` keeps positions for `sliding-step-2g` there, because the rule on caching tables compares all tables with one node's
+memory. Dividing them by the machine count makes it convert. In one run each on a loaded machine, both took 28 s. Matrices
+used 82 instead of 94 s of CPU, but spilled 6.1 instead of 0.2 GB, so the rule stays.
