@@ -110,6 +110,8 @@ class SearchHost : public MemberHost {
  public:
   // Returns the nodes and workers that are believed to be up. Only speed depends on its accuracy.
   virtual std::vector<NodeId> list_live_nodes() = 0;
+  // Returns true if `node_id` is believed to be a node that replace_driver can choose.
+  virtual bool is_node_ready(NodeId node_id) = 0;
   // Replaces the job's earlier request. `on_share` receives each new share, until release_share or
   // the end of the search.
   virtual void request_share(const std::string& job_id, ShareDemand demand,

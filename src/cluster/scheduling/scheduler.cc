@@ -219,6 +219,11 @@ std::vector<NodeId> Scheduler::list_live_nodes() {
   return nodes;
 }
 
+bool Scheduler::is_node_ready(NodeId node_id) {
+  return node_id < context_.environment.get_node_count() &&
+         membership_.get_state(node_id) == NodeState::kReady;
+}
+
 void Scheduler::request_share(const std::string& job_id, ShareDemand demand,
                               ShareHandler on_share) {
   const std::optional<JobId> id = parse_job_id(job_id);

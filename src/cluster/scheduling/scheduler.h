@@ -42,6 +42,7 @@ class Scheduler final : public SearchHost {
   }
 
   std::vector<NodeId> list_live_nodes() override;
+  bool is_node_ready(NodeId node_id) override;
   void request_share(const std::string& job_id, ShareDemand demand, ShareHandler on_share) override;
   void release_share(const std::string& job_id) override;
   void release_slot(const std::string& job_id) override;

@@ -64,12 +64,14 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
   return response;
 }
 
-FailureResponse respond_to_storage_failure(const InviteReplies& replies,
-                                           const NodeResources& node) {
+FailureResponse respond_to_storage_failure(const InviteReplies& replies, const NodeResources& node,
+                                           const std::set<NodeId>& unready_ids) {
   bool is_repeated = true;
   std::size_t failed_count = 0;
   for (const auto& [node_id, reply] : replies) {
     if (node_id >= node.node_count) continue;  // A worker cannot drive.
+    // The job would pass back and forth between the ready nodes.
+    if (reply.storage_failure().empty() && unready_ids.contains(node_id)) continue;
     ++failed_count;
     if (reply.storage_failure().empty())
       return {.retry_delay = kResignationDelay, .hands_over = true};

@@ -50,6 +50,16 @@ TEST_F(FailurePolicyTest, DriverIsCutOffIfItReachesFewerNodesThanItMisses) {
   EXPECT_FALSE(is_driver_cut_off(/*member_count=*/1, /*unreachable_count=*/2));
 }
 
+TEST_F(FailurePolicyTest, DriverWaitsIfTheOnlyNodeWithAWorkingDiskIsUnready) {
+  node.node_count = 3;
+  InviteReplies replies{{0, {}}, {1, {}}, {2, {}}};
+  for (const NodeId node_id : {0, 1}) replies[node_id].set_storage_failure("full");
+  EXPECT_TRUE(respond_to_storage_failure(replies, node).hands_over);
+  const FailureResponse response = respond_to_storage_failure(replies, node, {2});
+  EXPECT_FALSE(response.hands_over);
+  EXPECT_THAT(response.waiting_reason, HasSubstr("2 of 3 nodes"));
+}
+
 TEST_F(FailurePolicyTest, FailsJobWhenAllDisksFailTwice) {
   node.node_count = 2;
   InviteReplies replies{{0, {}}, {1, {}}};

@@ -122,7 +122,13 @@ bool JobDriver::declines_to_drive(const MemberSelection& selection) {
   is_every_node_leaving_ = own_reply.is_stopping() && !hands_over;
   attempt_->is_driver_irreplaceable = own_reply.is_leaving() && !hands_over;
   if (!own_reply.storage_failure().empty()) {
-    apply_response(respond_to_storage_failure(selection.replies, node_.get_resources()));
+    std::set<NodeId> unready_ids;
+    for (const auto& [node_id, reply] : selection.replies) {
+      if (node_id != environment_.node_id && !host_.is_node_ready(node_id))
+        unready_ids.insert(node_id);
+    }
+    apply_response(
+        respond_to_storage_failure(selection.replies, node_.get_resources(), unready_ids));
   } else if (hands_over) {
     apply_response({.retry_delay = kResignationDelay, .hands_over = true});
   } else if (is_driver_cut_off(selection.members.size(), selection.unreachable_ids.size())) {
@@ -134,7 +140,7 @@ bool JobDriver::declines_to_drive(const MemberSelection& selection) {
 bool JobDriver::raise_node_capacity(const InviteReplies& replies) {
   if (request_.earlier_driver_count == 0) return false;
   for (const auto& [node_id, reply] : replies) {
-    if (node_id < environment_.get_node_count())
+    if (host_.is_node_ready(node_id))
       max_node_capacity_bytes_ = std::max(max_node_capacity_bytes_, reply.capacity_bytes());
   }
   return max_node_capacity_bytes_ > attempt_->member->get_invite().driver_capacity_bytes();

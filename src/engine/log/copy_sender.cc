@@ -101,6 +101,8 @@ void CopySender::start_transfers() {
 }
 
 std::vector<NodeId> CopySender::list_receivers() const {
+  // A straggler needs its link for the handover, after which the members make a new checkpoint.
+  if (environment_.clock->get_time() < counters_->retired_until) return {};
   const NodeId own_id = environment_.node_id;
   std::vector<NodeId> node_ids = environment_.roster->list_neighbors(own_id);
   std::erase_if(node_ids, [&](NodeId node_id) {
@@ -141,6 +143,7 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
   if (reply.transfer_id() != transfer->id || reply.sequence() != transfer->reply_count ||
       transfer->unanswered_parts.empty())
     return;
+  if (environment_.clock->get_time() < counters_->retired_until) return end_transfer(sender);
   if (reply.is_refused()) {
     record_probe("engine.copy_refused");
     return fail_transfer(sender, kRefusalDelay);

@@ -156,7 +156,8 @@ void SearchLog::finish_output(EntryWriter& writer, const wire::EntryHeader& head
 bool SearchLog::needs_copy(const wire::EntryHeader& header) const {
   const bool is_replaced = header.is_checkpoint() && header.step() < state_.checkpoint_step() &&
                            header.epoch() <= state_.epoch() && is_in_history(header, state_);
-  return !is_replaced && !entries_.contains(get_entry_key(header));
+  const EntryKey key = get_entry_key(header);
+  return !is_replaced && !entries_.contains(key) && damaged_keys_.count(key) < 2;
 }
 
 std::shared_ptr<SegmentFile> SearchLog::begin_copy(const wire::EntryHeader& header) {
@@ -313,6 +314,7 @@ void SearchLog::remove_obsolete_entries() {
 
 void SearchLog::remove_damaged_entries(const LogEntry& damaged) {
   record_probe("engine.damaged_log_entry");
+  damaged_keys_.insert(get_entry_key(damaged.header));
   const auto is_damaged = [&](const LogEntry& entry) {
     return &entry == &damaged ||
            (entry.content.file && entry.content.file == damaged.content.file &&

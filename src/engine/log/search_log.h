@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -38,7 +39,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   std::shared_ptr<EntryWriter> begin_output();
   void finish_output(EntryWriter& writer, const wire::EntryHeader& header);
 
-  // Returns false if the log has the entry, or if a later checkpoint has replaced it.
+  // Returns false if the log has the entry, if a later checkpoint has replaced it, or if its
+  // copies keep being unreadable.
   [[nodiscard]] bool needs_copy(const wire::EntryHeader& header) const;
   // Returns the file for another node's entry. One of the next two methods ends the copy.
   std::shared_ptr<SegmentFile> begin_copy(const wire::EntryHeader& header);
@@ -102,6 +104,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   MemoryReservation index_memory_;
 
   std::map<EntryKey, EntryPointer> entries_;
+  std::multiset<EntryKey> damaged_keys_;  // One element per removal.
   EntryList kept_snapshots_;
   EntryList deferred_entries_;
   std::vector<std::shared_ptr<SegmentFile>> files_;

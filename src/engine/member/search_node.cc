@@ -272,8 +272,11 @@ void SearchNode::handle_copy_part(NodeId sender, wire::CopyPart part) {
     deferred_calls_.emplace_back([=, this] { handle_copy_part(sender, part); });
     return;
   }
-  const std::shared_ptr<CopyReceiver> receiver = get_job(part.job_id())->copy_receiver;
-  receiver->handle_part(sender, std::move(part));
+  const std::shared_ptr<MemberJob> job = get_job(part.job_id());
+  // A straggler would delay the checkpoints, and the replays that read them.
+  if (environment_.clock->get_time() < job->counters->retired_until)
+    return refuse_copy(*environment_.network, sender, part);
+  job->copy_receiver->handle_part(sender, std::move(part));
 }
 
 void SearchNode::handle_relayed_frame(std::string message) {
