@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/ip/v6_only.hpp>
 #include <stdexcept>
 
 namespace neroli {
@@ -17,10 +18,14 @@ ip::tcp::endpoint find_bind_endpoint(boost::asio::io_context& io_context,
   const std::string host = replace_localhost(address.host);
   if (is_ip_literal(host)) return {ip::make_address(host), address.port};
   const auto entries = ip::tcp::resolver(io_context).resolve(host, "");
+  // Debian resolves a machine's own name to 127.0.1.1, whichever family its peers get.
   const bool has_ipv4 = std::any_of(entries.begin(), entries.end(), [](const auto& entry) {
-    return entry.endpoint().address().is_v4();
+    return entry.endpoint().address().is_v4() && !entry.endpoint().address().is_loopback();
   });
-  return {has_ipv4 ? ip::tcp::v4() : ip::tcp::v6(), address.port};
+  boost::system::error_code error;
+  const bool uses_ipv4 =
+      has_ipv4 || ip::tcp::socket(io_context).open(ip::tcp::v6(), error).failed();
+  return {uses_ipv4 ? ip::tcp::v4() : ip::tcp::v6(), address.port};
 }
 
 }  // namespace
@@ -33,7 +38,11 @@ Listener::Listener(boost::asio::io_context& io_context, const NetworkAddress& ad
     if (descriptor) {
       acceptor_.assign(endpoint.protocol(), *descriptor);
     } else {
-      acceptor_ = ip::tcp::acceptor(io_context, endpoint, /*reuse_addr=*/true);
+      acceptor_.open(endpoint.protocol());
+      acceptor_.set_option(ip::tcp::acceptor::reuse_address(true));
+      if (endpoint.address().is_v6()) acceptor_.set_option(ip::v6_only(false));
+      acceptor_.bind(endpoint);
+      acceptor_.listen();
     }
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot listen on {}: {}", format_network_address(address),

@@ -65,6 +65,24 @@ class ConnectionTest(ServiceCase):
         """
         self.run_program(*namespace, setup + script, BINARY)
 
+    def test_node_whose_own_name_is_a_loopback_address_listens_on_both_families(self):
+        namespace = ("unshare", "--user", "--map-root-user", "--net", "--mount", "sh", "-ec")
+        self.write_file("hosts", "127.0.1.1 node.test\n")
+        setup = f"""
+            mount -n --bind {self.directory}/hosts /etc/hosts
+            ip link set lo up; ip address add 2001:db8::1/128 dev lo nodad
+        """
+        if subprocess.run([*namespace, setup], capture_output=True).returncode:
+            self.skipTest("cannot configure IPv6 and /etc/hosts in a private namespace")
+        self.run_cluster("init", "--hosts", self.write_file("names", "node.test"))
+        script = """
+            trap '"$0" cluster down --dir main --this-host --id 0' EXIT
+            "$0" cluster up --dir main --this-host --id 0 --threads 1 --memory 256MiB
+            echo 2001:db8::1 node.test >hosts
+            "$0" submit "$1" --config main/cluster.toml --timeout 60
+        """
+        self.run_program(*namespace, setup + script, BINARY, PARKING)
+
     def test_workers_beyond_the_descriptor_limit_are_not_admitted(self):
         self.addCleanup(self.run_cluster, "down")
         command = (BINARY, "cluster", "up", "--dir", "main", "--local", 1, *NODE_RESOURCES)
