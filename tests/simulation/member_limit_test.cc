@@ -24,6 +24,16 @@ SearchStatistics solve_with_small_worker(const Scenario& scenario, Representatio
   return outcome.statistics;
 }
 
+// `auto` searches it with labels.
+SolvedPuzzle create_open_lot() {
+  SolvedPuzzle lot;  // 9^7 positions.
+  lot.canonical_puzzle =
+      serialize_puzzle(parse_puzzle(R"({"kind": "parking", "target": "A", "start": [
+      "AA........", "BB........", "CC........", "DD........", "EE........", "FF........",
+      "GG........"]})"));
+  return lot;
+}
+
 TEST(MemberLimitTest, AWorkerThatCannotHoldThePlanStaysOut) {
   EXPECT_EQ(solve_with_small_worker(create_small_worker_scenario(), RepresentationKind::kMatrices)
                 .recoveries,
@@ -51,11 +61,7 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldThePlanPassesTheJobOn) {
 }
 
 TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) {
-  SolvedPuzzle lot;  // 9^7 positions.
-  lot.canonical_puzzle =
-      serialize_puzzle(parse_puzzle(R"({"kind": "parking", "target": "A", "start": [
-      "AA........", "BB........", "CC........", "DD........", "EE........", "FF........",
-      "GG........"]})"));
+  const SolvedPuzzle lot = create_open_lot();
   for (const NodeId small_id : {1, 2}) {
     Scenario scenario = create_long_job_scenario(3, 1);
     scenario.memory_capacities[small_id] = 1'000'000;
@@ -67,6 +73,31 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) 
     EXPECT_EQ(ended.outcome->result.reachable_positions, 4'782'969);
     EXPECT_TRUE(ended.outcome->analysis);
   }
+}
+
+TEST(MemberLimitTest, AutoFallsBackIfTheOnlyLargeNodeCannotSpill) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 0;
+  scenario.memory_capacities = {{1, 64 << 10}, {2, 64 << 10}};
+  const SolvedPuzzle lot = create_open_lot();
+  LargeJob job(scenario, lot);
+  job.cluster.simulator.get_disk(0).set_capacity(0);
+  job.submit_job(0, {.solution_only = true});
+  const Job ended = job.wait_for_end(1);
+  ASSERT_TRUE(ended.outcome) << ended.error;
+  EXPECT_EQ(ended.outcome->result.optimal_moves, 1);
+  EXPECT_EQ(ended.outcome->statistics.representation, RepresentationKind::kPositions);
+}
+
+TEST(MemberLimitTest, AMemberThatCouldNotHoldThePlanReturnsAfterTheFallback) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.conversion_depth = kFaultDepth;
+  scenario.memory_capacities = {{0, 64 << 10}, {1, 32 << 10}};
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.submit_job(0);
+  EXPECT_EQ(job.wait_for_depth(0, 3 * kFaultDepth).progress.value().node_count, 3);
+  EXPECT_EQ(job.wait_for_end(0).outcome.value().statistics.representation,
+            RepresentationKind::kPositions);
 }
 
 TEST(MemberLimitTest, AutoCountsNoDepthBeyondTheSolutionTowardThePositionLimit) {

@@ -222,6 +222,7 @@ void JobDriver::handle_representation_error(const std::string& error) {
   spdlog::warn("job {}: {}; starting again with single positions", request_.job_id, error);
   record_probe("engine.fall_back_to_positions");
   representation_ = RepresentationKind::kPositions;
+  is_waiting_for_storage_ = true;  // The nodes that could not hold the tables are invited again.
   restart_search();
 }
 

@@ -139,7 +139,10 @@ bool JobDriver::declines_to_drive(const MemberSelection& selection) {
 
 bool JobDriver::raise_node_capacity(const InviteReplies& replies) {
   if (request_.earlier_driver_count == 0) return false;
+  // `auto` must fall back to positions, rather than wait for a node that cannot spill.
+  const bool can_fall_back = request_.options.representation == RepresentationKind::kAuto;
   for (const auto& [node_id, reply] : replies) {
+    if (can_fall_back && reply.storage_failure_count() > 0) continue;
     if (host_.is_node_ready(node_id))
       max_node_capacity_bytes_ = std::max(max_node_capacity_bytes_, reply.capacity_bytes());
   }
