@@ -8,6 +8,7 @@
 
 #include <array>
 #include <span>
+#include <utility>
 
 #include "base/count.h"
 #include "jobs/record_validation.h"
@@ -135,6 +136,11 @@ std::ptrdiff_t count_delimiters(std::string_view text) {
                                [](char byte) { return byte == ',' || byte == '[' || byte == '{'; });
 }
 
+// Returns the number of CSV separators that count_delimiters omits.
+std::ptrdiff_t count_other_separators(std::string_view text) {
+  return std::ranges::count_if(text, [](char byte) { return byte == ';' || byte == '\t'; });
+}
+
 void check_delimiter_count(std::string_view text) {
   if (count_delimiters(text) > kMaxDelimiterCount) {
     throw ApiError(
@@ -151,6 +157,20 @@ bool is_native_text(std::string_view text, PuzzleFormat format) {
   return format == PuzzleFormat::kToml || format == PuzzleFormat::kJson;
 }
 
+// Up to kMaxTextEntryCount lines, the limit on columns bounds the fields of a CSV table.
+void check_csv_field_count(std::string_view text, PuzzleFormat format) {
+  if (count_other_separators(text) <= kMaxDelimiterCount ||
+      std::cmp_less_equal(std::ranges::count(text, '\n'), kMaxTextEntryCount) ||
+      is_native_text(text, format)) {
+    return;
+  }
+  const std::vector<TextLine> lines = split_lines(remove_byte_order_mark(text));
+  if (format != PuzzleFormat::kCarCsv && find_csv_header(lines) == lines.size()) return;
+  throw ApiError(ErrorCode::kTooLarge,
+                 fmt::format("the table has more than {} lines and {} separators; split it",
+                             kMaxTextEntryCount, kMaxDelimiterCount));
+}
+
 std::vector<PuzzleEntry> parse_text(std::string_view text, const ReadOptions& options) {
   check_delimiter_count(text);
   if (std::ranges::count(text, '\n') > kMaxForeignLineCount &&
@@ -158,6 +178,7 @@ std::vector<PuzzleEntry> parse_text(std::string_view text, const ReadOptions& op
     throw ApiError(ErrorCode::kTooLarge,
                    fmt::format("the text has more than {} lines; split it", kMaxForeignLineCount));
   }
+  check_csv_field_count(text, options.format);
   std::vector<PuzzleEntry> entries;
   visit_text_entries(text, /*path=*/"", options, [&](PuzzleEntry entry) {
     if (entries.size() == kMaxTextEntryCount) {

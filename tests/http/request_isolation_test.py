@@ -99,6 +99,13 @@ class RequestIsolationTest(ClusterTestCase):
         self.assertEqual(len(self.call_api("POST", "/v1/check", 200, grids)["entries"]), 1000)
         self.call_api("POST", "/v1/check", 413, "A.\n" * 40_001)
 
+    def test_long_csv_is_limited_with_each_separator(self):
+        self.start_cluster(1)
+        for separator in ";\t":
+            table = f"board{separator}a\n" + ("A" + separator * 32 + "\n") * 30_000
+            reply = self.call_api("POST", "/v1/check", 413, table)
+            self.assertIn("200000 separators", json.dumps(reply))
+
     def test_repeated_submissions_and_cancellations_stay_within_the_memory_limit(self):
         self.start_cluster(1, "--memory=128MiB")
         deep_text = (REPOSITORY / "tests/fixtures/ring16.toml").read_text()
