@@ -34,6 +34,26 @@ TEST(AmbiguousCsvTest, ReadsARowWhoseNameLooksLikeAComment) {
               ElementsAre("# 1", "# 2", "# 3", HasSubstr("has 24 characters")));
 }
 
+TEST(AmbiguousCsvTest, RejectsAnExitColumnThatContradictsTheFrame) {
+  const std::string table = "board,exit\n#####/#...#/#AA../#...#/#####,";
+  EXPECT_THAT(parse_error(table + "left"), HasSubstr("the gap in the frame is at the right"));
+  EXPECT_EQ(parse_puzzle(table + "right"), parse_puzzle(table));
+  EXPECT_EQ(parse_error("board,exit\n#####/#...#/#.AA#/#...#/#####,left"), "");
+}
+
+TEST(AmbiguousGridTest, RejectsATitleThatSetsAKeyToAnotherValue) {
+  const std::string rows = "\n......\n...B..\nAA.B..\n......\n......\n......";
+  for (const std::string title : {"exit: left", "Exit left", "# Card 7, exit=left", "target: B",
+                                  "metric: step", "kind: sliding"}) {
+    EXPECT_THAT(parse_error(title + rows), HasSubstr("the first line can be a title"));
+    EXPECT_EQ(parse_puzzle(title + rows, {.format = PuzzleFormat::kGrid}), make_two_car_lot('A'));
+  }
+  for (const std::string title : {"exit: right", "Exit strategy", "No exit left", "target: A",
+                                  "Target: 12 moves", "metric: slide", "Kind: easy"}) {
+    EXPECT_EQ(parse_puzzle(title + rows), make_two_car_lot('A'));
+  }
+}
+
 TEST(AmbiguousCsvTest, ReportsRowsAboveTheHeader) {
   for (const std::string board : {kLotLine, kJoinedLot}) {
     EXPECT_THAT(

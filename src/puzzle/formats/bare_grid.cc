@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 
 #include "puzzle/formats/grid_drawing.h"
 #include "puzzle/formats/importers.h"
@@ -184,6 +185,7 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
   }
   imported.definition.target = target;
   if (exit.edge != Edge::kRight) imported.definition.exit = exit.edge;
+  if (drawing.exit) imported.drawn_exit = exit.edge;
   if (drawing.has_wall_frame) {
     imported.warnings.push_back(
         {.key = "start",
@@ -269,6 +271,41 @@ void check_plausible_grid(const CellGrid& grid, const ReadOptions& options) {
   }
 }
 
+// True if `value` is valid for the native key `key`, and `definition` has another value.
+bool contradicts_definition(const std::string& key, const std::string& value, const CellGrid& grid,
+                            const PuzzleDefinition& definition, const ReadOptions& options) {
+  const std::string name = boost::to_lower_copy(value);
+  try {
+    if (key == "exit") return parse_edge(name) != definition.exit.value_or(Edge::kRight);
+    if (key == "kind") return !options.kind && parse_kind(name) != definition.kind;
+    if (key == "metric" && !options.metric) {
+      const Metric metric = parse_metric(name);
+      return metric != resolve_puzzle(definition).puzzle.metric;
+    }
+  } catch (const PuzzleError&) {
+    return false;
+  }
+  return key == "target" && !options.target && has_cell(grid, value) && definition.target != value;
+}
+
+// A title such as "exit: left" can be meant as a key, which a bare grid does not have.
+void check_no_key_in_title(std::string_view title, const CellGrid& grid,
+                           const PuzzleDefinition& definition, const ReadOptions& options) {
+  const std::vector<std::string_view> words =
+      split_fields(title.substr(0, kMaxNameBytes), " \t:=,;.()\"'");
+  for (std::size_t index = 1; index < words.size(); ++index) {
+    const std::string key = boost::to_lower_copy(std::string(words[index - 1]));
+    const std::string_view separator(words[index - 1].end(), words[index].begin());
+    if (words.size() > 2 && separator.find_first_of(":=") == std::string_view::npos) continue;
+    if (!contradicts_definition(key, std::string(words[index]), grid, definition, options))
+      continue;
+    throw make_literal_grid_error(
+        {.message = fmt::format("the first line can be a title or set the {0}; to set it, use the "
+                                "TOML keys start and {0}",
+                                key)});
+  }
+}
+
 }  // namespace
 
 bool has_joined_rows(std::string_view line) { return std::ranges::count(line, '/') > 1; }
@@ -309,6 +346,8 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   if (options.kind != PuzzleKind::kSliding)
     imported = import_drawn_lot(drawing, options, start_rows);
   if (!imported) imported = import_drawn_tray(grid, options);
+  if (options.format == PuzzleFormat::kAuto)
+    check_no_key_in_title(drawing.title, grid, imported->definition, options);
   imported->definition.name = drawing.title;
   return std::move(*imported);
 }

@@ -132,6 +132,11 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
   imported.stated_moves = parse_stated_count(get_text(moves_column_));
   imported.stated_positions = parse_stated_count(get_text(positions_column_));
   if (!exit.empty()) imported.definition.exit = parse_edge(exit);
+  if (!exit.empty() && imported.drawn_exit && imported.drawn_exit != imported.definition.exit) {
+    throw PuzzleError("exit",
+                      fmt::format("the column has {}, but the gap in the frame is at the {}", exit,
+                                  get_edge_name(*imported.drawn_exit)));
+  }
   if (const std::string metric = get_text(metric_column_); !metric.empty()) {
     imported.definition.metric = parse_metric(boost::to_lower_copy(metric));
   }

@@ -21,6 +21,7 @@ struct ImportedPuzzle {
   std::vector<Diagnostic> warnings{};
   std::optional<std::uint64_t> stated_moves{};
   std::optional<std::uint64_t> stated_positions{};
+  std::optional<Edge> drawn_exit{};  // Of a bare grid with a marker or a gap in its frame.
 };
 
 // Files with one board per line: board_row.cc.
