@@ -674,6 +674,9 @@ components:
               type: number
               nullable: true
         result: {$ref: "#/components/schemas/Result"}
+        puzzle_digest:
+          type: string
+          description: With `result`, a hash of the puzzle without its name. `neroli verify` compares it.
         from_stored_result:
           type: boolean
           description: An earlier job of this cluster searched this puzzle, and this job ran no search.

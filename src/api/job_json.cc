@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "api/api_error.h"
+#include "jobs/job_record.h"
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
 #include "puzzle/formats/native_format.h"
@@ -139,6 +140,10 @@ Json encode_goal(const Puzzle& puzzle, const Goal& goal) {
 
 }  // namespace
 
+std::string format_puzzle_digest(const Puzzle& puzzle) {
+  return fmt::format("{:016x}", compute_record_digest(serialize_compact_puzzle(puzzle)));
+}
+
 Json encode_job(const Job& job, JobDetail detail) {
   Json object{{"id", job.id},
               {"name", job.name},
@@ -175,6 +180,7 @@ Json encode_job(const Job& job, JobDetail detail) {
   }
   if (job.state == JobState::kFailed) object["error"] = job.error;
   if (const std::optional<SearchOutcome>& outcome = job.outcome) {
+    object["puzzle_digest"] = format_puzzle_digest(puzzle);
     object["result"] = encode_compact_result(outcome->result);
     object["from_stored_result"] = !job.reused_job_id.empty();
     if (!job.reused_job_id.empty()) object["source_job_id"] = job.reused_job_id;

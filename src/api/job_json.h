@@ -19,4 +19,7 @@ nlohmann::ordered_json encode_resolved_puzzle(const Puzzle& puzzle);
 // Returns an entry of the reply to POST /v1/check.
 nlohmann::ordered_json encode_puzzle_entry(const PuzzleEntry& entry);
 
+// Returns a complete job's `puzzle_digest`. Saved job objects have it, so it must never change.
+std::string format_puzzle_digest(const Puzzle& puzzle);
+
 }  // namespace neroli

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "api/job_json.h"
 #include "base/errors.h"
 #include "cli/files.h"
 #include "cli/terminal.h"
@@ -35,6 +36,18 @@ std::optional<std::string> find_metric_mismatch(const Puzzle& puzzle,
   const auto number = move - result.solution->begin() + 1;
   return fmt::format("moves {} and {} are one move in the {} metric; pass the result's --metric",
                      number, number + 1, metric);
+}
+
+// The moves of an earlier version of a design can be legal in `puzzle` without being optimal.
+std::optional<std::string> find_puzzle_mismatch(const Puzzle& puzzle,
+                                                const nlohmann::ordered_json& object,
+                                                const PuzzleResult& result) {
+  if (!object.contains("puzzle_digest")) return find_search_mismatch(puzzle, result);
+  const std::string digest = format_puzzle_digest(puzzle);
+  if (object.at("puzzle_digest") == digest) return std::nullopt;
+  return fmt::format(
+      R"(the job solved another puzzle: its puzzle_digest is {}, not "{}"; solve this one again)",
+      object.at("puzzle_digest").dump(), digest);
 }
 
 }  // namespace
@@ -67,6 +80,10 @@ std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std
         violations.push_back(*cause);
       if (!state.empty() && !result->has_counts() && !object.contains("solution_only")) {
         violations.emplace_back("the counts are null, but the job does not have solution_only");
+      }
+      if (violations.empty()) {
+        if (const auto cause = find_puzzle_mismatch(puzzle, object, *result))
+          violations.push_back(*cause);
       }
     }
   } catch (const InputError& error) {

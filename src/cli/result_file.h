@@ -13,7 +13,9 @@ namespace neroli::cli {
 bool is_result_file(const std::string& path);
 
 // Reads a job or a result object, and prints what is wrong with it. Returns std::nullopt unless it
-// has a result that passes verify_result. Throws InputError if it is neither kind of object.
+// has a result that passes verify_result, and that neither the job's puzzle_digest nor
+// find_search_mismatch attributes to another puzzle. Throws InputError if it is neither kind of
+// object.
 std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std::string& path);
 
 }  // namespace neroli::cli

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "puzzle/puzzle.h"
@@ -24,5 +25,8 @@ namespace neroli {
 // Draws result.depth_histogram as a bar chart and marks the depth result.optimal_moves.
 // Throws InputError if the histogram is empty.
 [[nodiscard]] std::string render_histogram_svg(const Puzzle& puzzle, const PuzzleResult& result);
+
+// True if `text` begins like the documents of these functions.
+bool is_rendered_svg(std::string_view text);
 
 }  // namespace neroli

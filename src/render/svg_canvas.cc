@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "render/svg.h"
 #include "render/text_drawing.h"
 
 namespace neroli {
@@ -11,6 +12,8 @@ namespace {
 
 constexpr double kSheetMargin = 12;
 constexpr double kSheetHeadingHeight = 52;
+constexpr std::string_view kRootStyle =
+    R"(font-family="sans-serif" stroke-linejoin="round" stroke-linecap="round")";
 
 std::string escape_xml(std::string_view text) {
   std::string escaped;
@@ -37,13 +40,16 @@ double estimate_glyph_width(char32_t code) {
 
 }  // namespace
 
+bool is_rendered_svg(std::string_view text) {
+  return text.starts_with("<svg ") && text.substr(0, text.find("><title>")).ends_with(kRootStyle);
+}
+
 SvgCanvas::SvgCanvas(const Heading& heading, double content_height) {
   const Box sheet{.width = kSvgContentWidth + 2 * kSheetMargin,
                   .height = std::ceil(content_height) + kSheetHeadingHeight + 2 * kSheetMargin};
   markup_ = fmt::format(R"(<svg xmlns="http://www.w3.org/2000/svg" width="{0}" height="{1}" )"
-                        R"(viewBox="0 0 {0} {1}" font-family="sans-serif" stroke-linejoin="round" )"
-                        R"(stroke-linecap="round"><title>{2}</title>)",
-                        sheet.width, sheet.height, escape_xml(heading.title));
+                        R"(viewBox="0 0 {0} {1}" {2}><title>{3}</title>)",
+                        sheet.width, sheet.height, kRootStyle, escape_xml(heading.title));
   draw_path({trace_box(sheet)}, {.fill = 0xffffff});
   draw_elided_text(*this, {kSheetMargin, kSheetMargin + 18}, heading.title,
                    {.size = 20, .is_bold = true}, kSvgContentWidth);

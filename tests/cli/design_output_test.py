@@ -11,6 +11,7 @@ from contextlib import closing
 from support import PARKING, CommandTest, run_tests
 
 GATED_DESIGN = {"start": "accd\nae.-\nbeTT\nbgTT\n..ff", "goal": "....\n....\n....\n.TT.\n.TT."}
+WALLED_DESIGN = {"start": "A.#..\n.....", "goal": "....A\n.....", "metric": "step"}
 
 
 class DesignTest(CommandTest):
@@ -83,6 +84,22 @@ class ImageContentTest(DesignTest):
         self.run_neroli("render", self.write_design({"start": "A#.", "goal": "..A"}))
         self.assertFalse((self.directory / "design-solution.svg").exists())
 
+    def test_start_only_removes_the_images_of_an_earlier_version(self):
+        def list_images():
+            return sorted(path.stem for path in self.directory.glob("*.svg"))
+
+        path = self.write_design({"start": "A..", "goal": "..A"})
+        self.run_neroli("render", path)
+        self.run_neroli("render", path, "--start-only")
+        self.assertEqual(list_images(), ["design-histogram", "design-solution", "design-start"])
+        self.run_neroli("render", self.write_design({"start": ".A."}), "--start-only")
+        self.assertEqual(list_images(), ["design-start"])
+
+    def test_start_only_keeps_the_image_of_another_program(self):
+        image = self.write_file("design-solution.svg", "<svg ><title>Sketch</title></svg>")
+        self.run_neroli("render", self.write_design({"start": "A."}), "--start-only")
+        self.assertTrue(image.exists())
+
     def test_booklet_prints_a_composite_of_composite_glyphs(self):
         def count_dark_pixels(name):
             path = self.write_design({"name": name, "start": "A."})
@@ -92,6 +109,39 @@ class ImageContentTest(DesignTest):
 
         # Each letter has at least the stem of an i, which is over 20 pixels.
         self.assertGreater(count_dark_pixels("\u0457" * 10), count_dark_pixels("-") + 200)
+
+
+class StaleResultTest(DesignTest):
+    def assert_rejected(self, design, document, expected_error):
+        result = self.write_file("result.json", json.dumps(document))
+        for command in ("verify", "render"):
+            process = self.run_neroli(command, self.write_design(design), result, expected_status=1)
+            self.assertIn(expected_error, process.stderr)
+        self.assertEqual(list(self.directory.glob("*.svg")), [])
+
+    def test_digest_rejects_the_job_of_another_puzzle(self):
+        (job,) = self.run_json("solve", self.write_design(WALLED_DESIGN))
+        self.assert_rejected(WALLED_DESIGN | {"start": "A....\n....."}, job, "another puzzle")
+        self.assertEqual(
+            job["puzzle_digest"], "94e825c238b991fa", "saved job objects have this value"
+        )
+
+    def test_search_rejects_a_stale_result_without_a_digest(self):
+        path = self.write_design(WALLED_DESIGN)
+        (result,) = self.run_json("reference", path)
+        job = {"state": "complete", "metric": "step", "result": result}
+        self.run_neroli("verify", path, self.write_file("job.json", json.dumps(job)))
+        for change, expected_error in (
+            ({"start": "A....\n....."}, "optimal_moves is 6"),
+            ({"start": "A.#..\n....#"}, "depth_histogram[5] is 2"),
+        ):
+            for document in (result, job):
+                self.assert_rejected(WALLED_DESIGN | change, document, expected_error)
+
+    def test_search_counts_the_goal_positions(self):
+        design = {"start": "A..", "goal": ".A."}
+        (result,) = self.run_json("reference", self.write_design(design))
+        self.assert_rejected(design | {"goal": [[".A."], ["..A"]]}, result, "goal_positions is 1")
 
 
 class OutputFileTest(DesignTest):

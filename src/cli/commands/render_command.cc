@@ -59,23 +59,40 @@ std::string choose_image_stem(const PuzzleEntry& entry, bool is_only_entry,
   return stem;
 }
 
+// Returns an empty string unless `path` is a readable regular file.
+std::string read_existing_image(const std::string& path) {
+  std::error_code error;
+  try {
+    return std::filesystem::is_regular_file(path, error) ? read_file(path) : "";
+  } catch (const InputError&) {
+    return "";
+  }
+}
+
+void remove_rendered_image(const std::string& path) {
+  if (!is_rendered_svg(read_existing_image(path))) return;
+  std::error_code error;
+  std::filesystem::remove(path, error);
+  if (error) throw InputError(fmt::format("cannot remove {}: {}", path, error.message()));
+}
+
 void write_card_images(const BookletCard& card, const std::string& path_prefix) {
   const auto& [puzzle, result] = card;
-  write_output_file(path_prefix + "-start.svg", render_start_svg(puzzle));
-  if (!result) return;
-  // An image of an earlier version of the puzzle would pass for this one's.
+  const std::string start_path = path_prefix + "-start.svg";
   const std::string solution_path = path_prefix + "-solution.svg";
-  if (result->solution) {
-    write_output_file(solution_path, render_solution_svg(puzzle, *result->solution));
-  } else {
-    std::filesystem::remove(solution_path);
-  }
   const std::string histogram_path = path_prefix + "-histogram.svg";
-  if (result->depth_histogram.empty()) {
-    std::filesystem::remove(histogram_path);
-  } else {
-    write_output_file(histogram_path, render_histogram_svg(puzzle, *result));
+  const std::string start_image = render_start_svg(puzzle);
+  const bool has_solution = result && result->solution;
+  const bool has_histogram = result && !result->depth_histogram.empty();
+  // An image of an earlier version of the puzzle would pass for this one's.
+  if (result || read_existing_image(start_path) != start_image) {
+    if (!has_solution) remove_rendered_image(solution_path);
+    if (!has_histogram) remove_rendered_image(histogram_path);
   }
+  write_output_file(start_path, start_image);
+  if (has_solution)
+    write_output_file(solution_path, render_solution_svg(puzzle, *result->solution));
+  if (has_histogram) write_output_file(histogram_path, render_histogram_svg(puzzle, *result));
 }
 
 void write_booklet_file(const std::vector<BookletCard>& cards, const Options& options) {
