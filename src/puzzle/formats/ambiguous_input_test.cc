@@ -54,6 +54,35 @@ TEST(AmbiguousGridTest, RejectsATitleThatSetsAKeyToAnotherValue) {
   }
 }
 
+TEST(AmbiguousCsvTest, ChecksALeftExitLikeARightOne) {
+  const std::string header = "exit,board\nleft,";
+  EXPECT_THAT(parse_error(header + "#.B../#.B../#..AA/#..../#...."),
+              HasSubstr("walls close the exit"));
+  EXPECT_THAT(parse_error(header + ".####./#.B..#/..BAA#/#....#/#....#/.####."),
+              HasSubstr("can be a frame"));
+  EXPECT_THAT(parse_error(header + ".............BBAA..................."),
+              HasSubstr("B is between A and the exit"));
+  EXPECT_EQ(parse_error(header + ".............AABB..................."), "");
+}
+
+TEST(AmbiguousCsvTest, RejectsTheTargetOfASlidingPuzzle) {
+  const std::string table = "board,target\nHAAIHAAIJBBKJNOKP@@Q,";
+  EXPECT_THAT(parse_error(table + "N"), HasSubstr("target"));
+  EXPECT_EQ(parse_puzzle(table + "A"), parse_puzzle(table));
+}
+
+TEST(AmbiguousGridTest, RejectsAVehicleWithTheLabelOfAnEmptyCell) {
+  EXPECT_THAT(parse_error("..o.....o...XXo....................."), HasSubstr("o can be a vehicle"));
+  EXPECT_THAT(parse_error("oo0ooo\noo0ooo\nAA0o1o\noooo1o\noooooo\noooooo"),
+              HasSubstr("0 can be a vehicle"));
+}
+
+TEST(AmbiguousGridTest, DoesNotMergeAStartAndAGoalWhosePiecesTouch) {
+  EXPECT_THAT(parse_error("a..b\ncTTd\ncTTd\n\n.TT.\n.TT.\n...."), HasSubstr("can be a goal"));
+  EXPECT_EQ(parse_puzzle("......\n...B..\nAA.B..\n\n......\n......\n......"),
+            make_two_car_lot('A'));
+}
+
 TEST(AmbiguousCsvTest, ReportsRowsAboveTheHeader) {
   for (const std::string board : {kLotLine, kJoinedLot}) {
     EXPECT_THAT(

@@ -157,7 +157,8 @@ void check_no_partial_frame(const CellGrid& grid) {
 // Reads `drawing` as a parking lot. Returns nullopt if it has other pieces than vehicles, unless
 // `options` or an exit marker require a lot.
 std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOptions& options,
-                                               std::vector<TextLine>& start_rows) {
+                                               std::vector<TextLine>& start_rows,
+                                               Edge stated_exit) {
   const bool is_lot_required = options.kind || options.target || drawing.exit;
   CellGrid framed = read_drawing_cells(drawing);
   if (!has_lower_case_labels(framed)) replace_cells(framed, "x", "#");
@@ -180,7 +181,7 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
   imported.definition = {.kind = PuzzleKind::kParking, .start = format_grid_text(grid)};
   const std::string target = choose_drawn_target(grid, drawing, options);
   if (options.format == PuzzleFormat::kAuto) {
-    check_open_exit(grid, exit.edge, target);
+    check_open_exit(grid, drawing.exit ? exit.edge : stated_exit, target);
     check_no_partial_frame(grid);
   }
   imported.definition.target = target;
@@ -322,9 +323,18 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
   }
   if (has_grid_per_line) return blocks;
   const bool is_double_spaced = blocks.size() == lines.size();
-  if (is_double_spaced || is_single_grid(lines, options)) return {lines};
-  if (options.format == PuzzleFormat::kAuto && blocks.size() == 2 &&
-      can_be_start_and_goal(blocks[0], blocks[1], options)) {
+  if (is_double_spaced) return {lines};
+  const bool can_have_goal =
+      blocks.size() == 2 && can_be_start_and_goal(blocks[0], blocks[1], options);
+  const auto has_label = [](const TextLine& line) {
+    return std::ranges::any_of(line.text, [](char cell) {
+      return is_piece_label({&cell, 1}) && cell != 'o' && cell != 'x' && cell != '0';
+    });
+  };
+  // The pieces of a start and of its goal can touch across the blank line.
+  const bool can_have_goal_piece = can_have_goal && std::ranges::any_of(blocks[1], has_label);
+  if (!can_have_goal_piece && is_single_grid(lines, options)) return {lines};
+  if (options.format == PuzzleFormat::kAuto && can_have_goal) {
     throw PuzzleError(
         {.message = "the second grid can be a goal or another puzzle; for a goal use the TOML keys "
                     "start and goal, for two puzzles pass --format grid",
@@ -336,7 +346,7 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
 }
 
 ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
-                           std::vector<TextLine>& start_rows) {
+                           std::vector<TextLine>& start_rows, Edge stated_exit) {
   const GridDrawing drawing = parse_drawing(lines, options);
   start_rows = drawing.rows;
   const CellGrid grid = read_drawing_cells(drawing);
@@ -344,7 +354,7 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
   std::optional<ImportedPuzzle> imported;
   if (options.kind != PuzzleKind::kSliding)
-    imported = import_drawn_lot(drawing, options, start_rows);
+    imported = import_drawn_lot(drawing, options, start_rows, stated_exit);
   if (!imported) imported = import_drawn_tray(grid, options);
   if (options.format == PuzzleFormat::kAuto)
     check_no_key_in_title(drawing.title, grid, imported->definition, options);

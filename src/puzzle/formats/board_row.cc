@@ -86,6 +86,19 @@ bool can_be_line_target(const CellGrid& grid, const std::string& label,
          is_vehicle(collect_labeled_cells(grid, ".#").at(label), grid.column_count);
 }
 
+// Beside "." for the empty cells, one straight line of "o" can also be a vehicle.
+void check_no_vehicle_o(const CellGrid& grid, const ReadOptions& options) {
+  if (options.format == PuzzleFormat::kFogleman || options.format == PuzzleFormat::kThinkFun ||
+      !has_cell(grid, ".") || !has_cell(grid, "o") || has_lower_case_labels(grid) ||
+      can_be_line_target(grid, "o", options)) {
+    return;
+  }
+  const std::vector<CellIndex> cells = collect_labeled_cells(grid, ".#").at("o");
+  if (!is_vehicle(cells, grid.column_count)) return;
+  throw PuzzleError(locate_diagnostic(
+      grid, cells[0], R"(o can be a vehicle or empty cells; use another label, or write ".")"));
+}
+
 CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
                             std::vector<TextLine>& start_rows) {
   const std::string_view board = line.text;
@@ -100,6 +113,7 @@ CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
                       fmt::format("the board has {} rows, the limit is {}", side, kMaxBoardSide));
   }
   CellGrid grid = split_board(line, static_cast<int>(side), start_rows);
+  check_no_vehicle_o(grid, options);
   translate_foreign_empty_symbols(grid);
   if (!has_lower_case_labels(grid)) {
     for (const auto& [label, symbol] : {std::pair("o", "."), std::pair("x", "#")}) {
@@ -112,11 +126,12 @@ CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
 
 // A line does not say whether it follows Fogleman, whose target is A, or ThinkFun, whose is X.
 std::string choose_line_target(const CellGrid& grid, std::string_view board,
-                               const ReadOptions& options) {
+                               const ReadOptions& options, Edge stated_exit) {
   if (options.target) return *options.target;
   if (options.format == PuzzleFormat::kFogleman) return "A";
   if (options.format == PuzzleFormat::kThinkFun) return "X";
-  const LotExit exit = get_default_exit(grid.row_count);
+  LotExit exit = get_default_exit(grid.row_count);
+  if (is_side_edge(stated_exit)) exit.edge = stated_exit;
   const std::vector<std::string> lane = list_lane_vehicles(grid, exit);
   const bool is_x_in_lane = std::ranges::count(lane, "X") > 0;
   const bool is_fogleman = board.find_first_of("ox") != std::string_view::npos && !is_x_in_lane;
@@ -218,7 +233,7 @@ std::vector<TextLine> select_board_rows(std::span<const TextLine> lines) {
 bool is_comment_line(std::string_view line) { return line == "#" || line.starts_with("# "); }
 
 ImportedPuzzle import_board(const TextLine& board, const ReadOptions& options,
-                            std::vector<TextLine>& start_rows) {
+                            std::vector<TextLine>& start_rows, Edge stated_exit) {
   const bool is_lot =
       options.format == PuzzleFormat::kFogleman || options.format == PuzzleFormat::kThinkFun;
   if (options.format == PuzzleFormat::kHuarongDao ||
@@ -227,7 +242,7 @@ ImportedPuzzle import_board(const TextLine& board, const ReadOptions& options,
             .format = PuzzleFormat::kHuarongDao};
   }
   const CellGrid grid = read_parking_board(board, options, start_rows);
-  const std::string target = choose_line_target(grid, board.text, options);
+  const std::string target = choose_line_target(grid, board.text, options, stated_exit);
   const PuzzleFormat recognized = target == "X" ? PuzzleFormat::kThinkFun : PuzzleFormat::kFogleman;
   if (options.format == PuzzleFormat::kAuto) check_no_wall_frame(grid, recognized);
   return {.definition = {.kind = PuzzleKind::kParking,

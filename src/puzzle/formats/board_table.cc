@@ -112,17 +112,14 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
   if (!options.target && !get_text(target_column_).empty())
     options.target = get_text(target_column_);
   if (!options.kind) options.kind = find_stated_kind(get_text(kind_column_));
-  // The checks of a bare grid assume the default exit.
   const std::string exit = boost::to_lower_copy(get_text(exit_column_));
-  if (!exit.empty() && exit != "right" && has_joined_rows(fields[board_column_].text) &&
-      options.format == PuzzleFormat::kAuto)
-    options.format = PuzzleFormat::kCarCsv;
+  const Edge edge = exit.empty() ? Edge::kRight : parse_edge(exit);
   const CsvField& board = record[board_column_];  // Unlike `fields`, it outlives `start_rows`.
   const TextLine line{
       .number = board.position.line, .text = board.text, .column = board.position.column};
   ImportedPuzzle imported = has_joined_rows(board.text)
-                                ? import_grid({&line, 1}, options, start_rows)
-                                : import_board(line, options, start_rows);
+                                ? import_grid({&line, 1}, options, start_rows, edge)
+                                : import_board(line, options, start_rows, edge);
   if (options.kind && options.kind != imported.definition.kind) {
     throw PuzzleError("kind",
                       fmt::format("a board in this form is {}; write \"/\" between its rows",
@@ -131,7 +128,12 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
   imported.stated_moves = parse_stated_count(get_text(moves_column_));
   imported.stated_positions = parse_stated_count(get_text(positions_column_));
-  if (!exit.empty()) imported.definition.exit = parse_edge(exit);
+  if (!exit.empty()) imported.definition.exit = edge;
+  // resolve_puzzle rejects the target of a sliding puzzle. That of Huarong Dao is always A.
+  if (const std::string target = get_text(target_column_);
+      is_piece_label(target) && (imported.format != PuzzleFormat::kHuarongDao || target != "A")) {
+    imported.definition.target = options.target;
+  }
   if (!exit.empty() && imported.drawn_exit && imported.drawn_exit != imported.definition.exit) {
     throw PuzzleError("exit",
                       fmt::format("the column has {}, but the gap in the frame is at the {}", exit,

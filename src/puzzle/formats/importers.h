@@ -3,7 +3,7 @@
 // Converters from other programs' formats (docs/file-formats.md) to a PuzzleDefinition. They throw
 // PuzzleError, and leave to resolve_puzzle whatever it validates. Those with a `start_rows`
 // parameter set it to the text of the start grid's rows as soon as they know it, so that the caller
-// can locate an error in a cell.
+// can locate an error in a cell. `stated_exit` is the exit that the caller will set.
 
 #include <optional>
 #include <span>
@@ -33,7 +33,7 @@ std::vector<TextLine> select_board_rows(std::span<const TextLine> lines);
 bool is_comment_line(std::string_view line);
 // options.format is kFogleman, kThinkFun or kHuarongDao; any other recognizes one of those three.
 ImportedPuzzle import_board(const TextLine& board, const ReadOptions& options,
-                            std::vector<TextLine>& start_rows);
+                            std::vector<TextLine>& start_rows, Edge stated_exit = Edge::kRight);
 // Like import_board, for a line that can have numbers beside the board.
 ImportedPuzzle import_board_row(const TextLine& line, const ReadOptions& options,
                                 std::vector<TextLine>& start_rows);
@@ -46,7 +46,7 @@ bool has_joined_rows(std::string_view line);
 std::vector<std::span<const TextLine>> split_grids(std::span<const TextLine> lines,
                                                    const ReadOptions& options);
 ImportedPuzzle import_grid(std::span<const TextLine> lines, const ReadOptions& options,
-                           std::vector<TextLine>& start_rows);
+                           std::vector<TextLine>& start_rows, Edge stated_exit = Edge::kRight);
 
 // CSV car lists: car_list.cc.
 

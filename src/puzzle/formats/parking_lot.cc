@@ -14,6 +14,17 @@ bool is_vehicle(const std::vector<CellIndex>& cells, int column_count) {
 void translate_foreign_empty_symbols(CellGrid& grid) {
   if (has_cell(grid, ".")) return;
   replace_cells(grid, "-", "_");
+  if (has_cell(grid, "0") && has_cell(grid, "o") && !has_cell(grid, "_") &&
+      !has_lower_case_labels(grid)) {
+    constexpr std::size_t kMaxUsualPieceCellCount = 4;
+    const auto cells = collect_labeled_cells(grid, "#<>^");
+    if (is_vehicle(cells.at("0"), grid.column_count) &&
+        cells.at("o").size() > kMaxUsualPieceCellCount) {
+      throw PuzzleError(locate_diagnostic(
+          grid, cells.at("0")[0],
+          R"(0 can be a vehicle or empty cells; use another label, or write each empty cell as ".")"));
+    }
+  }
   translate_empty_symbols(grid);
   if (!has_cell(grid, ".")) replace_cells(grid, "o", ".");
 }
