@@ -15,6 +15,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <iterator>
 #include <set>
@@ -220,9 +221,18 @@ std::string serialize_compact_puzzle(const Puzzle& puzzle) {
   return format_puzzle_text(puzzle, /*is_compact=*/true);
 }
 
-// A digit of a mask stands for up to four cells of four characters each.
+// Adds four characters for each cell of a mask. A label that resembles a mask counts as one.
 std::size_t estimate_canonical_size(std::string_view text) {
-  return text.size() * (text.starts_with(kCompactHeader) ? 16 : 1);
+  std::size_t size = text.size();
+  if (!text.starts_with(kCompactHeader)) return size;
+  for (std::size_t index = text.find(" x"); index < text.size(); index = text.find(" x", index)) {
+    for (index += 2; index < text.size(); ++index) {
+      const std::size_t digit = kMaskDigits.find(text[index]);
+      if (digit == std::string_view::npos) break;
+      size += std::size_t{4} * std::popcount(digit);
+    }
+  }
+  return size;
 }
 
 Puzzle deserialize_puzzle(std::string_view canonical_puzzle) {

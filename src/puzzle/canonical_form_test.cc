@@ -43,6 +43,21 @@ TEST(CanonicalFormTest, CompactFormHasCellMasks) {
   EXPECT_THROW(deserialize_puzzle(boost::replace_first_copy(text, "compact-", "")), InputError);
 }
 
+TEST(CanonicalFormTest, SizeEstimateExpandsOnlyTheMasks) {
+  for (const int placement_count : {0, 200}) {
+    Puzzle puzzle;
+    puzzle.terrain.resize(1024);
+    Goal goal;
+    goal.placements.assign(placement_count, {.anchors = {100}});
+    for (CellIndex cell = 300; cell < 1024; cell += 2) goal.empty_cells.push_back(cell);
+    puzzle.goals.assign(10, goal);
+    const std::size_t expected_size = serialize_puzzle(puzzle).size();
+    const std::size_t size = estimate_canonical_size(serialize_compact_puzzle(puzzle));
+    EXPECT_GE(size, expected_size);
+    EXPECT_LE(size, expected_size * 5 / 4) << "the digits of the masks count too";
+  }
+}
+
 TEST(CanonicalFormTest, IsEqualForEquivalentDefinitions) {
   EXPECT_EQ(serialize_definition({.name = "one", .kind = PuzzleKind::kParking, .start = "AA."}),
             serialize_definition({.name = "two",
