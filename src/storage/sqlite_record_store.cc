@@ -47,12 +47,14 @@ struct StoreConnection {
       monitor.run_transaction([&] { table.write_replica_state(""); });
     }
     adopt_store_files(path);
+    is_origin_verifiable = has_valid_store_origin(path);
   }
 
   sqlite::Database database;
   JobTable table;
   StoreFileMonitor monitor;
   StoreMetadata metadata;
+  bool is_origin_verifiable = true;  // False if the file system does not keep a file's identity.
 };
 
 class SqliteRecordStore final : public RecordStore {
@@ -110,9 +112,27 @@ class SqliteRecordStore final : public RecordStore {
     run_transaction([&] { connection.table.write_replica_state(bytes); });
   }
 
-  void verify_files() override { get_connection().monitor.verify_stamps(); }
+  void verify_files() override {
+    const StoreConnection& connection = get_connection();
+    connection.monitor.verify_stamps();
+    if (connection.is_origin_verifiable && !has_valid_store_origin(path_) &&
+        has_file(get_origin_path(path_))) {
+      throw CorruptDataError("another program has modified " + get_origin_path(path_).string());
+    }
+  }
 
-  void scrub_files() override { get_connection().monitor.scrub_files(); }
+  void scrub_files() override {
+    StoreConnection& connection = get_connection();
+    connection.monitor.scrub_files();
+    const bool has_origin = has_file(get_origin_path(path_));
+    if (has_origin && has_file(get_metadata_path(path_))) return;
+    // While the database and its log are unchanged, the store is known not to be a copy.
+    connection.monitor.verify_stamps();
+    spdlog::warn("a metadata file of job store {} was deleted, and is written again",
+                 path_.string());
+    if (!has_origin) renew_store_origin(path_);
+    write_store_metadata(path_, connection.metadata, /*is_synced=*/true);
+  }
 
   void reopen_files() override {
     if (connection_) {

@@ -707,6 +707,31 @@ TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredWhileOpenLosesItsReplicaSta
   }
 }
 
+TEST_F(SqliteRecordStoreTest, ScrubRecreatesDeletedMetadataFiles) {
+  for (const char* suffix : {"-meta", "-origin"}) {
+    SCOPED_TRACE(suffix);
+    auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    store->write_records({create_record(1)});
+    std::filesystem::remove(get_path(suffix));
+    store->verify_files();
+    store->scrub_files();
+    crash_store(std::move(store));
+    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, DetectsAModifiedOriginWhileItIsOpen) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_replica_state("marked");
+  std::filesystem::last_write_time(get_path("-origin"), std::filesystem::last_write_time(path_));
+  EXPECT_THROW(store->verify_files(), CorruptDataError);
+  store->reopen_files();
+  EXPECT_NO_THROW(store->verify_files());
+  EXPECT_EQ(store->read_replica_state(), "");
+  EXPECT_FALSE(store->has_set_aside_files());
+}
+
 // Never regenerate the fixture: every later version must open it.
 TEST_F(SqliteRecordStoreTest, OpensTheFixtureOfFormatVersion1) {
   std::filesystem::copy_file(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", path_);

@@ -37,14 +37,6 @@ struct EncodedMetadata {
 };
 static_assert(sizeof(EncodedMetadata) == 65);
 
-std::filesystem::path get_metadata_path(const std::filesystem::path& path) {
-  return path.string() + "-meta";
-}
-
-std::filesystem::path get_origin_path(const std::filesystem::path& path) {
-  return path.string() + "-origin";
-}
-
 struct statx read_file_status(const std::filesystem::path& path) {
   struct statx status{};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_MTIME, &status) != 0) {
@@ -64,6 +56,14 @@ std::int64_t compute_origin_time(const FileIdentity& identity) {
 }
 
 }  // namespace
+
+std::filesystem::path get_metadata_path(const std::filesystem::path& path) {
+  return path.string() + "-meta";
+}
+
+std::filesystem::path get_origin_path(const std::filesystem::path& path) {
+  return path.string() + "-origin";
+}
 
 FileIdentity read_file_identity(const std::filesystem::path& path) {
   return get_file_identity(read_file_status(path));

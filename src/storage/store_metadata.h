@@ -25,6 +25,8 @@ struct StoreMetadata {
 
 // Each function takes the path of the database, and throws StorageError.
 
+std::filesystem::path get_metadata_path(const std::filesystem::path& path);
+std::filesystem::path get_origin_path(const std::filesystem::path& path);
 FileIdentity read_file_identity(const std::filesystem::path& path);
 // Replaces the empty file `-origin` by a new one, whose modification time is a checksum of its own
 // FileIdentity. A restore of an earlier one breaks that relation, even in place; chmod does not.
