@@ -256,7 +256,7 @@ JobSubmission create_submission(const Puzzle& puzzle, const std::optional<std::s
                            .priority = parse_priority(values["priority"])};
   if (submission.canonical_puzzle.size() > kMaxStoredCanonicalBytes) {
     std::string text = serialize_compact_puzzle(puzzle);
-    if (2 * text.size() < submission.canonical_puzzle.size())
+    if (text.size() < submission.canonical_puzzle.size())
       submission.compact_puzzle = std::move(text);
   }
   return submission;

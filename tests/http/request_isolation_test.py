@@ -147,6 +147,20 @@ class RequestIsolationTest(ClusterTestCase):
         self.start_cluster(1, "--memory=64MiB")
         self.call_api("POST", "/v1/records", 200, {"records": records})
 
+    def test_puzzle_with_many_pieces_and_goals_is_compact_and_readable(self):
+        def draw_pieces(cell_index, background):
+            cells = [f"{'abcdefghijklmnop'[index // 16]}{index % 16:X}" for index in range(254)]
+            cells += "#" * 34 + background * cell_index + "A" + background * (735 - cell_index)
+            return "\n".join(" ".join(cells[row * SIDE : (row + 1) * SIDE]) for row in range(SIDE))
+
+        self.start_cluster(1, "--memory=128MiB")
+        goals = [draw_pieces(735 - index, "_") for index in range(300)]
+        job_id = self.submit_job({"start": draw_pieces(0, "."), "goal": goals})["id"]
+        job = self.call_api("GET", JOB_PATH, 200, id=job_id, wait=60)
+        self.assertEqual(job["result"]["goal_positions"], len(goals))
+        (record,) = self.call_api("GET", "/v1/records", 200)["records"]
+        self.assertTrue(b"neroli-compact-puzzle".hex() in record)
+
     def test_result_of_megabytes_is_read_and_reused_on_the_smallest_node(self):
         self.start_cluster(1, "--memory=64MiB")
         puzzle = create_ring_puzzle(label_length=64)
