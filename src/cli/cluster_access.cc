@@ -105,18 +105,22 @@ std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
   return running_ids;
 }
 
-bool has_incompatible_node(const ClusterConfig& config) {
+bool has_incompatible_node(const ClusterConfig& config, bool ignores_minority) {
   const std::vector<NodeStatus> statuses = probe_all_nodes(config);
   if (const auto status = std::ranges::find_if(statuses, &NodeStatus::has_other_cluster_id);
       status != statuses.end()) {
     throw InputError(
         fmt::format("node {}: {}; {}", status - statuses.begin(), status->detail, kResizeAdvice));
   }
+  const auto compatible_count = std::ranges::count_if(statuses, [](const NodeStatus& status) {
+    return status.state != NodeState::kUnreachable && !status.has_other_wire_protocol;
+  });
+  if (ignores_minority && 2 * compatible_count > std::ssize(statuses)) return false;
   return std::ranges::any_of(statuses, &NodeStatus::has_other_wire_protocol);
 }
 
-void require_compatible_nodes(const ClusterConfig& config) {
-  if (has_incompatible_node(config)) throw InputError(kIncompatibleNodesMessage);
+void require_compatible_nodes(const ClusterConfig& config, bool ignores_minority) {
+  if (has_incompatible_node(config, ignores_minority)) throw InputError(kIncompatibleNodesMessage);
 }
 
 }  // namespace neroli::cli

@@ -45,13 +45,14 @@ std::vector<NodeId> find_running_nodes(const ClusterConfig& config,
 
 // Returns true if a running node cannot connect to the nodes that this program would start.
 // Throws InputError if the cause is a changed cluster ID, which no restart corrects.
-bool has_incompatible_node(const ClusterConfig& config);
+// With `ignores_minority`, it returns false if a majority of the nodes runs and is compatible.
+bool has_incompatible_node(const ClusterConfig& config, bool ignores_minority);
 
 inline constexpr const char* kIncompatibleNodesMessage =
     "running nodes use another wire protocol version than this program: upgrade them all with "
-    "`cluster restart`, without --id";
+    "`cluster restart`, without --id. Beside an upgraded majority, --id can select the others";
 
 // Throws InputError if has_incompatible_node holds.
-void require_compatible_nodes(const ClusterConfig& config);
+void require_compatible_nodes(const ClusterConfig& config, bool ignores_minority);
 
 }  // namespace neroli::cli

@@ -81,6 +81,33 @@ class UsedDirectoryTest(CommandTest):
         self.assertIn("resize", self.run_cluster("up", "--id", "3,4,5,6", expected_status=2).stderr)
 
 
+class RollingRestartTest(CommandTest):
+    def test_restart_continues_only_after_a_node_that_was_already_down(self):
+        self.start_cluster("main", 5)
+        (self.directory / "main/node-0.log").unlink()
+        (self.directory / "main/node-0.log").mkdir()
+        self.assertEqual(self.run_cluster("restart", "--id", "0,1", expected_status=3).stdout, "")
+        self.run_cluster("up", "--id", "1,2,3,4")
+        process = self.run_cluster("restart", "--id", "0,1", expected_status=3)
+        self.assertIn("node 0 did not start", process.stderr)
+        self.assertEqual(process.stdout, "Restarted node 1.\n")
+
+
+class IsolatedOldNodeHandler(BaseHTTPRequestHandler):
+    """Answers as node 0 with wire protocol 4, for any token."""
+
+    def do_GET(self):  # noqa: N802
+        self.send_response(200)
+        self.end_headers()
+        status = {
+            "node_id": 0,
+            "is_healthy": False,
+            "coordinator_id": 0,
+            "wire_protocol_version": 4,
+        }
+        self.wfile.write(json.dumps(status).encode())
+
+
 class ReloadingOldNodeHandler(BaseHTTPRequestHandler):
     """Refuses the first request's token, answers the second with wire protocol 4, and stops."""
 
@@ -117,6 +144,20 @@ class EarlierReleaseTest(CommandTest):
             target=lambda: [server.handle_request() for _ in range(2)], daemon=True
         ).start()
         self.assertEqual(self.run_cluster("restart").stdout, "Restarted node 0, 1, 2.\n")
+
+    def test_old_node_beside_an_upgraded_majority_blocks_no_revocation(self):
+        self.addCleanup(self.run_cluster, "down")
+        self.run_cluster("up")
+        self.run_cluster("down", "--id", 0)
+        token = self.run_cluster("add-token", "alice").stdout.strip()
+        nodes = tomllib.loads((self.directory / "main/cluster.toml").read_text())["nodes"]
+        host, port = nodes[0]["http_address"].split(":")
+        server = self.enterContext(HTTPServer((host, int(port)), IsolatedOldNodeHandler))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        self.assertIn("another wire protocol", self.run_cluster("up", expected_status=2).stderr)
+        self.run_cluster("revoke-token", "alice")
+        self.assertNotIn(token, (self.directory / "main/client_tokens").read_text())
 
     def test_restart_upgrades_a_release_that_can_load_no_new_token(self):
         self.addCleanup(self.run_cluster, "down")

@@ -136,6 +136,16 @@ class SshTest(SshCase):
         self.run_cluster("up")
         self.assert_cluster_solves()
 
+    def test_damaged_settings_of_a_host_block_no_command(self):
+        self.start_hosts(HOSTS)
+        path = self.remote_directory / "127.0.0.1/launch.json"
+        self.addCleanup(path.write_text, path.read_text())
+        path.write_text("{")
+        self.run_cluster("reload")
+        self.run_cluster("down")
+        self.assertEqual(find_processes(self.remote_directory), [])
+        self.run_cluster("up")
+
     def test_damaged_identity_affects_only_its_host(self):
         self.start_hosts(HOSTS)
         job_id = self.solve_job()

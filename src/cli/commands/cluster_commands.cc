@@ -176,7 +176,8 @@ ExitStatus run_cluster_up(const Options& options) {
       exists ? open_managed_cluster(options) : create_managed_cluster(options);
   const ClusterConfig& config = cluster.config;
   const std::vector<NodeId> node_ids = select_nodes(config, options.cluster);
-  if (exists && !options.cluster.is_this_host) require_compatible_nodes(config);
+  if (exists && !options.cluster.is_this_host)
+    require_compatible_nodes(config, /*ignores_minority=*/false);
   if (!start_nodes(cluster, *create_launcher(cluster), options, node_ids)) {
     return ExitStatus::kUnavailable;
   }
@@ -199,7 +200,7 @@ ExitStatus run_cluster_up(const Options& options) {
 }
 
 ExitStatus run_cluster_down(const Options& options) {
-  const ManagedCluster cluster = open_managed_cluster(options);
+  const ManagedCluster cluster = open_running_cluster(options);
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
   return stop_nodes(cluster, *create_launcher(cluster), node_ids);
 }
@@ -214,7 +215,8 @@ ExitStatus run_cluster_restart(const Options& options) {
   }
   const std::vector<NodeId> node_ids = select_nodes(cluster.config, options.cluster);
   const std::unique_ptr<NodeLauncher> launcher = create_launcher(cluster);
-  bool is_incompatible = has_incompatible_node(cluster.config);
+  const bool is_partial = node_ids.size() < node_count;
+  bool is_incompatible = has_incompatible_node(cluster.config, /*ignores_minority=*/is_partial);
   if (!is_incompatible) {
     const UniqueDescriptor lock = lock_cluster_directory(options);
     validate_credentials(cluster);
@@ -226,17 +228,18 @@ ExitStatus run_cluster_restart(const Options& options) {
     }
     // A node shows its version only once it has the directory's token and certificate.
     is_incompatible =
-        has_incompatible_node(cluster.config) ||
+        has_incompatible_node(cluster.config, /*ignores_minority=*/is_partial) ||
         (has_old_release && count_other_nodes(cluster.config, {}, NodeState::kUnhealthy) == 0);
   }
   if (is_incompatible) {
-    if (node_ids.size() < node_count) throw InputError(kIncompatibleNodesMessage);
+    if (is_partial) throw InputError(kIncompatibleNodesMessage);
     print_warning("the wire protocol version changes, so all nodes restart at once");
     validate_credentials(cluster);
     // Finds a host that hangs while the other nodes still serve.
     launcher->survey_stores(node_ids);
     return restart_nodes(cluster, *launcher, options, node_ids);
   }
+  ExitStatus final_status = ExitStatus::kSuccess;
   for (std::size_t first = 0; first < node_ids.size(); first += batch_size) {
     const auto batch =
         std::span(node_ids).subspan(first, std::min(batch_size, node_ids.size() - first));
@@ -247,10 +250,18 @@ ExitStatus run_cluster_restart(const Options& options) {
           fmt::format("the healthy nodes other than {} are not a majority: run `cluster up` first",
                       fmt::join(batch, ", ")));
     }
+    const std::vector<NodeId> running_ids = find_running_nodes(cluster.config, batch);
     const ExitStatus exit_status = restart_nodes(cluster, *launcher, options, batch);
-    if (exit_status != ExitStatus::kSuccess) return exit_status;
+    if (exit_status == ExitStatus::kSuccess) continue;
+    // Only the failure of a node that was already unreachable is unlikely to repeat on the others.
+    if (running_ids.size() == batch.size() ||
+        find_running_nodes(cluster.config, running_ids) != running_ids) {
+      return exit_status;
+    }
+    wait_until_healthy(cluster.config, running_ids);
+    final_status = exit_status;
   }
-  return ExitStatus::kSuccess;
+  return final_status;
 }
 
 ExitStatus run_cluster_status(const Options& options) {

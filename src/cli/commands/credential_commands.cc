@@ -17,9 +17,9 @@ constexpr const char* kNextTokenName = "main.next";
 
 // SIGHUP ends a node of an earlier release.
 ManagedCluster open_reloadable_cluster(const Options& options) {
-  ManagedCluster cluster = open_managed_cluster(options);
+  ManagedCluster cluster = open_running_cluster(options);
   if (options.cluster.is_this_host) return cluster;
-  require_compatible_nodes(cluster.config);
+  require_compatible_nodes(cluster.config, /*ignores_minority=*/true);
   record_running_nodes(cluster);
   return cluster;
 }
@@ -67,7 +67,7 @@ ExitStatus run_cluster_rotate(const Options& options) {
     // No node can be probed without a certificate to trust.
     if (!exists(config.http_ca_file)) write_new_certificate(cluster.directory, config.nodes);
   }
-  require_compatible_nodes(config);
+  require_compatible_nodes(config, /*ignores_minority=*/true);
   record_running_nodes(cluster);
   if (credentials.contains("token")) rotate_main_token(cluster);
   if (credentials.contains("secret")) write_credential(config.secret_file, generate_credential());

@@ -119,6 +119,14 @@ bool update_ssh_users(const std::vector<NodeConfig>& nodes, LaunchSettings& sett
   return true;
 }
 
+ManagedCluster open_cluster_without_settings(const Options& options) {
+  ManagedCluster cluster;
+  cluster.directory =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(options.cluster.directory));
+  cluster.config = load_cluster_config(cluster.directory / kClusterConfigFileName);
+  return cluster;
+}
+
 }  // namespace
 
 ManagedCluster create_managed_cluster(const Options& options) {
@@ -146,10 +154,7 @@ ManagedCluster create_managed_cluster(const Options& options) {
 }
 
 ManagedCluster open_managed_cluster(const Options& options) {
-  ManagedCluster cluster;
-  cluster.directory =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(options.cluster.directory));
-  cluster.config = load_cluster_config(cluster.directory / kClusterConfigFileName);
+  ManagedCluster cluster = open_cluster_without_settings(options);
   cluster.settings = load_launch_settings(cluster.directory);
   const bool has_new_hosts = update_ssh_users(cluster.config.nodes, cluster.settings);
   check_stored_nodes(options.cluster, cluster);
@@ -169,6 +174,11 @@ ManagedCluster open_managed_cluster(const Options& options) {
     try_save_launch_settings(cluster.directory, new_settings);
   }
   return cluster;
+}
+
+ManagedCluster open_running_cluster(const Options& options) {
+  return options.cluster.is_this_host ? open_cluster_without_settings(options)
+                                      : open_managed_cluster(options);
 }
 
 UniqueDescriptor lock_cluster_directory(const Options& options) {

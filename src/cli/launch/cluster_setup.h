@@ -16,6 +16,10 @@ ManagedCluster create_managed_cluster(const Options& options);
 // describe the stored nodes.
 ManagedCluster open_managed_cluster(const Options& options);
 
+// Like open_managed_cluster, for a command that only signals nodes. With --this-host, that needs no
+// settings, so launch.json is not read.
+ManagedCluster open_running_cluster(const Options& options);
+
 // Waits until no other command holds the lock on --dir, and returns it. A command that changes or
 // copies credentials holds it from reading them until the nodes have them.
 UniqueDescriptor lock_cluster_directory(const Options& options);
