@@ -365,6 +365,17 @@ TEST(ReplayTest, WorkerOfASingleNodeDetectsItsHungDisk) {
   job.verify_result(0);
 }
 
+TEST(ReplayTest, DriverPassesOnAJobThatStartsAfterItsHungDiskWasDetected) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  Simulator& simulator = job.cluster.simulator;
+  for (const ExecutorKind kind : {ExecutorKind::kFile, ExecutorKind::kCompute})
+    simulator.block_executor(0, kind, 100h);
+  for (int job_index = 0; job_index < 2; ++job_index) {
+    job.submit_job(0, {.force = true});
+    EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_large_job_puzzle().result);
+  }
+}
+
 TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
   Scenario scenario = create_large_job_scenario(5, 1);
   scenario.tuning.run_memory_bytes = 1;

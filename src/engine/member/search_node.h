@@ -93,6 +93,7 @@ class SearchNode {
   NodeResources resources_;
   MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
+  std::uint64_t hung_check_count_ = 0;  // Since the latest hang was detected.
   LeaveHandler handle_leave_;
   bool is_stopping_ = false;
   bool has_read_files_ = false;
