@@ -95,14 +95,15 @@ void RunningJob::start_analysis() {
   analysis_.emplace(
       environment_, analysis_load_, request_.canonical_puzzle, request_.searched_outcome->result,
       AnalysisTask::Callbacks{std::move(complete_job),
-                              std::bind_front(&RunningJob::handle_analysis_failure, this)});
+                              std::bind_front(&RunningJob::handle_analysis_failure, this),
+                              [this] { host_.release_slot(request_.job_id); }});
   if (analysis_->is_large()) host_.release_slot(request_.job_id);
 }
 
-// A fault can have moved the job to a node with less memory than the one that accepted it.
+// After a fault, or in a pack, the driver can have less memory than the node that accepted the job.
 void RunningJob::handle_analysis_failure(const std::string& error) {
   constexpr Duration kRetryDelay = std::chrono::seconds(2);
-  if (!analysis_->lacks_memory() || request_.earlier_driver_count == 0) return end_job(error);
+  if (!analysis_->lacks_memory()) return end_job(error);
   host_.hand_over_analysis_to_largest_node(
       request_.job_id, request_.searched_outcome,
       [this, error, kRetryDelay, lifetime = std::weak_ptr(lifetime_)](bool is_requested) {

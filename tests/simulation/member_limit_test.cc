@@ -100,6 +100,21 @@ TEST(MemberLimitTest, AMemberThatCouldNotHoldThePlanReturnsAfterTheFallback) {
             RepresentationKind::kPositions);
 }
 
+TEST(MemberLimitTest, AFirstDriverThatCannotHoldTheAnalysisPassesItToALargerNode) {
+  SolvedPuzzle lot;  // 9^7 positions.
+  lot.canonical_puzzle =
+      serialize_puzzle(parse_puzzle(R"({"kind": "parking", "target": "A", "start": [
+      "AA........", "BB........", "CC........", "DD........", "EE........", "FF........",
+      "GG........"]})"));
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities[0] = 1'000'000;
+  LargeJob job(scenario, lot);
+  job.submit_job(0, {.analyze = true});
+  const Job ended = job.wait_for_end(1);
+  ASSERT_TRUE(ended.outcome) << ended.error;
+  EXPECT_TRUE(ended.outcome->analysis);
+}
+
 TEST(MemberLimitTest, AutoCountsNoDepthBeyondTheSolutionTowardThePositionLimit) {
   SolvedPuzzle lot;
   lot.canonical_puzzle =

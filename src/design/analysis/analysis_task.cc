@@ -52,7 +52,9 @@ AnalysisTask::~AnalysisTask() {
   if (is_exclusive_) --load_.exclusive_count;
 }
 
-bool AnalysisTask::is_large() const { return result_.reachable_positions > kPositionsPerSlice; }
+bool AnalysisTask::is_large() const {
+  return has_exceeded_slice_ || result_.reachable_positions > kPositionsPerSlice;
+}
 
 bool AnalysisTask::lacks_memory() const { return state_ && state_->lacks_memory; }
 
@@ -88,14 +90,24 @@ void AnalysisTask::submit_slice() {
 }
 
 void AnalysisTask::finish_slice() {
-  const bool has_met_analysis = !is_exclusive_ && sole_started_count_ != load_.started_count;
+  // Small analyses also start beside an exclusive one.
+  const bool has_met_analysis = sole_started_count_ != load_.started_count;
   if (state_->lacks_memory && (has_met_analysis || load_.has_active_search())) {
     state_ = nullptr;
     --load_.running_count;
     if (!std::exchange(is_exclusive_, true)) ++load_.exclusive_count;
     return start_when_admitted();
   }
-  if (!state_->analysis && state_->error.empty()) return submit_slice();
+  if (!state_->analysis && state_->error.empty()) {
+    // With solution_only, the result has no position count.
+    if (result_.reachable_positions > 0 || std::exchange(has_exceeded_slice_, true))
+      return submit_slice();
+    callbacks_.on_large();
+    if (is_exclusive_ || load_.running_count == 1) return submit_slice();
+    state_ = nullptr;
+    --load_.running_count;
+    return start_when_admitted();
+  }
   // The callback can destroy this object.
   const Callbacks callbacks = std::move(callbacks_);
   if (state_->analysis) return callbacks.on_complete(std::move(*state_->analysis));

@@ -25,10 +25,12 @@ struct AnalysisLoad {
 // runs alone. Destruction cancels it. Use it only on the event thread.
 class AnalysisTask {
  public:
-  // Exactly one runs, unless the task is destroyed first. It may destroy the task.
   struct Callbacks {
+    // Exactly one of these two runs, unless the task is destroyed first. It may destroy the task.
     std::function<void(PuzzleAnalysis)> on_complete;
     std::function<void(std::string error)> on_failure;
+    // Runs if is_large() becomes true after the construction.
+    std::function<void()> on_large = [] {};
   };
 
   // `environment` and `load` must outlive the task.
@@ -56,7 +58,8 @@ class AnalysisTask {
   PuzzleResult result_;
   Callbacks callbacks_;
   std::stop_source stop_source_;
-  std::shared_ptr<State> state_;  // Null while it waits.
+  std::shared_ptr<State> state_;     // Null while it waits.
+  bool has_exceeded_slice_ = false;  // Set only if result_ has no position count.
   bool is_exclusive_ = false;
   std::uint64_t sole_started_count_ = 0;  // load_.started_count, if it has started alone.
   std::unique_ptr<Timer> admission_timer_;

@@ -12,14 +12,25 @@
 namespace neroli {
 namespace {
 
+std::string create_token_puzzle() {
+  return serialize_puzzle(parse_puzzle(R"({"distinct": true, "metric": "slide",
+      "start": ["ABCD..", "......", "......", "......", "......", "......"]})"));
+}
+
+// With this position count, no analysis waits for a thread.
+PuzzleResult create_small_result() {
+  PuzzleResult result;
+  result.reachable_positions = 1;
+  return result;
+}
+
 // Returns the errors of `task_count` concurrent analyses of four tokens on an open board.
 std::vector<std::string> run_analyses(std::size_t task_count, std::uint64_t capacity_bytes,
                                       std::uint64_t& start_count, Duration search_duration = {}) {
   simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
   Environment& environment = simulator.get_environment(0);
   environment.memory_accountant = MemoryAccountant(capacity_bytes);
-  const std::string puzzle = serialize_puzzle(parse_puzzle(R"({"distinct": true, "metric": "slide",
-      "start": ["ABCD..", "......", "......", "......", "......", "......"]})"));
+  const std::string puzzle = create_token_puzzle();
   // A search holds most of the memory until `search_duration` has passed.
   MemoryReservation search_memory =
       environment.memory_accountant.charge_bytes(search_duration > Duration() ? capacity_bytes : 0);
@@ -33,8 +44,7 @@ std::vector<std::string> run_analyses(std::size_t task_count, std::uint64_t capa
       errors.push_back(std::move(error));
       tasks.erase(index);
     };
-    // Without a position count, no analysis waits for a thread.
-    tasks.try_emplace(index, environment, load, puzzle, PuzzleResult{},
+    tasks.try_emplace(index, environment, load, puzzle, create_small_result(),
                       AnalysisTask::Callbacks{
                           [&, index](const PuzzleAnalysis&) { tasks.erase(index); }, record_error});
   }
@@ -55,6 +65,46 @@ TEST(AnalysisTaskTest, WaitsForASearchThatUsesItsMemory) {
   EXPECT_THAT(run_analyses(1, 24 << 20, start_count, std::chrono::minutes(1)),
               ::testing::IsEmpty());
   EXPECT_EQ(start_count, 2);
+}
+
+TEST(AnalysisTaskTest, RunsAloneAgainIfLaterAnalysesUseItsMemory) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  Environment& environment = simulator.get_environment(0);
+  environment.memory_accountant = MemoryAccountant(24 << 20);
+  AnalysisLoad load;
+  std::map<int, AnalysisTask> tasks;
+  const auto add_task = [&](int index) {
+    tasks.try_emplace(
+        index, environment, load, create_token_puzzle(), create_small_result(),
+        AnalysisTask::Callbacks{[&, index](const PuzzleAnalysis&) { tasks.erase(index); },
+                                [&, index](const std::string& error) {
+                                  ADD_FAILURE() << error;
+                                  tasks.erase(index);
+                                }});
+  };
+  for (int index = 0; index < 4; ++index) add_task(index);
+  ASSERT_TRUE(simulator.run_until([&] { return load.started_count > 4; }, std::chrono::hours(1)));
+  // The later analysis holds all memory until the exclusive one has been refused.
+  add_task(4);
+  MemoryReservation reservation = environment.memory_accountant.charge_bytes(24 << 20);
+  ASSERT_TRUE(simulator.run_until([&] { return load.started_count > 6; }, std::chrono::hours(1)));
+  reservation = {};
+  EXPECT_TRUE(simulator.run_until([&] { return tasks.empty(); }, std::chrono::hours(1)));
+}
+
+TEST(AnalysisTaskTest, BecomesLargeWithoutAPositionCount) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  AnalysisLoad load;
+  bool is_complete = false;
+  int notification_count = 0;
+  AnalysisTask task(
+      simulator.get_environment(0), load, create_token_puzzle(), {},
+      {[&](const PuzzleAnalysis&) { is_complete = true; },
+       [](const std::string& error) { ADD_FAILURE() << error; }, [&] { ++notification_count; }});
+  EXPECT_FALSE(task.is_large());
+  EXPECT_TRUE(simulator.run_until([&] { return is_complete; }, std::chrono::hours(1)));
+  EXPECT_TRUE(task.is_large());
+  EXPECT_EQ(notification_count, 1);
 }
 
 TEST(AnalysisTaskTest, FailsIfItLacksMemoryAlone) {

@@ -1,0 +1,14 @@
+# Analyses still failed for memory, or blocked small jobs
+
+**Found by** models that tested 0.4.1 before its release.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| Analyses that fit alone failed together. | A repeated analysis assumed that it ran alone, although small ones start beside it. | It is repeated whenever another has run beside it. | `AnalysisTaskTest.RunsAloneAgainIfLaterAnalysesUseItsMemory` |
+| Four analyses with `solution_only` kept a small job queued. | Their results have no position count, so they counted as small. | Such an analysis is large after one slice. | `AnalysisTaskTest.BecomesLargeWithoutAPositionCount` |
+| A pack's analysis failed on the one small node. | Only successors passed an analysis to a larger node. | Every driver does. | `MemberLimitTest.AFirstDriverThatCannotHoldTheAnalysisPassesItToALargerNode` |
+
+**Cost.** An analysis can run several times. One that fits on no node fails only after it has run alone.
+
+**Open.** The job still fails if every larger node is down at that moment: `known_bug_analysis_during_restart`.
+An analysis within a few MiB of the limit can fail alone, and succeed when it is submitted again: `known_bug_analysis_memory_margin`.
