@@ -11,4 +11,4 @@
 **Cost.** An analysis can run several times. One that fits on no node fails only after it has run alone.
 
 **Open.** The job still fails if every larger node is down at that moment: `known_bug_analysis_during_restart`.
-An analysis within a few MiB of the limit can fail alone, and succeed when it is submitted again: `known_bug_analysis_memory_margin`.
+An analysis within a few MiB of the limit can fail alone, although a repeated one succeeds: `known_bug_analysis_memory_margin`.

@@ -7,9 +7,11 @@ def check_promise(arguments):
     cluster = Cluster(["96MiB" if arguments.control else arguments.memory], thread_count=2)
     text = read_workload("sliding-slide-30m")
     states = []
-    for _ in range(4):
-        job = cluster.submit_job(0, text, analyze="true", solution_only="true", force="true")
-        states.append(cluster.get_job(0, job["id"], wait=30)["state"])
+    options = {"analyze": "true", "solution_only": "true", "force": "true"}
+    # Only concurrent analyses are repeated.
+    for job_count in (1, 4):
+        jobs = [cluster.submit_job(0, text, **options) for _ in range(job_count)]
+        states += [cluster.get_job(0, job["id"], wait=30)["state"] for job in jobs]
     return {"failed", "complete"} <= set(states), f"equal jobs have {states=}"
 
 
