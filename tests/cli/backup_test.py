@@ -135,7 +135,7 @@ class BackupTest(CommandTest):
 
         self.run_neroli("cluster", "down", "--dir", "new")
         self.run_neroli("cluster", "up", "--dir", "new", *NODE_RESOURCES)
-        errors = self.run_neroli("result", job["id"], "--timeout", 1, expected_status=3).stderr
+        errors = self.run_neroli("result", job["id"], "--timeout", 10, expected_status=3).stderr
         self.assertIn("use a larger node, or raise its --memory", errors)
 
     def test_label_length_is_limited(self):

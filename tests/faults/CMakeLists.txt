@@ -107,11 +107,12 @@ foreach(scenario IN ITEMS kill-all rolling-restart)
 endforeach()
 add_large_scenario(convert-worker sliding-step-2g auto --memory 512)
 # Expected failure: with 256 MiB, the search never converts. The other violation follows from that.
-neroli_add_python_test(
-  faults_large_convert-worker_256_mib run_faults.py convert-worker --seed 1 --workload
-  sliding-step-2g --timeout 600 --memory 256 --known-violation
-  "no log line matches .*converting|no final reads")
-set_tests_properties(faults_large_convert-worker_256_mib PROPERTIES LABELS ci_faults PROCESSORS 3)
+neroli_add_python_test(faults_large_convert-worker_256_mib run_faults.py convert-worker --seed 1
+                       --workload sliding-step-2g --timeout 600 --memory 256 --runs 1)
+set_tests_properties(
+  faults_large_convert-worker_256_mib
+  PROPERTIES LABELS ci_faults PROCESSORS 3 PASS_REGULAR_EXPRESSION
+             " 2 violations.*no final reads.*no log line matches pattern='job [0-9a-f]+: converting'")
 add_large_scenario(kill-second-search sliding-step-100m matrices --hardest-start --memory 256)
 add_large_scenario(lose-all-workers sliding-step-2g auto --nodes 3 --workers 6 --memory 256)
 add_large_scenario(random sliding-step-100m auto --workers 3 --large-jobs 3 --large

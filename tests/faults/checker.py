@@ -31,12 +31,8 @@ DOCUMENTED_STATUSES = {
     "import": (200, 503),
     "health": (200, 503),
 }
-# Heartbeats detect a partition within this time.
-PARTITION_DETECTION_SECONDS = 2.4
 # /healthz may lag behind a partition by this much.
 HEALTH_DETECTION_SECONDS = 5.0
-# With up to this many nodes, a submission reads its job from a majority before it stores anything.
-SMALL_CLUSTER_SIZE = 32
 # While the faults of a minority persist. A search may wait for a lost node for 60 s.
 ACCEPTANCE_TIMEOUT_SECONDS = 60
 SMALL_JOB_TIMEOUT_SECONDS = 90
@@ -102,13 +98,10 @@ class History:
             self._expected_results[puzzle_name] = result
         return self._expected_results[puzzle_name]
 
-    def count_searched_positions(self, submission: Record, state: str) -> int:
-        """Returns the least positions of a complete job's search, or the most of a failed one's.
-
-        A search with labels counts some positions beyond the depth at which it stops.
-        """
+    def count_searched_positions(self, submission: Record) -> int:
+        """Returns the positions that count toward `max_positions`."""
         expected = self.get_expected_result(submission["puzzle"])
-        if state == "complete" and submission["solution_only"] and expected["solvable"]:
+        if submission["solution_only"] and expected["solvable"]:
             return sum(expected["depth_histogram"][: expected["optimal_moves"] + 1])
         return expected["reachable_positions"]
 
@@ -331,55 +324,8 @@ def is_isolated(request: Record, isolation: Record) -> bool:
     )
 
 
-def overlaps_partition_detection(request: Record, isolation: Record) -> bool:
-    return (
-        request["node_id"] in isolation["node_ids"]
-        and request["start"] - PARTITION_DETECTION_SECONDS < isolation["start"] < request["end"]
-    )
-
-
-def find_contested_ids(history: History) -> set[str]:
-    """Returns the jobs whose `submitted_at` may change, by the limits of docs/guarantees.md."""
-    submit_requests: dict[str, list[Record]] = collections.defaultdict(list)
-    for request in history.requests:
-        if request["operation"] == "submit" and not history.is_fault_free:
-            submit_requests[request["name"]].append(request)
-    is_large_cluster = any(item["node_id"] >= SMALL_CLUSTER_SIZE for item in history.requests)
-    isolations = history.records["isolation"]
-    # A history of load.py records neither its faults nor the starts of its nodes.
-    first_fault_time = min((item["time"] for item in history.records["fault"]), default=-math.inf)
-    start_times = [item["time"] for item in history.records["start"]]
-    contested_ids = set()
-    for job_id, (first, *_) in history.observations.items():
-        requests = submit_requests[first.job["name"]]
-        racing_requests = [
-            request
-            for request in requests
-            if request["start"] < first.request["end"]
-            and not any(is_isolated(request, item) for item in isolations)
-        ]
-        if len(racing_requests) < 2:
-            is_racing = False
-        elif is_large_cluster or not start_times:
-            is_racing = max(request["end"] for request in racing_requests) > first_fault_time
-        else:
-            # Only a restart discards a node's vote for the submission time.
-            first_start = min(request["start"] for request in racing_requests)
-            is_racing = any(first_start < time < first.request["end"] for time in start_times)
-        is_cut_off = len(requests) > 1 and any(
-            overlaps_partition_detection(request, item)
-            for request in requests
-            for item in isolations
-        )
-        if is_racing or (is_large_cluster and is_cut_off):
-            contested_ids.add(job_id)
-    return contested_ids
-
-
 def check_submission_times(history: History) -> Iterator[Violation]:
-    stable_ids = history.observations.keys() - find_contested_ids(history)
-    for job_id in sorted(stable_ids):
-        observations = history.observations[job_id]
+    for observations in history.observations.values():
         if len(times := {observation.job["submitted_at"] for observation in observations}) > 1:
             message = f"{observations[0]}, and the job's submitted_at has values {sorted(times)}"
             yield Violation(Promise.IDEMPOTENCY, message)
@@ -422,7 +368,7 @@ def check_state_causes(history: History) -> Iterator[Violation]:
             yield Violation(Promise.JUSTIFIED_STATE, f"{observation}, expected an ended job")
         if state in ("failed", "complete"):
             limit = submission["max_positions"]
-            reachable = history.count_searched_positions(submission, state)
+            reachable = history.count_searched_positions(submission)
             if (state == "failed") != (0 < limit < reachable):
                 figures = f"max_positions={limit}, {reachable=}, error={job.get('error')!r}"
                 yield Violation(Promise.JUSTIFIED_STATE, f"{observation} with {figures}")

@@ -274,31 +274,19 @@ class CheckerTest(unittest.TestCase):
                 record = {"type": "search_count", "count": count}
                 self.assert_violations([FAULT_FREE_HEADER, record], *expected)
 
-    def test_accepts_changed_submission_time_only_within_the_documented_limits(self):
+    def test_rejects_changed_submission_time(self):
         changed = create_request("get", 70, 200, create_job("complete", submitted_at=LATE_TIME))
         overlapping = create_request("submit", 10.5, 202, create_job("running"))
-        refused = create_request("submit", 5, 503)
         large_cluster_refusal = create_request("submit", 20, 503, node_id=32)
-        for records, is_valid in (
-            ([], False),
-            ([overlapping], True),
-            ([overlapping, FAULT_FREE_HEADER], False),
-            ([create_request("submit", 20, 202, create_job("running"))], False),
-            ([refused], True),
-            ([refused, ISOLATION | {"start": 4, "end": 7}], False),
-            ([create_request("submit", 20, 503)], False),
-            ([overlapping, {"type": "fault", "time": 11}], True),
-            ([overlapping, {"type": "fault", "time": 12}], False),
-            ([overlapping, FIRST_START, {"type": "fault", "time": 9}], False),
-            ([overlapping, FIRST_START | {"time": 10.7}], True),
-            ([overlapping, FIRST_START | {"time": 12}], False),
-            ([large_cluster_refusal], False),
-            ([large_cluster_refusal, ISOLATION | {"node_ids": [32], "start": 18}], True),
-            ([large_cluster_refusal, ISOLATION | {"node_ids": [32], "start": 17}], False),
+        for records in (
+            [],
+            [create_request("submit", 5, 503)],
+            [overlapping, {"type": "fault", "time": 11}],
+            [overlapping, FIRST_START | {"time": 10.7}],
+            [large_cluster_refusal, ISOLATION | {"node_ids": [32], "start": 18}],
         ):
             with self.subTest(records=records):
-                expected = [] if is_valid else [Promise.IDEMPOTENCY]
-                self.assert_violations([changed, *records], *expected)
+                self.assert_violations([changed, *records], Promise.IDEMPOTENCY)
 
     def test_rejects_list_that_is_not_newest_first(self):
         jobs = [create_job("complete", "b", submitted_at=LATE_TIME), create_job("complete")]

@@ -21,6 +21,8 @@ from recording_client import RecordingClient
 MEBIBYTE = 1 << 20
 FILE_REMOVAL_TIMEOUT_SECONDS = 60
 STOP_TIMEOUT_SECONDS = 15
+# Tells a slow stop, which is a known issue of two scenarios, from one that never ends.
+HUNG_STOP_SECONDS = 90
 
 
 def wait_until(predicate: Callable[[], object], timeout: float, interval: float = 0.1) -> bool:
@@ -162,6 +164,11 @@ class LocalCluster:
             if signal_number == signal.SIGTERM and process.returncode != 0:
                 message = f"node {node_id} has returncode={process.returncode} after SIGTERM"
                 self.report_violation(Promise.NO_CRASH, message)
+                while process.poll() is None and get_time() < signal_time + HUNG_STOP_SECONDS:
+                    sleep(0.1)
+                if process.returncode is None:
+                    message = f"node {node_id} still runs after {HUNG_STOP_SECONDS=}"
+                    self.report_violation(Promise.NO_CRASH, message)
             process.kill()
             process.wait()
         if signal_number == signal.SIGTERM:

@@ -63,7 +63,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--known-violation", type=re.compile, help="a regular expression")
     parser.add_argument(
-        "--runs", type=int, default=5, help="the most runs, if the large job ends before its fault"
+        "--runs", type=int, default=2, help="the most runs, if the large job ends before its fault"
     )
     group = parser.add_argument_group("random scenario")
     group.add_argument("--medium", type=int, default=2, help="count of new medium puzzles")

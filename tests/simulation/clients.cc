@@ -158,7 +158,6 @@ void Clients::submit_jobs(NodeId node_id, const JobIndices& indices) {
   for (const std::size_t index : indices) {
     TrackedJob& job = jobs_[index];
     submissions.push_back(job.submission);
-    if (job.reported_state == RecordState::kAbsent) ++job.early_submission_count;
   }
   cluster_.get_service(node_id).submit_jobs(
       std::move(submissions), /*max_result_bytes=*/SIZE_MAX,

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "jobs/job_record.h"
-#include "runtime/grid.h"
 
 namespace neroli::simulation {
 namespace {
@@ -25,8 +24,8 @@ RecordState get_record_state(const Job* reply) {
   }
 }
 
-// A search with labels counts some positions beyond the depth at which it stops.
-bool exceeds_position_limit(const TrackedJob& job, bool stops_at_goal) {
+bool exceeds_position_limit(const TrackedJob& job) {
+  const bool stops_at_goal = job.submission.options.solution_only;
   const std::uint64_t max_positions = job.submission.options.max_positions;
   const PuzzleResult& result = job.puzzle->result;
   std::span<const std::uint64_t> counts = result.depth_histogram;
@@ -48,8 +47,8 @@ void check_result(Cluster& cluster, const TrackedJob& job, const SearchOutcome& 
       outcome.hardest_start ==
           (job.submission.options.find_hardest_start ? job.puzzle->hardest_start : std::nullopt),
       "result: the hardest start of {} differs from the reference", job.submission.name);
-  cluster.expect_true(!exceeds_position_limit(job, job.submission.options.solution_only),
-                      "result: {} is complete beyond max_positions", job.submission.name);
+  cluster.expect_true(!exceeds_position_limit(job), "result: {} is complete beyond max_positions",
+                      job.submission.name);
 }
 
 // Promise 5. Each attempt expands a position at most once per search.
@@ -93,15 +92,10 @@ void check_proven_solution(Cluster& cluster, TrackedJob& job, bool was_reported,
   if (!job.solution_report_time) job.solution_report_time = cluster.simulator.get_time();
 }
 
-// In a full mesh, a submission that starts after a reply has shown the job finds its record.
-void check_submission_time(Cluster& cluster, bool is_fault_free, TrackedJob& job,
-                           const Job& reply) {
+void check_submission_time(Cluster& cluster, TrackedJob& job, const Job& reply) {
   if (job.is_imported) return;  // The backup has a submission time of its own.
-  const std::size_t node_count = cluster.get_node_count();
-  const bool is_promised = is_fault_free || (job.early_submission_count == 1 &&
-                                             get_grid_column_count(node_count) == node_count);
   const auto earlier_time = std::exchange(job.submitted_at, reply.submitted_at);
-  cluster.expect_true(!is_promised || !earlier_time || earlier_time == reply.submitted_at,
+  cluster.expect_true(!earlier_time || earlier_time == reply.submitted_at,
                       "identity: the submission time of {} has changed", job.submission.name);
 }
 
@@ -158,13 +152,12 @@ void check_reply(Cluster& cluster, bool is_fault_free, TrackedJob& job, Reported
                       reply->outcome.has_value());
   cluster.expect_true(state != RecordState::kCancelled || job.is_cancellation_requested,
                       "state: {} is cancelled without a request", name);
-  cluster.expect_true(state != RecordState::kFailed ||
-                          exceeds_position_limit(job, /*stops_at_goal=*/false) ||
+  cluster.expect_true(state != RecordState::kFailed || exceeds_position_limit(job) ||
                           job.creation_time <= cluster.total_disk_failure_time,
                       "state: {} has failed: {}", name, reply->error);
   check_proven_solution(cluster, job, at_request.has_solution, *reply);
   check_durability(cluster, job);
-  check_submission_time(cluster, is_fault_free, job, *reply);
+  check_submission_time(cluster, job, *reply);
   if (reply->progress) check_progress(cluster, job, *reply->progress);
   if (reply->outcome) {
     check_result(cluster, job, *reply->outcome);

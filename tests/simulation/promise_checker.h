@@ -21,7 +21,6 @@ struct TrackedJob {
   RecordState reported_state = RecordState::kAbsent;  // The highest in any reply so far.
   Duration report_time{};                             // When reported_state was first reported.
   std::optional<Duration> solution_report_time{};     // When a reply first showed proven_solution.
-  std::size_t early_submission_count = 0;  // Those that started before any reply showed the job.
   std::optional<std::chrono::system_clock::time_point> submitted_at = std::nullopt;
 
   void record_report(RecordState state, Duration time) {

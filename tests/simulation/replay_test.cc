@@ -118,7 +118,9 @@ TEST(ReplayTest, DisksThatAreWipedInTurnDoNotRestartTheSearch) {
     job.simulator.get_disk(node_id).restore_snapshot({});
     job.simulator.start_node(node_id);
   }
-  EXPECT_LT(get_repeated_share(job.verify_result(0)), 0.4);
+  const double repeated_share = get_repeated_share(job.verify_result(0));
+  EXPECT_GT(repeated_share, 0);
+  EXPECT_LT(repeated_share, 0.4);
   EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
 }
 
@@ -242,7 +244,9 @@ TEST(ReplayTest, RestartOfAllNodesCopiesNoStoredEntryAgain) {
       restart_all_nodes(job);
     }
     // A power loss can also corrupt an unsynced entry.
-    EXPECT_GE(job.verify_result(0).recoveries, restart_depths.size());
+    const std::uint64_t recovery_count = job.verify_result(0).recoveries;
+    EXPECT_GE(recovery_count, restart_depths.size());
+    EXPECT_LE(recovery_count, 2 * restart_depths.size());
     return job.count_probes("engine.copy_trace_entry");
   };
   // The last seconds before each power loss are repeated.

@@ -57,7 +57,7 @@ TEST(PlacementCountTest, SamplesLargeDesigns) {
     EXPECT_NEAR(count_placements(puzzle, 400'000).value() / position_count, 1, 0.3) << name;
     const double bound = estimate_position_count(puzzle).value();
     EXPECT_GT(bound, 1.1 * position_count) << name;
-    EXPECT_LT(bound, 2 * position_count) << name;
+    EXPECT_LT(bound, 1.95 * position_count) << name;
   }
 }
 
