@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "testing/simulation/disk.h"
+#include "testing/simulation/simulator.h"
 
 namespace neroli {
 namespace {
@@ -17,6 +18,24 @@ TEST(SearchLogTest, StartRemovesOnlyUnreadableFilesThatAreNamedAfterAJob) {
   disk.restore_snapshot(files);
   EXPECT_TRUE(read_log_files(*disk.mount_file_system()).empty());
   EXPECT_EQ(disk.take_snapshot(), foreign_files);
+}
+
+TEST(SearchLogTest, ListsOnlyTheTraceEntriesOfOneHistory) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  Environment& environment = simulator.get_environment(0);
+  const NodeResources node;
+  const auto log = std::make_shared<SearchLog>(environment, node, std::string(64, 'a'), nullptr);
+  for (const std::uint64_t history_id : {1, 2}) {
+    LogEntry entry;
+    entry.header.set_kind(wire::ENTRY_KIND_TRACE);
+    entry.header.set_step(8);
+    entry.header.set_attempt_id(history_id);
+    entry.header.set_history_id(history_id);
+    log->adopt_entry(std::move(entry));
+  }
+  const EntryList entries = log->list_trace_entries(/*history_id=*/2, /*step=*/8);
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_EQ(entries[0]->header.history_id(), 2);
 }
 
 }  // namespace

@@ -24,5 +24,14 @@ TEST(TraceLookupTest, LimitOfTheRepresentationIsReportedAndRemovesNoEntry) {
   EXPECT_NE(reply.representation_error(), "");
 }
 
+TEST(TraceLookupTest, LookupIsCompleteOnlyIfEveryPrefixWasSearched) {
+  wire::FindKeysReply reply;
+  for (const PrefixInterval interval : {PrefixInterval{0, 9}, {20, kMaxPrefix}, {10, 19}}) {
+    EXPECT_FALSE(is_lookup_complete(reply));
+    *reply.add_searched()->mutable_boundaries() = IntervalDeltaCoder().encode_next({interval});
+  }
+  EXPECT_TRUE(is_lookup_complete(reply));
+}
+
 }  // namespace
 }  // namespace neroli

@@ -49,8 +49,7 @@ class ReplayPlanTest : public ::testing::Test {
     });
   }
 
-  // Returns the intervals that run again before kOpenStep, by step.
-  std::optional<ReplayedIntervals> plan_intervals(bool needs_trace = true) {
+  std::optional<PlannedReplay> create_plan(std::size_t member_count, bool needs_trace = true) {
     std::array<wire::InviteReply, 3> replies;
     std::vector<const wire::InviteReply*> listings;
     for (Slot slot = 0; slot < logs.size(); ++slot) {
@@ -59,8 +58,12 @@ class ReplayPlanTest : public ::testing::Test {
       encode_listing(logs[slot], replies[slot]);
       listings.push_back(&replies[slot]);
     }
-    const std::optional<PlannedReplay> replay =
-        plan_replay(state, listings, listings.size(), needs_trace);
+    return plan_replay(state, listings, member_count, needs_trace);
+  }
+
+  // Returns the intervals that run again before kOpenStep, by step.
+  std::optional<ReplayedIntervals> plan_intervals(bool needs_trace = true) {
+    const std::optional<PlannedReplay> replay = create_plan(logs.size(), needs_trace);
     if (!replay) return std::nullopt;
     ReplayedIntervals replayed;
     IntervalDeltaCoder coder;
@@ -108,6 +111,16 @@ TEST_F(ReplayPlanTest, RegeneratesALostTraceEntryUntilTheSolutionIsKnown) {
   remove_entry(1, wire::ENTRY_KIND_TRACE, 1);
   EXPECT_EQ(plan_intervals(), (ReplayedIntervals{{0, middle}, {1, middle}}));
   EXPECT_EQ(plan_intervals(/*needs_trace=*/false), ReplayedIntervals());
+}
+
+TEST_F(ReplayPlanTest, HandsOverTheTraceEntriesThatOnlyALeavingNodeHas) {
+  const auto handovers = create_plan(/*member_count=*/2).value().plan.trace_handovers();
+  ASSERT_EQ(handovers.size(), 1);
+  EXPECT_EQ(handovers[0].step(), 1);
+  EXPECT_EQ(IntervalDeltaCoder().decode_next(handovers[0].intervals()),
+            IntervalSet{kSlotRanges[2]});
+  add_entry(0, wire::ENTRY_KIND_TRACE, 1, kSlotRanges[2], /*epoch=*/1);
+  EXPECT_TRUE(create_plan(/*member_count=*/2).value().plan.trace_handovers().empty());
 }
 
 TEST_F(ReplayPlanTest, HasNoPlanIfNothingRemains) {
