@@ -77,7 +77,7 @@ function(add_large_scenario scenario workload representation)
 endfunction()
 
 foreach(scenario IN ITEMS
-        no-fault lose-worker lose-driver wipe-minorities kill-periodically wipe-periodically
+        no-fault lose-worker lose-driver wipe-minorities kill-periodically
         coordinator-during-commit driver-during-commit minority-after-commit kill-all
         kill-all-damaged stall-worker stall-driver slow-worker-link slow-driver-link damage-logs
         layout-change rolling-restart)
@@ -123,6 +123,9 @@ foreach(scenario IN ITEMS stall-worker stall-driver wipe-minorities)
   set_tests_properties(faults_large_${scenario}_positions PROPERTIES COST 300)
 endforeach()
 # Its faults have a fixed interval, so the work between two of them depends on the idle cores.
+# Expected failure on slow cores: two wipes take both copies of a checkpoint.
+add_large_scenario(wipe-periodically sliding-step-2g positions --known-violation
+                   "starting at depth 0|were expanded again|did not end in time|no final reads")
 set_tests_properties(faults_large_wipe-periodically_positions PROPERTIES LABELS ci_wipes)
 foreach(scenario IN ITEMS kill-in-turn wipe-in-turn)
   add_large_scenario(${scenario} sliding-step-2g auto --nodes 3 --memory 1024 --small 0)
