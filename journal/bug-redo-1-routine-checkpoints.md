@@ -26,6 +26,12 @@ kill of a search's only member. CI later showed it in `wipe-periodically` on slo
 - One entry per exchange of messages: with slow disks, the repair of ten trace entries outlasted the interval of the
   wipes. A transfer now offers up to 256 entries, and fills each message.
 
+## What remains
+
+On 8 cores that two other scenarios shared, `wipe-periodically` went back to depth 0 in one of two runs. Two losses came before the
+first one's copies were replaced, so 69% of the work had to be replayed, and each further wipe interrupted that replay. The scenario is an
+expected failure, with its limits unchanged.
+
 ## Tests
 
 `ReplayTest.WipesThatInterruptEveryReplayDoNotRestartTheSearch` was an expected failure. New are

@@ -21,6 +21,7 @@ add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_
               majority)
 add_known_bug(copy_before_upgrade timing "complete job gets status=404" copy_before_upgrade.py)
 add_known_bug(damaged_store_metadata timing "is_healthy=False" damaged_store_metadata.py)
+add_known_bug(cancel_after_driver_loss timing "has_progress=False" cancel_after_driver_loss.py)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
 add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job_delay.py)
 add_known_bug(matrix_block_memory timing "peak RSS" matrix_block_memory.py)
