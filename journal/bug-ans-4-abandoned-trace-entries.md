@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `DivergedAttemptsTest.TraceUsesNoEntriesOfAnAbandonedAttempt`.
+
+With routine checkpoints, the simulated case also passes without the rule, so `SearchLogTest.ListsOnlyTheTraceEntriesOfOneHistory` guards it.

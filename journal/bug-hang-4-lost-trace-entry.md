@@ -11,3 +11,5 @@
 **Cost.** Those intervals are part of a handover's plan.
 
 **Test.** `PlannedStopTest.InterruptedHandoverCopiesTheTraceEntriesAgain`.
+
+With routine checkpoints, the simulated case also passes without the rule, so `ReplayPlanTest.HandsOverTheTraceEntriesThatOnlyALeavingNodeHas` guards it.

@@ -29,8 +29,8 @@ kill of a search's only member. CI later showed it in `wipe-periodically` on slo
 ## What remains
 
 On 8 cores that two other scenarios shared, `wipe-periodically` went back to depth 0 in one of two runs. Two losses came before the
-first one's copies were replaced, so 69% of the work had to be replayed, and each further wipe interrupted that replay. The scenario is an
-expected failure, with its limits unchanged.
+first one's copies were replaced, so 69% of the work had to be replayed, and each further wipe interrupted that replay. At a load average of 100,
+an intermediate build did not end within 400 s. The scenario is an expected failure, with its limits unchanged.
 
 ## Tests
 
