@@ -48,7 +48,7 @@ AnalysisTask::AnalysisTask(const Environment& environment, AnalysisLoad& load,
 
 AnalysisTask::~AnalysisTask() {
   stop_source_.request_stop();
-  if (state_) --load_.running_count;
+  if (state_) release_state();
   if (is_exclusive_) --load_.exclusive_count;
 }
 
@@ -63,11 +63,13 @@ void AnalysisTask::start_when_admitted() {
   const bool has_free_thread =
       (load_.exclusive_count == 0 || has_search) &&
       load_.running_count < environment_.compute_executor->get_thread_count();
-  if (is_exclusive_ ? load_.running_count > 0 || has_search : is_large() && !has_free_thread) {
+  if (load_.is_admission_closed ||
+      (is_exclusive_ ? load_.running_count > 0 || has_search : is_large() && !has_free_thread)) {
     admission_timer_ =
         environment_.clock->start_timer(kAdmissionInterval, [this] { start_when_admitted(); });
     return;
   }
+  load_.is_admission_closed = closes_admission_;
   ++load_.started_count;
   if (load_.running_count++ == 0) sole_started_count_ = load_.started_count;
   state_ = std::make_shared<State>(
@@ -75,6 +77,12 @@ void AnalysisTask::start_when_admitted() {
             result_,
             {kMaxAnalysisPositions, environment_.memory_accountant, stop_source_.get_token()}});
   submit_slice();
+}
+
+void AnalysisTask::release_state() {
+  state_ = nullptr;
+  --load_.running_count;
+  if (closes_admission_) load_.is_admission_closed = false;
 }
 
 void AnalysisTask::submit_slice() {
@@ -93,8 +101,8 @@ void AnalysisTask::finish_slice() {
   // Small analyses also start beside an exclusive one.
   const bool has_met_analysis = sole_started_count_ != load_.started_count;
   if (state_->lacks_memory && (has_met_analysis || load_.has_active_search())) {
-    state_ = nullptr;
-    --load_.running_count;
+    release_state();
+    closes_admission_ = is_exclusive_;
     if (!std::exchange(is_exclusive_, true)) ++load_.exclusive_count;
     return start_when_admitted();
   }
@@ -104,8 +112,7 @@ void AnalysisTask::finish_slice() {
       return submit_slice();
     callbacks_.on_large();
     if (is_exclusive_ || load_.running_count == 1) return submit_slice();
-    state_ = nullptr;
-    --load_.running_count;
+    release_state();
     return start_when_admitted();
   }
   // The callback can destroy this object.

@@ -18,11 +18,13 @@ struct AnalysisLoad {
   std::size_t running_count = 0;
   std::size_t exclusive_count = 0;  // Those that run alone, or wait to.
   std::uint64_t started_count = 0;
+  bool is_admission_closed = false;  // One runs that even small ones must wait for.
 };
 
 // Runs a PuzzleAnalyzer on a node's compute threads, in slices between which other jobs run. A
 // large analysis waits for a free thread. One that lacks memory beside other work starts again, and
-// runs alone. Destruction cancels it. Use it only on the event thread.
+// only small ones run beside it; if it lacks memory again, none does. Destruction cancels it. Use
+// it only on the event thread.
 class AnalysisTask {
  public:
   struct Callbacks {
@@ -49,6 +51,7 @@ class AnalysisTask {
   struct State;
 
   void start_when_admitted();
+  void release_state();
   void submit_slice();
   void finish_slice();
 
@@ -61,6 +64,7 @@ class AnalysisTask {
   std::shared_ptr<State> state_;     // Null while it waits.
   bool has_exceeded_slice_ = false;  // Set only if result_ has no position count.
   bool is_exclusive_ = false;
+  bool closes_admission_ = false;
   std::uint64_t sole_started_count_ = 0;  // load_.started_count, if it has started alone.
   std::unique_ptr<Timer> admission_timer_;
 };

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "puzzle/canonical_form.h"
@@ -90,6 +91,30 @@ TEST(AnalysisTaskTest, RunsAloneAgainIfLaterAnalysesUseItsMemory) {
   ASSERT_TRUE(simulator.run_until([&] { return load.started_count > 6; }, std::chrono::hours(1)));
   reservation = {};
   EXPECT_TRUE(simulator.run_until([&] { return tasks.empty(); }, std::chrono::hours(1)));
+}
+
+TEST(AnalysisTaskTest, FailsForMemoryAlthoughSmallAnalysesKeepArriving) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  Environment& environment = simulator.get_environment(0);
+  environment.memory_accountant = MemoryAccountant(1 << 20);
+  AnalysisLoad load;
+  const std::string puzzle = create_token_puzzle();
+  std::string error;
+  const auto task = std::make_unique<AnalysisTask>(
+      environment, load, puzzle, create_small_result(),
+      AnalysisTask::Callbacks{[](const PuzzleAnalysis&) {},
+                              [&](std::string message) { error = std::move(message); }});
+  // Another analysis arrives during each run of `task`, and is cancelled.
+  for (int run_count = 0; run_count < 10 && error.empty(); ++run_count) {
+    {
+      const AnalysisTask other_task(environment, load, puzzle, create_small_result(), {});
+    }
+    const std::uint64_t started_count = load.started_count;
+    ASSERT_TRUE(
+        simulator.run_until([&] { return !error.empty() || load.started_count > started_count; },
+                            std::chrono::hours(1)));
+  }
+  EXPECT_THAT(error, ::testing::HasSubstr("raise --memory"));
 }
 
 TEST(AnalysisTaskTest, BecomesLargeWithoutAPositionCount) {
