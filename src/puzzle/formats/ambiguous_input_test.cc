@@ -83,6 +83,45 @@ TEST(AmbiguousGridTest, DoesNotMergeAStartAndAGoalWhosePiecesTouch) {
             make_two_car_lot('A'));
 }
 
+TEST(AmbiguousGridTest, ReadsOneGridWhosePiecesABlankLineCuts) {
+  for (const PuzzleFormat format : {PuzzleFormat::kAuto, PuzzleFormat::kGrid}) {
+    EXPECT_EQ(parse_puzzle("......\n......\nAA.B..\n\n...B..\n......\n......", {.format = format}),
+              make_lot("......\n......\nAA.B..\n...B..\n......\n......", "A"));
+  }
+  const std::string tray = "CC..\n.AB.\n\n.AB.\n....";
+  EXPECT_THAT(parse_error(tray, {.kind = PuzzleKind::kSliding}), HasSubstr("--format grid"));
+  const ReadOptions options{.format = PuzzleFormat::kGrid, .kind = PuzzleKind::kSliding};
+  EXPECT_EQ(parse_puzzle(tray, options), parse_puzzle("CC..\n.AB.\n.AB.\n....", options));
+}
+
+TEST(AmbiguousGridTest, AcceptsATitleWhosePhraseCannotSetAKey) {
+  EXPECT_EQ(parse_error("Card 7 (target: 8 moves)\n1 2 3\n4 0 5\n7 8 6"), "");
+  EXPECT_EQ(parse_error("Exit: top right\n+---+\n|RR.>\n|BB.|\n|...|\n+---+"), "");
+  const std::string rows = "\n..a...\n..a...\nXX....\n......\nbb....\n......";
+  EXPECT_EQ(parse_error("Moving target: a warm-up" + rows), "");
+  for (const std::string title :
+       {"target: b in 3 moves", "exit: left side", "Exit: top left", "target: a exit: top side"}) {
+    EXPECT_THAT(parse_error(title + rows), HasSubstr("the first line can be a title")) << title;
+  }
+}
+
+TEST(AmbiguousCsvTest, SuggestsAFormatThatReadsTheTable) {
+  for (const std::string row :
+       {".####./#....#/..AA.#/#....#/#....#/.####.,left", "xxxxxxxooooxxAAoooxooooxxooooxxxxxxx,",
+        "AAB/AAB/CCD,", "A.A/.../.B.,"}) {
+    const std::string table = "board,exit\n" + row;
+    EXPECT_THAT(parse_error(table), HasSubstr("--format csv"));
+    EXPECT_THAT(parse_diagnostic(table).candidates, ElementsAre("csv"));
+    EXPECT_EQ(parse_error(table, {.format = PuzzleFormat::kCarCsv}), "");
+  }
+}
+
+TEST(AmbiguousGridTest, ReadsZeroAsEmptyInASlidingGrid) {
+  const ReadOptions options{.kind = PuzzleKind::kSliding};
+  EXPECT_EQ(parse_puzzle("ooo\nooA\n00B"), parse_puzzle("ooo\nooA\n..B", options));
+  EXPECT_EQ(parse_puzzle("ooo\nooA\n00A", options), parse_puzzle("ooo\nooA\n..A", options));
+}
+
 TEST(AmbiguousCsvTest, ReportsRowsAboveTheHeader) {
   for (const std::string board : {kLotLine, kJoinedLot}) {
     EXPECT_THAT(

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "puzzle/formats/grid_drawing.h"
 #include "puzzle/formats/importers.h"
@@ -20,6 +21,13 @@ CellGrid read_drawing_cells(const GridDrawing& drawing) {
   CellGrid grid = parse_cell_grid("start", drawing.rows);
   translate_foreign_empty_symbols(grid);
   return grid;
+}
+
+// True if each label of `grid`, other than Fogleman's "o" and "x", is a vehicle.
+bool can_be_lot(const CellGrid& grid) {
+  return std::ranges::all_of(collect_labeled_cells(grid, kDrawingSymbols), [&](const auto& piece) {
+    return piece.first == "o" || piece.first == "x" || is_vehicle(piece.second, grid.column_count);
+  });
 }
 
 // True if the lines form one grid whose pieces are all connected. Grids of different puzzles reuse
@@ -259,7 +267,7 @@ void check_plausible_grid(const CellGrid& grid, const ReadOptions& options) {
   if (collect_labeled_cells(grid, kDrawingSymbols).empty()) {
     throw PuzzleError("start", "the grid has no piece");
   }
-  if (options.format == PuzzleFormat::kGrid || options.kind) return;
+  if (options.format != PuzzleFormat::kAuto || options.kind) return;
   constexpr int kMinFlattenedCellCount = 9;
   if (grid.row_count == 1 && grid.column_count >= kMinFlattenedCellCount) {
     throw make_literal_grid_error(
@@ -272,21 +280,58 @@ void check_plausible_grid(const CellGrid& grid, const ReadOptions& options) {
   }
 }
 
-// True if `value` is valid for the native key `key`, and `definition` has another value.
-bool contradicts_definition(const std::string& key, const std::string& value, const CellGrid& grid,
-                            const PuzzleDefinition& definition, const ReadOptions& options) {
+bool is_valid_definition(const PuzzleDefinition& definition) {
+  try {
+    resolve_puzzle(definition);
+    return true;
+  } catch (const PuzzleError&) {
+    return false;
+  }
+}
+
+// True if `value` is valid for the native key `key`, and `definition` has another value. If
+// `next_word` continues the phrase, a target or an exit must also give a valid puzzle.
+bool contradicts_definition(const std::string& key, const std::string& value,
+                            const std::string& next_word, const CellGrid& grid,
+                            PuzzleDefinition definition, const ReadOptions& options) {
   const std::string name = boost::to_lower_copy(value);
   try {
-    if (key == "exit") return parse_edge(name) != definition.exit.value_or(Edge::kRight);
     if (key == "kind") return !options.kind && parse_kind(name) != definition.kind;
     if (key == "metric" && !options.metric) {
       const Metric metric = parse_metric(name);
       return metric != resolve_puzzle(definition).puzzle.metric;
     }
+    if (definition.kind != PuzzleKind::kParking) return false;
+    if (key == "exit") {
+      const Edge edge = definition.exit.value_or(Edge::kRight);
+      definition.exit = parse_edge(name);
+      return definition.exit != edge && (next_word.empty() || is_valid_definition(definition) ||
+                                         parse_edge(boost::to_lower_copy(next_word)) != edge);
+    }
   } catch (const PuzzleError&) {
     return false;
   }
-  return key == "target" && !options.target && has_cell(grid, value) && definition.target != value;
+  if (key != "target" || options.target || !has_cell(grid, value) || definition.target == value)
+    return false;
+  definition.target = value;
+  return next_word.empty() || is_valid_definition(definition);
+}
+
+// The pieces of a start and of its goal can touch across the blank line, so that `lines`, which end
+// with `second`, also form one grid. A square lot whose vehicles that line cuts is not ambiguous.
+void check_no_touching_goal(LineBlock lines, LineBlock second, const ReadOptions& options) {
+  const CellGrid goal = read_drawing_cells(parse_drawing(second, options));
+  if (collect_labeled_cells(goal, ".#-_<>^ox0").empty()) return;
+  const CellGrid grid = read_drawing_cells(parse_drawing(lines, options));
+  if (options.kind != PuzzleKind::kSliding && grid.row_count == grid.column_count &&
+      can_be_lot(grid) && !can_be_lot(goal)) {
+    return;
+  }
+  throw add_text_position(
+      make_literal_grid_error(
+          {.message = "the rows from here can be a goal or the rest of one grid; for a goal use "
+                      "the TOML keys start and goal, for one grid delete the blank line"}),
+      {.line = second.front().number});
 }
 
 // A title such as "exit: left" can be meant as a key, which a bare grid does not have.
@@ -298,7 +343,13 @@ void check_no_key_in_title(std::string_view title, const CellGrid& grid,
     const std::string key = boost::to_lower_copy(std::string(words[index - 1]));
     const std::string_view separator(words[index - 1].end(), words[index].begin());
     if (words.size() > 2 && separator.find_first_of(":=") == std::string_view::npos) continue;
-    if (!contradicts_definition(key, std::string(words[index]), grid, definition, options))
+    const bool has_next_word =
+        index + 1 < words.size() &&
+        trim_whitespace({words[index].end(), words[index + 1].begin()}).empty() &&
+        !boost::iequals(words[index + 1], "exit") && !boost::iequals(words[index + 1], "target");
+    const std::string next_word(has_next_word ? words[index + 1] : std::string_view());
+    if (!contradicts_definition(key, std::string(words[index]), next_word, grid, definition,
+                                options))
       continue;
     throw make_literal_grid_error(
         {.message = fmt::format("the first line can be a title or set the {0}; to set it, use the "
@@ -324,17 +375,13 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
   if (has_grid_per_line) return blocks;
   const bool is_double_spaced = blocks.size() == lines.size();
   if (is_double_spaced) return {lines};
-  const bool can_have_goal =
-      blocks.size() == 2 && can_be_start_and_goal(blocks[0], blocks[1], options);
-  const auto has_label = [](const TextLine& line) {
-    return std::ranges::any_of(line.text, [](char cell) {
-      return is_piece_label({&cell, 1}) && cell != 'o' && cell != 'x' && cell != '0';
-    });
-  };
-  // The pieces of a start and of its goal can touch across the blank line.
-  const bool can_have_goal_piece = can_have_goal && std::ranges::any_of(blocks[1], has_label);
-  if (!can_have_goal_piece && is_single_grid(lines, options)) return {lines};
-  if (options.format == PuzzleFormat::kAuto && can_have_goal) {
+  const bool can_have_goal = options.format == PuzzleFormat::kAuto && blocks.size() == 2 &&
+                             can_be_start_and_goal(blocks[0], blocks[1], options);
+  if (is_single_grid(lines, options)) {
+    if (can_have_goal) check_no_touching_goal(lines, blocks[1], options);
+    return {lines};
+  }
+  if (can_have_goal) {
     throw PuzzleError(
         {.message = "the second grid can be a goal or another puzzle; for a goal use the TOML keys "
                     "start and goal, for two puzzles pass --format grid",
@@ -350,6 +397,10 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   const GridDrawing drawing = parse_drawing(lines, options);
   start_rows = drawing.rows;
   const CellGrid grid = read_drawing_cells(drawing);
+  if (options.kind ? options.kind == PuzzleKind::kParking
+                   : options.target || drawing.exit || can_be_lot(grid)) {
+    check_no_vehicle_zero(parse_cell_grid("start", drawing.rows));
+  }
   check_plausible_grid(grid, options);
   if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
   std::optional<ImportedPuzzle> imported;

@@ -114,6 +114,7 @@ CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
   }
   CellGrid grid = split_board(line, static_cast<int>(side), start_rows);
   check_no_vehicle_o(grid, options);
+  check_no_vehicle_zero(grid);
   translate_foreign_empty_symbols(grid);
   if (!has_lower_case_labels(grid)) {
     for (const auto& [label, symbol] : {std::pair("o", "."), std::pair("x", "#")}) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "puzzle/cell_grid.h"
 #include "puzzle/formats/grid_drawing.h"
@@ -64,6 +65,21 @@ std::optional<PuzzleKind> find_stated_kind(const std::string& text) {
   return std::nullopt;
 }
 
+// --format applies to the whole file, so in a table only "csv" confirms the reading of a board.
+ImportedPuzzle import_board_field(const TextLine& board, const ReadOptions& options,
+                                  std::vector<TextLine>& start_rows, Edge stated_exit) {
+  try {
+    return has_joined_rows(board.text) ? import_grid({&board, 1}, options, start_rows, stated_exit)
+                                       : import_board(board, options, start_rows, stated_exit);
+  } catch (const PuzzleError& error) {
+    Diagnostic diagnostic = error.get_diagnostic();
+    if (diagnostic.option != "format" || diagnostic.candidates.size() != 1) throw;
+    boost::replace_last(diagnostic.message, "--format " + diagnostic.candidates[0], "--format csv");
+    diagnostic.candidates = {"csv"};
+    throw PuzzleError(std::move(diagnostic));
+  }
+}
+
 }  // namespace
 
 bool is_board_table_header(std::string_view line) {
@@ -117,9 +133,7 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
   const CsvField& board = record[board_column_];  // Unlike `fields`, it outlives `start_rows`.
   const TextLine line{
       .number = board.position.line, .text = board.text, .column = board.position.column};
-  ImportedPuzzle imported = has_joined_rows(board.text)
-                                ? import_grid({&line, 1}, options, start_rows, edge)
-                                : import_board(line, options, start_rows, edge);
+  ImportedPuzzle imported = import_board_field(line, options, start_rows, edge);
   if (options.kind && options.kind != imported.definition.kind) {
     throw PuzzleError("kind",
                       fmt::format("a board in this form is {}; write \"/\" between its rows",

@@ -14,19 +14,22 @@ bool is_vehicle(const std::vector<CellIndex>& cells, int column_count) {
 void translate_foreign_empty_symbols(CellGrid& grid) {
   if (has_cell(grid, ".")) return;
   replace_cells(grid, "-", "_");
-  if (has_cell(grid, "0") && has_cell(grid, "o") && !has_cell(grid, "_") &&
-      !has_lower_case_labels(grid)) {
-    constexpr std::size_t kMaxUsualPieceCellCount = 4;
-    const auto cells = collect_labeled_cells(grid, "#<>^");
-    if (is_vehicle(cells.at("0"), grid.column_count) &&
-        cells.at("o").size() > kMaxUsualPieceCellCount) {
-      throw PuzzleError(locate_diagnostic(
-          grid, cells.at("0")[0],
-          R"(0 can be a vehicle or empty cells; use another label, or write each empty cell as ".")"));
-    }
-  }
   translate_empty_symbols(grid);
   if (!has_cell(grid, ".")) replace_cells(grid, "o", ".");
+}
+
+void check_no_vehicle_zero(const CellGrid& grid) {
+  constexpr int kMaxUsualPieceCellCount = 4;
+  if (has_cell(grid, ".") || has_cell(grid, "-") || has_cell(grid, "_") || !has_cell(grid, "0") ||
+      std::ranges::count(grid.cells, "o") <= kMaxUsualPieceCellCount ||
+      has_lower_case_labels(grid)) {
+    return;
+  }
+  const std::vector<CellIndex> cells = collect_labeled_cells(grid, "#<>^").at("0");
+  if (!is_vehicle(cells, grid.column_count)) return;
+  throw PuzzleError(locate_diagnostic(
+      grid, cells[0],
+      R"(0 can be a vehicle or empty cells; use another label, or write each empty cell as ".")"));
 }
 
 bool has_lower_case_labels(const CellGrid& grid) {

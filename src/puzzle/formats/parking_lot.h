@@ -25,6 +25,8 @@ bool is_vehicle(const std::vector<CellIndex>& cells, int column_count);
 
 // In a grid without ".", writes "." for "-" and "_", or else for "0", or else for "o".
 void translate_foreign_empty_symbols(CellGrid& grid);
+// Throws if the untranslated `grid` can be a lot with a vehicle "0" and with "o" for empty cells.
+void check_no_vehicle_zero(const CellGrid& grid);
 
 // True if a label other than "o" and "x" is in lower case. Those two are then labels as well, and
 // otherwise Fogleman's symbols for an empty cell and a wall.
