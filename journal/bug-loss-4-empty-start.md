@@ -26,9 +26,12 @@ an earlier release initialized but never started counts as used, and needs `"has
 ## Nodes that no `cluster` command has seen
 
 **Fix.** A new directory has `"has_started": null`. While it does, `up` looks for evidence: `/var/lib/neroli/ID` on each
-node's host, which systemd leaves, and the file `node-ID.started`, which `neroli node` leaves beside a `cluster.toml` if it
-uses another data directory. A service's directory that the ssh user may not search counts as this cluster's, and
+node's host, which systemd leaves, and the file `node-ID.started`, which `neroli node` leaves beside a `cluster.toml` once it
+holds a job in another data directory. A service's directory that the ssh user may not search counts as this cluster's, and
 `"has_started": false` overrides both.
+
+**Failed attempt.** The node first wrote that file at every start. `up` then refused although no job existed, which the
+script of SEC-4 showed.
 
 **Rejected.** Refusing every `up` after `init`, which is a documented sequence.
 
@@ -37,4 +40,4 @@ evidence that `up` could find.
 
 **Cost.** Two more ssh sessions per host in the first start after `init`. Hosts need `grep`.
 
-**Tests.** `tests/cli/service_data_test.py`; `test_up_does_not_replace_nodes_that_no_command_has_seen` in `tests/cli/launch_test.py`.
+**Tests.** `tests/cli/service_data_test.py`; the callers of `run_unmanaged_node` in `tests/cli/launch_test.py`.

@@ -76,8 +76,9 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   if (options_.worker_address) {
     environment_.worker_address = format_network_address(*options_.worker_address);
   } else {
-    record_store_ = open_sqlite_record_store(data_directory_.get_record_store_path(),
-                                             [this] { data_directory_.restore_directory(); });
+    record_store_ = open_sqlite_record_store(
+        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); },
+        options_.on_first_record);
   }
 
   environment_.node_id = options_.node_id;

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "engine/resources/memory_plan.h"
@@ -34,6 +35,7 @@ struct NodeOptions {
   // Listening TCP sockets that the node takes over instead of binding its configured addresses.
   std::optional<int> peer_listener_descriptor;
   std::optional<int> http_listener_descriptor;
+  std::function<void()> on_first_record;  // See open_sqlite_record_store.
 };
 
 // Returns `options` with every default filled in, and memory_limit_bytes lowered to fit the address

@@ -59,8 +59,11 @@ struct StoreConnection {
 
 class SqliteRecordStore final : public RecordStore {
  public:
-  SqliteRecordStore(std::filesystem::path path, std::function<void()> restore_directory)
-      : path_(std::move(path)), restore_directory_(std::move(restore_directory)) {
+  SqliteRecordStore(std::filesystem::path path, std::function<void()> restore_directory,
+                    std::function<void()> on_first_record)
+      : path_(std::move(path)),
+        restore_directory_(std::move(restore_directory)),
+        on_first_record_(std::move(on_first_record)) {
     open_connection(/*was_opened=*/false);
   }
 
@@ -75,6 +78,7 @@ class SqliteRecordStore final : public RecordStore {
 
   void write_records(const std::vector<StoredRecord>& records) override {
     if (records.empty()) return;
+    report_first_record();
     StoreConnection& connection = get_connection();
     run_transaction([&] {
       for (const StoredRecord& record : records) connection.table.write_record(record);
@@ -93,7 +97,10 @@ class SqliteRecordStore final : public RecordStore {
   }
 
   void scan_records(const std::function<void(StoredRecord)>& on_record) override {
-    get_connection().table.scan_records(on_record);
+    get_connection().table.scan_records([&](StoredRecord record) {
+      report_first_record();
+      on_record(std::move(record));
+    });
   }
 
   void erase_record(const JobId& id) override {
@@ -166,6 +173,10 @@ class SqliteRecordStore final : public RecordStore {
   bool has_set_aside_files() override { return has_set_aside_job_store(path_); }
 
  private:
+  void report_first_record() {
+    if (on_first_record_) std::exchange(on_first_record_, nullptr)();
+  }
+
   [[nodiscard]] bool has_unlinked_database() const {
     return unlinked_files_.database &&
            (!has_file(path_) || read_file_identity(path_) != database_identity_);
@@ -206,6 +217,7 @@ class SqliteRecordStore final : public RecordStore {
 
   std::filesystem::path path_;
   std::function<void()> restore_directory_;
+  std::function<void()> on_first_record_;
   FileIdentity database_identity_;             // Of the last connection.
   StoreFiles unlinked_files_;                  // Of the last connection, until they are salvaged.
   std::optional<StoreConnection> connection_;  // Absent after a failure to reopen the files.
@@ -214,8 +226,10 @@ class SqliteRecordStore final : public RecordStore {
 }  // namespace
 
 std::unique_ptr<RecordStore> open_sqlite_record_store(const std::filesystem::path& path,
-                                                      std::function<void()> restore_directory) {
-  return std::make_unique<SqliteRecordStore>(path, std::move(restore_directory));
+                                                      std::function<void()> restore_directory,
+                                                      std::function<void()> on_first_record) {
+  return std::make_unique<SqliteRecordStore>(path, std::move(restore_directory),
+                                             std::move(on_first_record));
 }
 
 }  // namespace neroli

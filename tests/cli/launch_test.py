@@ -189,16 +189,34 @@ class ServiceTest(ServiceCase):
             process.wait()
         self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
 
-    def test_up_does_not_replace_nodes_that_no_command_has_seen(self):
-        self.run_cluster("init", "--local", 1)
-        self.addCleanup(self.run_cluster, "down")
+    def run_unmanaged_node(self, *client_arguments):
+        """Runs one client command on a node whose data `cluster up` does not use."""
         process = self.start_process(
             "node", "--config", "main/cluster.toml", "--id", 0, "--data-dir", "data"
         )
-        self.run_neroli("solve", PARKING, "--config", "main/cluster.toml")
+        self.run_neroli(*client_arguments, "--config", "main/cluster.toml")
         process.kill()
         process.wait()
+
+    def test_up_does_not_replace_nodes_that_no_command_has_seen(self):
+        self.run_cluster("init", "--local", 1)
+        self.addCleanup(self.run_cluster, "down")
+        self.run_unmanaged_node("solve", PARKING)
         self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+
+    def test_up_does_not_replace_a_node_that_started_with_jobs(self):
+        self.run_cluster("init", "--local", 1)
+        self.addCleanup(self.run_cluster, "down")
+        self.run_unmanaged_node("solve", PARKING)
+        (self.directory / "main/node-0.started").unlink()
+        self.run_unmanaged_node("jobs")
+        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+
+    def test_up_replaces_a_node_that_never_held_a_job(self):
+        self.run_cluster("init", "--local", 1)
+        self.addCleanup(self.run_cluster, "down")
+        self.run_unmanaged_node("jobs")
+        self.run_cluster("up")
 
 
 if __name__ == "__main__":

@@ -156,9 +156,10 @@ ExitStatus run_node(const Options& options) {
   if (options.worker_address) {
     run_worker_in_foreground(std::move(node_options));
   } else {
-    NodeServer server(std::move(node_options));
-    record_unmanaged_node(options.config_file, options.node_id, options.data_directory);
-    server.run_in_foreground();
+    node_options.on_first_record = [&options] {
+      record_unmanaged_node(options.config_file, options.node_id, options.data_directory);
+    };
+    NodeServer(std::move(node_options)).run_in_foreground();
   }
   return ExitStatus::kSuccess;
 }
