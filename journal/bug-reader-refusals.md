@@ -9,6 +9,9 @@
 | A CSV row's error advised `--format grid`, which cannot read the table. | The board's reader named its own format. | The table names `csv`. |
 | A sliding grid with a large piece `o` and two `0` was refused. | The check for a vehicle `0` ran for every grid. | It runs for lots. |
 
+**Failed attempt.** A second model found that this fix looked for a vehicle `0` before a frame of walls was removed, and tested a title's
+target and exit only separately. The first check now runs on the lot's own cells, and the second also with both keys.
+
 **Cost.** A tray whose halves can be a start and its goal still needs `--format grid`; 0.4.0 accepted it.
 
-**Tests.** `ReadsOneGridWhosePiecesABlankLineCuts` and the three tests after it in `ambiguous_input_test.cc`.
+**Tests.** `ReadsOneGridWhosePiecesABlankLineCuts` and the four tests after it in `ambiguous_input_test.cc`.

@@ -100,7 +100,8 @@ TEST(AmbiguousGridTest, AcceptsATitleWhosePhraseCannotSetAKey) {
   const std::string rows = "\n..a...\n..a...\nXX....\n......\nbb....\n......";
   EXPECT_EQ(parse_error("Moving target: a warm-up" + rows), "");
   for (const std::string title :
-       {"target: b in 3 moves", "exit: left side", "Exit: top left", "target: a exit: top side"}) {
+       {"target: b in 3 moves", "exit: left side", "Exit: top left", "target: a exit: top side",
+        "Target: a truck, exit: bottom edge", "exit: top side and target: a first"}) {
     EXPECT_THAT(parse_error(title + rows), HasSubstr("the first line can be a title")) << title;
   }
 }
@@ -113,6 +114,14 @@ TEST(AmbiguousCsvTest, SuggestsAFormatThatReadsTheTable) {
     EXPECT_THAT(parse_error(table), HasSubstr("--format csv"));
     EXPECT_THAT(parse_diagnostic(table).candidates, ElementsAre("csv"));
     EXPECT_EQ(parse_error(table, {.format = PuzzleFormat::kCarCsv}), "");
+  }
+}
+
+TEST(AmbiguousGridTest, ReportsAVehicleZeroInAFrameOfWalls) {
+  for (const std::string exit : {"K", ".", ">"}) {
+    EXPECT_THAT(parse_error("######\n#oo0o#\n#PP0o" + exit + "\n#oooo#\n#o11o#\n######"),
+                HasSubstr("0 can be a vehicle"))
+        << exit;
   }
 }
 

@@ -179,6 +179,7 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
       collect_labeled_cells(grid, kDrawingSymbols),
       [&](const auto& piece) { return is_vehicle(piece.second, grid.column_count); });
   if (!is_lot_required && !has_only_vehicles) return std::nullopt;
+  check_no_vehicle_zero(parse_cell_grid("start", drawing.rows));
   if (!is_lot_required && !drawing.exit && grid.row_count != grid.column_count) {
     throw PuzzleError({.message = "the grid can be a parking or a sliding puzzle; pass --kind "
                                   "sliding, or --kind parking with --target LABEL",
@@ -290,10 +291,11 @@ bool is_valid_definition(const PuzzleDefinition& definition) {
 }
 
 // True if `value` is valid for the native key `key`, and `definition` has another value. If
-// `next_word` continues the phrase, a target or an exit must also give a valid puzzle.
+// `next_word` continues the phrase, a target or an exit must also give a valid puzzle. Stores such
+// a value in `definition`.
 bool contradicts_definition(const std::string& key, const std::string& value,
                             const std::string& next_word, const CellGrid& grid,
-                            PuzzleDefinition definition, const ReadOptions& options) {
+                            PuzzleDefinition& definition, const ReadOptions& options) {
   const std::string name = boost::to_lower_copy(value);
   try {
     if (key == "kind") return !options.kind && parse_kind(name) != definition.kind;
@@ -339,6 +341,8 @@ void check_no_key_in_title(std::string_view title, const CellGrid& grid,
                            const PuzzleDefinition& definition, const ReadOptions& options) {
   const std::vector<std::string_view> words =
       split_fields(title.substr(0, kMaxNameBytes), " \t:=,;.()\"'");
+  // A vertical target is valid only together with its exit.
+  PuzzleDefinition with_all_keys = definition;
   for (std::size_t index = 1; index < words.size(); ++index) {
     const std::string key = boost::to_lower_copy(std::string(words[index - 1]));
     const std::string_view separator(words[index - 1].end(), words[index].begin());
@@ -348,9 +352,12 @@ void check_no_key_in_title(std::string_view title, const CellGrid& grid,
         trim_whitespace({words[index].end(), words[index + 1].begin()}).empty() &&
         !boost::iequals(words[index + 1], "exit") && !boost::iequals(words[index + 1], "target");
     const std::string next_word(has_next_word ? words[index + 1] : std::string_view());
-    if (!contradicts_definition(key, std::string(words[index]), next_word, grid, definition,
-                                options))
+    const std::string value(words[index]);
+    PuzzleDefinition with_one_key = definition;
+    if (!contradicts_definition(key, value, next_word, grid, with_one_key, options) &&
+        !contradicts_definition(key, value, next_word, grid, with_all_keys, options)) {
       continue;
+    }
     throw make_literal_grid_error(
         {.message = fmt::format("the first line can be a title or set the {0}; to set it, use the "
                                 "TOML keys start and {0}",
@@ -397,10 +404,6 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   const GridDrawing drawing = parse_drawing(lines, options);
   start_rows = drawing.rows;
   const CellGrid grid = read_drawing_cells(drawing);
-  if (options.kind ? options.kind == PuzzleKind::kParking
-                   : options.target || drawing.exit || can_be_lot(grid)) {
-    check_no_vehicle_zero(parse_cell_grid("start", drawing.rows));
-  }
   check_plausible_grid(grid, options);
   if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
   std::optional<ImportedPuzzle> imported;
