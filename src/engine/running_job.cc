@@ -97,7 +97,7 @@ void RunningJob::start_analysis() {
       AnalysisTask::Callbacks{std::move(complete_job),
                               std::bind_front(&RunningJob::handle_analysis_failure, this),
                               [this] { host_.release_slot(request_.job_id); }});
-  if (analysis_->is_large()) host_.release_slot(request_.job_id);
+  if (analysis_->is_large() || analysis_->is_waiting()) host_.release_slot(request_.job_id);
 }
 
 // After a fault, or in a pack, the driver can have less memory than the node that accepted the job.

@@ -10,6 +10,8 @@ namespace neroli {
 namespace {
 
 constexpr std::uint64_t kPositionsPerSlice = 200'000;
+// Without one piece, a puzzle can have far more positions than its result states.
+constexpr int kMaxSmallSliceCount = 10;
 constexpr Duration kAdmissionInterval = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -42,7 +44,8 @@ AnalysisTask::AnalysisTask(const Environment& environment, AnalysisLoad& load,
       load_(load),
       canonical_puzzle_(std::move(canonical_puzzle)),
       result_(std::move(result)),
-      callbacks_(std::move(callbacks)) {
+      callbacks_(std::move(callbacks)),
+      is_large_(result_.reachable_positions > kPositionsPerSlice) {
   start_when_admitted();
 }
 
@@ -50,10 +53,6 @@ AnalysisTask::~AnalysisTask() {
   stop_source_.request_stop();
   if (state_) release_state();
   if (is_exclusive_) --load_.exclusive_count;
-}
-
-bool AnalysisTask::is_large() const {
-  return has_exceeded_slice_ || result_.reachable_positions > kPositionsPerSlice;
 }
 
 bool AnalysisTask::lacks_memory() const { return state_ && state_->lacks_memory; }
@@ -101,6 +100,7 @@ void AnalysisTask::finish_slice() {
   // Small analyses also start beside an exclusive one.
   const bool has_met_analysis = sole_started_count_ != load_.started_count;
   if (state_->lacks_memory && (has_met_analysis || load_.has_active_search())) {
+    callbacks_.on_delay();
     release_state();
     closes_admission_ = is_exclusive_;
     if (!std::exchange(is_exclusive_, true)) ++load_.exclusive_count;
@@ -108,9 +108,10 @@ void AnalysisTask::finish_slice() {
   }
   if (!state_->analysis && state_->error.empty()) {
     // With solution_only, the result has no position count.
-    if (result_.reachable_positions > 0 || std::exchange(has_exceeded_slice_, true))
-      return submit_slice();
-    callbacks_.on_large();
+    const int max_slice_count = result_.reachable_positions > 0 ? kMaxSmallSliceCount : 1;
+    if (is_large_ || ++slice_count_ < max_slice_count) return submit_slice();
+    is_large_ = true;
+    callbacks_.on_delay();
     if (is_exclusive_ || load_.running_count == 1) return submit_slice();
     release_state();
     return start_when_admitted();

@@ -31,8 +31,8 @@ class AnalysisTask {
     // Exactly one of these two runs, unless the task is destroyed first. It may destroy the task.
     std::function<void(PuzzleAnalysis)> on_complete;
     std::function<void(std::string error)> on_failure;
-    // Runs if is_large() becomes true after the construction.
-    std::function<void()> on_large = [] {};
+    // Runs after the construction whenever the task becomes large or has to start again.
+    std::function<void()> on_delay = [] {};
   };
 
   // `environment` and `load` must outlive the task.
@@ -42,7 +42,7 @@ class AnalysisTask {
   AnalysisTask& operator=(const AnalysisTask&) = delete;
   ~AnalysisTask();
 
-  [[nodiscard]] bool is_large() const;
+  [[nodiscard]] bool is_large() const { return is_large_; }
   [[nodiscard]] bool is_waiting() const { return state_ == nullptr; }
   // Returns true if it has failed, although it had the node's memory to itself.
   [[nodiscard]] bool lacks_memory() const;
@@ -61,8 +61,9 @@ class AnalysisTask {
   PuzzleResult result_;
   Callbacks callbacks_;
   std::stop_source stop_source_;
-  std::shared_ptr<State> state_;     // Null while it waits.
-  bool has_exceeded_slice_ = false;  // Set only if result_ has no position count.
+  std::shared_ptr<State> state_;  // Null while it waits.
+  bool is_large_;
+  int slice_count_ = 0;
   bool is_exclusive_ = false;
   bool closes_admission_ = false;
   std::uint64_t sole_started_count_ = 0;  // load_.started_count, if it has started alone.

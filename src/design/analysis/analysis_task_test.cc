@@ -132,6 +132,36 @@ TEST(AnalysisTaskTest, BecomesLargeWithoutAPositionCount) {
   EXPECT_EQ(notification_count, 1);
 }
 
+TEST(AnalysisTaskTest, BecomesLargeIfThePuzzleWithoutAPieceIs) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  AnalysisLoad load;
+  const std::string puzzle = serialize_puzzle(parse_puzzle(R"({
+      "start": ["AA.BB", "AACBD", "EFGHI", ".FFHH", "JJKLL", "MMKNO"],
+      "goal": [".....", ".....", ".....", ".....", "...AA", "...AA"]})"));
+  bool is_delayed = false;
+  const AnalysisTask task(
+      simulator.get_environment(0), load, puzzle, create_small_result(),
+      {[](const PuzzleAnalysis&) {}, [](const std::string& error) { ADD_FAILURE() << error; },
+       [&] { is_delayed = true; }});
+  EXPECT_FALSE(task.is_large());
+  EXPECT_TRUE(simulator.run_until([&] { return is_delayed; }, std::chrono::hours(1)));
+  EXPECT_TRUE(task.is_large());
+}
+
+TEST(AnalysisTaskTest, ReportsItsWaitForMemory) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  Environment& environment = simulator.get_environment(0);
+  environment.memory_accountant = MemoryAccountant(1 << 20);
+  AnalysisLoad load{[] { return true; }};
+  bool is_delayed = false;
+  const AnalysisTask task(
+      environment, load, create_token_puzzle(), create_small_result(),
+      {[](const PuzzleAnalysis&) {}, [](const std::string& error) { ADD_FAILURE() << error; },
+       [&] { is_delayed = true; }});
+  ASSERT_TRUE(simulator.run_until([&] { return task.is_waiting(); }, std::chrono::hours(1)));
+  EXPECT_TRUE(is_delayed);
+}
+
 TEST(AnalysisTaskTest, FailsIfItLacksMemoryAlone) {
   std::uint64_t start_count = 0;
   EXPECT_THAT(run_analyses(2, 1 << 20, start_count),
