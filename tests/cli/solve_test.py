@@ -4,6 +4,7 @@ import csv
 import json
 import os
 import pty
+import re
 import select
 import shutil
 import signal
@@ -91,6 +92,17 @@ class ResultTest(CommandTest):
             r"Solution.*Hardest start: 93 moves",
         )
         self.assertEqual(process.stderr, "")
+
+    def test_histogram_bars_are_proportional_to_the_largest_counts(self):
+        rows = [f"{label * 2:.<32}" for label in "ABCDEFGHIJKL"] + [f"{'MM':.<12}" + "#" * 20]
+        path = self.write_file(
+            "lot.json", json.dumps({"kind": "parking", "metric": "step", "start": rows})
+        )
+        report = self.run_neroli("solve", path, "--threads", 2).stdout
+        bars = re.findall(r"^ +\d+-\d+ +([\d,]+)  (#*)", report, re.MULTILINE)
+        widths = {int(count.replace(",", "")): len(bar) for count, bar in bars}
+        self.assertGreater(36 * max(widths), 2**64)
+        self.assertEqual(widths, {count: -(-36 * count // max(widths)) for count in widths})
 
     def test_metric_option_overrides_the_file(self):
         (job,) = self.run_json("solve", HUARONG_DAO, "--metric", "step")

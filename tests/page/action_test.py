@@ -1,5 +1,7 @@
 """Submissions and other actions whose replies are slow or lost."""
 
+import json
+
 from page_case import LOTS, PageTest
 from support import HUARONG_DAO, LARGE_PUZZLE, PARKING, run_tests
 
@@ -53,6 +55,18 @@ class ActionTest(PageTest):
             browser.click_element("#submit-pack")
             browser.wait_for_text("#table-summary", "3 of 3 complete")
             self.assertEqual(len(self.list_jobs()), expected_job_count)
+
+    def test_pack_that_fills_a_batch_is_submitted_in_parts(self):
+        # Each distinct piece adds a mask to the canonical form, so a batch takes about 110 puzzles.
+        labels = [f"p{index}" for index in range(255)] + ["."]
+        start = [labels[index : index + 16] for index in range(0, 256, 16)]
+        goal = [["."] * 16] * 15 + [["."] * 15 + ["_"]]
+        line = json.dumps({"start": start, "goal": goal, "distinct": True})
+        self.browser.paste_text("#puzzle-text", f"{line}\n" * 140)
+        self.browser.wait_for_text("#submit-pack", "Solve all 140")
+        self.browser.click_element("[name=solution_only]")
+        self.browser.click_element("#submit-pack")
+        self.browser.wait_for_text("#table-summary", "140 of 140 complete")
 
     def check_slow_reply_leaves_another_job_alone(self, is_delivered):
         [first_id], [second_id] = map(self.submit_files, (PARKING, HUARONG_DAO))

@@ -51,6 +51,10 @@ class JobTest(PageTest):
         browser.wait_for_text("#job-list [aria-current]", "81 moves")
         browser.save_screenshot("job")
 
+    def test_move_list_has_the_card_notation(self):
+        self.submit_text(json.dumps({"start": ["B # .", ". . BD1"], "goal": [". . .", ". B ."]}))
+        self.browser.wait_for_text("#move-list button", "B:D1R1")
+
     def test_unsolvable_puzzle_has_no_replay(self):
         self.submit_text('start = "A#."\ngoal = "..A"')
         self.assertEqual(self.get_figures()["Optimal moves"], "unsolvable")

@@ -77,7 +77,8 @@ class OptionsTest(PageTest):
 
     def test_proven_solution_is_shown_apart_from_unfinished_counts(self):
         solution = '{"optimal_moves":1,"solution":[{"piece":"A","path":"RRD"}]}'
-        self.rewrite_replies(r"jobs/\w+$", '"state"', f'"proven_solution":{solution},"state"')
+        fields = f'"proven_solution":{solution},"card_notation":["AR2D1"]'
+        self.rewrite_replies(r"jobs/\w+$", '"state"', f'{fields},"state"')
         self.start_long_search()
         self.assertEqual(self.get_figures(), {"Optimal moves": "1"})
         self.assertEqual(self.browser.get_text("#move-list"), "1. AR2D1")

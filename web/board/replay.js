@@ -12,12 +12,11 @@ let playedCount = 0;
 let playTimer = null;
 
 // Plays `solution` on `position`, and returns its moves.
-function traceMoves(position, solution) {
-  return solution.map(({ piece, path }) => {
+function traceMoves(position, solution, captions) {
+  return solution.map(({ piece, path }, index) => {
     const offsets = [position.getOffset(piece)];
     for (const direction of path) offsets.push(position.stepPiece(piece, direction));
-    const segments = path.replace(/(.)\1*/g, (run, direction) => direction + run.length);
-    return { piece, offsets, caption: piece + segments };
+    return { piece, offsets, caption: captions[index] };
   });
 }
 
@@ -82,12 +81,12 @@ function seekPosition(count) {
   showPosition(count);
 }
 
-// Shows the start of `puzzle`, with the goal that `solution` reaches.
-export function loadReplay(puzzle, solution) {
+// Shows the start of `puzzle`, with the goal that `solution` reaches. `captions` name its moves.
+export function loadReplay(puzzle, solution, captions) {
   pauseReplay();
   board = new Board(puzzle, "Board");
   const position = new Position(puzzle);
-  moves = traceMoves(position, solution);
+  moves = traceMoves(position, solution, captions);
   const goalIndex = position.findGoalIndex();
   if (goalIndex >= 0) board.showGoal(goalIndex);
   playedCount = 0;

@@ -34,11 +34,11 @@ async function requestBatch(operation, key, items, signal) {
       timeoutMs: items.length > 1 ? BULK_TIMEOUT_MS : undefined,
       signal,
     });
-    const retryableError = entries
-      .map(({ status, error }) => error && new ApiError(status, error))
-      .find((error) => error?.isRetryable);
-    if (retryableError) throw retryableError;
-    replies.push(...entries);
+    // A full batch refuses its last entries, so the next request starts with the first of them.
+    const errors = entries.map(({ status, error }) => error && new ApiError(status, error));
+    const retryIndex = errors.findIndex((error) => error?.isRetryable);
+    if (retryIndex === 0) throw errors[0];
+    replies.push(...(retryIndex < 0 ? entries : entries.slice(0, retryIndex)));
   }
   return replies;
 }

@@ -141,7 +141,7 @@ export function watchJob(signal, jobId) {
     showProgress(job, maxDepth);
     // A proven solution never changes, so the end of the job does not interrupt its replay.
     const solution = getProvenSolution(job)?.solution ?? [];
-    if (solution.length !== replayedMoveCount) loadReplay(puzzle, solution);
+    if (solution.length !== replayedMoveCount) loadReplay(puzzle, solution, job.card_notation);
     replayedMoveCount = solution.length;
     return !isActiveJob(job);
   };
