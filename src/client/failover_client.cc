@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <random>
 #include <thread>
 #include <utility>
@@ -22,11 +23,12 @@ constexpr milliseconds kMaxBackoff{1'000};
 // working one with a probability below 1e-6.
 constexpr std::size_t kMaxAttemptsPerPass = 20;
 
-std::string get_error_message(const Response& response) {
+// Returns nullopt if the body is not a node's error.
+std::optional<std::string> find_error_message(const Response& response) {
   const Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
   const Json::json_pointer message_pointer("/error/message");
-  return body.contains(message_pointer) ? body.at(message_pointer).get<std::string>()
-                                        : fmt::format("HTTP status {}", response.status);
+  if (!body.contains(message_pointer)) return std::nullopt;
+  return body.at(message_pointer).get<std::string>();
 }
 
 }  // namespace
@@ -57,11 +59,13 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
         const Response response =
             connection_->send_request(request, extra_timeout + response_timeout);
         if (response.status / 100 == 2) return Json::parse(response.body);
-        last_failure = get_error_message(response);
+        const std::optional<std::string> message = find_error_message(response);
+        last_failure = message.value_or(fmt::format("HTTP status {}", response.status));
         if (response.status == 400 || response.status == 413) throw BadRequestError(last_failure);
         // One node can have an old token, or its address can now belong to another cluster.
         const bool is_refusal = response.status == 401 || response.status == 421;
-        if (!is_refusal && !is_retryable_status(response.status)) throw InputError(last_failure);
+        if (message && !is_refusal && !is_retryable_status(response.status))
+          throw InputError(last_failure);
         if (is_refusal && !refresh_token()) {
           refusal = last_failure;
           if (2 * ++refusal_count > access_.endpoints.size()) throw InputError(refusal);

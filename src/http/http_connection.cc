@@ -28,6 +28,8 @@ constexpr std::chrono::seconds kConnectTimeout{2};
 constexpr std::uint64_t kMaxResponseBytes = std::uint64_t{1} << 30;
 // Beast reads no more at a time than its buffer's capacity, and 512 bytes into an empty one.
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
+// Each time that this much of a response has arrived, its timeout starts again.
+constexpr std::size_t kMinProgressBytes = std::size_t{16} << 10;
 
 }  // namespace
 
@@ -44,8 +46,8 @@ class HttpConnection::Implementation {
     try {
       if (!was_open) open_connection(timeout);
       tcp_stream_.expires_after(timeout);
-      return tls_stream_ ? exchange_messages(*tls_stream_, request)
-                         : exchange_messages(tcp_stream_, request);
+      return tls_stream_ ? exchange_messages(*tls_stream_, request, timeout)
+                         : exchange_messages(tcp_stream_, request, timeout);
     } catch (const system_error& error) {
       tcp_stream_.close();
       if (was_open && error.code() != beast::error::timeout) return send_request(request, timeout);
@@ -119,7 +121,8 @@ class HttpConnection::Implementation {
   }
 
   template <typename Stream>
-  Response exchange_messages(Stream& stream, const Request& request) {
+  Response exchange_messages(Stream& stream, const Request& request,
+                             std::chrono::milliseconds timeout) {
     constexpr unsigned kHttpVersion = 11;
     http::request<http::string_body> message(
         request.method == Method::kPost ? http::verb::post : http::verb::get, request.target,
@@ -133,7 +136,13 @@ class HttpConnection::Implementation {
 
     http::response_parser<http::string_body> parser;
     parser.body_limit(kMaxResponseBytes);
-    run_operation([&](auto handler) { http::async_read(stream, buffer_, parser, handler); });
+    parser.eager(true);
+    for (std::size_t renewal_size = kMinProgressBytes; !parser.is_done();) {
+      run_operation([&](auto handler) { http::async_read_some(stream, buffer_, parser, handler); });
+      if (parser.get().body().size() < renewal_size) continue;
+      renewal_size = parser.get().body().size() + kMinProgressBytes;
+      tcp_stream_.expires_after(timeout);
+    }
     if (!parser.keep_alive()) tcp_stream_.close();
     return {.status = static_cast<int>(parser.get().result_int()),
             .body = std::move(parser.get().body())};

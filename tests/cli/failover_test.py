@@ -12,6 +12,7 @@ from support import BINARY, PARKING, CommandTest, run_tests, wait_until
 JOB_ID = "ab" * 32
 ERROR = {"error": {"code": "unavailable", "message": "scripted failure"}}
 DISCONNECT = (None, None)
+CHUNK_SIZE = 32 << 10
 
 
 def create_batch_reply(*statuses, state="queued"):
@@ -36,7 +37,9 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
         self.end_headers()
-        self.wfile.write(content)
+        for offset in range(0, len(content), CHUNK_SIZE):
+            time.sleep(test.chunk_delay_seconds)
+            self.wfile.write(content[offset : offset + CHUNK_SIZE])
 
     def log_message(self, *_):
         pass
@@ -47,7 +50,7 @@ class MockClusterCase(CommandTest):
         super().setUp()
         self.requests = []
         self.replies = []
-        self.delay_seconds = 0
+        self.delay_seconds = self.chunk_delay_seconds = 0
         self.run_neroli("cluster", "init", "--dir", "mock", "--local", 3)
         config = self.directory / "mock" / "cluster.toml"
         lines = config.read_text().splitlines()
@@ -90,6 +93,16 @@ class FailoverTest(MockClusterCase):
         self.replies = [(405, ERROR)]
         self.assertIn("scripted", self.run_neroli("submit", PARKING, expected_status=2).stderr)
         self.assertEqual(len(self.requests), 1)
+
+    def test_error_of_another_server_is_retried(self):
+        self.replies = [(404, "<h1>Not Found</h1>"), create_batch_reply(202)]
+        self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
+
+    def test_reply_that_keeps_arriving_has_no_timeout(self):
+        self.chunk_delay_seconds = 0.25
+        status, reply = create_batch_reply(202)
+        self.replies = [(status, reply | {"padding": " " * 28 * CHUNK_SIZE})]
+        self.assertEqual(self.run_neroli("submit", PARKING, "--timeout", 1).stdout, JOB_ID + "\n")
 
     def test_token_is_wrong_only_if_most_nodes_refuse_it(self):
         for status in (401, 421):
