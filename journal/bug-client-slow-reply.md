@@ -6,6 +6,8 @@
 
 **Cause.** One deadline covered the request and the whole reply.
 
-**Fix.** Every 16 KiB of a body renew the deadline. A slower trickle still times out.
+**Fix.** Every 128 KiB of a body renew the deadline. A slower reply still times out.
 
-**Test.** `test_reply_that_keeps_arriving_has_no_timeout` in `tests/cli/failover_test.py`.
+**Failed attempt.** With 16 KiB, a client stayed on one node of 100 kbit/s although the others were fast.
+
+**Tests.** `test_reply_that_keeps_arriving_has_no_timeout` and `test_node_whose_reply_is_too_slow_is_left` in `tests/cli/failover_test.py`.

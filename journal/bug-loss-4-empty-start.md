@@ -26,12 +26,12 @@ an earlier release initialized but never started counts as used, and needs `"has
 ## Nodes that no `cluster` command has seen
 
 **Fix.** A new directory has `"has_started": null`. While it does, `up` looks for evidence: `/var/lib/neroli/ID` on each
-node's host, which systemd leaves, and the file `node-ID.started`, which `neroli node` leaves beside a `cluster.toml` once it
-holds a job in another data directory. A service's directory that the ssh user may not search counts as this cluster's, and
+node's host, which systemd leaves, and the file `node-ID.started`, which `neroli node` leaves beside a `cluster.toml` if it
+uses another data directory. That file counts unless a majority has one and no node has left `node-ID.has-jobs`. A service's directory that the ssh user may not search counts as this cluster's, and
 `"has_started": false` overrides both.
 
-**Failed attempt.** The node first wrote that file at every start. `up` then refused although no job existed, which the
-script of SEC-4 showed.
+**Failed attempts.** With `node-ID.started` alone, `up` refused although no job existed, which the script of SEC-4 showed.
+With a file only at the first job, it missed the jobs that a majority on other machines had accepted.
 
 **Rejected.** Refusing every `up` after `init`, which is a documented sequence.
 
@@ -40,4 +40,4 @@ evidence that `up` could find.
 
 **Cost.** Two more ssh sessions per host in the first start after `init`. Hosts need `grep`.
 
-**Tests.** `tests/cli/service_data_test.py`; the callers of `run_unmanaged_node` in `tests/cli/launch_test.py`.
+**Tests.** `tests/cli/service_data_test.py`; the `test_up_*` cases of `ServiceTest` in `tests/cli/launch_test.py`.

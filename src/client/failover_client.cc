@@ -24,10 +24,11 @@ constexpr milliseconds kMaxBackoff{1'000};
 constexpr std::size_t kMaxAttemptsPerPass = 20;
 
 // Returns nullopt if the body is not a node's error.
-std::optional<std::string> find_error_message(const Response& response) {
-  const Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+std::optional<std::string> find_error_message(const Json& body) {
   const Json::json_pointer message_pointer("/error/message");
-  if (!body.contains(message_pointer)) return std::nullopt;
+  for (const Json::json_pointer& pointer : {Json::json_pointer("/error/code"), message_pointer}) {
+    if (!body.contains(pointer) || !body.at(pointer).is_string()) return std::nullopt;
+  }
   return body.at(message_pointer).get<std::string>();
 }
 
@@ -58,8 +59,9 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
       try {
         const Response response =
             connection_->send_request(request, extra_timeout + response_timeout);
-        if (response.status / 100 == 2) return Json::parse(response.body);
-        const std::optional<std::string> message = find_error_message(response);
+        Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+        if (response.status / 100 == 2 && !body.is_discarded()) return body;
+        const std::optional<std::string> message = find_error_message(body);
         last_failure = message.value_or(fmt::format("HTTP status {}", response.status));
         if (response.status == 400 || response.status == 413) throw BadRequestError(last_failure);
         // One node can have an old token, or its address can now belong to another cluster.

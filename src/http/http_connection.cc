@@ -29,7 +29,7 @@ constexpr std::uint64_t kMaxResponseBytes = std::uint64_t{1} << 30;
 // Beast reads no more at a time than its buffer's capacity, and 512 bytes into an empty one.
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
 // Each time that this much of a response has arrived, its timeout starts again.
-constexpr std::size_t kMinProgressBytes = std::size_t{16} << 10;
+constexpr std::size_t kMinProgressBytes = std::size_t{128} << 10;
 
 }  // namespace
 

@@ -33,7 +33,7 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         if status is None:
             self.close_connection = True
             return
-        content = json.dumps(reply).encode()
+        content = reply if isinstance(reply, bytes) else json.dumps(reply).encode()
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
         self.end_headers()
@@ -95,8 +95,17 @@ class FailoverTest(MockClusterCase):
         self.assertEqual(len(self.requests), 1)
 
     def test_error_of_another_server_is_retried(self):
-        self.replies = [(404, "<h1>Not Found</h1>"), create_batch_reply(202)]
-        self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
+        json_error = {"error": {"code": 404, "message": "Not Found"}}
+        for reply in ((404, b"<h1>Not Found</h1>"), (200, b"<h1>App</h1>"), (404, json_error)):
+            self.replies = [reply, create_batch_reply(202)]
+            self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
+
+    def test_node_whose_reply_is_too_slow_is_left(self):
+        self.chunk_delay_seconds = 1.5
+        status, reply = create_batch_reply(202)
+        self.replies = [(status, reply | {"padding": " " * 8 * CHUNK_SIZE}), (status, reply)]
+        self.run_neroli("submit", PARKING)
+        self.assertEqual(self.replies, [])
 
     def test_reply_that_keeps_arriving_has_no_timeout(self):
         self.chunk_delay_seconds = 0.25

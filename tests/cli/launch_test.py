@@ -3,6 +3,7 @@
 import fcntl
 import json
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -10,7 +11,15 @@ import tomllib
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from service_case import ServiceCase
-from support import NODE_RESOURCES, PARKING, CommandTest, find_processes, run_tests
+from support import (
+    BINARY,
+    NODE_RESOURCES,
+    PARKING,
+    CommandTest,
+    find_processes,
+    run_tests,
+    wait_until,
+)
 
 
 class UsedDirectoryTest(CommandTest):
@@ -189,6 +198,39 @@ class ServiceTest(ServiceCase):
             process.wait()
         self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
 
+    def test_process_that_replaces_a_stopping_node_gets_sigterm(self):
+        self.run_cluster("init", "--local", 1)
+        path = self.directory / "main/node-0.pid"
+        with path.open("w") as pid_file:
+            fcntl.flock(pid_file, fcntl.LOCK_EX)
+            # Both processes hold the lock, as those of a concurrent `up` would in turn.
+            first, second = (
+                self.enterContext(subprocess.Popen(["sleep", "100"], stdout=pid_file))
+                for _ in range(2)
+            )
+        self.addCleanup(first.kill)
+        self.addCleanup(second.kill)
+        path.write_text(f"{first.pid}\n")
+        command = self.enterContext(
+            subprocess.Popen([BINARY, "cluster", "down", "--dir", path.parent])
+        )
+        first.wait()
+        with path.open("r+") as pid_file:
+            pid_file.write(f"{second.pid}\n")
+        self.assertEqual(second.wait(), -signal.SIGTERM)
+        self.assertEqual(command.wait(), 0)
+
+    def test_up_does_not_replace_a_node_whose_peers_may_hold_jobs(self):
+        self.run_cluster("init", "--local", 3)
+        self.addCleanup(self.run_cluster, "down")
+        process = self.start_process(
+            "node", "--config", "main/cluster.toml", "--id", 0, "--data-dir", "data"
+        )
+        wait_until((self.directory / "main/node-0.started").exists, "the node has started")
+        process.kill()
+        process.wait()
+        self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
+
     def run_unmanaged_node(self, *client_arguments):
         """Runs one client command on a node whose data `cluster up` does not use."""
         process = self.start_process(
@@ -208,7 +250,7 @@ class ServiceTest(ServiceCase):
         self.run_cluster("init", "--local", 1)
         self.addCleanup(self.run_cluster, "down")
         self.run_unmanaged_node("solve", PARKING)
-        (self.directory / "main/node-0.started").unlink()
+        (self.directory / "main/node-0.has-jobs").unlink()
         self.run_unmanaged_node("jobs")
         self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
 

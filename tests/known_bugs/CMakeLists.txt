@@ -32,6 +32,7 @@ add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job
 add_known_bug(matrix_block_memory timing "peak RSS" matrix_block_memory.py)
 add_known_bug(stale_bare_result deterministic "verify accepts" stale_bare_result.py)
 add_known_bug(hardest_start_classes deterministic "have counts=" hardest_start_classes.py)
+add_known_bug(foreign_json_reply deterministic "prints.*ok" foreign_json_reply.py)
 add_known_bug(merged_lots deterministic "puzzle_count=1" merged_lots.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)

@@ -156,10 +156,12 @@ ExitStatus run_node(const Options& options) {
   if (options.worker_address) {
     run_worker_in_foreground(std::move(node_options));
   } else {
-    node_options.on_first_record = [&options] {
-      record_unmanaged_node(options.config_file, options.node_id, options.data_directory);
-    };
-    NodeServer(std::move(node_options)).run_in_foreground();
+    const auto record_node = std::bind_front(record_unmanaged_node, options.config_file,
+                                             options.node_id, options.data_directory);
+    node_options.on_first_record = [=] { record_node(/*has_jobs=*/true); };
+    NodeServer server(std::move(node_options));
+    record_node(/*has_jobs=*/false);
+    server.run_in_foreground();
   }
   return ExitStatus::kSuccess;
 }

@@ -15,16 +15,23 @@ namespace neroli::cli {
 namespace {
 
 constexpr std::string_view kStartMarkerSuffix = ".started";
+constexpr std::string_view kJobMarkerSuffix = ".has-jobs";
 
 bool may_have_started(const ManagedCluster& cluster) {
   const LaunchSettings& settings = cluster.settings;
   if (settings.has_started) return *settings.has_started;
   // Without the record, only nodes on this machine leave evidence in the directory.
   if (!settings.records_start && settings.uses_ssh) return true;
-  return std::ranges::any_of(list_directory_names(cluster.directory), [&](const std::string& name) {
-    return name.starts_with("node-") &&
-           (!settings.records_start || name.ends_with(kStartMarkerSuffix));
-  });
+  const auto count_node_files =
+      [names = list_directory_names(cluster.directory)](std::string_view suffix) {
+        return std::ranges::count_if(names, [&](const std::string& name) {
+          return name.starts_with("node-") && name.ends_with(suffix);
+        });
+      };
+  if (count_node_files(settings.records_start ? kJobMarkerSuffix : "") > 0) return true;
+  // Each job is on a majority, so only a majority without jobs shows that there is none.
+  const auto started_count = count_node_files(kStartMarkerSuffix);
+  return started_count > 0 && 2 * started_count <= std::ssize(cluster.config.nodes);
 }
 
 void record_start(const ManagedCluster& cluster) {
@@ -117,7 +124,7 @@ void record_running_nodes(const ManagedCluster& cluster) {
 }
 
 void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
-                           const std::filesystem::path& data_directory) {
+                           const std::filesystem::path& data_directory, bool has_jobs) {
   const std::filesystem::path path = config_file.parent_path() / fmt::format("node-{}", node_id);
   std::error_code error;
   if (equivalent(path, data_directory, error) ||
@@ -125,7 +132,8 @@ void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node
     return;
   }
   // A service's copy of the directory is read-only, so an error is ignored.
-  const std::ofstream marker(path.string().append(kStartMarkerSuffix));
+  const std::ofstream marker(
+      path.string().append(has_jobs ? kJobMarkerSuffix : kStartMarkerSuffix));
 }
 
 void check_remote_directory_change(const ManagedCluster& cluster,

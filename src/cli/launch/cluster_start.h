@@ -19,10 +19,10 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
 // Records that the directory is used if a node runs, also one that systemd has started.
 void record_running_nodes(const ManagedCluster& cluster);
 
-// Records in the directory of `config_file` that a node holds jobs which `cluster up` would not
+// Records in the directory of `config_file` that a node runs on data which `cluster up` would not
 // find. Does nothing if that is no cluster directory, or is not writable.
 void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
-                           const std::filesystem::path& data_directory);
+                           const std::filesystem::path& data_directory, bool has_jobs);
 
 // Throws InputError if the change from `previous_directory` to the remote directory of `cluster`
 // would abandon job stores or running nodes.

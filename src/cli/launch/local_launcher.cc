@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "cli/cluster_access.h"
@@ -87,14 +88,16 @@ class LocalLauncher final : public NodeLauncher {
   std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) override {
     std::vector<NodeId> running_ids(node_ids.begin(), node_ids.end());
     for (const int signal_number : {SIGTERM, SIGKILL}) {
-      for (const NodeId node_id : running_ids) {
-        const std::optional<pid_t> process_id = find_process(node_id);
-        if (!process_id) continue;
-        kill(*process_id, signal_number);
-        kill(*process_id, SIGCONT);
-      }
+      // A concurrent `cluster up` can replace a node's process between two polls.
+      std::set<pid_t> signalled_ids;
       const Clock::time_point deadline = Clock::now() + kStopTimeout;
       while (!running_ids.empty() && Clock::now() < deadline) {
+        for (const NodeId node_id : running_ids) {
+          const std::optional<pid_t> process_id = find_process(node_id);
+          if (!process_id || !signalled_ids.insert(*process_id).second) continue;
+          kill(*process_id, signal_number);
+          kill(*process_id, SIGCONT);
+        }
         std::this_thread::sleep_for(kPollInterval);
         std::erase_if(running_ids, [&](NodeId node_id) { return !find_process(node_id); });
       }

@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint64_t kPositionsPerSlice = 200'000;
 // Without one piece, a puzzle can have far more positions than its result states.
 constexpr int kMaxSmallSliceCount = 10;
+constexpr std::size_t kMaxAnalysesPerThread = 5;
 constexpr Duration kAdmissionInterval = std::chrono::milliseconds(100);
 
 }  // namespace
@@ -108,11 +109,14 @@ void AnalysisTask::finish_slice() {
   }
   if (!state_->analysis && state_->error.empty()) {
     // With solution_only, the result has no position count.
-    const int max_slice_count = result_.reachable_positions > 0 ? kMaxSmallSliceCount : 1;
-    if (is_large_ || ++slice_count_ < max_slice_count) return submit_slice();
+    const bool has_count = result_.reachable_positions > 0;
+    if (is_large_ || (has_count && ++slice_count_ < kMaxSmallSliceCount)) return submit_slice();
     is_large_ = true;
     callbacks_.on_delay();
-    if (is_exclusive_ || load_.running_count == 1) return submit_slice();
+    // One with a small position count usually ends soon, so it does not wait for a free thread.
+    const std::size_t max_running_count =
+        has_count ? kMaxAnalysesPerThread * environment_.compute_executor->get_thread_count() : 1;
+    if (is_exclusive_ || load_.running_count <= max_running_count) return submit_slice();
     release_state();
     return start_when_admitted();
   }

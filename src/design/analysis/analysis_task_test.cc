@@ -134,7 +134,9 @@ TEST(AnalysisTaskTest, BecomesLargeWithoutAPositionCount) {
 
 TEST(AnalysisTaskTest, BecomesLargeIfThePuzzleWithoutAPieceIs) {
   simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
-  AnalysisLoad load;
+  // Another analysis occupies each thread.
+  AnalysisLoad load{.running_count =
+                        simulator.get_environment(0).compute_executor->get_thread_count()};
   const std::string puzzle = serialize_puzzle(parse_puzzle(R"({
       "start": ["AA.BB", "AACBD", "EFGHI", ".FFHH", "JJKLL", "MMKNO"],
       "goal": [".....", ".....", ".....", ".....", "...AA", "...AA"]})"));
@@ -146,6 +148,7 @@ TEST(AnalysisTaskTest, BecomesLargeIfThePuzzleWithoutAPieceIs) {
   EXPECT_FALSE(task.is_large());
   EXPECT_TRUE(simulator.run_until([&] { return is_delayed; }, std::chrono::hours(1)));
   EXPECT_TRUE(task.is_large());
+  EXPECT_FALSE(task.is_waiting());
 }
 
 TEST(AnalysisTaskTest, ReportsItsWaitForMemory) {

@@ -13,6 +13,8 @@ namespace {
 
 // When the links to this many peers fail, the likelier cause is their common end.
 constexpr std::size_t kLostPeerCountToResign = 3;
+// A driver that cannot read its disk loses each copy of a trace entry that it is given.
+constexpr std::uint32_t kLostTraceEntryCountToResign = 5;
 constexpr Duration kRetryDelayStep = std::chrono::milliseconds(25);
 constexpr std::uint32_t kMaxBackoffFactor = 20;
 constexpr Duration kCapacityRetryDelay = std::chrono::seconds(30);
@@ -50,6 +52,9 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
   FailureResponse response;
   if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id) {
     response.resigns = std::exchange(has_read_corrupt_data_, true);
+  }
+  if (failure.detail() == kLostTraceEntryReason) {
+    response.resigns = ++recent_.lost_trace_entry_count >= kLostTraceEntryCountToResign;
   }
   response.resigns |=
       failure.detail() == kStarvationReason && failure.suspect_id() == node_.node_id;

@@ -16,6 +16,8 @@ namespace neroli {
 // A driver that has asked for a successor asks again after this time.
 inline constexpr Duration kResignationDelay = std::chrono::seconds(1);
 
+inline constexpr const char* kLostTraceEntryReason = "a trace entry is lost";
+
 // How a job continues after a failed attempt.
 struct FailureResponse {
   Duration retry_delay{};
@@ -62,6 +64,7 @@ class FailurePolicy {
   // The failures since the search last passed max_progress_.
   struct RecentFailures {
     std::uint32_t attempt_count = 0;
+    std::uint32_t lost_trace_entry_count = 0;
     bool has_mismatch = false;
     std::set<NodeId> lost_peer_ids;  // Links between these and the driver have failed.
     std::uint64_t first_rejected_step = ~std::uint64_t{0};

@@ -44,6 +44,17 @@ TEST_F(FailurePolicyTest, ResignsWhenLinksToThreePeersFail) {
   EXPECT_TRUE(handle_failure(wire::FAILURE_CAUSE_LINK, 3, 0).resigns);
 }
 
+TEST_F(FailurePolicyTest, ResignsIfATraceEntryKeepsGettingLost) {
+  const wire::Failure failure =
+      create_failure(wire::FAILURE_CAUSE_STOPPED, 0, 0, kLostTraceEntryReason);
+  for (const std::uint64_t progress : {1, 2}) {
+    policy.record_progress(progress);
+    for (int count = 1; count < 5; ++count)
+      EXPECT_FALSE(policy.handle_failure(failure, kStep).resigns);
+  }
+  EXPECT_TRUE(policy.handle_failure(failure, kStep).resigns);
+}
+
 TEST_F(FailurePolicyTest, DriverIsCutOffIfItReachesFewerNodesThanItMisses) {
   EXPECT_TRUE(is_driver_cut_off(/*member_count=*/4, /*unreachable_count=*/5));
   EXPECT_FALSE(is_driver_cut_off(/*member_count=*/5, /*unreachable_count=*/4));

@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "engine/algorithm/path_reconstruction.h"
 #include "engine/algorithm/search_state.h"
+#include "engine/driver/failure_policy.h"
 #include "engine/log/trace_lookup.h"
 #include "engine/protocol/search_history.h"
 
@@ -188,7 +189,7 @@ void TraceQueryRunner::finish_query(const GatherReplies& replies, int retry_coun
   } else if (!answer_.representation_error().empty()) {
     handle_representation_error_(answer_.representation_error());
   } else if (silent_ids_.empty()) {
-    report_failure(wire::FAILURE_CAUSE_STOPPED, context_->node.node_id, "a trace entry is lost");
+    report_failure(wire::FAILURE_CAUSE_STOPPED, context_->node.node_id, kLostTraceEntryReason);
   } else if (retry_count < kMaxRetryCount) {
     query_layer(retry_count + 1);
   } else {
