@@ -220,6 +220,16 @@ class ServiceTest(ServiceCase):
         self.assertEqual(second.wait(), -signal.SIGTERM)
         self.assertEqual(command.wait(), 0)
 
+    def test_down_keeps_the_pid_file_of_a_starting_node(self):
+        self.run_cluster("init", "--local", 1)
+        path = self.directory / "main/node-0.pid"
+        with path.open("w") as pid_file:
+            fcntl.flock(pid_file, fcntl.LOCK_EX)
+            self.run_cluster("down")
+            self.assertTrue(path.exists())
+        self.run_cluster("down")
+        self.assertFalse(path.exists())
+
     def test_up_does_not_replace_a_node_whose_peers_may_hold_jobs(self):
         self.run_cluster("init", "--local", 3)
         self.addCleanup(self.run_cluster, "down")

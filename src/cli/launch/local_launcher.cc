@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -43,6 +44,13 @@ bool handles_reload_signal(pid_t process_id) {
     if (word == "SigCgt:" && status >> std::hex >> mask) return (mask >> (SIGHUP - 1) & 1U) != 0;
   }
   return false;
+}
+
+// A concurrent start locks the pid file before it writes the process ID.
+void remove_unlocked_file(const std::filesystem::path& path) {
+  if (!exists(path)) return;
+  const UniqueDescriptor file = open_descriptor(path, O_RDONLY);
+  if (flock(file.get(), LOCK_SH | LOCK_NB) == 0) std::filesystem::remove(path);
 }
 
 // A node process inherits an exclusive lock on its pid file. The file is stale exactly when it is
@@ -107,7 +115,7 @@ class LocalLauncher final : public NodeLauncher {
       if (find_process(node_id)) {
         failures.push_back(fmt::format("node {} did not stop", node_id));
       } else {
-        std::filesystem::remove(get_path(node_id, ".pid"));
+        remove_unlocked_file(get_path(node_id, ".pid"));
       }
     }
     return failures;
@@ -156,6 +164,9 @@ class LocalLauncher final : public NodeLauncher {
   bool spawn_node(NodeId node_id) {
     const UniqueDescriptor pid_file = open_descriptor(get_path(node_id, ".pid"), O_RDWR | O_CREAT);
     if (flock(pid_file.get(), LOCK_EX | LOCK_NB) != 0) return false;
+    struct stat status{};
+    check_system_call(fstat(pid_file.get(), &status), "fstat");
+    if (status.st_nlink == 0) return spawn_node(node_id);  // A concurrent stop has removed it.
     check_system_call(ftruncate(pid_file.get(), 0), "ftruncate");
 
     std::vector<std::string> arguments = {get_executable_path(),
