@@ -31,7 +31,8 @@ uses another data directory. That file counts unless a majority has one and no n
 `"has_started": false` overrides both.
 
 **Failed attempts.** With `node-ID.started` alone, `up` refused although no job existed, which the script of SEC-4 showed.
-With a file only at the first job, it missed the jobs that a majority on other machines had accepted.
+With a file only at the first job, it missed the jobs that a majority on other machines had accepted. A further
+marker can make a directory count as unused again, so a command that sees a running node always sets `has_started`.
 
 **Rejected.** Refusing every `up` after `init`, which is a documented sequence.
 

@@ -241,6 +241,17 @@ class ServiceTest(ServiceCase):
         process.wait()
         self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
 
+    def test_running_node_is_recorded_beside_a_start_marker(self):
+        self.run_cluster("init", "--local", 3)
+        self.start_process("node", "--config", "main/cluster.toml", "--id", 0, "--data-dir", "data")
+        wait_until((self.directory / "main/node-0.started").exists, "the node has started")
+
+        def has_recorded_start():
+            self.get_cluster_output("status")
+            return json.loads((self.directory / "main/launch.json").read_text())["has_started"]
+
+        wait_until(has_recorded_start, "launch.json has has_started")
+
     def run_unmanaged_node(self, *client_arguments):
         """Runs one client command on a node whose data `cluster up` does not use."""
         process = self.start_process(

@@ -6,12 +6,17 @@ function(add_known_bug name kind symptom script)
   set_tests_properties(known_bug_${name} PROPERTIES LABELS ci_known_bugs TIMEOUT 180)
 endfunction()
 
+add_library(read_errors MODULE read_errors.cc)
+
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
 add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(small_successor timing "is_discarded=True" small_successor.py)
 add_known_bug(slow_conversion timing "auto_count=" slow_conversion.py)
 add_known_bug(analysis_priority timing "analysis is queued" analysis_priority.py)
+add_known_bug(analysis_starvation timing "analysis is queued" analysis_starvation.py)
+add_known_bug(read_error_retries timing "recovery_count=" read_error_retries.py)
+add_known_bug(very_slow_link timing "cluster is unavailable" very_slow_link.py)
 add_known_bug(analysis_restarts timing "has not ended" analysis_restarts.py)
 add_known_bug(suspended_driver timing "more than max_seconds" suspended_driver.py)
 add_known_bug(shared_thread_time timing "more than max_seconds" shared_thread_time.py)
@@ -35,6 +40,7 @@ add_known_bug(stale_bare_result deterministic "verify accepts" stale_bare_result
 add_known_bug(hardest_start_classes deterministic "have counts=" hardest_start_classes.py)
 add_known_bug(foreign_json_reply deterministic "prints.*ok" foreign_json_reply.py)
 add_known_bug(merged_lots deterministic "puzzle_count=1" merged_lots.py)
+add_known_bug(concurrent_down timing "pid: No such file" concurrent_down.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 

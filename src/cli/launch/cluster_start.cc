@@ -120,7 +120,8 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
 }
 
 void record_running_nodes(const ManagedCluster& cluster) {
-  if (!may_have_started(cluster) && has_running_node(cluster.config)) record_start(cluster);
+  if (cluster.settings.has_started != true && has_running_node(cluster.config))
+    record_start(cluster);
 }
 
 void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
