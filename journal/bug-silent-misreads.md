@@ -10,9 +10,6 @@
 | The `target` of a sliding puzzle's row was ignored. | Only lots read it. | It is an error, like the native key. |
 | A start and a goal became one board of twice the height. | Touching pieces merged them before the check for a goal. | That check comes first. |
 
-**Still open.** Two lots without a common label merge under `--kind parking --target` (`tests/known_bugs/merged_lots.py`).
-The same text is the documented form of one grid with a blank line.
-
 **Cost.** 0.4.0 accepted such files.
 
 **Tests.** `ChecksALeftExitLikeARightOne` and the three tests after it in `ambiguous_input_test.cc`.

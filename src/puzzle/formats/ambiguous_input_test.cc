@@ -94,6 +94,46 @@ TEST(AmbiguousGridTest, ReadsOneGridWhosePiecesABlankLineCuts) {
   EXPECT_EQ(parse_puzzle(tray, options), parse_puzzle("CC..\n.AB.\n.AB.\n....", options));
 }
 
+TEST(AmbiguousGridTest, DoesNotMergeTheGridsOfAPack) {
+  const ReadOptions lot_options{.target = "A", .kind = PuzzleKind::kParking};
+  const std::string lot = "..B.\nAAB.\n....\n....\n\n";
+  const std::string lots = lot + "...C\nXX.C\n....\n....";
+  for (const auto& [text, options] : std::vector<std::pair<std::string, ReadOptions>>{
+           {lots, {}},
+           {lots, lot_options},
+           {lots, {.target = "X"}},
+           {lots, {.kind = PuzzleKind::kSliding}},
+           {lots + "\n\nDD..\n....\n....\n....", lot_options},
+           {lots + "\n\n....", lot_options},
+           {lot + "...C\n...C\n....\n....", lot_options},
+           {lot + "...C\nXX.C>\n....\n....", {}},
+           {"ooBo\nAABo\nxooo\n\noooC\nXXoC\noxoo", lot_options},
+           {"#####\n#AA.#\n#...#\n#####\n\n#####\n#XX.#\n#...#\n#####", lot_options},
+           {"AAB\nAA.\n\nCD.\nCEE", {}},
+           {"B.\n.A\n\n.A\nC.", {}}}) {
+    EXPECT_THAT(parse_error(text, options), HasSubstr("another puzzle or the rest")) << text;
+  }
+  EXPECT_EQ(parse_puzzle_entries(lots, "lots.txt", lot_options).at(0).error.value().position,
+            TextPosition{.line = 6});
+  EXPECT_EQ(parse_puzzle(lots, {.format = PuzzleFormat::kGrid, .target = "A"}).row_count, 8);
+}
+
+TEST(AmbiguousGridTest, ReadsOneGridWhoseBlocksCannotBeAPack) {
+  for (const auto& [text, options] : std::vector<std::pair<std::string, ReadOptions>>{
+           {"......\n...B..\nAA.B..\n\n......\nCC....\n......", {.target = "A"}},
+           {"..B.\nAAB.\n....\n\n...C\n...C", {.target = "A"}},
+           {"..B.\nAAB.\n....\n....\n\nCC..", {.target = "A"}},
+           {"+---+\n|AA.>\n|...|\n\n|BB.|\n|...|\n+---+", {}},
+           {"#####\n#AA..\n#...#\n\n#BB.#\n#...#\n#####", {}},
+           {"4 3\nAA.\n...\n\nBB.\n...", {.target = "A"}},
+           {"1 2 3 4\n5 6 7 8\n\n9 10 11 12\n13 14 0 15", {}},
+           {"BAAC\nBAAC\nD.EF\n\nDGHF\nI.KJ", {}}}) {
+    std::string joined_text = text;
+    joined_text.erase(text.find("\n\n"), 1);
+    EXPECT_EQ(parse_puzzle(text, options), parse_puzzle(joined_text, options)) << text;
+  }
+}
+
 TEST(AmbiguousGridTest, AcceptsATitleWhosePhraseCannotSetAKey) {
   EXPECT_EQ(parse_error("Card 7 (target: 8 moves)\n1 2 3\n4 0 5\n7 8 6"), "");
   EXPECT_EQ(parse_error("Exit: top right\n+---+\n|RR.>\n|BB.|\n|...|\n+---+"), "");

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <ranges>
 
 #include "puzzle/formats/grid_drawing.h"
 #include "puzzle/formats/importers.h"
@@ -21,6 +22,13 @@ CellGrid read_drawing_cells(const GridDrawing& drawing) {
   CellGrid grid = parse_cell_grid("start", drawing.rows);
   translate_foreign_empty_symbols(grid);
   return grid;
+}
+
+// Removes a border of "#", or of Fogleman's "x".
+void remove_lot_frame(GridDrawing& drawing) {
+  CellGrid framed = read_drawing_cells(drawing);
+  if (!has_lower_case_labels(framed)) replace_cells(framed, "x", "#");
+  remove_wall_frame(framed, drawing);
 }
 
 // True if each label of `grid`, other than Fogleman's "o" and "x", is a vehicle.
@@ -168,9 +176,7 @@ std::optional<ImportedPuzzle> import_drawn_lot(GridDrawing drawing, const ReadOp
                                                std::vector<TextLine>& start_rows,
                                                Edge stated_exit) {
   const bool is_lot_required = options.kind || options.target || drawing.exit;
-  CellGrid framed = read_drawing_cells(drawing);
-  if (!has_lower_case_labels(framed)) replace_cells(framed, "x", "#");
-  remove_wall_frame(framed, drawing);
+  remove_lot_frame(drawing);
   CellGrid grid = read_drawing_cells(drawing);
   const LotExit exit = drawing.exit.value_or(get_default_exit(grid.row_count));
   ImportedPuzzle imported;
@@ -336,6 +342,71 @@ void check_no_touching_goal(LineBlock lines, LineBlock second, const ReadOptions
       {.line = second.front().number});
 }
 
+// A drawing without its frame of walls, if it has one.
+struct UnframedBoard {
+  GridDrawing drawing;
+  CellGrid grid;
+  std::size_t piece_count = 0;
+};
+
+std::optional<UnframedBoard> try_read_board(LineBlock lines, const ReadOptions& options) {
+  try {
+    GridDrawing drawing = parse_drawing(lines, options);
+    remove_lot_frame(drawing);
+    CellGrid grid = read_drawing_cells(drawing);
+    auto pieces = collect_labeled_cells(grid, kDrawingSymbols);
+    for (const char* symbol : {"o", "x"}) pieces.erase(symbol);
+    return UnframedBoard{std::move(drawing), std::move(grid), pieces.size()};
+  } catch (const PuzzleError&) {
+    return std::nullopt;
+  }
+}
+
+// True if `board` can be a puzzle of a pack, which must be a lot if `is_lot`.
+bool is_complete_board(const UnframedBoard& board, bool is_lot) {
+  const CellGrid& grid = board.grid;
+  if (grid.row_count < 2 || board.piece_count == 0 || !(has_cell(grid, ".") || has_cell(grid, "o")))
+    return false;
+  if (!is_lot) return true;
+  const auto has_horizontal_vehicle = [&](int row) {
+    return !list_lane_vehicles(grid, {.edge = Edge::kRight, .lane = row}).empty();
+  };
+  return can_be_lot(grid) &&
+         (board.drawing.exit || grid.row_count == grid.column_count ||
+          std::ranges::any_of(std::views::iota(0, grid.row_count), has_horizontal_vehicle));
+}
+
+// The grids of a pack also form one grid, `lines`, if they have no common label, or if the pieces
+// with a common label touch across the blank line.
+void check_no_merged_pack(LineBlock lines, std::span<const LineBlock> blocks,
+                          const ReadOptions& options) {
+  const std::optional<UnframedBoard> merged = try_read_board(lines, options);
+  if (!merged) return;
+  const bool is_lot = options.kind != PuzzleKind::kSliding && can_be_lot(merged->grid);
+  if (is_lot && merged->grid.row_count == merged->grid.column_count) return;
+  std::vector<UnframedBoard> boards;
+  std::size_t piece_count = 0;
+  for (const LineBlock block : blocks) {
+    std::optional<UnframedBoard> board = try_read_board(block, options);
+    if (!board) continue;
+    piece_count += board->piece_count;
+    if (is_complete_board(*board, is_lot)) boards.push_back(std::move(*board));
+  }
+  if (boards.size() < 2) return;
+  const bool has_common_frame = merged->drawing.has_wall_frame
+                                    ? !boards[0].drawing.has_wall_frame
+                                    : merged->drawing.rows.back().number != lines.back().number &&
+                                          trim_whitespace(lines.back().text).size() > 1;
+  const bool has_cut_piece = piece_count > merged->piece_count;
+  if (has_common_frame || (has_cut_piece && boards[0].grid.row_count != boards[1].grid.row_count))
+    return;
+  throw add_text_position(
+      make_literal_grid_error(
+          {.message = "the rows from here can be another puzzle or the rest of one grid; for "
+                      "several puzzles use a file for each, for one grid delete the blank line"}),
+      {.line = blocks[1].front().number});
+}
+
 // A title such as "exit: left" can be meant as a key, which a bare grid does not have.
 void check_no_key_in_title(std::string_view title, const CellGrid& grid,
                            const PuzzleDefinition& definition, const ReadOptions& options) {
@@ -386,6 +457,8 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
                              can_be_start_and_goal(blocks[0], blocks[1], options);
   if (is_single_grid(lines, options)) {
     if (can_have_goal) check_no_touching_goal(lines, blocks[1], options);
+    if (options.format == PuzzleFormat::kAuto && blocks.size() > 1)
+      check_no_merged_pack(lines, blocks, options);
     return {lines};
   }
   if (can_have_goal) {
