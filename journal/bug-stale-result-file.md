@@ -6,11 +6,14 @@ printed a false optimum and false counts.
 **Cause.** Nothing in a job object identified its puzzle: the ID also hashes a random key.
 
 **Fix.** A complete job has `puzzle_digest`, which both commands compare. It is computed for the reply, so no stored format
-changes. A file without it is compared with a bounded search, which covers all of a puzzle of some ten thousand positions.
+changes. A file without it is compared with a local search of up to 20 million positions. Beyond that, `verify` names the
+figures that it has not checked, and `render` solves the puzzle again.
 
-**Still open.** A file without a digest passes if the versions differ only beyond those depths
-(`tests/known_bugs/stale_bare_result.py`). Only a full search could tell, and results of 0.4.0 must stay accepted.
+**Failed attempt.** A search of only the first 500,000 moves accepted versions that differ at greater depths, and neither
+command said so.
 
-**Cost.** 35 bytes per job, and the bounded search per file without a digest. Relabeling a piece changes the digest.
+**Rejected.** A complete search in `verify`. In 0.4.0 it was documented not to search, and it would take hours for the largest jobs.
 
-**Tests.** `StaleResultTest` in `tests/cli/design_output_test.py`.
+**Cost.** 35 bytes per job. Without a digest, `verify` takes up to some seconds, and `render` as long as `solve`. Relabeling a piece changes the digest.
+
+**Tests.** `StaleResultTest` in `tests/cli/design_output_test.py`, and `ResultComparisonTest`.

@@ -39,10 +39,8 @@ std::optional<std::string> find_metric_mismatch(const Puzzle& puzzle,
 }
 
 // The moves of an earlier version of a design can be legal in `puzzle` without being optimal.
-std::optional<std::string> find_puzzle_mismatch(const Puzzle& puzzle,
-                                                const nlohmann::ordered_json& object,
-                                                const PuzzleResult& result) {
-  if (!object.contains("puzzle_digest")) return find_search_mismatch(puzzle, result);
+std::optional<std::string> find_digest_mismatch(const Puzzle& puzzle,
+                                                const nlohmann::ordered_json& object) {
   const std::string digest = format_puzzle_digest(puzzle);
   if (object.at("puzzle_digest") == digest) return std::nullopt;
   return fmt::format(
@@ -64,9 +62,10 @@ bool is_result_file(const std::string& path) {
   }
 }
 
-std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std::string& path) {
+std::optional<VerifiedResult> read_verified_result(const Puzzle& puzzle, const std::string& path) {
   const std::string text = read_file(path);
-  std::optional<PuzzleResult> result;
+  PuzzleResult result;
+  std::optional<ResultComparison> comparison;
   std::vector<std::string> violations;
   try {
     const nlohmann::ordered_json object = parse_json_text(text);
@@ -75,14 +74,17 @@ std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std
       violations.push_back(fmt::format("the job's state is {}", state));
     } else {
       result = decode_result(object.contains("result") ? object.at("result") : object);
-      violations = verify_result(puzzle, *result);
-      if (const auto cause = find_metric_mismatch(puzzle, object, *result))
+      violations = verify_result(puzzle, result);
+      if (const auto cause = find_metric_mismatch(puzzle, object, result))
         violations.push_back(*cause);
-      if (!state.empty() && !result->has_counts() && !object.contains("solution_only")) {
+      if (!state.empty() && !result.has_counts() && !object.contains("solution_only")) {
         violations.emplace_back("the counts are null, but the job does not have solution_only");
       }
       if (violations.empty()) {
-        if (const auto cause = find_puzzle_mismatch(puzzle, object, *result))
+        if (!object.contains("puzzle_digest"))
+          comparison = compare_with_local_search(puzzle, result);
+        if (const auto cause =
+                comparison ? comparison->mismatch : find_digest_mismatch(puzzle, object))
           violations.push_back(*cause);
       }
     }
@@ -92,7 +94,8 @@ std::optional<PuzzleResult> read_verified_result(const Puzzle& puzzle, const std
   for (const std::string& violation : violations) {
     print_error(fmt::format("{}: {}", path, violation));
   }
-  return violations.empty() ? result : std::nullopt;
+  if (!violations.empty()) return std::nullopt;
+  return VerifiedResult{std::move(result), std::move(comparison)};
 }
 
 }  // namespace neroli::cli

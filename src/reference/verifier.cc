@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
-#include <utility>
 
 #include "base/errors.h"
 #include "puzzle/position.h"
@@ -93,42 +91,6 @@ void check_solution(const Puzzle& puzzle, const PuzzleResult& result, Violations
   }
 }
 
-// The figures of the depths that a bounded search has completed.
-struct SearchPrefix {
-  std::vector<std::uint64_t> depth_histogram;  // Ends with 0 if no position is left.
-  std::uint64_t goal_count = 0;
-  std::optional<std::uint64_t> first_goal_depth;
-};
-
-SearchPrefix search_first_depths(const Puzzle& puzzle) {
-  // Bounds time and memory: each successor counts as if `visited` stored it.
-  constexpr std::size_t kMaxSuccessorBytes = std::size_t{48} << 20;
-  constexpr std::size_t kSetNodeBytes = 80;
-  reference::MoveGenerator generator(puzzle);
-  std::set<Position> visited{get_start_position(puzzle)};
-  std::vector<const Position*> frontier{&*visited.begin()};
-  const std::size_t max_successor_count =
-      kMaxSuccessorBytes / (kSetNodeBytes + (frontier[0]->size() * sizeof(CellIndex)));
-  std::size_t successor_count = 0;
-  SearchPrefix prefix;
-  while (true) {
-    for (const Position* position : frontier) {
-      if (generator.is_goal(*position) && prefix.goal_count++ == 0)
-        prefix.first_goal_depth = prefix.depth_histogram.size();
-    }
-    prefix.depth_histogram.push_back(frontier.size());
-    if (frontier.empty()) return prefix;
-    for (const Position* position : std::exchange(frontier, {})) {
-      generator.visit_neighbors(*position, [&](const Position& neighbor) {
-        if (++successor_count > max_successor_count) return;
-        const auto [element, is_new] = visited.insert(neighbor);
-        if (is_new) frontier.push_back(&*element);
-      });
-      if (successor_count > max_successor_count) return prefix;
-    }
-  }
-}
-
 }  // namespace
 
 std::vector<std::string> verify_result(const Puzzle& puzzle, const PuzzleResult& result) {
@@ -137,30 +99,6 @@ std::vector<std::string> verify_result(const Puzzle& puzzle, const PuzzleResult&
   check_goal_fields(puzzle, result, violations);
   check_solution(puzzle, result, violations);
   return violations;
-}
-
-std::optional<std::string> find_search_mismatch(const Puzzle& puzzle, const PuzzleResult& result) {
-  const SearchPrefix prefix = search_first_depths(puzzle);
-  if (prefix.first_goal_depth && prefix.first_goal_depth != result.optimal_moves) {
-    return fmt::format("optimal_moves is {}, but a search of this puzzle finds {}",
-                       result.optimal_moves ? std::to_string(*result.optimal_moves) : "null",
-                       *prefix.first_goal_depth);
-  }
-  if (!result.has_counts()) return std::nullopt;
-  for (std::size_t depth = 0; depth < prefix.depth_histogram.size(); ++depth) {
-    const std::uint64_t stated_count =
-        depth < result.depth_histogram.size() ? result.depth_histogram[depth] : 0;
-    if (stated_count == prefix.depth_histogram[depth]) continue;
-    return fmt::format("depth_histogram[{}] is {}, but a search of this puzzle finds {}", depth,
-                       stated_count, prefix.depth_histogram[depth]);
-  }
-  const bool is_complete = prefix.depth_histogram.back() == 0;
-  if (is_complete ? prefix.goal_count == result.goal_positions
-                  : prefix.goal_count <= result.goal_positions) {
-    return std::nullopt;
-  }
-  return fmt::format("goal_positions is {}, but a search of this puzzle finds {}{}",
-                     result.goal_positions, is_complete ? "" : "at least ", prefix.goal_count);
 }
 
 }  // namespace neroli

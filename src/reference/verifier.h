@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,9 +12,5 @@ namespace neroli {
 // `puzzle`. Returns one message per violation; none if the result passes. It does not search, so
 // it proves neither the counts nor optimality.
 std::vector<std::string> verify_result(const Puzzle& puzzle, const PuzzleResult& result);
-
-// Searches the first depths of `puzzle`, which are all depths of a small one, and describes the
-// first field of `result` that they contradict. The work is bounded and deterministic.
-std::optional<std::string> find_search_mismatch(const Puzzle& puzzle, const PuzzleResult& result);
 
 }  // namespace neroli

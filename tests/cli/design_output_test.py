@@ -143,6 +143,39 @@ class StaleResultTest(DesignTest):
         (result,) = self.run_json("reference", self.write_design(design))
         self.assert_rejected(design | {"goal": [[".A."], ["..A"]]}, result, "goal_positions is 1")
 
+    def create_stale_design(self, goal_distance):
+        """Returns a design, its bare result, and a version with a goal that is one move nearer."""
+
+        def draw_grid(distance, lanes):
+            rows = ["." * distance + "A", "#" * 32, *lanes, *[""] * (7 - len(lanes))]
+            return [row.ljust(32, ".") for row in rows]
+
+        labels = list("BCDEFGH")
+        goal = draw_grid(goal_distance, [])
+        design = {"metric": "step", "start": draw_grid(0, labels), "horizontal": labels}
+        moves = [{"piece": "A", "path": "R"}] * goal_distance
+        result = dict.fromkeys(("reachable_positions", "goal_positions", "depth_histogram"))
+        result |= {"solvable": True, "optimal_moves": goal_distance, "solution": moves}
+        nearer_goal = draw_grid(goal_distance - 2, [".B"])
+        return design | {"goal": [goal]}, result, design | {"goal": [goal, nearer_goal]}
+
+    def test_search_finds_a_nearer_goal_behind_a_million_positions(self):
+        design, result, edited_design = self.create_stale_design(19)
+        self.assert_rejected(edited_design, result, "optimal_moves is 19")
+        process = self.run_neroli("verify", self.write_design(design), "result.json")
+        self.assertIn("confirms the figures", process.stdout)
+
+    def test_no_figure_beyond_the_local_search_is_shown_as_checked(self):
+        # 24 million positions have a depth of at most 27.
+        design, result, edited_design = self.create_stale_design(28)
+        arguments = [self.write_design(edited_design), self.write_design(result, "result.json")]
+        self.assertIn("Not checked: optimal_moves", self.run_neroli("verify", *arguments).stdout)
+        process = self.run_neroli("render", *arguments, expected_status=1)
+        self.assertIn("optimal_moves is 28, but a search of this puzzle finds 27", process.stderr)
+        self.assertEqual(list(self.directory.glob("*.svg")), [])
+        self.run_neroli("render", self.write_design(design), "result.json")
+        self.assertTrue((self.directory / "design-solution.svg").exists())
+
 
 class OutputFileTest(DesignTest):
     def test_no_output_replaces_an_input(self):

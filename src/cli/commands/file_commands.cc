@@ -23,6 +23,21 @@ ParsedPuzzle read_puzzle(const Options& options) {
   return parsed;
 }
 
+std::string describe_search_coverage(const VerifiedResult& verified) {
+  const std::optional<ResultComparison>& comparison = verified.comparison;
+  if (!comparison) return "The job solved this puzzle, so its search was not repeated.";
+  if (comparison->is_complete()) return "A search of this puzzle confirms the figures.";
+  std::vector<std::string_view> figures;
+  if (comparison->is_optimum_unchecked)
+    figures.emplace_back(verified.result.solution ? "optimal_moves" : "solvable");
+  if (comparison->are_counts_unchecked) figures.emplace_back("the counts");
+  return fmt::format(
+      "Not checked: {}. The puzzle is too large to search here, and without puzzle_digest the "
+      "result can be that of another version; verify the output of `result ID --json` or "
+      "`solve --json`.",
+      fmt::join(figures, " and "));
+}
+
 }  // namespace
 
 ExitStatus run_check(const Options& options) {
@@ -68,14 +83,15 @@ ExitStatus run_reference(const Options& options) {
 }
 
 ExitStatus run_verify(const Options& options) {
-  const auto result = read_verified_result(read_puzzle(options).puzzle, options.result_path);
-  if (!result) return ExitStatus::kFailure;
-  if (result->solution) {
+  const auto verified = read_verified_result(read_puzzle(options).puzzle, options.result_path);
+  if (!verified) return ExitStatus::kFailure;
+  if (const auto& solution = verified->result.solution) {
     fmt::print("OK: {} legal moves reach the goal, and the figures are consistent.\n",
-               result->solution->size());
+               solution->size());
   } else {
     fmt::print("OK: the figures are consistent; there is no solution to replay.\n");
   }
+  fmt::print("{}\n", describe_search_coverage(*verified));
   return ExitStatus::kSuccess;
 }
 

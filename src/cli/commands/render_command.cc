@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <set>
+#include <utility>
 
 #include "base/errors.h"
 #include "cli/commands/commands.h"
@@ -40,6 +41,32 @@ void solve_cards(SolverSession& session, const std::vector<PuzzleEntry>& entries
                               reply.job.is_null() ? reply.error : describe_job_state(reply.job)));
     }
   });
+}
+
+// Sets the result of the only card from options.result_path, or prints why not. An image states
+// its figures as facts, so a job must confirm those that read_verified_result leaves unchecked.
+void load_card_result(const std::vector<PuzzleEntry>& entries, Options options,
+                      std::vector<BookletCard>& cards) {
+  if (cards.size() > 1) throw InputError("a result file applies to one puzzle, not to a pack");
+  std::optional<VerifiedResult> verified =
+      read_verified_result(cards[0].puzzle, options.result_path);
+  if (!verified) return;
+  if (verified->comparison && !verified->comparison->is_complete()) {
+    print_warning(
+        fmt::format("{}: solving the puzzle again, because the file has no puzzle_digest; "
+                    "the output of `result ID --json` or `solve --json` needs no search",
+                    options.result_path));
+    options.is_solution_only = !verified->result.has_counts();
+    SolverSession session(options);
+    solve_cards(session, entries, options, cards);
+    const std::optional<PuzzleResult> searched = std::exchange(cards[0].result, std::nullopt);
+    if (!searched) return;
+    if (const auto mismatch = find_result_mismatch(verified->result, *searched)) {
+      print_error(fmt::format("{}: {}", options.result_path, *mismatch));
+      return;
+    }
+  }
+  cards[0].result = std::move(verified->result);
 }
 
 void write_output_file(const std::filesystem::path& path, std::string_view contents) {
@@ -125,8 +152,7 @@ ExitStatus run_render(const Options& parsed_options) {
   }
 
   if (!options.result_path.empty()) {
-    if (cards.size() > 1) throw InputError("a result file applies to one puzzle, not to a pack");
-    cards[0].result = read_verified_result(cards[0].puzzle, options.result_path);
+    load_card_result(entries, options, cards);
   } else if (session) {
     solve_cards(*session, entries, options, cards);
     session.reset();
