@@ -733,6 +733,12 @@ components:
                 Only if a piece covers a gate, which `start` cannot show. It replaces the puzzle's
                 key `allowed`, and keeps the other pieces off that cell.
               additionalProperties: {type: string}
+            interchangeable:
+              type: array
+              description: >-
+                Only with `allowed`, if its masks would make distinct pieces identical. It replaces
+                the puzzle's key `interchangeable`.
+              items: {type: array, items: {type: string}}
             position:
               type: array
               description: The first cell of each piece, class by class and ascending within a class.

@@ -111,7 +111,10 @@ std::string format_hardest_start(const Puzzle& puzzle, const HardestStart& harde
       fmt::format("\nHardest start: {} moves\n  {}\n", hardest.distance_histogram.size() - 1,
                   fmt::join(format_position_rows(puzzle, anchors), "\n  "));
   if (covers_gate(puzzle, anchors)) {
-    text += "A piece covers a gate, so this start needs these masks:\n  [allowed]\n";
+    text += "A piece covers a gate, so this start needs these keys:\n";
+    if (const auto groups = list_class_groups(puzzle); !groups.empty())
+      text += fmt::format("  interchangeable = {}\n", Json(groups).dump());
+    text += "  [allowed]\n";
     for (const auto& [label, mask] : format_allowed_masks(puzzle, anchors)) {
       text +=
           fmt::format("  {} = [\"{}\"]\n", label, fmt::join(split_fields(mask, "\n"), "\", \""));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -245,6 +246,27 @@ std::map<std::string, std::string> format_allowed_masks(const Puzzle& puzzle,
     for (const Piece& piece : piece_class.pieces) masks[piece.label] = mask;
   }
   return masks;
+}
+
+bool are_rules_equal(const PieceClass& left, const PieceClass& right) {
+  return std::tie(left.shape, left.moves_horizontally, left.moves_vertically,
+                  left.is_cell_allowed) == std::tie(right.shape, right.moves_horizontally,
+                                                    right.moves_vertically, right.is_cell_allowed);
+}
+
+std::vector<std::vector<std::string>> list_class_groups(const Puzzle& puzzle) {
+  const auto has_equal_class = [&](const PieceClass& piece_class) {
+    return std::ranges::any_of(puzzle.classes, [&](const PieceClass& other) {
+      return &other != &piece_class && are_rules_equal(other, piece_class);
+    });
+  };
+  std::vector<std::vector<std::string>> groups;
+  if (std::ranges::none_of(puzzle.classes, has_equal_class)) return groups;
+  for (const PieceClass& piece_class : puzzle.classes) {
+    std::vector<std::string>& labels = groups.emplace_back();
+    for (const Piece& piece : piece_class.pieces) labels.push_back(piece.label);
+  }
+  return groups;
 }
 
 std::vector<std::string> format_goal_rows(const Puzzle& puzzle, const Goal& goal) {

@@ -75,6 +75,13 @@ bool covers_gate(const Puzzle& puzzle, const PieceAnchors& anchors);
 std::map<std::string, std::string> format_allowed_masks(const Puzzle& puzzle,
                                                         const PieceAnchors& anchors);
 
+// True if the classes have the same shape, axes and allowed cells.
+bool are_rules_equal(const PieceClass& left, const PieceClass& right);
+
+// Returns the key `interchangeable` that goes with format_allowed_masks: one list for each class.
+// It is empty unless two classes have equal rules, which those masks would make identical.
+std::vector<std::vector<std::string>> list_class_groups(const Puzzle& puzzle);
+
 // Returns the rows of a `goal` grid. A placement with several anchors is drawn on the first.
 std::vector<std::string> format_goal_rows(const Puzzle& puzzle, const Goal& goal);
 

@@ -100,7 +100,11 @@ Json encode_hardest_start(const Puzzle& puzzle, const HardestStart& hardest) {
       {"distance_histogram", hardest.distance_histogram},
       {"position", hardest.position},
       {"start", fmt::format("{}\n", fmt::join(format_position_rows(puzzle, anchors), "\n"))}};
-  if (covers_gate(puzzle, anchors)) object["allowed"] = format_allowed_masks(puzzle, anchors);
+  if (covers_gate(puzzle, anchors)) {
+    object["allowed"] = format_allowed_masks(puzzle, anchors);
+    if (const auto groups = list_class_groups(puzzle); !groups.empty())
+      object["interchangeable"] = groups;
+  }
   return object;
 }
 

@@ -37,6 +37,23 @@ class HardestStartTest(DesignTest):
         )
         self.assertEqual(next(csv.DictReader(io.StringIO(table)))["hardest_start"], "")
 
+    def test_masks_merge_no_distinct_pieces(self):
+        # The mask of `a` closes only the gate, which is closed to `b` and `c` as well.
+        design = {"start": "-T.\nab.\nc..", "goal": "...\n...\n..T", "metric": "step"}
+        design["allowed"] = {"a": ".++\n+++\n+++"}
+        path = self.write_design(design)
+        job = self.run_json("solve", path, "--hardest-start")[0]
+        report = self.run_neroli("solve", path, "--hardest-start").stdout
+        hardest = job["hardest_start"]
+        keys = {key: hardest[key] for key in hardest.keys() & {"allowed", "interchangeable"}}
+
+        path = self.write_design(design | keys | {"start": hardest["start"]})
+        result = self.run_json("reference", path)[0]
+        self.assertEqual(result["reachable_positions"], job["result"]["reachable_positions"])
+        self.assertEqual(result["optimal_moves"], hardest["optimal_moves"])
+        printed_keys = tomllib.loads(re.search(r"these keys:\n((  .*\n)+)", report)[1])
+        self.assertEqual(printed_keys["interchangeable"], keys["interchangeable"])
+
     def test_cars_stay_in_their_columns(self):
         start = ".....B\n.....B\n.C.AAD\n.C...D\n.EFFGG\n.E...."
         path = self.write_design({"kind": "parking", "start": start})

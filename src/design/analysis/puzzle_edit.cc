@@ -2,16 +2,9 @@
 
 #include <algorithm>
 #include <map>
-#include <tuple>
 #include <utility>
 
 namespace neroli {
-
-bool are_rules_equal(const PieceClass& left, const PieceClass& right) {
-  return std::tie(left.shape, left.moves_horizontally, left.moves_vertically,
-                  left.is_cell_allowed) == std::tie(right.shape, right.moves_horizontally,
-                                                    right.moves_vertically, right.is_cell_allowed);
-}
 
 std::size_t count_goal_placements(const Puzzle& puzzle, std::size_t class_index) {
   std::size_t max_count = 0;

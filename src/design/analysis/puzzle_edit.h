@@ -7,9 +7,6 @@
 
 namespace neroli {
 
-// True if the classes have the same shape, axes and allowed cells.
-bool are_rules_equal(const PieceClass& left, const PieceClass& right);
-
 // Returns the greatest number of pieces of the class that one goal places.
 std::size_t count_goal_placements(const Puzzle& puzzle, std::size_t class_index);
 
