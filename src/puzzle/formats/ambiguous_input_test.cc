@@ -34,6 +34,28 @@ TEST(AmbiguousCsvTest, ReadsARowWhoseNameLooksLikeAComment) {
               ElementsAre("# 1", "# 2", "# 3", HasSubstr("has 24 characters")));
 }
 
+TEST(AmbiguousCsvTest, IgnoresNoShortLotWithLowerCaseLabels) {
+  const std::string header = "name,board,target\n";
+  for (const std::string row : {"aab....b..rrc....c.......,r\n", "ooboooborrooooaa,r\n"}) {
+    EXPECT_THAT(summarize_entries(header + "# 1," + row), ElementsAre("# 1"));
+    EXPECT_THAT(summarize_entries("One," + row + header + "Two," + row),
+                testing::Contains(HasSubstr("header")));
+  }
+  EXPECT_THAT(summarize_entries("hello-all-of-you\n" + header + "One," + kLotLine + ",A"),
+              ElementsAre("One"));
+}
+
+TEST(AmbiguousGridTest, TakesNoTitleWithADashOrAHashForARow) {
+  for (const std::string text :
+       {"Lot-1\n..B..\n..B..\nAAC..\n..C..\n.....", "# Easy start\n1 2 3\n4 . 6\n7 5 8",
+        "Level 12 - Hard\nA B B C\nA B B C\nD . . F"}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
+  }
+  for (const std::string text : {"#abc#\n#AA.#\n#AA.#", "# top #\nA A .\nA A ."}) {
+    EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
+  }
+}
+
 TEST(AmbiguousCsvTest, RejectsAnExitColumnThatContradictsTheFrame) {
   const std::string table = "board,exit\n#####/#...#/#AA../#...#/#####,";
   EXPECT_THAT(parse_error(table + "left"), HasSubstr("the gap in the frame is at the right"));
@@ -306,6 +328,16 @@ TEST(AmbiguousCarLinesTest, TakesNoMistypedVehicleForAName) {
        {"Level 1-2-3", "1-2", "2027-01-08", "V2", "Level 12 v2", "6x6-1", "1 of 40"}) {
     EXPECT_THAT(summarize_entries("6\n0 2 h 2\n" + name + "\n6\n0 2 h 2", {}, "lots.txt"),
                 ElementsAre("lots:1", name));
+  }
+}
+
+TEST(AmbiguousCarLinesTest, TakesNoSizeForANameAboveTheVehicleCount) {
+  const std::string vehicles = "0 1 h 2\n2 0 v 2\n0 0 h 2\n0 2 h 2\n";
+  for (const std::string name : {"3 3", "3x3", "3 X 3", "3,3", "Lot 3x3"}) {
+    EXPECT_THAT(parse_error(name + "\n4\n" + vehicles), HasSubstr("the count of vehicles")) << name;
+  }
+  for (const std::string name : {"4x4", "Level 3", "3-3", "Lot 3 3"}) {
+    EXPECT_EQ(parse_error(name + "\n4\n" + vehicles), "") << name;
   }
 }
 

@@ -15,9 +15,6 @@ namespace {
 
 using LineBlock = std::span<const TextLine>;
 
-// The arrows can mark the exit in a frame of walls.
-constexpr std::string_view kDrawingSymbols = ".#-<>^";
-
 CellGrid read_drawing_cells(const GridDrawing& drawing) {
   CellGrid grid = parse_cell_grid("start", drawing.rows);
   translate_foreign_empty_symbols(grid);
@@ -29,13 +26,6 @@ void remove_lot_frame(GridDrawing& drawing) {
   CellGrid framed = read_drawing_cells(drawing);
   if (!has_lower_case_labels(framed)) replace_cells(framed, "x", "#");
   remove_wall_frame(framed, drawing);
-}
-
-// True if each label of `grid`, other than Fogleman's "o" and "x", is a vehicle.
-bool can_be_lot(const CellGrid& grid) {
-  return std::ranges::all_of(collect_labeled_cells(grid, kDrawingSymbols), [&](const auto& piece) {
-    return piece.first == "o" || piece.first == "x" || is_vehicle(piece.second, grid.column_count);
-  });
 }
 
 // True if the lines form one grid whose pieces are all connected. Grids of different puzzles reuse

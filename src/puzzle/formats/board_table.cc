@@ -20,6 +20,22 @@ std::optional<std::uint64_t> parse_stated_count(std::string_view text) {
   return count;
 }
 
+// True if `text` has the cells of a 4x4 or 5x5 lot with lower-case labels.
+bool is_short_lot(std::string_view text) {
+  if (text.size() != 16 && text.size() != 25) return false;
+  const std::size_t side = text.size() == 16 ? 4 : 5;
+  std::string rows;
+  for (std::size_t offset = 0; offset < text.size(); offset += side)
+    rows += fmt::format("{}\n", text.substr(offset, side));
+  try {
+    CellGrid grid = parse_cell_grid("start", rows);
+    translate_foreign_empty_symbols(grid);
+    return has_cell(grid, ".") && has_lower_case_labels(grid) && can_be_lot(grid);
+  } catch (const PuzzleError&) {
+    return false;
+  }
+}
+
 // Tells a board, even a mistyped one, from prose, a number and a date.
 bool can_be_board(std::string_view text) {
   constexpr std::size_t kMinCellCount = 9;
@@ -42,7 +58,7 @@ bool can_be_board(std::string_view text) {
   const auto is_vehicle_pair = [](char left, char right) {
     return left == right && left >= 'A' && left <= 'Z';
   };
-  return is_board_row(text) ||
+  return is_board_row(text) || is_short_lot(text) ||
          (text.size() >= kMinCellCount && !has_inner_whitespace(text) &&
           std::ranges::adjacent_find(text, is_vehicle_pair) != text.end() &&
           (std::ranges::count(text, '.') > 1 || contains("oo") || contains("@") || contains("--") ||

@@ -66,6 +66,14 @@ std::optional<std::int64_t> parse_board_size_line(const TextLine& line) {
   return parse_integer(trim_whitespace(line.text));
 }
 
+// Returns the size in a name such as "6", "6 6" or "Lot 6x6".
+std::optional<std::int64_t> parse_size_in_name_line(const TextLine& line) {
+  const std::vector<std::string_view> fields = split_fields(line.text, " \t,xX");
+  if (fields.size() == 2 && fields[0] == fields[1]) return parse_integer(fields[0]);
+  if (const auto size = parse_board_size_line(line)) return size;
+  return find_size_in_name(std::string(line.text));
+}
+
 // Returns the number of lines, 0 to 2, with which `lines` state a name and a board size.
 std::size_t count_heading_lines(std::span<const TextLine> lines) {
   const bool can_be_name = !is_car_line(lines[0].text) && trim_whitespace(lines[0].text) != ".";
@@ -130,7 +138,8 @@ PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const ReadOpt
     list.vehicles.push_back(parse_car_line(line, list.vehicles.size()));
   }
   if (options.format == PuzzleFormat::kAuto) {
-    if (heading_count == 2) check_size_is_no_count(list, parse_board_size_line(lines[0]), lines[1]);
+    if (heading_count == 2)
+      check_size_is_no_count(list, parse_size_in_name_line(lines[0]), lines[1]);
     if (heading_count > 0)
       check_size_is_no_count(list, options.board_size, lines[heading_count - 1]);
     infer_origin(list, PuzzleFormat::kCarLines);

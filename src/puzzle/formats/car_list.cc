@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <regex>
 
 #include "puzzle/formats/board_table.h"
 #include "puzzle/formats/csv_table.h"
@@ -19,11 +18,8 @@ const ColumnNames kOrientationColumn{"orientation", "direction"};
 const ColumnNames kLengthColumn{"length", "len", "size"};
 
 int find_board_size(const std::string& file_stem, const ReadOptions& options) {
-  static const std::regex size_pattern(R"((?:^|\D)(\d{1,2})[xX]\1(?!\d))");
   if (options.board_size) return check_board_size(*options.board_size);
-  if (std::smatch match; std::regex_search(file_stem, match, size_pattern)) {
-    return check_board_size(std::stoi(match.str(1)));
-  }
+  if (const auto size = find_size_in_name(file_stem)) return check_board_size(*size);
   throw PuzzleError({.message = "a car list does not state its board size; put it in the file "
                                 "name, as in lot-6x6.csv, or pass --board-size 6",
                      .option = "board_size"});

@@ -101,8 +101,11 @@ bool can_be_title_or_row(std::string_view line, std::span<const TextLine> rows) 
   const std::string_view last_row = find_last_cell_row(rows);
   const bool has_tokens = has_inner_whitespace(last_row);
   const RowCells cells = split_row_cells(line, has_tokens);
+  const auto is_title_cell = [](std::string_view cell) {
+    return is_piece_label(cell) || cell == "-" || cell == "#";
+  };
   if (cells.size() != split_row_cells(last_row, has_tokens).size() ||
-      !std::ranges::all_of(cells, is_piece_label)) {
+      !std::ranges::all_of(cells, is_title_cell) || !is_piece_label(cells.back())) {
     return false;
   }
   const auto has_repeated_cell = std::ranges::adjacent_find(cells) != cells.end();

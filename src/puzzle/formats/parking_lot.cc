@@ -11,6 +11,12 @@ bool is_vehicle(const std::vector<CellIndex>& cells, int column_count) {
   return shape.size() > 1 && (is_horizontal_line(shape) || is_vertical_line(shape));
 }
 
+bool can_be_lot(const CellGrid& grid) {
+  return std::ranges::all_of(collect_labeled_cells(grid, kDrawingSymbols), [&](const auto& piece) {
+    return piece.first == "o" || piece.first == "x" || is_vehicle(piece.second, grid.column_count);
+  });
+}
+
 void translate_foreign_empty_symbols(CellGrid& grid) {
   if (has_cell(grid, ".")) return;
   replace_cells(grid, "-", "_");

@@ -12,6 +12,9 @@
 
 namespace neroli {
 
+// The arrows can mark the exit in a frame of walls.
+inline constexpr std::string_view kDrawingSymbols = ".#-<>^";
+
 struct LotExit {
   Edge edge = Edge::kRight;
   int lane = 0;  // The row of a left or right exit, otherwise the column; from 0.
@@ -22,6 +25,9 @@ constexpr LotExit get_default_exit(int row_count) { return {.lane = (row_count -
 
 // True if the ascending `cells` are one straight line of at least two cells.
 bool is_vehicle(const std::vector<CellIndex>& cells, int column_count);
+
+// True if each label of `grid`, other than Fogleman's "o" and "x", is a vehicle.
+bool can_be_lot(const CellGrid& grid);
 
 // In a grid without ".", writes "." for "-" and "_", or else for "0", or else for "o".
 void translate_foreign_empty_symbols(CellGrid& grid);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <regex>
 
 #include "puzzle/formats/parking_lot.h"
 
@@ -31,6 +32,13 @@ PuzzleError make_coordinate_error(const VehicleList& list, PuzzleFormat format,
 }
 
 }  // namespace
+
+std::optional<std::int64_t> find_size_in_name(const std::string& name) {
+  static const std::regex size_pattern(R"((?:^|\D)(\d{1,2})[xX]\1(?!\d))");
+  std::smatch match;
+  if (!std::regex_search(name, match, size_pattern)) return std::nullopt;
+  return parse_integer(match.str(1));
+}
 
 int check_board_size(std::int64_t size) {
   if (size >= 2 && size <= kMaxBoardSide) return static_cast<int>(size);

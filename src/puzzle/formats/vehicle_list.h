@@ -27,7 +27,10 @@ struct VehicleList {
   std::string target{};
 };
 
-// All functions throw PuzzleError.
+// Returns N if `name` has "NxN".
+std::optional<std::int64_t> find_size_in_name(const std::string& name);
+
+// The following functions throw PuzzleError.
 
 int check_board_size(std::int64_t size);
 
