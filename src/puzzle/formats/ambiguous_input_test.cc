@@ -99,6 +99,20 @@ TEST(AmbiguousGridTest, RejectsAVehicleWithTheLabelOfAnEmptyCell) {
               HasSubstr("0 can be a vehicle"));
 }
 
+TEST(AmbiguousLineTest, RejectsAVehicleOBesideAnySymbolForEmptyCells) {
+  for (const char symbol : {'-', '_', '0'}) {
+    std::string line = "..o.....o...XXo.....................";
+    std::ranges::replace(line, '.', symbol);
+    EXPECT_THAT(parse_error(line), HasSubstr("o can be a vehicle")) << line;
+  }
+}
+
+TEST(AmbiguousLineTest, RejectsAFrameWithoutCorners) {
+  const std::string line = ".####.#..B.##AAB..#....##....#.####.";
+  EXPECT_THAT(parse_error(line), HasSubstr("can be a frame"));
+  EXPECT_EQ(parse_error(line, {.format = PuzzleFormat::kFogleman}), "");
+}
+
 TEST(AmbiguousGridTest, DoesNotMergeAStartAndAGoalWhosePiecesTouch) {
   EXPECT_THAT(parse_error("a..b\ncTTd\ncTTd\n\n.TT.\n.TT.\n...."), HasSubstr("can be a goal"));
   EXPECT_EQ(parse_puzzle("......\n...B..\nAA.B..\n\n......\n......\n......"),

@@ -142,17 +142,7 @@ void check_open_exit(const CellGrid& grid, Edge edge, const std::string& target)
 
 // Walls along most of each side are more likely an irregular frame than cells of the lot.
 void check_no_partial_frame(const CellGrid& grid) {
-  const auto is_walled = [&](int first_cell, int stride, int cell_count) {
-    int wall_count = 0;
-    for (int index = 1; index < cell_count - 1; ++index) {
-      wall_count += grid.cells[first_cell + (index * stride)] == "#" ? 1 : 0;
-    }
-    return 2 * wall_count > cell_count - 2 && wall_count > 1;
-  };
-  const int width = grid.column_count;
-  const int height = grid.row_count;
-  if (is_walled(0, 1, width) && is_walled((height - 1) * width, 1, width) &&
-      is_walled(0, width, height) && is_walled(width - 1, width, height)) {
+  if (has_partial_frame(grid)) {
     throw make_literal_grid_error(
         {.key = "start",
          .message = "the outer walls can be a frame or cells of the lot; for a frame, close all "

@@ -86,7 +86,7 @@ bool can_be_line_target(const CellGrid& grid, const std::string& label,
          is_vehicle(collect_labeled_cells(grid, ".#").at(label), grid.column_count);
 }
 
-// Beside "." for the empty cells, one straight line of "o" can also be a vehicle.
+// Beside another symbol for the empty cells, one straight line of "o" can also be a vehicle.
 void check_no_vehicle_o(const CellGrid& grid, const ReadOptions& options) {
   if (options.format == PuzzleFormat::kFogleman || options.format == PuzzleFormat::kThinkFun ||
       !has_cell(grid, ".") || !has_cell(grid, "o") || has_lower_case_labels(grid) ||
@@ -113,9 +113,9 @@ CellGrid read_parking_board(const TextLine& line, const ReadOptions& options,
                       fmt::format("the board has {} rows, the limit is {}", side, kMaxBoardSide));
   }
   CellGrid grid = split_board(line, static_cast<int>(side), start_rows);
-  check_no_vehicle_o(grid, options);
   check_no_vehicle_zero(grid);
   translate_foreign_empty_symbols(grid);
+  check_no_vehicle_o(grid, options);
   if (!has_lower_case_labels(grid)) {
     for (const auto& [label, symbol] : {std::pair("o", "."), std::pair("x", "#")}) {
       if (!can_be_line_target(grid, label, options)) replace_cells(grid, label, symbol);
@@ -157,7 +157,7 @@ void check_no_wall_frame(const CellGrid& grid, PuzzleFormat format) {
     const bool is_border = cell / grid.row_count % last == 0 || cell % grid.row_count % last == 0;
     if (is_border && grid.cells[cell] != "#") ++gap_count;
   }
-  if (gap_count > 1) return;
+  if (gap_count > 1 && !has_partial_frame(grid)) return;
   const std::string name(get_format_name(format));
   throw PuzzleError(
       {.message =

@@ -17,6 +17,20 @@ bool can_be_lot(const CellGrid& grid) {
   });
 }
 
+bool has_partial_frame(const CellGrid& grid) {
+  const auto is_walled = [&](int first_cell, int stride, int cell_count) {
+    int wall_count = 0;
+    for (int index = 1; index < cell_count - 1; ++index) {
+      wall_count += grid.cells[first_cell + (index * stride)] == "#" ? 1 : 0;
+    }
+    return 2 * wall_count > cell_count - 2 && wall_count > 1;
+  };
+  const int width = grid.column_count;
+  const int height = grid.row_count;
+  return is_walled(0, 1, width) && is_walled((height - 1) * width, 1, width) &&
+         is_walled(0, width, height) && is_walled(width - 1, width, height);
+}
+
 void translate_foreign_empty_symbols(CellGrid& grid) {
   if (has_cell(grid, ".")) return;
   replace_cells(grid, "-", "_");

@@ -29,6 +29,9 @@ bool is_vehicle(const std::vector<CellIndex>& cells, int column_count);
 // True if each label of `grid`, other than Fogleman's "o" and "x", is a vehicle.
 bool can_be_lot(const CellGrid& grid);
 
+// True if walls cover most of each side of `grid`, its corners aside.
+bool has_partial_frame(const CellGrid& grid);
+
 // In a grid without ".", writes "." for "-" and "_", or else for "0", or else for "o".
 void translate_foreign_empty_symbols(CellGrid& grid);
 // Throws if the untranslated `grid` can be a lot with a vehicle "0" and with "o" for empty cells.
