@@ -13,6 +13,9 @@ removes SQLite's journal files.
 A third model passed the check with `out/../lots.txt`, where `out` did not exist yet, and made that removal delete an input named
 `spring-journal`. The output is now resolved first, and the journal files are checked too.
 
+A model that tested the unreleased 0.4.1 found that an SVG path could still be a link to an input. `render` now checks
+those paths too (`test_no_image_replaces_an_input`).
+
 **Cost.** None.
 
 **Tests.** `OutputFileTest` in `tests/cli/design_output_test.py`.

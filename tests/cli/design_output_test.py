@@ -208,6 +208,17 @@ class OutputFileTest(DesignTest):
                 self.assertIn("is also an input", process.stderr)
                 self.assertEqual(pack.read_text(), text)
 
+    def test_no_image_replaces_an_input(self):
+        design = self.write_design(WALLED_DESIGN)
+        text = design.read_text()
+        for suffix in ("start", "solution", "histogram"):
+            link = self.directory / f"design-{suffix}.svg"
+            link.symlink_to(design)
+            process = self.run_neroli("render", design, expected_status=2)
+            self.assertIn("is also an input", process.stderr)
+            self.assertEqual(design.read_text(), text)
+            link.unlink()
+
     def test_hints_remove_no_input_that_is_named_like_a_journal(self):
         pack = self.write_design({"start": "A."}, "spring-journal")
         self.run_neroli("hints", pack, "-o", "spring", expected_status=2)

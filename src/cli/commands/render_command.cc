@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <set>
 #include <utility>
@@ -103,11 +104,30 @@ void remove_rendered_image(const std::string& path) {
   if (error) throw InputError(fmt::format("cannot remove {}: {}", path, error.message()));
 }
 
-void write_card_images(const BookletCard& card, const std::string& path_prefix) {
+// The paths of the start, the solution and the histogram.
+using ImagePaths = std::array<std::string, 3>;
+
+// Returns the paths for each entry. Throws InputError if one leads to an input.
+std::vector<ImagePaths> choose_image_paths(const std::vector<PuzzleEntry>& entries,
+                                           const Options& options) {
+  std::vector<ImagePaths> paths;
+  std::set<std::string> used_stems;
+  for (const PuzzleEntry& entry : entries) {
+    const std::string prefix = std::filesystem::path(options.output_path) /
+                               choose_image_stem(entry, entries.size() == 1, used_stems);
+    paths.push_back({prefix + "-start.svg", prefix + "-solution.svg", prefix + "-histogram.svg"});
+    for (const std::string& path : paths.back()) {
+      // The check lists each input directory, so it skips the files that cannot be inputs.
+      const std::string contents = read_existing_image(path);
+      if (!contents.empty() && !is_rendered_svg(contents)) check_output_is_no_input(options, path);
+    }
+  }
+  return paths;
+}
+
+void write_card_images(const BookletCard& card, const ImagePaths& paths) {
   const auto& [puzzle, result] = card;
-  const std::string start_path = path_prefix + "-start.svg";
-  const std::string solution_path = path_prefix + "-solution.svg";
-  const std::string histogram_path = path_prefix + "-histogram.svg";
+  const auto& [start_path, solution_path, histogram_path] = paths;
   const std::string start_image = render_start_svg(puzzle);
   const bool has_solution = result && result->solution;
   const bool has_histogram = result && !result->depth_histogram.empty();
@@ -150,6 +170,9 @@ ExitStatus run_render(const Options& parsed_options) {
   for (const auto& directory : {output_directory, options.booklet_path.parent_path()}) {
     if (!directory.empty()) create_output_directory(directory);
   }
+  std::vector<ImagePaths> image_paths;
+  if (options.booklet_path.empty() || !output_directory.empty())
+    image_paths = choose_image_paths(entries, options);
 
   if (!options.result_path.empty()) {
     load_card_result(entries, options, cards);
@@ -163,13 +186,8 @@ ExitStatus run_render(const Options& parsed_options) {
   }
 
   if (!options.booklet_path.empty()) write_booklet_file(cards, options);
-  if (options.booklet_path.empty() || !output_directory.empty()) {
-    std::set<std::string> used_stems;
-    for (std::size_t index = 0; index < cards.size(); ++index) {
-      const std::string stem = choose_image_stem(entries[index], cards.size() == 1, used_stems);
-      write_card_images(cards[index], output_directory / stem);
-    }
-  }
+  for (std::size_t index = 0; index < image_paths.size(); ++index)
+    write_card_images(cards[index], image_paths[index]);
   return ExitStatus::kSuccess;
 }
 
