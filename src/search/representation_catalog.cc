@@ -258,6 +258,13 @@ const Representation& RepresentationCatalog::get_representation(RepresentationCh
   return *representation;
 }
 
+std::vector<OwnedRun> RepresentationCatalog::split_run(RepresentationChoice choice, const Run& run,
+                                                       const PartitionMap& partition_map) {
+  return choice.kind == RepresentationKind::kMatrices
+             ? split_record_run(run, partition_map)
+             : get_representation(choice, {}).split_run(run, partition_map);
+}
+
 const std::shared_ptr<const PositionSpace>& RepresentationCatalog::get_weighted_space() {
   std::call_once(weighted_space_flag_,
                  [this] { weighted_space_ = create_weighted_space(puzzle_); });

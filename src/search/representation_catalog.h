@@ -9,6 +9,7 @@
 #include <optional>
 #include <span>
 #include <stop_token>
+#include <vector>
 #include "base/memory_accountant.h"
 #include "puzzle/representation_kind.h"
 #include "search/moves/position_space.h"
@@ -89,6 +90,11 @@ class RepresentationCatalog {
   // The result lives as long as any pin. Throws RepresentationError.
   const Representation& get_representation(RepresentationChoice choice,
                                            const std::stop_token& stop_token);
+
+  // Equals Representation::split_run, but builds no matrix plan, so a node that cannot hold the
+  // plan can still send its runs on. The caller must hold a pin.
+  std::vector<OwnedRun> split_run(RepresentationChoice choice, const Run& run,
+                                  const PartitionMap& partition_map);
 
   // Counts the tables that a step of `representation` has added toward the budget.
   void charge_growing_tables(const Representation& representation);

@@ -37,6 +37,55 @@ void expect_no_repeated_work(LargeJob& job, NodeId node_id) {
   EXPECT_EQ(outcome.statistics.positions_expanded, outcome.result.reachable_positions);
 }
 
+// The nodes of `small_ids` hold runs, but not the matrix plan of get_large_job_puzzle().
+Scenario create_unequal_scenario(const std::vector<NodeId>& small_ids) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  for (const NodeId node_id : small_ids) scenario.memory_capacities[node_id] = 100'000;
+  return scenario;
+}
+
+TEST(PlannedStopTest, MatricesPassOverANodeThatCannotHoldThem) {
+  for (const NodeId small_id : {1, 2}) {
+    SCOPED_TRACE(testing::Message() << "small_id=" << small_id);
+    LargeJob job(create_unequal_scenario({small_id}), get_large_job_puzzle());
+    job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+    job.wait_for_depth(0, kFaultDepth);
+    terminate_nodes(job, {0});
+    expect_no_repeated_work(job, small_id);
+  }
+}
+
+TEST(PlannedStopTest, ForcedMatricesWaitForTheOnlyNodeThatCanHoldThem) {
+  for (const Duration downtime : {1s, 200s}) {
+    SCOPED_TRACE(testing::Message() << "downtime_seconds=" << downtime / 1s);
+    LargeJob job(create_unequal_scenario({1, 2}), get_large_job_puzzle());
+    job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+    job.wait_for_depth(0, kFaultDepth);
+    terminate_nodes(job, {0});
+    job.cluster.simulator.run_for(downtime);
+    job.cluster.simulator.start_node(0);
+    const Job ended = job.wait_for_end(1);
+    ASSERT_TRUE(ended.outcome) << ended.error;
+    EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
+    EXPECT_EQ(ended.outcome->statistics.positions_expanded,
+              ended.outcome->result.reachable_positions);
+  }
+}
+
+TEST(PlannedStopTest, AutoFallsBackOnlyIfTheOnlyLargeNodeStaysDown) {
+  for (const bool is_restarted : {true, false}) {
+    SCOPED_TRACE(testing::Message() << "is_restarted=" << is_restarted);
+    Scenario scenario = create_unequal_scenario({1, 2});
+    scenario.tuning.conversion_depth = 2;
+    RunningJob job(scenario, 2 * kFaultDepth);
+    terminate_nodes(job, {0});
+    job.simulator.run_for(10s);
+    if (is_restarted) job.simulator.start_node(0);
+    EXPECT_EQ(job.verify_result(1).representation,
+              is_restarted ? RepresentationKind::kMatrices : RepresentationKind::kPositions);
+  }
+}
+
 TEST(PlannedStopTest, AllNodesStopAtOnceAlthoughAWorkerStays) {
   Scenario scenario = create_long_job_scenario(4, 1);
   scenario.options.worker_count = 1;

@@ -176,6 +176,11 @@ bool exceeds_position_limit(const wire::SearchState& state, const wire::RoundSum
          get_position_limit(options.max_positions());
 }
 
+void apply_choice(wire::SearchState& state, const wire::RoundSummary& summary) {
+  state.set_representation_id(summary.representation_id());
+  state.set_min_capacity_bytes(summary.min_capacity_bytes());
+}
+
 void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
                  const AttemptContext& context) {
   const bool has_next_depth = complete_depth(state, summary, context);
@@ -187,7 +192,7 @@ void finish_step(wire::SearchState& state, const wire::RoundSummary& summary,
     end_exhausted_search(state, context);
   } else if (summary.representation_id() != 0) {
     record_probe("engine.convert_representation");
-    state.set_representation_id(summary.representation_id());
+    apply_choice(state, summary);
     state.set_action(wire::ROUND_ACTION_CONVERT);
   } else {
     schedule_trace_layer(state, summary, context);
@@ -317,9 +322,7 @@ void advance_state(wire::SearchState& state, const wire::RoundSummary& summary,
   } else if (state.action() == wire::ROUND_ACTION_STEP) {
     finish_step(state, summary, context);
   } else {
-    if (state.action() == wire::ROUND_ACTION_START) {
-      state.set_representation_id(summary.representation_id());
-    }
+    if (state.action() == wire::ROUND_ACTION_START) apply_choice(state, summary);
     state.set_action(wire::ROUND_ACTION_STEP);
   }
   record_step(state);
@@ -336,6 +339,7 @@ void request_checkpoint(wire::SearchState& state) {
 void abandon_conversion(wire::SearchState& state, std::uint64_t branch_id) {
   record_probe("engine.abandon_conversion");
   state.set_representation_id(get_input_representation_id(state, state.step()));
+  state.clear_min_capacity_bytes();
   state.set_action(wire::ROUND_ACTION_STEP);
   branch_history(state, branch_id);
   request_checkpoint(state);

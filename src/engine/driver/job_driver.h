@@ -83,6 +83,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Returns true if a node with more memory can have chosen the representation, and the invitation
   // must therefore be repeated.
   bool raise_node_capacity(const InviteReplies& replies);
+  // Returns true if a selected member cannot hold the matrices of the newest state, and the job is
+  // therefore handed over or the invitation repeated.
+  bool reject_small_members(const RecoveryInput& input);
   void resume_search(RecoveryPlan plan);
   void start_at_depth_zero(std::uint64_t epoch);
   void start_replay(const wire::Join& join);

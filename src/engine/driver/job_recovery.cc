@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/probe.h"
@@ -149,6 +150,32 @@ bool JobDriver::raise_node_capacity(const InviteReplies& replies) {
   return max_node_capacity_bytes_ > attempt_->member->get_invite().driver_capacity_bytes();
 }
 
+bool JobDriver::reject_small_members(const RecoveryInput& input) {
+  const std::uint64_t min_capacity_bytes = find_min_capacity(input);
+  const auto is_too_small = [&](NodeId node_id) {
+    return input.replies.at(node_id).capacity_bytes() < min_capacity_bytes;
+  };
+  if (!is_too_small(environment_.node_id)) {
+    const auto members = std::span(input.members).first(input.members.size() - input.leaver_count);
+    if (std::ranges::none_of(members, is_too_small, &wire::MemberId::node_id)) return false;
+    state_.set_min_capacity_bytes(min_capacity_bytes);
+    schedule_recovery({});
+    return true;
+  }
+  for (const auto& [node_id, reply] : input.replies) {
+    if (is_too_small(node_id) || reply.is_leaving() || !host_.is_node_ready(node_id)) continue;
+    apply_response({.retry_delay = kResignationDelay, .hands_over = true});
+    return true;
+  }
+  // A job that forces matrices must wait for a larger node, rather than fail at this one's limit.
+  if (request_.options.representation == RepresentationKind::kAuto ||
+      max_node_capacity_bytes_ >= min_capacity_bytes)
+    return false;
+  max_node_capacity_bytes_ = min_capacity_bytes;
+  schedule_recovery({});
+  return true;
+}
+
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
   if (declines_to_drive(selection)) return;
@@ -164,6 +191,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .representation_kind = static_cast<std::uint32_t>(representation_),
                       .is_solution_known = !solution_keys_.empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step()};
+  if (reject_small_members(input)) return;
   const auto plan = std::make_shared<RecoveryPlan>();
   environment_.compute_executor->submit_short_work(
       [plan, input = std::move(input), node = node_.get_resources()]() mutable {

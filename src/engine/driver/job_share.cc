@@ -72,8 +72,10 @@ void JobDriver::wait_for_share(std::function<void()> action) {
 // A node that cannot hold the search's tables stays out, and no later choice exceeds a member.
 void JobDriver::update_memory_requirements() {
   RepresentationCatalog& catalog = attempt_->member->get_context()->prepared->catalog;
+  const std::uint64_t own_capacity_bytes = environment_.memory_accountant.get_capacity_bytes();
   attempt_->selector->set_min_capacity(
-      state_.representation_id() == 0 ? 0 : catalog.compute_min_capacity_bytes());
+      std::max(std::min(state_.min_capacity_bytes(), own_capacity_bytes),
+               state_.representation_id() == 0 ? 0 : catalog.compute_min_capacity_bytes()));
   catalog.set_member_capacity(attempt_->selector->get_member_capacity());
   catalog.set_has_share(share_.get_share() && !share_.is_share_empty());
 }

@@ -35,6 +35,9 @@ struct RecoveryPlan {
   Duration max_delay{};
 };
 
+// Returns SearchState.min_capacity_bytes of the newest state, or 0 if there is none.
+std::uint64_t find_min_capacity(const RecoveryInput& input);
+
 // Chooses the newest state whose input the members can restore. Takes time in proportion to the
 // listed entries.
 RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node);

@@ -192,6 +192,13 @@ std::uint64_t estimate_position_limit(const RoundInput& input,
   return std::min(limit, 2 * std::reduce(histogram.begin(), histogram.end()));
 }
 
+void report_choice(RepresentationChoice choice, RepresentationCatalog& catalog,
+                   wire::RoundSummary& summary) {
+  summary.set_representation_id(choice.encode_id());
+  if (choice.kind == RepresentationKind::kMatrices)
+    summary.set_min_capacity_bytes(catalog.compute_min_capacity_bytes());
+}
+
 void run_task(const RoundInput& input, const StartTask& task, TaskResult& result) {
   PreparedPuzzle& puzzle = *input.context->prepared;
   const RepresentationChoice choice =
@@ -199,7 +206,7 @@ void run_task(const RoundInput& input, const StartTask& task, TaskResult& result
           ? RepresentationChoice::decode_id(input.representation_id)
           : puzzle.catalog.choose_first(task.kind, estimate_position_limit(input, {}),
                                         task.machine_count, input.context->stopper.get_token());
-  result.summary.set_representation_id(choice.encode_id());
+  report_choice(choice, puzzle.catalog, result.summary);
   write_runs(puzzle.get_representation(choice.encode_id())
                  .encode_keys(kCandidateRole, puzzle.space->get_start_key(), *input.output_map),
              kCandidateRole, input, result);
@@ -220,7 +227,7 @@ void run_task(const RoundInput& input, const ChoiceTask& task, TaskResult& resul
                 task.histogram, estimate_position_limit(input, task.histogram), task.machine_count,
                 input.finds_smallest_goal && !input.context->puzzle.goals.empty(), stop_token);
   if (choice == RepresentationChoice()) return;
-  result.summary.set_representation_id(choice.encode_id());
+  report_choice(choice, catalog, result.summary);
   const LoadProfile table_loads =
       sample_table_loads(catalog.get_representation(choice, stop_token));
   const std::span<const KeyWord> samples = table_loads.list_samples({});
@@ -261,8 +268,8 @@ void execute_transfer(const RoundInput& input, const Transfer& transfer, TaskRes
     std::vector<OwnedRun> parts =
         transfer.tag >= kFirstCopyTag
             ? std::vector<OwnedRun>(1, {map.owners.front(), run})
-            : input.context->prepared->get_representation(transfer.representation_id)
-                  .split_run(run, map);
+            : input.context->prepared->catalog.split_run(
+                  RepresentationChoice::decode_id(transfer.representation_id), run, map);
     for (OwnedRun& part : parts) {
       if (part.owner != kNoOwner) route_run(std::move(part), role, input, result);
     }
