@@ -49,6 +49,36 @@ TEST(RecoveryTest, DropsEntriesThatTheirHolderCannotRead) {
   EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 25) << "the job has waited for capacity";
 }
 
+TEST(RecoveryTest, ReadErrorsOfOneNodeCostAtMostTwoRecoveries) {
+  for (const NodeId faulty_id : {0, 1}) {
+    for (const std::size_t node_count : {2, 3, 5}) {
+      SCOPED_TRACE(testing::Message() << "faulty_id=" << faulty_id << " node_count=" << node_count);
+      // Only the solution trace reads the disks, and its entries have no copies.
+      Scenario scenario = create_long_job_scenario(node_count, 1);
+      scenario.tuning.min_checkpoint_interval = 1h;
+      scenario.tuning.snapshot_interval = 1h;
+      RunningJob job(scenario);
+      job.simulator.get_disk(faulty_id).set_read_failing(true);
+      EXPECT_LE(job.verify_result(0).recoveries, 2);
+      EXPECT_EQ(job.count_probes("handover_after_resignation"), faulty_id == 0 ? 1 : 0);
+      EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+    }
+  }
+}
+
+TEST(RecoveryTest, JobFailsWhenNoDiskIsReadable) {
+  for (const std::size_t node_count : {1, 3}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    Scenario scenario = create_long_job_scenario(node_count, 1);
+    scenario.tuning.solo_snapshot_interval = 1ms;
+    RunningJob job(scenario);
+    for (NodeId node_id = 0; node_id < node_count; ++node_id)
+      job.simulator.get_disk(node_id).set_read_failing(true);
+    const Job ended = job.wait_for_end(0);
+    EXPECT_NE(ended.error.find("the simulated read fails"), std::string::npos) << ended.error;
+  }
+}
+
 TEST(RecoveryTest, KeepsItsProgressUnderACrashEveryFiveSeconds) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);

@@ -189,7 +189,9 @@ void TraceQueryRunner::finish_query(const GatherReplies& replies, int retry_coun
   } else if (!answer_.representation_error().empty()) {
     handle_representation_error_(answer_.representation_error());
   } else if (silent_ids_.empty()) {
-    report_failure(wire::FAILURE_CAUSE_STOPPED, context_->node.node_id, kLostTraceEntryReason);
+    // A node counts its own read errors, so they must not make the driver resign.
+    report_failure(wire::FAILURE_CAUSE_STOPPED, context_->node.node_id,
+                   answer_.read_error().empty() ? kLostTraceEntryReason : answer_.read_error());
   } else if (retry_count < kMaxRetryCount) {
     query_layer(retry_count + 1);
   } else {

@@ -186,10 +186,10 @@ bool CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
   part->set_sequence(transfer->reply_count + transfer->unanswered_parts.size());
   transfer->unanswered_parts.push_back(
       {environment_.clock->get_time(), node_.memory_accountant.charge_bytes(byte_count)});
-  const auto is_readable = std::make_shared<bool>();
+  const auto failure = std::make_shared<std::optional<wire::Failure>>();
   environment_.file_executor->submit_work(
-      [part, is_readable, fragments = std::move(fragments)]() mutable {
-        *is_readable = !capture_failure([&] {
+      [part, failure, fragments = std::move(fragments)]() mutable {
+        *failure = capture_failure([&] {
           for (const Fragment& fragment : std::exchange(fragments, {})) {
             wire::EntryFragment& encoded = *part->add_fragments();
             encoded.set_index(fragment.index);
@@ -201,11 +201,13 @@ bool CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
         });
       },
       [this, weak_self = weak_from_this(), weak_transfer = std::weak_ptr(transfer), part,
-       is_readable] {
+       failure] {
         const std::shared_ptr<CopySender> self = weak_self.lock();
         const std::shared_ptr<Transfer> current = weak_transfer.lock();
         if (!self || !current) return;
-        if (*is_readable) return send_message(*current, std::move(*part));
+        if (!*failure) return send_message(*current, std::move(*part));
+        if ((*failure)->cause() == wire::FAILURE_CAUSE_DISK)
+          log_->record_read_error((*failure)->detail());
         if (const EntryPointer& entry = current->entries[part->fragments().rbegin()->index()])
           log_->remove_damaged_entries(*entry);
         end_transfer(current->receiver);

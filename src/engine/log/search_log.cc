@@ -326,6 +326,19 @@ void SearchLog::remove_damaged_entries(const LogEntry& damaged) {
   remove_entries(is_damaged);
 }
 
+void SearchLog::record_read_error(const std::string& detail) {
+  StorageFailures& failures = counters_->storage_failures;
+  ++failures.read_error_count;
+  if (!failures.is_disk_unreadable() || !failures.detail.empty()) return;
+  record_probe("engine.unreadable_disk");
+  failures.detail = detail;
+  ++failures.count;
+}
+
+void SearchLog::remove_written_entries() {
+  remove_entries([](const LogEntry& entry) { return entry.content.file != nullptr; });
+}
+
 void SearchLog::remove_all_entries() {
   output_file_ = nullptr;
   trace_file_ = nullptr;

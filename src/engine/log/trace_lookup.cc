@@ -27,7 +27,10 @@ EntryList find_trace_keys(const EntryList& entries, const wire::TraceLayer& laye
         reply.set_representation_error(error.what());
       }
     };
-    if (capture_failure(search_entry)) unreadable_entries.push_back(entry);
+    const std::optional<wire::Failure> failure = capture_failure(search_entry);
+    if (!failure) continue;
+    unreadable_entries.push_back(entry);
+    if (failure->cause() == wire::FAILURE_CAUSE_DISK) reply.set_read_error(failure->detail());
   }
   return unreadable_entries;
 }

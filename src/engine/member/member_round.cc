@@ -144,7 +144,10 @@ void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTa
 // The next attempt would otherwise fail in the same way.
 void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failure& failure) {
   const auto* transfer = std::get_if<TransferTask>(&task);
-  if (failure.cause() == wire::FAILURE_CAUSE_DISK && transfer != nullptr) log_.remove_all_entries();
+  if (failure.cause() == wire::FAILURE_CAUSE_DISK && transfer != nullptr) {
+    log_.record_read_error(failure.detail());
+    log_.remove_all_entries();
+  }
   if (failure.cause() != wire::FAILURE_CAUSE_CORRUPT) return;
   const EntryPointer entry = transfer != nullptr ? transfer->transfers.back().entry : nullptr;
   if (entry) log_.remove_damaged_entries(*entry);

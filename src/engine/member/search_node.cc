@@ -277,7 +277,8 @@ void SearchNode::handle_copy_part(NodeId sender, wire::CopyPart part) {
   }
   const std::shared_ptr<MemberJob> job = get_job(part.job_id());
   // A straggler would delay the checkpoints, and the replays that read them.
-  if (environment_.clock->get_time() < job->counters->retired_until)
+  if (environment_.clock->get_time() < job->counters->retired_until ||
+      job->counters->storage_failures.is_disk_unreadable())
     return refuse_copy(*environment_.network, sender, part);
   job->copy_receiver->handle_part(sender, std::move(part));
 }
@@ -332,7 +333,10 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (origin != resources_.node_id && !accept_invite(call.job_id(), origin, call.invite())) return;
   const MemberJob& job = *get_job(call.job_id());
   StorageFailures& storage = job.counters->storage_failures;
-  if (call.invite().retries_storage()) storage.detail.clear();
+  if (call.invite().retries_storage()) {
+    storage.detail.clear();
+    storage.read_error_count = 0;
+  }
   const auto answer = std::make_shared<wire::InviteReply>();
   answer->set_storage_failure(disk_watchdog_.is_hung() ? kHungDiskDetail : storage.detail);
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
@@ -343,6 +347,7 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
     return check_links(call.invite(), answer, reply);
 
+  if (storage.is_disk_unreadable()) job.log->remove_written_entries();
   // A node that has failed can have taken copies with it.
   job.copy_sender->verify_copies();
   *answer->mutable_counters() = job.counters->totals;
@@ -398,6 +403,7 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
       },
       [answer, unreadable_entries, reply, log = job->log] {
         for (const EntryPointer& entry : *unreadable_entries) log->remove_damaged_entries(*entry);
+        if (!answer->read_error().empty()) log->record_read_error(answer->read_error());
         reply(answer->SerializeAsString());
       });
 }

@@ -11,11 +11,15 @@
 
 namespace neroli {
 
-// A node's failures to store the runs that exceed its memory.
+// A node's failures to store the runs that exceed its memory, or to read its log.
 struct StorageFailures {
+  // A single read error can be a bad sector, whose file is not read again.
+  [[nodiscard]] bool is_disk_unreadable() const { return read_error_count > 1; }
+
   std::string detail;       // Of the last one. The node takes no work until a driver clears it.
   std::uint32_t count = 0;  // Those at no greater progress than max_progress.
   std::uint64_t max_progress = 0;
+  std::uint32_t read_error_count = 0;  // Since a driver last cleared `detail`.
 };
 
 // One node's counters for one job, across its attempts. The lists are indexed by Counter.

@@ -33,6 +33,7 @@ class Disk::MemoryFile final : public File {
 
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const override {
     disk_.throw_if_faulty();
+    if (disk_.is_read_failing_) throw StorageError("the simulated read fails");
     if (offset > contents_.size() || size > contents_.size() - offset) {
       throw CorruptDataError(fmt::format("read at offset={} of size={} exceeds file_size={}",
                                          offset, size, contents_.size()));

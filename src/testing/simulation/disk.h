@@ -46,6 +46,8 @@ class Disk {
   void set_faulty(bool is_faulty) { is_faulty_ = is_faulty; }
   // Only File::sync_file throws it.
   void set_sync_failing(bool is_sync_failing) { is_sync_failing_ = is_sync_failing; }
+  // Only File::read_bytes throws it.
+  void set_read_failing(bool is_read_failing) { is_read_failing_ = is_read_failing; }
 
   // Zeroes all bytes of the file `name`, if it exists.
   void zero_file(const std::string& name);
@@ -68,6 +70,7 @@ class Disk {
   std::uint64_t mount_generation_ = 0;
   bool is_faulty_ = false;
   bool is_sync_failing_ = false;
+  bool is_read_failing_ = false;
   std::map<std::string, std::shared_ptr<MemoryFile>> files_;
   std::vector<std::weak_ptr<MemoryFile>> temporary_files_;
 };
