@@ -73,16 +73,25 @@ TEST(PlannedStopTest, ForcedMatricesWaitForTheOnlyNodeThatCanHoldThem) {
 }
 
 TEST(PlannedStopTest, AutoFallsBackOnlyIfTheOnlyLargeNodeStaysDown) {
-  for (const bool is_restarted : {true, false}) {
-    SCOPED_TRACE(testing::Message() << "is_restarted=" << is_restarted);
-    Scenario scenario = create_unequal_scenario({1, 2});
-    scenario.tuning.conversion_depth = 2;
-    RunningJob job(scenario, 2 * kFaultDepth);
-    terminate_nodes(job, {0});
-    job.simulator.run_for(10s);
-    if (is_restarted) job.simulator.start_node(0);
-    EXPECT_EQ(job.verify_result(1).representation,
-              is_restarted ? RepresentationKind::kMatrices : RepresentationKind::kPositions);
+  for (const bool is_planned : {true, false}) {
+    for (const bool is_restarted : {true, false}) {
+      SCOPED_TRACE(testing::Message()
+                   << "is_planned=" << is_planned << " is_restarted=" << is_restarted);
+      Scenario scenario = create_unequal_scenario({1, 2});
+      scenario.tuning.conversion_depth = 2;
+      RunningJob job(scenario, 2 * kFaultDepth);
+      // The small nodes forget their storage failures of the conversion.
+      for (const NodeId node_id : {1, 2}) restart_node_gracefully(job, node_id);
+      if (is_planned) {
+        terminate_nodes(job, {0});
+      } else {
+        job.simulator.crash_node(0);
+      }
+      job.simulator.run_for(10s);
+      if (is_restarted) job.simulator.start_node(0);
+      EXPECT_EQ(job.verify_result(1).representation,
+                is_restarted ? RepresentationKind::kMatrices : RepresentationKind::kPositions);
+    }
   }
 }
 

@@ -200,8 +200,7 @@ bool CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
           }
         });
       },
-      [this, weak_self = weak_from_this(), weak_transfer = std::weak_ptr(transfer), part,
-       failure] {
+      [this, weak_self = weak_from_this(), weak_transfer = std::weak_ptr(transfer), part, failure] {
         const std::shared_ptr<CopySender> self = weak_self.lock();
         const std::shared_ptr<Transfer> current = weak_transfer.lock();
         if (!self || !current) return;
