@@ -87,7 +87,7 @@ TEST(PlannedStopTest, AutoFallsBackOnlyIfTheOnlyLargeNodeStaysDown) {
       } else {
         job.simulator.crash_node(0);
       }
-      job.simulator.run_for(10s);
+      job.simulator.run_for(3s);
       if (is_restarted) job.simulator.start_node(0);
       EXPECT_EQ(job.verify_result(1).representation,
                 is_restarted ? RepresentationKind::kMatrices : RepresentationKind::kPositions);
