@@ -62,6 +62,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool may_need_leavers = false;         // Until the round after the replay has ended.
     std::function<void()> continue_on_share;
     std::size_t roster_size = 1;
+    std::optional<TimePoint> next_stop_notice_time = std::nullopt;
     bool has_failed = false;
   };
 
@@ -83,6 +84,9 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // Returns true if a node with more memory can have chosen the representation, and the invitation
   // must therefore be repeated.
   bool raise_node_capacity(const InviteReplies& replies);
+  // Returns true if a selected member cannot hold the matrices of the newest state, and the job is
+  // therefore handed over or the invitation repeated.
+  bool reject_small_members(const RecoveryInput& input);
   void resume_search(RecoveryPlan plan);
   void start_at_depth_zero(std::uint64_t epoch);
   void start_replay(const wire::Join& join);
@@ -103,6 +107,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void handle_representation_error(const std::string& error);
   void restart_search();
   void start_trace();
+  // Lets a member that blocks the attempt detect its hung disk sooner, because a stop waits.
+  void send_stop_notice();
   void apply_response(const FailureResponse& response);
   void resign_job(bool is_planned);
   void recover_from_failure(const wire::Failure& failure);

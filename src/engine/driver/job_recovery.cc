@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/probe.h"
@@ -107,12 +108,28 @@ bool JobDriver::handle_leave(NodeId node_id) {
     }
     request_handover();
   }
+  if (attempt_->stall_detector) send_stop_notice();
   // A handover does not wait for a share.
   if (const auto action = std::exchange(attempt_->continue_on_share, nullptr)) {
     waiting_reason_.clear();
     action();
   }
   return waiting_reason_.empty();
+}
+
+void JobDriver::send_stop_notice() {
+  // Most handovers end before the first notice. The members check their disks once a second.
+  constexpr Duration kFirstNoticeDelay = std::chrono::seconds(2);
+  constexpr Duration kNoticeInterval = std::chrono::milliseconds(500);
+  const TimePoint now = environment_.clock->get_time();
+  std::optional<TimePoint>& notice_time = attempt_->next_stop_notice_time;
+  if (!notice_time) notice_time = now + kFirstNoticeDelay;
+  if (now < *notice_time) return;
+  notice_time = now + kNoticeInterval;
+  wire::SearchCall call;
+  call.set_job_id(request_.job_id);
+  call.mutable_stop_notice()->set_attempt_id(attempt_->id);
+  node_.call_nodes(call, list_member_node_ids(state_), [](const GatherReplies& /*replies*/) {});
 }
 
 bool JobDriver::declines_to_drive(const MemberSelection& selection) {
@@ -149,6 +166,32 @@ bool JobDriver::raise_node_capacity(const InviteReplies& replies) {
   return max_node_capacity_bytes_ > attempt_->member->get_invite().driver_capacity_bytes();
 }
 
+bool JobDriver::reject_small_members(const RecoveryInput& input) {
+  const std::uint64_t min_capacity_bytes = find_min_capacity(input);
+  const auto is_too_small = [&](NodeId node_id) {
+    return input.replies.at(node_id).capacity_bytes() < min_capacity_bytes;
+  };
+  if (!is_too_small(environment_.node_id)) {
+    const auto members = std::span(input.members).first(input.members.size() - input.leaver_count);
+    if (std::ranges::none_of(members, is_too_small, &wire::MemberId::node_id)) return false;
+    state_.set_min_capacity_bytes(min_capacity_bytes);
+    schedule_recovery({});
+    return true;
+  }
+  for (const auto& [node_id, reply] : input.replies) {
+    if (is_too_small(node_id) || reply.is_leaving() || !host_.is_node_ready(node_id)) continue;
+    apply_response({.retry_delay = kResignationDelay, .hands_over = true});
+    return true;
+  }
+  // A job that forces matrices must wait for a larger node, rather than fail at this one's limit.
+  if (request_.options.representation == RepresentationKind::kAuto ||
+      max_node_capacity_bytes_ >= min_capacity_bytes)
+    return false;
+  max_node_capacity_bytes_ = min_capacity_bytes;
+  schedule_recovery({});
+  return true;
+}
+
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
   if (declines_to_drive(selection)) return;
@@ -164,6 +207,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .representation_kind = static_cast<std::uint32_t>(representation_),
                       .is_solution_known = !solution_keys_.empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step()};
+  if (reject_small_members(input)) return;
   const auto plan = std::make_shared<RecoveryPlan>();
   environment_.compute_executor->submit_short_work(
       [plan, input = std::move(input), node = node_.get_resources()]() mutable {
