@@ -13,6 +13,5 @@
 
 **Cost.** An analysis can run several times. One that fits on no node fails only after it has run alone, and small analyses wait for that run.
 
-**Open.** The job still fails if every larger node is down at that moment: `known_bug_analysis_during_restart`.
-Later searches can make an analysis start again without end: `known_bug_analysis_restarts`.
+**Open.** Later searches can make an analysis start again without end: `known_bug_analysis_restarts`.
 An analysis within a few MiB of the limit can fail alone, although a repeated one succeeds: `known_bug_analysis_memory_margin`.

@@ -7,8 +7,25 @@
 **Cause.** The analysis runs on the driver, and its lack of memory was taken for a limit of the puzzle.
 
 **Fix.** A successor whose analysis lacks memory asks the ready nodes for their capacities, and sends the search's outcome
-to the largest. The job fails only if no ready node has more memory.
+to the largest. The job fails only if no node has more memory.
 
 **Cost.** One more request in the wire protocol. The analysis starts again.
 
 **Test.** `MemberLimitTest.ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode`.
+
+## Every larger node is down
+
+**Found by** a model that tested that fix. On nodes of 1 GiB, 64 MiB and 64 MiB, a restart of the first failed the job.
+
+**Cause.** Only ready nodes were asked.
+
+**Fix.** The heartbeats announce the greatest capacity of any node. While a node does not answer and that capacity is
+greater than the driver's, or unknown, the job stays `queued` and asks again every 2 s. It holds no thread, search slot or
+analysis memory. Each handover goes to a strictly larger node, so the job ends once the largest is up.
+
+**Rejected.** Waiting for every node: on equal nodes, one lost node would keep each oversized analysis from ending.
+
+**Cost.** Two fields in the heartbeats. The job waits for as long as that node is down. So does one on equal nodes, if no
+coordinator has heard all nodes since its driver started.
+
+**Tests.** `MemberLimitTest.AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt` and `AnAnalysisDoesNotWaitForALostNodeOfEqualMemory`.

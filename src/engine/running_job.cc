@@ -48,8 +48,12 @@ SearchProgress RunningJob::get_search_progress() const {
     progress.depth_histogram = request_.searched_outcome->result.depth_histogram;
     progress.positions_so_far = request_.searched_outcome->result.reachable_positions;
   }
-  if (analysis_ && analysis_->is_waiting())
+  if (handover_timer_) {
+    progress.waiting_reason =
+        "its analysis needs more memory than its driver has, and waits for a larger node";
+  } else if (analysis_ && analysis_->is_waiting() && !analysis_->lacks_memory()) {
     progress.waiting_reason = "other jobs are using the threads or the memory of its driver";
+  }
   return progress;
 }
 
@@ -106,9 +110,10 @@ void RunningJob::handle_analysis_failure(const std::string& error) {
   if (!analysis_->lacks_memory()) return end_job(error);
   host_.hand_over_analysis_to_largest_node(
       request_.job_id, request_.searched_outcome,
-      [this, error, kRetryDelay, lifetime = std::weak_ptr(lifetime_)](bool is_requested) {
+      [this, error, kRetryDelay, lifetime = std::weak_ptr(lifetime_)](bool has_larger_node) {
         if (lifetime.expired()) return;
-        if (!is_requested) return end_job(error);
+        if (!has_larger_node) return end_job(error);
+        host_.release_slot(request_.job_id);
         handover_timer_ = environment_.clock->start_timer(
             kRetryDelay, [this, error] { handle_analysis_failure(error); });
       });

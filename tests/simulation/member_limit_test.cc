@@ -75,6 +75,36 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) 
   }
 }
 
+TEST(MemberLimitTest, AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt) {
+  const SolvedPuzzle lot = create_open_lot();
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{1, 1'000'000}, {2, 1'000'000}};
+  LargeJob job(scenario, lot);
+  job.submit_job(0, {.analyze = true});
+  job.cluster.simulator.crash_node(0);
+  const Job waiting = job.wait_for_job(1, [](const Job& reply) {
+    return reply.has_ended() || reply.waiting_reason.starts_with("its analysis needs more memory");
+  });
+  ASSERT_FALSE(waiting.has_ended()) << waiting.error;
+  job.cluster.simulator.run_for(5min);
+  job.cluster.simulator.start_node(0);
+  const Job ended = job.wait_for_end(1);
+  ASSERT_TRUE(ended.outcome) << ended.error;
+  EXPECT_TRUE(ended.outcome->analysis);
+}
+
+TEST(MemberLimitTest, AnAnalysisDoesNotWaitForALostNodeOfEqualMemory) {
+  const SolvedPuzzle lot = create_open_lot();
+  for (const NodeId lost_id : {0, 1, 2}) {
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.memory_capacities = {{0, 1'000'000}, {1, 1'000'000}, {2, 1'000'000}};
+    LargeJob job(scenario, lot);
+    job.submit_job(0, {.analyze = true});
+    job.cluster.simulator.crash_node(lost_id);
+    EXPECT_THAT(job.wait_for_end((lost_id + 1) % 3).error, ::testing::HasSubstr("raise --memory"));
+  }
+}
+
 TEST(MemberLimitTest, AutoFallsBackIfTheOnlyLargeNodeCannotSpill) {
   Scenario scenario = create_long_job_scenario(3, 1);
   scenario.tuning.run_memory_bytes = 0;

@@ -118,6 +118,8 @@ wire::MembershipRequest Coordinator::create_heartbeat() {
   heartbeat.set_useful_machine_count(useful_machine_count_);
   if (!queue_limits_.empty())
     heartbeat.set_max_queued_bytes(std::ranges::min(std::views::values(queue_limits_)));
+  if (capacities_.size() == environment_.get_node_count())
+    heartbeat.set_max_capacity_bytes(std::ranges::max(std::views::values(capacities_)));
   if (std::exchange(sends_roster_, false)) {
     wire::Roster& roster = *heartbeat.mutable_roster();
     for (const Worker& worker : workers_) encode_worker(worker, *roster.add_workers());
@@ -170,7 +172,10 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
       ++round.follower_count >= get_majority_size(environment_)) {
     majority_sequence_ = std::max(majority_sequence_, round.sequence);
   }
-  if (node < environment_.get_node_count()) queue_limits_[node] = message.max_queued_bytes();
+  if (node < environment_.get_node_count()) {
+    queue_limits_[node] = message.max_queued_bytes();
+    capacities_[node] = message.capacity_bytes();
+  }
   Contact& contact = contacts_[node];
   contact.time = environment_.clock->get_time();
   if (std::exchange(contact.boot_id, reply.boot_id) == reply.boot_id &&

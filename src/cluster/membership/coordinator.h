@@ -110,6 +110,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   bool sends_roster_ = true;
   std::uint32_t useful_machine_count_ = 0;
   std::map<NodeId, std::uint64_t> queue_limits_;  // The last max_queued_bytes of each node.
+  std::map<NodeId, std::uint64_t> capacities_;    // The last capacity_bytes of each node.
   // Both have an entry for each node and each of workers_.
   std::map<NodeId, Observation> observations_;
   std::map<NodeId, Contact> contacts_;

@@ -138,6 +138,7 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
   reply.set_is_coordinator(coordinator_ != nullptr);
   reply.set_term(max_term_);
   reply.set_max_queued_bytes(compute_queue_limit(environment_));
+  reply.set_capacity_bytes(environment_.memory_accountant.get_capacity_bytes());
   return reply;
 }
 
@@ -162,6 +163,7 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
 
   useful_machine_count_ = heartbeat.useful_machine_count();
   if (heartbeat.max_queued_bytes() > 0) max_queued_bytes_ = heartbeat.max_queued_bytes();
+  if (heartbeat.max_capacity_bytes() > 0) max_capacity_bytes_ = heartbeat.max_capacity_bytes();
   if (heartbeat.has_roster() && heartbeat.roster_id() != roster_id_) {
     std::vector<Worker> workers;
     for (const wire::Worker& worker : heartbeat.roster().workers())

@@ -52,7 +52,7 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
 void request_handover_to_largest_node(const Environment& environment, Gatherer& gatherer,
                                       const Membership& membership, const std::string& job_id,
                                       std::shared_ptr<const SearchOutcome> outcome,
-                                      std::function<void(bool is_requested)> completion) {
+                                      std::function<void(bool has_larger_node)> completion) {
   wire::SchedulerRequest request;
   request.mutable_capacity();
   std::vector<NodeId> node_ids = membership.list_nodes(NodeState::kReady);
@@ -61,7 +61,7 @@ void request_handover_to_largest_node(const Environment& environment, Gatherer& 
   gatherer.gather_replies(
       {GatherService::kScheduler, std::move(node_ids), request.SerializeAsString(),
        kCapacityTimeout},
-      [&environment, &gatherer, job_id, outcome = std::move(outcome),
+      [&environment, &gatherer, &membership, job_id, outcome = std::move(outcome),
        completion = std::move(completion)](const GatherReplies& replies) {
         std::uint64_t max_bytes = environment.memory_accountant.get_capacity_bytes();
         std::optional<NodeId> successor_id;
@@ -75,7 +75,9 @@ void request_handover_to_largest_node(const Environment& environment, Gatherer& 
         if (successor_id)
           send_handover(gatherer, *successor_id, job_id, environment.node_id, /*is_planned=*/true,
                         outcome.get());
-        completion(successor_id.has_value());
+        const bool has_missing_reply = replies.size() < environment.get_node_count();
+        completion(successor_id ||
+                   (has_missing_reply && membership.get_max_capacity_bytes() > max_bytes));
       });
 }
 

@@ -19,7 +19,7 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
 void request_handover_to_largest_node(const Environment& environment, Gatherer& gatherer,
                                       const Membership& membership, const std::string& job_id,
                                       std::shared_ptr<const SearchOutcome> outcome,
-                                      std::function<void(bool is_requested)> completion);
+                                      std::function<void(bool has_larger_node)> completion);
 
 // Gives a large job to another driver as soon as its members find the driver silent, or the driver
 // resigns. It needs no coordinator, which may be the same node. A lost request costs only time: the

@@ -56,8 +56,6 @@ AnalysisTask::~AnalysisTask() {
   if (is_exclusive_) --load_.exclusive_count;
 }
 
-bool AnalysisTask::lacks_memory() const { return state_ && state_->lacks_memory; }
-
 void AnalysisTask::start_when_admitted() {
   const bool has_search = load_.has_active_search();
   const bool has_free_thread =
@@ -120,10 +118,14 @@ void AnalysisTask::finish_slice() {
     release_state();
     return start_when_admitted();
   }
-  // The callback can destroy this object.
+  // The callback can destroy this object, or keep it for long.
   const Callbacks callbacks = std::move(callbacks_);
-  if (state_->analysis) return callbacks.on_complete(std::move(*state_->analysis));
-  callbacks.on_failure(std::move(state_->error));
+  const std::shared_ptr<State> state = state_;
+  lacks_memory_ = state->lacks_memory;
+  release_state();
+  if (std::exchange(is_exclusive_, false)) --load_.exclusive_count;
+  if (state->analysis) return callbacks.on_complete(std::move(*state->analysis));
+  callbacks.on_failure(std::move(state->error));
 }
 
 }  // namespace neroli

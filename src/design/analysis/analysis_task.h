@@ -45,7 +45,7 @@ class AnalysisTask {
   [[nodiscard]] bool is_large() const { return is_large_; }
   [[nodiscard]] bool is_waiting() const { return state_ == nullptr; }
   // Returns true if it has failed, although it had the node's memory to itself.
-  [[nodiscard]] bool lacks_memory() const;
+  [[nodiscard]] bool lacks_memory() const { return lacks_memory_; }
 
  private:
   struct State;
@@ -64,6 +64,7 @@ class AnalysisTask {
   std::shared_ptr<State> state_;  // Null while it waits.
   bool is_large_;
   int slice_count_ = 0;
+  bool lacks_memory_ = false;
   bool is_exclusive_ = false;
   bool closes_admission_ = false;
   std::uint64_t sole_started_count_ = 0;  // load_.started_count, if it has started alone.
