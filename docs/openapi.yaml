@@ -665,7 +665,7 @@ components:
             unfinished_distance_histogram: {$ref: "#/components/schemas/Histogram"}
             elapsed_seconds:
               type: number
-              description: The time for which the current driver has searched.
+              description: The search time so far, which `max_seconds` limits.
             estimated_positions:
               type: number
               nullable: true

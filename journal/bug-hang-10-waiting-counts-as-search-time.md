@@ -37,3 +37,22 @@ behind the other job's table construction, and that counted as search time.
 **Fix.** Resuming or joining moves that time. It costs nothing.
 
 **Test.** `JobProgressTest.PauseAfterALookaheadIsNoSearchTime`.
+
+## Other machines' threads, and a suspended driver
+
+**Found by** models that tested those fixes. Twelve jobs on three nodes failed at 2.2 times their solo time, and so did a
+job whose driver was stopped by SIGSTOP.
+
+**Cause.** All wall time counted unless the driver knew of a wait. It knew neither the waits of other members nor its own
+suspension, and a successor inherited the rounds' times with their waits.
+
+**Fix.** Only time that is known to be search counts. While a round runs, that is the time in which the driver runs a task
+of the job or of its analysis. An ended round counts in full, less the longest wait that a member reports and the delays of
+a timer on the driver. That sum is a counter of the search, which a successor inherits. Every round runs a task, so a search
+that advances still reaches its limit.
+
+**Cost.** If the driver has little of the work, the job fails only at the end of the depth. Up to 250 ms of each suspension
+count. The pauses of a recovery no longer do.
+
+**Tests.** `JobProgressTest.WaitingForAThreadOfAnotherMemberIsNoSearchTime`, `SuspensionOfTheDriverIsNoSearchTime`,
+`ASuccessorInheritsTheSearchTimeWithoutTheWaits` and `ADistributedSearchFailsAtItsTimeLimit`.

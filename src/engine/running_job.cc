@@ -96,11 +96,18 @@ void RunningJob::start_analysis() {
     analyzed.analysis = std::move(analysis);
     end_job(std::move(analyzed));
   };
+  auto run_slice = [task_time = driver_->get_task_time(),
+                    &clock = *environment_.clock](const std::function<void()>& work) {
+    task_time->record_submission(clock.get_time());
+    task_time->record_start(clock.get_time());
+    work();
+    task_time->record_end(clock.get_time());
+  };
   analysis_.emplace(
       environment_, analysis_load_, request_.canonical_puzzle, request_.searched_outcome->result,
-      AnalysisTask::Callbacks{std::move(complete_job),
-                              std::bind_front(&RunningJob::handle_analysis_failure, this),
-                              [this] { host_.release_slot(request_.job_id); }});
+      AnalysisTask::Callbacks{
+          std::move(complete_job), std::bind_front(&RunningJob::handle_analysis_failure, this),
+          [this] { host_.release_slot(request_.job_id); }, std::move(run_slice)});
   if (analysis_->is_large() || analysis_->is_waiting()) host_.release_slot(request_.job_id);
 }
 

@@ -74,7 +74,7 @@ struct SearchProgress {
   double elapsed_seconds = 0;  // Excludes the time for which the job has waited.
   std::optional<double> estimated_positions = std::nullopt;
   std::optional<double> estimated_remaining_seconds = std::nullopt;
-  double thread_wait_seconds = 0;  // For which its tasks on this node have waited behind others.
+  double idle_seconds = 0;  // For which none of its tasks has run on this node.
 };
 
 // What a job that has outgrown one core asks for.

@@ -51,6 +51,56 @@ TEST(JobProgressTest, WaitingForAThreadIsNoSearchTime) {
   }
 }
 
+TEST(JobProgressTest, WaitingForAThreadOfAnotherMemberIsNoSearchTime) {
+  LargeJob job(create_large_job_scenario(3, 1), get_large_job_puzzle());
+  job.submit_job(0, {.max_seconds = 4});
+  ASSERT_EQ(job.wait_for_depth(0, kFaultDepth).progress.value().node_count, 3);
+  job.cluster.simulator.block_executor(1, ExecutorKind::kCompute, 8s);
+  const Job ended = job.wait_for_end(0);
+  EXPECT_TRUE(ended.outcome) << ended.error;
+}
+
+TEST(JobProgressTest, ASuccessorInheritsTheSearchTimeWithoutTheWaits) {
+  LargeJob job(create_large_job_scenario(3, 1), get_large_job_puzzle());
+  job.submit_job(0, {.max_seconds = 4});
+  const SearchProgress earlier = job.wait_for_depth(0, kFaultDepth).progress.value();
+  const double earlier_seconds = earlier.elapsed_seconds;
+  job.cluster.simulator.block_executor(0, ExecutorKind::kCompute, 8s);
+  job.wait_for_depth(0, earlier.depth_histogram.size() + 5);
+  job.cluster.simulator.crash_node(0);
+  const Job resumed = job.wait_for_job(1, [](const Job& reply) {
+    return reply.has_ended() || (reply.progress && !reply.progress->depth_histogram.empty());
+  });
+  EXPECT_GT(earlier_seconds, 0);
+  EXPECT_GE(resumed.progress.value().elapsed_seconds, earlier_seconds);
+  EXPECT_LT(resumed.progress.value().elapsed_seconds, 4);
+  const Job ended = job.wait_for_end(1);
+  EXPECT_TRUE(ended.outcome) << ended.error;
+}
+
+TEST(JobProgressTest, SuspensionOfTheDriverIsNoSearchTime) {
+  for (const std::size_t node_count : {1, 3}) {
+    LargeJob job(create_large_job_scenario(node_count, 1), get_large_job_puzzle());
+    job.submit_job(0, {.max_seconds = 4});
+    job.wait_for_depth(0, kFaultDepth);
+    Simulator& simulator = job.cluster.simulator;
+    for (NodeId node_id = 0; node_id < node_count; ++node_id) simulator.pause_node(node_id);
+    simulator.run_for(60s);
+    for (NodeId node_id = 0; node_id < node_count; ++node_id) simulator.resume_node(node_id);
+    const Job ended = job.wait_for_end(0);
+    EXPECT_TRUE(ended.outcome) << ended.error;
+  }
+}
+
+TEST(JobProgressTest, ADistributedSearchFailsAtItsTimeLimit) {
+  LargeJob job(create_large_job_scenario(3, 1), get_large_job_puzzle());
+  job.submit_job(0, {.force = true});
+  const double max_seconds = job.wait_for_depth(0, kFaultDepth).progress.value().elapsed_seconds;
+  job.wait_for_end(0);
+  job.submit_job(0, {.force = true, .max_seconds = max_seconds});
+  EXPECT_THAT(job.wait_for_end(0).error, ::testing::HasSubstr("max_seconds"));
+}
+
 TEST(JobProgressTest, PauseAfterALookaheadIsNoSearchTime) {
   for (const std::size_t depth : {20, 25, 30, 35}) {
     Scenario scenario = create_long_job_scenario(3, 1);

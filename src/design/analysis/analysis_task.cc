@@ -84,7 +84,9 @@ void AnalysisTask::release_state() {
 }
 
 void AnalysisTask::submit_slice() {
-  const auto work = [state = state_] { state->run_slice(); };
+  const auto work = [state = state_, run_slice = callbacks_.run_slice] {
+    run_slice([&] { state->run_slice(); });
+  };
   const auto completion = [this, stop_token = stop_source_.get_token()] {
     if (!stop_token.stop_requested()) finish_slice();
   };

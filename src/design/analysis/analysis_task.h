@@ -33,6 +33,8 @@ class AnalysisTask {
     std::function<void(std::string error)> on_failure;
     // Runs after the construction whenever the task becomes large or has to start again.
     std::function<void()> on_delay = [] {};
+    // Must call its argument. It runs on a compute thread, and can outlast the task.
+    std::function<void(const std::function<void()>&)> run_slice = [](const auto& work) { work(); };
   };
 
   // `environment` and `load` must outlive the task.

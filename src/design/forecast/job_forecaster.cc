@@ -52,7 +52,7 @@ void JobForecaster::schedule_sample() {
 void JobForecaster::record_sample() {
   const SearchProgress progress = get_search_progress_();
   elapsed_seconds_ = get_elapsed_seconds(progress);
-  thread_wait_seconds_ = progress.thread_wait_seconds;
+  idle_seconds_ = progress.idle_seconds;
   schedule_sample();
   if (!placement_count_ && elapsed_seconds_ >= kPlacementCountDelaySeconds &&
       progress.positions_so_far > 0)
@@ -85,8 +85,8 @@ double JobForecaster::get_elapsed_seconds(const SearchProgress& progress) const 
   if (!progress.waiting_reason.empty()) return elapsed_seconds_;
   const std::chrono::duration<double> interval = environment_.clock->get_time() - sample_time_;
   const double wait_seconds =
-      std::clamp(progress.thread_wait_seconds - thread_wait_seconds_, 0.0, interval.count());
-  // The search also knows the time of the earlier drivers.
+      std::clamp(progress.idle_seconds - idle_seconds_, 0.0, interval.count());
+  // The search also knows the time of the other members and of the earlier drivers.
   return std::max(progress.elapsed_seconds, elapsed_seconds_ + interval.count() - wait_seconds);
 }
 

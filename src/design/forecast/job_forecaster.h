@@ -39,8 +39,8 @@ class JobForecaster {
   std::function<SearchProgress()> get_search_progress_;
   std::unique_ptr<Timer> timer_;
   TimePoint sample_time_;
-  double elapsed_seconds_ = 0;      // At sample_time_.
-  double thread_wait_seconds_ = 0;  // Likewise.
+  double elapsed_seconds_ = 0;  // At sample_time_.
+  double idle_seconds_ = 0;     // Likewise.
   // The samples in which the count changed, back to the last with at most half of the current
   // count.
   std::deque<Sample> samples_;

@@ -32,6 +32,11 @@ std::string describe_position_limit(const SearchRequest& request) {
       max_positions);
 }
 
+// It omits the last round, whose time is part of the next report.
+Duration get_reported_search_time(const wire::SearchState& state) {
+  return std::chrono::microseconds(get_sum(state.counters(), kSearchMicrosecondCounter));
+}
+
 }  // namespace
 
 JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
@@ -65,17 +70,12 @@ SearchProgress JobDriver::get_progress() const {
       state_.depth() - std::min(state_.depth(), state_.unfinished_depth_count())));
   for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
   progress.node_count = width_;
-  const std::chrono::microseconds round_time(
-      get_sum(state_.counters(), kElapsedMicrosecondCounter));
-  progress.elapsed_seconds =
-      std::max(0.0, std::chrono::duration<double>(round_time - counted_wait_time_).count());
-  progress.thread_wait_seconds = std::chrono::duration<double>(get_thread_wait_time()).count();
+  const Duration round_time =
+      std::max(search_time_.get_round_total(), get_reported_search_time(state_));
+  progress.elapsed_seconds = std::chrono::duration<double>(round_time).count();
+  progress.idle_seconds = std::chrono::duration<double>(search_time_.get_idle_time()).count();
   progress.waiting_reason = is_waiting_for_tables_ ? kTableBudgetError : waiting_reason_;
   return progress;
-}
-
-Duration JobDriver::get_thread_wait_time() const {
-  return thread_wait_time_->get_total(environment_.clock->get_time());
 }
 
 void JobDriver::begin_attempt(bool is_recovery) {
@@ -95,7 +95,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
       std::make_shared<MemberSelector>(node_, exclusions_, request_.job_id, invite);
   attempt_->member = node_.accept_invite(request_.job_id, environment_.node_id, invite);
   attempt_->member->set_observer(this);
-  thread_wait_time_ = node_.get_counters(request_.job_id)->thread_wait_time;
+  search_time_.set_task_time(node_.get_counters(request_.job_id)->thread_wait_time);
   try {
     attempt_->member->get_context();
   } catch (const InputError& error) {
@@ -153,10 +153,12 @@ void JobDriver::record_round(const wire::SearchState& state, const wire::RoundSu
                  (environment_.clock->get_time() - recovery_time_) / std::chrono::milliseconds(1));
   }
   attempt_->holder_count = std::max<std::size_t>(attempt_->holder_count, width_);
-  const Duration earlier_wait_time = std::exchange(round_end_wait_time_, get_thread_wait_time());
-  counted_wait_time_ += std::clamp(round_end_wait_time_ - earlier_wait_time, {}, elapsed);
-  add_sum(node_.get_counters(request_.job_id)->pending, kElapsedMicrosecondCounter,
-          elapsed / std::chrono::microseconds(1));
+  const Duration round_time =
+      search_time_.add_round(elapsed, std::chrono::microseconds(summary.thread_wait_microseconds()),
+                             get_reported_search_time(state));
+  SumList& counters = node_.get_counters(request_.job_id)->pending;
+  add_sum(counters, kElapsedMicrosecondCounter, elapsed / std::chrono::microseconds(1));
+  add_sum(counters, kSearchMicrosecondCounter, round_time / std::chrono::microseconds(1));
   if (failure_policy_.record_progress(state.progress())) exclusions_.record_progress();
   attempt_->snapshot_schedule.add_round(state, summary);
   if (solution_keys_.empty()) {

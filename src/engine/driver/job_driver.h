@@ -13,6 +13,7 @@
 #include "engine/driver/failure_policy.h"
 #include "engine/driver/member_selector.h"
 #include "engine/driver/recovery_plan.h"
+#include "engine/driver/search_time.h"
 #include "engine/driver/share_tracker.h"
 #include "engine/driver/snapshot_schedule.h"
 #include "engine/driver/stall_detector.h"
@@ -37,6 +38,10 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // No callback has an effect afterwards.
   void stop_job();
   [[nodiscard]] SearchProgress get_progress() const;
+  // A task that is recorded there counts as search time.
+  [[nodiscard]] std::shared_ptr<ThreadWaitTime> get_task_time() const {
+    return search_time_.get_task_time();
+  }
 
   // Continues the search on its share, within two depths and without losing work.
   void request_handover();
@@ -74,7 +79,6 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   template <typename Callback>
   auto bind_to_attempt(Callback callback);
 
-  [[nodiscard]] Duration get_thread_wait_time() const;
   void begin_attempt(bool is_recovery);
   void end_attempt();
   void plan_resumption(MemberSelection selection);
@@ -128,9 +132,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::vector<KeyWord> solution_keys_;
   std::vector<DepthTiming> timeline_;
   std::uint32_t width_ = 1;
-  std::shared_ptr<ThreadWaitTime> thread_wait_time_ = std::make_shared<ThreadWaitTime>();
-  Duration round_end_wait_time_{};  // Its total at the end of the last round.
-  Duration counted_wait_time_{};    // Its part of kElapsedMicrosecondCounter.
+  SearchTime search_time_{*environment_.clock};
   ShareTracker share_{tuning_};
   std::string waiting_reason_;
   FailurePolicy failure_policy_;

@@ -232,6 +232,11 @@ wire::RoundSummary AttemptMember::collect_node_report() {
   add_sum(counters, kCopiedCheckpointCounter,
           job_->copy_sender->has_copies(table_->get_state().pending_checkpoint_step()) ? 1 : 0);
   report.set_peak_memory_bytes(environment_.get_peak_memory_bytes());
+  const Duration wait_time =
+      counters_.thread_wait_time->get_totals(environment_.clock->get_time()).wait_time;
+  report.set_thread_wait_microseconds(
+      (wait_time - std::exchange(counters_.reported_wait_time, wait_time)) /
+      std::chrono::microseconds(1));
   return report;
 }
 

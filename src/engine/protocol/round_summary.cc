@@ -81,6 +81,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
       add_position_counts(summary.uncounted_position_count(), later.uncounted_position_count()));
   summary.set_representation_id(std::max(summary.representation_id(), later.representation_id()));
   summary.set_table_load(std::max(summary.table_load(), later.table_load()));
+  summary.set_thread_wait_microseconds(
+      std::max(summary.thread_wait_microseconds(), later.thread_wait_microseconds()));
   if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);
   if (summary.representation_error().empty() && !later.representation_error().empty()) {
     summary.set_representation_error(later.representation_error());

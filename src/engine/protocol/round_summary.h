@@ -35,6 +35,7 @@ enum Counter : std::uint8_t {
   kElapsedMicrosecondCounter,  // Of the rounds, on the driver.
   kCopiedCheckpointCounter,    // Members whose part of the pending checkpoint has a second copy.
   kCachedExpansionCounter,     // The part of kExpandedCounter that a StepCache holds.
+  kSearchMicrosecondCounter,   // kElapsedMicrosecondCounter without the waits; see SearchTime.
 };
 
 // An absent element reads as zero.

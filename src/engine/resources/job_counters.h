@@ -25,6 +25,7 @@ struct JobCounters {
   SumList unreported;  // This node's report on the round after that, if that round was aborted.
   SpeedEstimate speed;
   std::shared_ptr<ThreadWaitTime> thread_wait_time = std::make_shared<ThreadWaitTime>();
+  Duration reported_wait_time{};  // Its wait_time at the last report.
   StorageFailures storage_failures;
   TimePoint retired_until = TimePoint::min();  // The node was a straggler, and takes no work.
   // Not yet in any report. By driver, because a concurrent submission starts a second search.

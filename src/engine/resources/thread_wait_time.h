@@ -6,34 +6,42 @@
 
 namespace neroli {
 
-// Measures the time in which a job has queued tasks and no running one, because other work occupies
-// the node's threads. Thread-safe.
+// Measures how long the tasks of a job wait for the node's threads, and run on them. Thread-safe.
 class ThreadWaitTime {
  public:
+  struct Totals {
+    Duration wait_time{};     // With queued tasks and no running one.
+    Duration running_time{};  // With at least one running task.
+  };
+
   void record_submission(TimePoint now) { update_counts(now, 1, 0); }
   void record_start(TimePoint now) { update_counts(now, -1, 1); }
   void record_end(TimePoint now) { update_counts(now, 0, -1); }
 
-  [[nodiscard]] Duration get_total(TimePoint now) { return update_counts(now, 0, 0); }
+  [[nodiscard]] Totals get_totals(TimePoint now) { return update_counts(now, 0, 0); }
 
  private:
-  Duration update_counts(TimePoint now, int queued_change, int running_change) {
+  Totals update_counts(TimePoint now, int queued_change, int running_change) {
     const std::scoped_lock lock(mutex_);
     // Threads can read the clock in another order than they take the lock.
     if (now > update_time_) {
-      if (queued_count_ > 0 && running_count_ == 0) total_ += now - update_time_;
+      if (running_count_ > 0) {
+        totals_.running_time += now - update_time_;
+      } else if (queued_count_ > 0) {
+        totals_.wait_time += now - update_time_;
+      }
       update_time_ = now;
     }
     queued_count_ += queued_change;
     running_count_ += running_change;
-    return total_;
+    return totals_;
   }
 
   std::mutex mutex_;
   int queued_count_ = 0;
   int running_count_ = 0;
   TimePoint update_time_ = TimePoint::min();
-  Duration total_{};
+  Totals totals_;
 };
 
 }  // namespace neroli
