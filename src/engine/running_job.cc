@@ -38,8 +38,14 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
   }
 }
 
+// The members of an earlier driver's search wait for this node, so only a new job is deferred.
 void RunningJob::start_job() {
-  request_.searched_outcome ? start_analysis() : driver_->start_job();
+  constexpr Duration kAdmissionInterval = std::chrono::milliseconds(100);
+  start_timer_ = nullptr;
+  if (request_.searched_outcome) return start_analysis();
+  if (!analysis_load_.is_admission_closed || request_.earlier_driver_count > 0)
+    return driver_->start_job();
+  start_timer_ = environment_.clock->start_timer(kAdmissionInterval, [this] { start_job(); });
 }
 
 SearchProgress RunningJob::get_search_progress() const {
@@ -51,7 +57,7 @@ SearchProgress RunningJob::get_search_progress() const {
   if (handover_timer_) {
     progress.waiting_reason =
         "its analysis needs more memory than its driver has, and waits for a larger node";
-  } else if (analysis_ && analysis_->is_waiting() && !analysis_->lacks_memory()) {
+  } else if (start_timer_ || (analysis_ && analysis_->is_waiting() && !analysis_->lacks_memory())) {
     progress.waiting_reason = "other jobs are using the threads or the memory of its driver";
   }
   return progress;
@@ -107,7 +113,8 @@ void RunningJob::start_analysis() {
       environment_, analysis_load_, request_.canonical_puzzle, request_.searched_outcome->result,
       AnalysisTask::Callbacks{
           std::move(complete_job), std::bind_front(&RunningJob::handle_analysis_failure, this),
-          [this] { host_.release_slot(request_.job_id); }, std::move(run_slice)});
+          [this] { host_.release_slot(request_.job_id); }, std::move(run_slice)},
+      request_.priority);
   if (analysis_->is_large() || analysis_->is_waiting()) host_.release_slot(request_.job_id);
 }
 

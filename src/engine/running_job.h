@@ -46,6 +46,7 @@ class RunningJob {
   std::shared_ptr<JobDriver> driver_;
   JobForecaster forecaster_;
   std::optional<AnalysisTask> analysis_;
+  std::unique_ptr<Timer> start_timer_;  // While an analysis needs the node to itself.
   std::unique_ptr<Timer> time_limit_timer_;
   std::unique_ptr<Timer> handover_timer_;
   std::shared_ptr<int> lifetime_ = std::make_shared<int>();  // Callbacks hold it weakly.

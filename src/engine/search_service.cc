@@ -75,6 +75,7 @@ class NodeSearchService : public SearchService {
       reply.set_is_needed(handle_leave(job_id, node_id));
       return reply;
     });
+    node_.set_reservation_check([this] { return analysis_load_.is_admission_closed; });
   }
 
   void start_search(SearchRequest request) override {

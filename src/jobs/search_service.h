@@ -25,6 +25,7 @@ struct SearchRequest {
   std::optional<NodeId> lost_driver_id = std::nullopt;
   // Not null if the previous driver has finished the search, so that only the analysis remains.
   std::shared_ptr<const SearchOutcome> searched_outcome = nullptr;
+  int priority = 0;  // A JobPriority.
 };
 
 // How one depth spent its time. Durations are means over the nodes that took part.

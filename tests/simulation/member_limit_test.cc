@@ -105,6 +105,37 @@ TEST(MemberLimitTest, AnAnalysisDoesNotWaitForALostNodeOfEqualMemory) {
   }
 }
 
+TEST(MemberLimitTest, AnAnalysisEndsAlthoughLaterSearchesKeepArriving) {
+  for (const NodeId driver_id : {0, 1}) {
+    Scenario scenario = create_long_job_scenario(2, 1);
+    scenario.memory_capacities = {{0, 24'000'000}, {1, 24'000'000}};
+    SolvedPuzzle puzzle;  // Without a piece, it exceeds that memory after some slices.
+    puzzle.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({
+        "start": ["AABCC", "AABDE", "FGHIE", "JGGI.", ".KKLM", "NNOLL"],
+        "goal": [".....", ".....", ".....", ".....", "...AA", "...AA"]})"));
+    LargeJob job(scenario, puzzle);
+    const std::string analysis_id = job.submit_job(0, {.analyze = true});
+    Job analysis = job.wait_for_job(0, [](const Job& reply) {
+      return reply.progress && reply.progress->estimated_positions ==
+                                   static_cast<double>(reply.progress->positions_so_far);
+    });
+    puzzle = get_large_job_puzzle();
+    std::string search_id;
+    // A search arrives just after each start of the analysis.
+    for (int run_count = 0; run_count < 3 && !analysis.has_ended(); ++run_count) {
+      search_id = job.submit_job(driver_id, {.force = true});
+      job.select_job(analysis_id);
+      job.wait_for_job(0, [](const Job& reply) { return reply.state != JobState::kRunning; });
+      analysis =
+          job.wait_for_job(0, [](const Job& reply) { return reply.state != JobState::kQueued; });
+    }
+    EXPECT_THAT(analysis.error, ::testing::HasSubstr("raise --memory"))
+        << "driver_id=" << driver_id;
+    job.select_job(search_id);
+    EXPECT_TRUE(job.wait_for_end(driver_id).outcome);
+  }
+}
+
 TEST(MemberLimitTest, AutoFallsBackIfTheOnlyLargeNodeCannotSpill) {
   Scenario scenario = create_long_job_scenario(3, 1);
   scenario.tuning.run_memory_bytes = 0;

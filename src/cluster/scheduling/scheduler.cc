@@ -183,7 +183,8 @@ void Scheduler::start_searches() {
                            .options = decode_options(fields),
                            .earlier_driver_count = fields.generation(),
                            .lost_driver_id = job.lost_driver_id,
-                           .searched_outcome = std::move(job.searched_outcome)});
+                           .searched_outcome = std::move(job.searched_outcome),
+                           .priority = fields.priority()});
   }
   has_backlog_ = has_backlog_ || queue_.get_size() >= kMinBacklogSize;
   estimate_queued_job();

@@ -40,32 +40,53 @@ struct AnalysisTask::State {
 };
 
 AnalysisTask::AnalysisTask(const Environment& environment, AnalysisLoad& load,
-                           std::string canonical_puzzle, PuzzleResult result, Callbacks callbacks)
+                           std::string canonical_puzzle, PuzzleResult result, Callbacks callbacks,
+                           int priority)
     : environment_(environment),
       load_(load),
       canonical_puzzle_(std::move(canonical_puzzle)),
       result_(std::move(result)),
       callbacks_(std::move(callbacks)),
+      rank_(-priority, load.arrival_count++),
       is_large_(result_.reachable_positions > kPositionsPerSlice) {
   start_when_admitted();
 }
 
 AnalysisTask::~AnalysisTask() {
   stop_source_.request_stop();
+  load_.queue.erase(rank_);
   if (state_) release_state();
   if (is_exclusive_) --load_.exclusive_count;
 }
 
+// During a search, no exclusive task can start, so waiting for one would only leave threads idle.
+bool AnalysisTask::must_yield_to_exclusive_task() const {
+  return load_.exclusive_count > 0 && !load_.has_active_search();
+}
+
+// Tasks that have started as small do not count, because further ones can always arrive.
+bool AnalysisTask::can_start() const {
+  if (load_.is_admission_closed) return false;
+  if (is_exclusive_) return load_.running_count == 0 && !load_.has_active_search();
+  return !is_large_ || (load_.queue.begin()->second == this && !must_yield_to_exclusive_task() &&
+                        load_.dequeued_count < environment_.compute_executor->get_thread_count());
+}
+
+void AnalysisTask::schedule_admission(Duration delay) {
+  admission_timer_ = environment_.clock->start_timer(delay, [this] { start_when_admitted(); });
+}
+
+void AnalysisTask::wake_first_queued_task() {
+  if (!load_.queue.empty()) load_.queue.begin()->second->schedule_admission({});
+}
+
 void AnalysisTask::start_when_admitted() {
-  const bool has_search = load_.has_active_search();
-  const bool has_free_thread =
-      (load_.exclusive_count == 0 || has_search) &&
-      load_.running_count < environment_.compute_executor->get_thread_count();
-  if (load_.is_admission_closed ||
-      (is_exclusive_ ? load_.running_count > 0 || has_search : is_large() && !has_free_thread)) {
-    admission_timer_ =
-        environment_.clock->start_timer(kAdmissionInterval, [this] { start_when_admitted(); });
-    return;
+  if (is_large_ && !is_exclusive_) load_.queue.emplace(rank_, this);
+  if (!can_start()) return schedule_admission(kAdmissionInterval);
+  is_dequeued_ = load_.queue.erase(rank_) > 0;
+  if (is_dequeued_) {
+    ++load_.dequeued_count;
+    wake_first_queued_task();
   }
   load_.is_admission_closed = closes_admission_;
   ++load_.started_count;
@@ -80,7 +101,9 @@ void AnalysisTask::start_when_admitted() {
 void AnalysisTask::release_state() {
   state_ = nullptr;
   --load_.running_count;
+  if (std::exchange(is_dequeued_, false)) --load_.dequeued_count;
   if (closes_admission_) load_.is_admission_closed = false;
+  wake_first_queued_task();
 }
 
 void AnalysisTask::submit_slice() {
@@ -116,7 +139,9 @@ void AnalysisTask::finish_slice() {
     // One with a small position count usually ends soon, so it does not wait for a free thread.
     const std::size_t max_running_count =
         has_count ? kMaxAnalysesPerThread * environment_.compute_executor->get_thread_count() : 1;
-    if (is_exclusive_ || load_.running_count <= max_running_count) return submit_slice();
+    if (is_exclusive_ ||
+        (load_.running_count <= max_running_count && !must_yield_to_exclusive_task()))
+      return submit_slice();
     release_state();
     return start_when_admitted();
   }

@@ -151,6 +151,53 @@ TEST(AnalysisTaskTest, BecomesLargeIfThePuzzleWithoutAPieceIs) {
   EXPECT_FALSE(task.is_waiting());
 }
 
+PuzzleResult create_large_result() {
+  PuzzleResult result;
+  result.reachable_positions = 1'413'720;
+  return result;
+}
+
+TEST(AnalysisTaskTest, LargeTaskStartsAlthoughSmallOnesOccupyAllThreads) {
+  simulation::Simulator simulator{{.node_count = 1, .max_thread_count = 1},
+                                  [](Environment&) { return nullptr; }};
+  Environment& environment = simulator.get_environment(0);
+  AnalysisLoad load;
+  const AnalysisTask small_task(environment, load, create_token_puzzle(), create_small_result(),
+                                {});
+  const AnalysisTask large_task(environment, load, create_token_puzzle(), create_large_result(),
+                                {});
+  EXPECT_FALSE(large_task.is_waiting());
+}
+
+TEST(AnalysisTaskTest, LargeTasksStartByPriorityAndAge) {
+  simulation::Simulator simulator{{.node_count = 1, .max_thread_count = 1},
+                                  [](Environment&) { return nullptr; }};
+  AnalysisLoad load;
+  std::map<int, AnalysisTask> tasks;
+  const auto add_task = [&](int index, int priority) {
+    tasks.try_emplace(index, simulator.get_environment(0), load, create_token_puzzle(),
+                      create_large_result(), AnalysisTask::Callbacks{}, priority);
+  };
+  add_task(0, 0);
+  add_task(1, 0);
+  add_task(2, 1);
+  tasks.erase(0);
+  add_task(3, 0);  // It arrives while the thread is free.
+  for (const int expected_index : {2, 1, 3}) {
+    ASSERT_TRUE(simulator.run_until([&] { return load.running_count > 0; }, std::chrono::hours(1)));
+    EXPECT_FALSE(tasks.at(expected_index).is_waiting()) << "expected_index=" << expected_index;
+    tasks.erase(expected_index);
+  }
+}
+
+TEST(AnalysisTaskTest, YieldsToAnExclusiveTaskWhenItBecomesLarge) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  AnalysisLoad load{.exclusive_count = 1};
+  const AnalysisTask task(simulator.get_environment(0), load, create_token_puzzle(), {}, {});
+  ASSERT_TRUE(simulator.run_until([&] { return task.is_large(); }, std::chrono::hours(1)));
+  EXPECT_TRUE(task.is_waiting());
+}
+
 TEST(AnalysisTaskTest, ReportsItsWaitForMemory) {
   simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
   Environment& environment = simulator.get_environment(0);

@@ -339,7 +339,8 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   answer->set_storage_failure_count(storage.count);
   answer->set_is_stopping(is_stopping_);
   answer->set_is_leaving(is_stopping_ || !answer->storage_failure().empty() ||
-                         environment_.clock->get_time() < job.counters->retired_until);
+                         environment_.clock->get_time() < job.counters->retired_until ||
+                         (!call.invite().lists_entries() && is_reserved_()));
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
     return check_links(call.invite(), answer, reply);
 

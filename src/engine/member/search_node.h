@@ -65,6 +65,10 @@ class SearchNode {
 
   using LeaveHandler = std::function<wire::LeaveReply(const std::string& job_id, NodeId node_id)>;
   void set_leave_handler(LeaveHandler handler) { handle_leave_ = std::move(handler); }
+  // While `is_reserved` returns true, no running attempt adds this node to its members.
+  void set_reservation_check(std::function<bool()> is_reserved) {
+    is_reserved_ = std::move(is_reserved);
+  }
 
  private:
   using Reply = std::function<void(std::string)>;
@@ -95,6 +99,7 @@ class SearchNode {
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
   std::uint64_t hung_check_count_ = 0;  // Since the latest hang was detected.
   LeaveHandler handle_leave_;
+  std::function<bool()> is_reserved_ = [] { return false; };
   bool is_stopping_ = false;
   bool has_read_files_ = false;
   std::vector<std::function<void()>> deferred_calls_;  // Until has_read_files_.
