@@ -23,3 +23,5 @@ meets only searches that began before it or recover from a fault. The jobs that 
 **Open.** An analysis that must run alone waits for a moment without a search on its node, whatever the priorities, and other
 analyses can start until then: `known_bug_analysis_priority`. A search has no way to leave one node without a recovery or a new share.
 An analysis within a few MiB of the limit can fail alone, although a repeated one succeeds: `known_bug_analysis_memory_margin`.
+Its limit follows the measured resident memory. Repeating every first failure was tried: equal jobs still differed at 66 and 68 MiB.
+A fixed limit would have to refuse analyses that complete today.

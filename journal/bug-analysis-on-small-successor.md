@@ -17,7 +17,7 @@ to the largest. The job fails only if no node has more memory.
 
 **Found by** a model that tested that fix. On nodes of 1 GiB, 64 MiB and 64 MiB, a restart of the first failed the job.
 
-**Cause.** Only ready nodes were asked.
+**Cause.** Only ready nodes were asked. The fixing model found the same for a forced representation on a small successor.
 
 **Fix.** The heartbeats announce the greatest capacity of any node. While a node does not answer and that capacity is
 greater than the driver's, or unknown, the job stays `queued` and asks again every 2 s. It holds no thread, search slot or
@@ -28,4 +28,5 @@ analysis memory. Each handover goes to a strictly larger node, so the job ends o
 **Cost.** Two fields in the heartbeats. The job waits for as long as that node is down. So does one on equal nodes, if no
 coordinator has heard all nodes since its driver started.
 
-**Tests.** `MemberLimitTest.AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt` and `AnAnalysisDoesNotWaitForALostNodeOfEqualMemory`.
+**Tests.** `MemberLimitTest.AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt`, `AForcedRepresentationWaitsForTheOnlyNodeThatCanHoldIt` and
+`AnAnalysisDoesNotWaitForALostNodeOfEqualMemory`.

@@ -56,7 +56,7 @@ SearchProgress RunningJob::get_search_progress() const {
   }
   if (handover_timer_) {
     progress.waiting_reason =
-        "its analysis needs more memory than its driver has, and waits for a larger node";
+        "it needs more memory than its driver has, and waits for a larger node";
   } else if (start_timer_ || (analysis_ && analysis_->is_waiting() && !analysis_->lacks_memory())) {
     progress.waiting_reason = "other jobs are using the threads or the memory of its driver";
   }
@@ -91,6 +91,9 @@ SearchProgress RunningJob::get_progress() const {
 
 void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outcome) {
   SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
+  // An earlier driver with more memory can have held the representation.
+  if (driver_->is_unrepresentable() && request_.earlier_driver_count > 0)
+    return pass_to_larger_node(std::get<std::string>(outcome));
   if (searched == nullptr || !request_.options.analyze) return end_job(std::move(outcome));
   request_.searched_outcome = std::make_shared<SearchOutcome>(std::move(*searched));
   start_analysis();
@@ -120,16 +123,19 @@ void RunningJob::start_analysis() {
 
 // After a fault, or in a pack, the driver can have less memory than the node that accepted the job.
 void RunningJob::handle_analysis_failure(const std::string& error) {
+  analysis_->lacks_memory() ? pass_to_larger_node(error) : end_job(error);
+}
+
+void RunningJob::pass_to_larger_node(const std::string& error) {
   constexpr Duration kRetryDelay = std::chrono::seconds(2);
-  if (!analysis_->lacks_memory()) return end_job(error);
-  host_.hand_over_analysis_to_largest_node(
+  host_.hand_over_to_largest_node(
       request_.job_id, request_.searched_outcome,
       [this, error, kRetryDelay, lifetime = std::weak_ptr(lifetime_)](bool has_larger_node) {
         if (lifetime.expired()) return;
         if (!has_larger_node) return end_job(error);
         host_.release_slot(request_.job_id);
         handover_timer_ = environment_.clock->start_timer(
-            kRetryDelay, [this, error] { handle_analysis_failure(error); });
+            kRetryDelay, [this, error] { pass_to_larger_node(error); });
       });
 }
 

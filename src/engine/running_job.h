@@ -36,6 +36,8 @@ class RunningJob {
   void handle_search_end(std::variant<SearchOutcome, std::string> outcome);
   void start_analysis();
   void handle_analysis_failure(const std::string& error);
+  // Fails the job with `error` if no node has more memory.
+  void pass_to_larger_node(const std::string& error);
   void end_job(std::variant<SearchOutcome, std::string> outcome);
 
   Environment& environment_;

@@ -122,11 +122,11 @@ class SearchHost : public MemberHost {
   virtual void release_slot(const std::string& job_id) = 0;
   // Asks another node to drive the job, and to analyze `outcome`. The request may have no effect.
   virtual void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) = 0;
-  // The same for the ready node with the most memory. `completion` later receives false if no node
-  // has more than this one, not even one that is down.
-  virtual void hand_over_analysis_to_largest_node(
-      const std::string& job_id, std::shared_ptr<const SearchOutcome> outcome,
-      std::function<void(bool has_larger_node)> completion) = 0;
+  // The same for the ready node with the most memory, which searches if `outcome` is null.
+  // `completion` later receives false if no node has more than this one, not even one that is down.
+  virtual void hand_over_to_largest_node(const std::string& job_id,
+                                         std::shared_ptr<const SearchOutcome> outcome,
+                                         std::function<void(bool has_larger_node)> completion) = 0;
   // Publishes the optimal solution of a search that continues. Only the first call counts.
   virtual void report_solution(const std::string& job_id, std::vector<Move> solution) = 0;
   // Exactly one of these two ends each search that is not stopped.

@@ -60,6 +60,20 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldThePlanPassesTheJobOn) {
   }
 }
 
+TEST(MemberLimitTest, AForcedRepresentationWaitsForTheOnlyNodeThatCanHoldIt) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{1, 100'000}, {2, 100'000}};
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+  job.wait_for_depth(0, kFaultDepth);
+  job.cluster.simulator.crash_node(0);
+  job.cluster.simulator.run_for(5min);
+  job.cluster.simulator.start_node(0);
+  const Job ended = job.wait_for_end(1);
+  ASSERT_TRUE(ended.outcome) << ended.error;
+  EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
+}
+
 TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) {
   const SolvedPuzzle lot = create_open_lot();
   for (const NodeId small_id : {1, 2}) {
@@ -83,7 +97,7 @@ TEST(MemberLimitTest, AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt) {
   job.submit_job(0, {.analyze = true});
   job.cluster.simulator.crash_node(0);
   const Job waiting = job.wait_for_job(1, [](const Job& reply) {
-    return reply.has_ended() || reply.waiting_reason.starts_with("its analysis needs more memory");
+    return reply.has_ended() || reply.waiting_reason.starts_with("it needs more memory");
   });
   ASSERT_FALSE(waiting.has_ended()) << waiting.error;
   job.cluster.simulator.run_for(5min);

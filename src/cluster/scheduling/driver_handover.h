@@ -15,7 +15,7 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
                              NodeId driver_id, std::uint64_t attempt_id, bool is_planned,
                              const SearchOutcome* searched_outcome = nullptr);
 
-// See SearchHost::hand_over_analysis_to_largest_node. The references must outlive the call.
+// See SearchHost::hand_over_to_largest_node. The references must outlive the call.
 void request_handover_to_largest_node(const Environment& environment, Gatherer& gatherer,
                                       const Membership& membership, const std::string& job_id,
                                       std::shared_ptr<const SearchOutcome> outcome,

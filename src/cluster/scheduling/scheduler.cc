@@ -261,9 +261,9 @@ void Scheduler::hand_over_analysis(const std::string& job_id, const SearchOutcom
                           environment.generate_random(), /*is_planned=*/true, &outcome);
 }
 
-void Scheduler::hand_over_analysis_to_largest_node(
-    const std::string& job_id, std::shared_ptr<const SearchOutcome> outcome,
-    std::function<void(bool has_larger_node)> completion) {
+void Scheduler::hand_over_to_largest_node(const std::string& job_id,
+                                          std::shared_ptr<const SearchOutcome> outcome,
+                                          std::function<void(bool has_larger_node)> completion) {
   request_handover_to_largest_node(context_.environment, context_.gatherer, membership_, job_id,
                                    std::move(outcome), std::move(completion));
 }

@@ -47,9 +47,9 @@ class Scheduler final : public SearchHost {
   void release_share(const std::string& job_id) override;
   void release_slot(const std::string& job_id) override;
   void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) override;
-  void hand_over_analysis_to_largest_node(
-      const std::string& job_id, std::shared_ptr<const SearchOutcome> outcome,
-      std::function<void(bool has_larger_node)> completion) override;
+  void hand_over_to_largest_node(const std::string& job_id,
+                                 std::shared_ptr<const SearchOutcome> outcome,
+                                 std::function<void(bool has_larger_node)> completion) override;
   void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
                       bool is_planned) override;
   bool is_job_ended(const std::string& job_id) override;

@@ -218,6 +218,7 @@ void JobDriver::handle_representation_error(const std::string& error) {
     return;
   }
   if (request_.options.representation != RepresentationKind::kAuto) {
+    is_unrepresentable_ = true;
     fail_job(error + "; submit the puzzle with representation=auto");
     return;
   }

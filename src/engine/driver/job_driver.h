@@ -38,6 +38,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // No callback has an effect afterwards.
   void stop_job();
   [[nodiscard]] SearchProgress get_progress() const;
+  // Returns true if the search has failed because its forced representation cannot hold it here.
+  [[nodiscard]] bool is_unrepresentable() const { return is_unrepresentable_; }
   // A task that is recorded there counts as search time.
   [[nodiscard]] std::shared_ptr<ThreadWaitTime> get_task_time() const {
     return search_time_.get_task_time();
@@ -138,6 +140,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;
   bool is_waiting_for_tables_ = false;
+  bool is_unrepresentable_ = false;
   std::uint64_t max_node_capacity_bytes_ = 0;  // Only known to a driver that succeeds another.
   std::set<NodeId> leaving_ids_;               // Since the last replay.
   bool is_every_node_leaving_ = false;
