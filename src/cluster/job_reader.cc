@@ -40,6 +40,21 @@ void add_driver_progress(NodeId driver_id, const std::set<std::string>& job_ids,
   }
 }
 
+// Keeps the progress of each job that has the most positions.
+void add_logged_progress(const GatherReplies& replies, JobReader::ProgressByJobId& progress_by_id) {
+  const auto get_rank = [](const SearchProgress& progress) {
+    return std::pair(progress.positions_so_far, progress.distance_histogram.size());
+  };
+  for (const auto& [node_id, reply] : replies) {
+    const auto message = parse_message<wire::ProgressReply>(reply.payload);
+    for (const wire::SearchProgress& search : message.searches()) {
+      SearchProgress progress = decode_progress(search.progress());
+      SearchProgress& latest = progress_by_id[search.job_id()];
+      if (get_rank(progress) > get_rank(latest)) latest = std::move(progress);
+    }
+  }
+}
+
 }  // namespace
 
 void JobReader::read_records(const std::vector<JobId>& ids, const RecordsCallback& callback) {
@@ -117,6 +132,25 @@ void JobReader::gather_progress(const std::vector<Job>& jobs,
           add_driver_progress(driver_id, job_ids, replies, progress_by_id);
         }
         callback(progress_by_id);
+      });
+}
+
+void JobReader::gather_last_progress(const std::vector<Job>& jobs, std::vector<NodeId> node_ids,
+                                     const std::function<void(const ProgressByJobId&)>& callback) {
+  gather_progress(
+      jobs, [this, node_ids = std::move(node_ids), callback](ProgressByJobId progress_by_id) {
+        wire::SchedulerRequest request;
+        for (const auto& [job_id, progress] : progress_by_id) {
+          if (progress.depth_histogram.empty()) request.mutable_logged_progress()->add_ids(job_id);
+        }
+        if (!request.has_logged_progress() || node_ids.empty()) return callback(progress_by_id);
+        context_.gatherer.gather_replies(
+            {GatherService::kScheduler, node_ids, request.SerializeAsString(), kProgressTimeout},
+            [callback,
+             progress_by_id = std::move(progress_by_id)](const GatherReplies& replies) mutable {
+              add_logged_progress(replies, progress_by_id);
+              callback(progress_by_id);
+            });
       });
 }
 

@@ -25,10 +25,13 @@ class JobReader {
   // quarantined job. The callback may run inside the call.
   void quarantine_copies(std::vector<Record> records, const RecordsCallback& callback);
 
-  // Passes the progress of those of `jobs` that have started and not ended. In these two methods,
+  // Passes the progress of those of `jobs` that have started and not ended. In these three methods,
   // the callback may run inside the call.
   void gather_progress(const std::vector<Job>& jobs,
                        const std::function<void(const ProgressByJobId&)>& callback);
+  // The same, but asks `node_ids` for their snapshots of the jobs whose drivers report no depth.
+  void gather_last_progress(const std::vector<Job>& jobs, std::vector<NodeId> node_ids,
+                            const std::function<void(const ProgressByJobId&)>& callback);
   // Turns the queued ones of `jobs` into running ones, as their drivers report.
   void add_progress(std::vector<Job> jobs, std::function<void(std::vector<Job>)> callback);
   // Does the same as far as this node drives them.

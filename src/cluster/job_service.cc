@@ -318,7 +318,7 @@ class ReplicatedJobService final : public JobService {
     std::erase_if(records, [](const Record& record) {
       return get_version(record).state != RecordState::kSubmitted;
     });
-    reader_.gather_progress(convert_to_jobs(records), [=, this](const auto& progress_by_id) {
+    const auto write_cancellations = [=, this](const JobReader::ProgressByJobId& progress_by_id) {
       std::vector<Record> cancellations;
       std::vector<std::string> ids;
       for (const Record& record : records) {
@@ -328,7 +328,9 @@ class ReplicatedJobService final : public JobService {
       }
       replicator_.write_records(cancellations, {},
                                 require_majority(callback, [=](const auto&) { callback(ids); }));
-    });
+    };
+    reader_.gather_last_progress(convert_to_jobs(records),
+                                 membership_.list_nodes(NodeState::kReady), write_cancellations);
   }
 
   void read_jobs(const std::vector<JobId>& ids,

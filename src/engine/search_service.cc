@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "design/forecast/placement_count.h"
+#include "engine/algorithm/search_outcome.h"
 #include "engine/driver/planned_stop.h"
 #include "engine/running_job.h"
 #include "puzzle/canonical_form.h"
@@ -134,6 +135,14 @@ class NodeSearchService : public SearchService {
     const auto job = jobs_.find(job_id);
     if (job == jobs_.end()) return std::nullopt;
     return job->second.get_progress();
+  }
+
+  [[nodiscard]] std::optional<SearchProgress> find_logged_progress(
+      const std::string& job_id) const override {
+    for (const EntryPointer& entry : node_.list_entries(job_id)) {
+      if (entry->header.has_state()) return describe_progress(entry->header.state());
+    }
+    return std::nullopt;
   }
 
  private:

@@ -162,6 +162,9 @@ class SearchService : public MemberService {
   // Returns std::nullopt unless this node drives the job.
   [[nodiscard]] virtual std::optional<SearchProgress> get_progress(
       const std::string& job_id) const = 0;
+  // Returns the progress of this node's latest snapshot of the job, if it has one.
+  [[nodiscard]] virtual std::optional<SearchProgress> find_logged_progress(
+      const std::string& job_id) const = 0;
 };
 
 class Gatherer;

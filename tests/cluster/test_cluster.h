@@ -42,6 +42,10 @@ class ScriptedSearch final : public SearchService {
   void stop_search(const std::string& job_id) override { searches_.erase(job_id); }
   [[nodiscard]] std::optional<SearchProgress> get_progress(
       const std::string& job_id) const override;
+  [[nodiscard]] std::optional<SearchProgress> find_logged_progress(
+      const std::string& /*job_id*/) const override {
+    return std::nullopt;
+  }
   void estimate_positions(std::string /*canonical_puzzle*/,
                           std::function<void(std::optional<double>)> completion) override {
     environment_.compute_executor->submit_work([] {}, std::bind_front(completion, std::nullopt));

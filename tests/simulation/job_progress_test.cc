@@ -24,6 +24,20 @@ TEST(JobProgressTest, UnfinishedDistanceHistogramOfLabelsIsAPrefixOfTheFinalOne)
     EXPECT_EQ(std::ranges::mismatch(histogram, expected).in1, histogram.end());
 }
 
+TEST(JobProgressTest, ACancellationKeepsTheProgressOfALostDriver) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  const std::string job_id = job.wait_for_depth(0, kFaultDepth).id;
+  job.simulator.crash_node(0);
+  job.cluster.get_service(1).cancel_job(job_id, [](const ServiceResult<Job>&) {});
+  const Job ended = job.wait_for_end(2);
+  ASSERT_EQ(ended.state, JobState::kCancelled);
+  ASSERT_TRUE(ended.progress);
+  const std::vector<std::uint64_t>& histogram = ended.progress->depth_histogram;
+  EXPECT_GE(histogram.size(), kFaultDepth);
+  EXPECT_EQ(std::ranges::mismatch(histogram, get_large_job_puzzle().result.depth_histogram).in1,
+            histogram.end());
+}
+
 TEST(JobProgressTest, WaitingForTheCoordinatorIsNoSearchTime) {
   Scenario scenario = create_long_job_scenario(3, 1);
   scenario.tuning.positions_per_thread = 100;  // The first depths need no share.

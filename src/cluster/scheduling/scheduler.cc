@@ -473,14 +473,20 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
     return reply(capacity.SerializeAsString());
   }
   if (request.has_handover()) handover_.handle_request(origin, request.handover());
-  if (!request.has_progress()) return reply({});
   wire::ProgressReply message;
-  for (const JobId& id : running_ids_) {
-    const std::string job_id = format_job_id(id);
+  const auto add_progress = [&](const std::string& job_id, const SearchProgress& progress) {
     wire::SearchProgress& search = *message.add_searches();
     search.set_job_id(job_id);
-    encode_progress(search_->get_progress(job_id).value_or(SearchProgress{}),
-                    *search.mutable_progress());
+    encode_progress(progress, *search.mutable_progress());
+  };
+  for (const std::string& job_id : request.logged_progress().ids()) {
+    if (const auto progress = search_->find_logged_progress(job_id))
+      add_progress(job_id, *progress);
+  }
+  if (!request.has_progress()) return reply(message.SerializeAsString());
+  for (const JobId& id : running_ids_) {
+    const std::string job_id = format_job_id(id);
+    add_progress(job_id, search_->get_progress(job_id).value_or(SearchProgress{}));
   }
   reply(message.SerializeAsString());
 }

@@ -61,6 +61,25 @@ DepthTiming describe_depth(const wire::SearchState& state, const wire::RoundSumm
   return timing;
 }
 
+Duration get_reported_search_time(const wire::SearchState& state) {
+  return std::chrono::microseconds(get_sum(state.counters(), kSearchMicrosecondCounter));
+}
+
+SearchProgress describe_progress(const wire::SearchState& state) {
+  SearchProgress progress;
+  progress.depth_histogram.assign(state.depth_histogram().begin(), state.depth_histogram().end());
+  progress.distance_histogram.assign(state.distance_histogram().begin(),
+                                     state.distance_histogram().end());
+  std::vector<std::uint64_t>& unfinished =
+      state.is_measuring_distance() ? progress.distance_histogram : progress.depth_histogram;
+  unfinished.resize(std::min<std::size_t>(
+      unfinished.size(), state.depth() - std::min(state.depth(), state.unfinished_depth_count())));
+  for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
+  progress.node_count = std::max(state.width(), 1U);
+  progress.elapsed_seconds = std::chrono::duration<double>(get_reported_search_time(state)).count();
+  return progress;
+}
+
 std::vector<Move> build_solution(const AttemptContext& context,
                                  std::span<const KeyWord> solution_keys) {
   const PositionSpace& space = *context.space;

@@ -13,6 +13,12 @@ namespace neroli {
 DepthTiming describe_depth(const wire::SearchState& state, const wire::RoundSummary& summary,
                            Duration elapsed);
 
+// It omits the last round, whose time is part of the next report.
+Duration get_reported_search_time(const wire::SearchState& state);
+
+// Returns the completed depths of `state`, with its width and its search time.
+SearchProgress describe_progress(const wire::SearchState& state);
+
 // Returns the moves between the positions of `solution_keys`.
 std::vector<Move> build_solution(const AttemptContext& context,
                                  std::span<const KeyWord> solution_keys);

@@ -32,11 +32,6 @@ std::string describe_position_limit(const SearchRequest& request) {
       max_positions);
 }
 
-// It omits the last round, whose time is part of the next report.
-Duration get_reported_search_time(const wire::SearchState& state) {
-  return std::chrono::microseconds(get_sum(state.counters(), kSearchMicrosecondCounter));
-}
-
 }  // namespace
 
 JobDriver::JobDriver(SearchNode& node, SearchHost& host, ExclusionList& exclusions,
@@ -59,16 +54,7 @@ void JobDriver::stop_job() {
 }
 
 SearchProgress JobDriver::get_progress() const {
-  SearchProgress progress;
-  progress.depth_histogram.assign(state_.depth_histogram().begin(), state_.depth_histogram().end());
-  progress.distance_histogram.assign(state_.distance_histogram().begin(),
-                                     state_.distance_histogram().end());
-  std::vector<std::uint64_t>& unfinished =
-      state_.is_measuring_distance() ? progress.distance_histogram : progress.depth_histogram;
-  unfinished.resize(std::min<std::size_t>(
-      unfinished.size(),
-      state_.depth() - std::min(state_.depth(), state_.unfinished_depth_count())));
-  for (const std::uint64_t count : progress.depth_histogram) progress.positions_so_far += count;
+  SearchProgress progress = describe_progress(state_);
   progress.node_count = width_;
   const Duration round_time =
       std::max(search_time_.get_round_total(), get_reported_search_time(state_));

@@ -93,6 +93,12 @@ const std::shared_ptr<MemberJob>& SearchNode::get_job(const std::string& job_id)
   return job;
 }
 
+EntryList SearchNode::list_entries(const std::string& job_id) const {
+  const auto job = jobs_.find(job_id);
+  return job != jobs_.end() && job->second.shared ? job->second.shared->log->list_entries()
+                                                  : EntryList{};
+}
+
 std::map<std::string, NodeId> SearchNode::list_drivers() const {
   std::map<std::string, NodeId> driver_ids;
   for (const auto& [job_id, job] : jobs_) {

@@ -25,6 +25,8 @@ class SearchNode {
   [[nodiscard]] const NodeResources& get_resources() const { return resources_; }
   const std::shared_ptr<MemberJob>& get_job(const std::string& job_id);
   std::shared_ptr<JobCounters> get_counters(const std::string& job_id);
+  // Returns the job's log entries on this node, by descending step.
+  [[nodiscard]] EntryList list_entries(const std::string& job_id) const;
 
   // Returns an invitation to a new attempt that this node drives.
   wire::Invite create_invite(const SearchRequest& request);
