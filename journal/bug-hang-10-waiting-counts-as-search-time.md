@@ -52,7 +52,7 @@ a timer on the driver. That sum is a counter of the search, which a successor in
 that advances still reaches its limit.
 
 **Cost.** If the driver has little of the work, the job fails only at the end of the depth. Up to 250 ms of each suspension
-count. The pauses of a recovery no longer do.
+count. The pauses of a recovery no longer do. Tasks that run beside those of other jobs, on fewer cores, count in full.
 
 **Tests.** `JobProgressTest.WaitingForAThreadOfAnotherMemberIsNoSearchTime`, `SuspensionOfTheDriverIsNoSearchTime`,
 `ASuccessorInheritsTheSearchTimeWithoutTheWaits` and `ADistributedSearchFailsAtItsTimeLimit`.
