@@ -38,8 +38,14 @@ RunningJob::RunningJob(SearchNode& node, SearchHost& host, ExclusionList& exclus
   }
 }
 
+// The members of an earlier driver's search wait for this node, so only a new job is deferred.
 void RunningJob::start_job() {
-  request_.searched_outcome ? start_analysis() : driver_->start_job();
+  constexpr Duration kAdmissionInterval = std::chrono::milliseconds(100);
+  start_timer_ = nullptr;
+  if (request_.searched_outcome) return start_analysis();
+  if (!analysis_load_.is_admission_closed || request_.earlier_driver_count > 0)
+    return driver_->start_job();
+  start_timer_ = environment_.clock->start_timer(kAdmissionInterval, [this] { start_job(); });
 }
 
 SearchProgress RunningJob::get_search_progress() const {
@@ -48,8 +54,12 @@ SearchProgress RunningJob::get_search_progress() const {
     progress.depth_histogram = request_.searched_outcome->result.depth_histogram;
     progress.positions_so_far = request_.searched_outcome->result.reachable_positions;
   }
-  if (analysis_ && analysis_->is_waiting())
+  if (handover_timer_) {
+    progress.waiting_reason =
+        "it needs more memory than its driver has, and waits for a larger node";
+  } else if (start_timer_ || (analysis_ && analysis_->is_waiting() && !analysis_->lacks_memory())) {
     progress.waiting_reason = "other jobs are using the threads or the memory of its driver";
+  }
   return progress;
 }
 
@@ -81,6 +91,9 @@ SearchProgress RunningJob::get_progress() const {
 
 void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outcome) {
   SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
+  // An earlier driver with more memory can have held the representation.
+  if (driver_->is_unrepresentable() && request_.earlier_driver_count > 0)
+    return pass_to_larger_node(std::get<std::string>(outcome));
   if (searched == nullptr || !request_.options.analyze) return end_job(std::move(outcome));
   request_.searched_outcome = std::make_shared<SearchOutcome>(std::move(*searched));
   start_analysis();
@@ -92,25 +105,37 @@ void RunningJob::start_analysis() {
     analyzed.analysis = std::move(analysis);
     end_job(std::move(analyzed));
   };
+  auto run_slice = [task_time = driver_->get_task_time(),
+                    &clock = *environment_.clock](const std::function<void()>& work) {
+    task_time->record_submission(clock.get_time());
+    task_time->record_start(clock.get_time());
+    work();
+    task_time->record_end(clock.get_time());
+  };
   analysis_.emplace(
       environment_, analysis_load_, request_.canonical_puzzle, request_.searched_outcome->result,
-      AnalysisTask::Callbacks{std::move(complete_job),
-                              std::bind_front(&RunningJob::handle_analysis_failure, this),
-                              [this] { host_.release_slot(request_.job_id); }});
+      AnalysisTask::Callbacks{
+          std::move(complete_job), std::bind_front(&RunningJob::handle_analysis_failure, this),
+          [this] { host_.release_slot(request_.job_id); }, std::move(run_slice)},
+      request_.priority);
   if (analysis_->is_large() || analysis_->is_waiting()) host_.release_slot(request_.job_id);
 }
 
 // After a fault, or in a pack, the driver can have less memory than the node that accepted the job.
 void RunningJob::handle_analysis_failure(const std::string& error) {
+  analysis_->lacks_memory() ? pass_to_larger_node(error) : end_job(error);
+}
+
+void RunningJob::pass_to_larger_node(const std::string& error) {
   constexpr Duration kRetryDelay = std::chrono::seconds(2);
-  if (!analysis_->lacks_memory()) return end_job(error);
-  host_.hand_over_analysis_to_largest_node(
+  host_.hand_over_to_largest_node(
       request_.job_id, request_.searched_outcome,
-      [this, error, kRetryDelay, lifetime = std::weak_ptr(lifetime_)](bool is_requested) {
+      [this, error, kRetryDelay, lifetime = std::weak_ptr(lifetime_)](bool has_larger_node) {
         if (lifetime.expired()) return;
-        if (!is_requested) return end_job(error);
+        if (!has_larger_node) return end_job(error);
+        host_.release_slot(request_.job_id);
         handover_timer_ = environment_.clock->start_timer(
-            kRetryDelay, [this, error] { handle_analysis_failure(error); });
+            kRetryDelay, [this, error] { pass_to_larger_node(error); });
       });
 }
 

@@ -36,6 +36,8 @@ class RunningJob {
   void handle_search_end(std::variant<SearchOutcome, std::string> outcome);
   void start_analysis();
   void handle_analysis_failure(const std::string& error);
+  // Fails the job with `error` if no node has more memory.
+  void pass_to_larger_node(const std::string& error);
   void end_job(std::variant<SearchOutcome, std::string> outcome);
 
   Environment& environment_;
@@ -46,6 +48,7 @@ class RunningJob {
   std::shared_ptr<JobDriver> driver_;
   JobForecaster forecaster_;
   std::optional<AnalysisTask> analysis_;
+  std::unique_ptr<Timer> start_timer_;  // While an analysis needs the node to itself.
   std::unique_ptr<Timer> time_limit_timer_;
   std::unique_ptr<Timer> handover_timer_;
   std::shared_ptr<int> lifetime_ = std::make_shared<int>();  // Callbacks hold it weakly.

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "design/forecast/placement_count.h"
+#include "engine/algorithm/search_outcome.h"
 #include "engine/driver/planned_stop.h"
 #include "engine/running_job.h"
 #include "puzzle/canonical_form.h"
@@ -75,6 +76,7 @@ class NodeSearchService : public SearchService {
       reply.set_is_needed(handle_leave(job_id, node_id));
       return reply;
     });
+    node_.set_reservation_check([this] { return analysis_load_.is_admission_closed; });
   }
 
   void start_search(SearchRequest request) override {
@@ -133,6 +135,14 @@ class NodeSearchService : public SearchService {
     const auto job = jobs_.find(job_id);
     if (job == jobs_.end()) return std::nullopt;
     return job->second.get_progress();
+  }
+
+  [[nodiscard]] std::optional<SearchProgress> find_logged_progress(
+      const std::string& job_id) const override {
+    for (const EntryPointer& entry : node_.list_entries(job_id)) {
+      if (entry->header.has_state()) return describe_progress(entry->header.state());
+    }
+    return std::nullopt;
   }
 
  private:

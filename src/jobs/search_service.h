@@ -25,6 +25,7 @@ struct SearchRequest {
   std::optional<NodeId> lost_driver_id = std::nullopt;
   // Not null if the previous driver has finished the search, so that only the analysis remains.
   std::shared_ptr<const SearchOutcome> searched_outcome = nullptr;
+  int priority = 0;  // A JobPriority.
 };
 
 // How one depth spent its time. Durations are means over the nodes that took part.
@@ -74,7 +75,7 @@ struct SearchProgress {
   double elapsed_seconds = 0;  // Excludes the time for which the job has waited.
   std::optional<double> estimated_positions = std::nullopt;
   std::optional<double> estimated_remaining_seconds = std::nullopt;
-  double thread_wait_seconds = 0;  // For which its tasks on this node have waited behind others.
+  double idle_seconds = 0;  // For which none of its tasks has run on this node.
 };
 
 // What a job that has outgrown one core asks for.
@@ -121,11 +122,11 @@ class SearchHost : public MemberHost {
   virtual void release_slot(const std::string& job_id) = 0;
   // Asks another node to drive the job, and to analyze `outcome`. The request may have no effect.
   virtual void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) = 0;
-  // The same for the node with the most memory. `completion` later receives false if that is this
-  // one.
-  virtual void hand_over_analysis_to_largest_node(
-      const std::string& job_id, std::shared_ptr<const SearchOutcome> outcome,
-      std::function<void(bool is_requested)> completion) = 0;
+  // The same for the ready node with the most memory, which searches if `outcome` is null.
+  // `completion` later receives false if no node has more than this one, not even one that is down.
+  virtual void hand_over_to_largest_node(const std::string& job_id,
+                                         std::shared_ptr<const SearchOutcome> outcome,
+                                         std::function<void(bool has_larger_node)> completion) = 0;
   // Publishes the optimal solution of a search that continues. Only the first call counts.
   virtual void report_solution(const std::string& job_id, std::vector<Move> solution) = 0;
   // Exactly one of these two ends each search that is not stopped.
@@ -160,6 +161,9 @@ class SearchService : public MemberService {
 
   // Returns std::nullopt unless this node drives the job.
   [[nodiscard]] virtual std::optional<SearchProgress> get_progress(
+      const std::string& job_id) const = 0;
+  // Returns the progress of this node's latest snapshot of the job, if it has one.
+  [[nodiscard]] virtual std::optional<SearchProgress> find_logged_progress(
       const std::string& job_id) const = 0;
 };
 

@@ -60,6 +60,20 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldThePlanPassesTheJobOn) {
   }
 }
 
+TEST(MemberLimitTest, AForcedRepresentationWaitsForTheOnlyNodeThatCanHoldIt) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{1, 100'000}, {2, 100'000}};
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+  job.wait_for_depth(0, kFaultDepth);
+  job.cluster.simulator.crash_node(0);
+  job.cluster.simulator.run_for(5min);
+  job.cluster.simulator.start_node(0);
+  const Job ended = job.wait_for_end(1);
+  ASSERT_TRUE(ended.outcome) << ended.error;
+  EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
+}
+
 TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) {
   const SolvedPuzzle lot = create_open_lot();
   for (const NodeId small_id : {1, 2}) {
@@ -72,6 +86,67 @@ TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) 
     ASSERT_TRUE(ended.outcome) << ended.error;
     EXPECT_EQ(ended.outcome->result.reachable_positions, 4'782'969);
     EXPECT_TRUE(ended.outcome->analysis);
+  }
+}
+
+TEST(MemberLimitTest, AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt) {
+  const SolvedPuzzle lot = create_open_lot();
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{1, 1'000'000}, {2, 1'000'000}};
+  LargeJob job(scenario, lot);
+  job.submit_job(0, {.analyze = true});
+  job.cluster.simulator.crash_node(0);
+  const Job waiting = job.wait_for_job(1, [](const Job& reply) {
+    return reply.has_ended() || reply.waiting_reason.starts_with("it needs more memory");
+  });
+  ASSERT_FALSE(waiting.has_ended()) << waiting.error;
+  job.cluster.simulator.run_for(5min);
+  job.cluster.simulator.start_node(0);
+  const Job ended = job.wait_for_end(1);
+  ASSERT_TRUE(ended.outcome) << ended.error;
+  EXPECT_TRUE(ended.outcome->analysis);
+}
+
+TEST(MemberLimitTest, AnAnalysisDoesNotWaitForALostNodeOfEqualMemory) {
+  const SolvedPuzzle lot = create_open_lot();
+  for (const NodeId lost_id : {0, 1, 2}) {
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.memory_capacities = {{0, 1'000'000}, {1, 1'000'000}, {2, 1'000'000}};
+    LargeJob job(scenario, lot);
+    job.submit_job(0, {.analyze = true});
+    job.cluster.simulator.crash_node(lost_id);
+    EXPECT_THAT(job.wait_for_end((lost_id + 1) % 3).error, ::testing::HasSubstr("raise --memory"));
+  }
+}
+
+TEST(MemberLimitTest, AnAnalysisEndsAlthoughLaterSearchesKeepArriving) {
+  for (const NodeId driver_id : {0, 1}) {
+    Scenario scenario = create_long_job_scenario(2, 1);
+    scenario.memory_capacities = {{0, 24'000'000}, {1, 24'000'000}};
+    SolvedPuzzle puzzle;  // Without a piece, it exceeds that memory after some slices.
+    puzzle.canonical_puzzle = serialize_puzzle(parse_puzzle(R"({
+        "start": ["AABCC", "AABDE", "FGHIE", "JGGI.", ".KKLM", "NNOLL"],
+        "goal": [".....", ".....", ".....", ".....", "...AA", "...AA"]})"));
+    LargeJob job(scenario, puzzle);
+    const std::string analysis_id = job.submit_job(0, {.analyze = true});
+    Job analysis = job.wait_for_job(0, [](const Job& reply) {
+      return reply.progress && reply.progress->estimated_positions ==
+                                   static_cast<double>(reply.progress->positions_so_far);
+    });
+    puzzle = get_large_job_puzzle();
+    std::string search_id;
+    // A search arrives just after each start of the analysis.
+    for (int run_count = 0; run_count < 3 && !analysis.has_ended(); ++run_count) {
+      search_id = job.submit_job(driver_id, {.force = true});
+      job.select_job(analysis_id);
+      job.wait_for_job(0, [](const Job& reply) { return reply.state != JobState::kRunning; });
+      analysis =
+          job.wait_for_job(0, [](const Job& reply) { return reply.state != JobState::kQueued; });
+    }
+    EXPECT_THAT(analysis.error, ::testing::HasSubstr("raise --memory"))
+        << "driver_id=" << driver_id;
+    job.select_job(search_id);
+    EXPECT_TRUE(job.wait_for_end(driver_id).outcome);
   }
 }
 

@@ -183,7 +183,8 @@ void Scheduler::start_searches() {
                            .options = decode_options(fields),
                            .earlier_driver_count = fields.generation(),
                            .lost_driver_id = job.lost_driver_id,
-                           .searched_outcome = std::move(job.searched_outcome)});
+                           .searched_outcome = std::move(job.searched_outcome),
+                           .priority = fields.priority()});
   }
   has_backlog_ = has_backlog_ || queue_.get_size() >= kMinBacklogSize;
   estimate_queued_job();
@@ -260,9 +261,9 @@ void Scheduler::hand_over_analysis(const std::string& job_id, const SearchOutcom
                           environment.generate_random(), /*is_planned=*/true, &outcome);
 }
 
-void Scheduler::hand_over_analysis_to_largest_node(
-    const std::string& job_id, std::shared_ptr<const SearchOutcome> outcome,
-    std::function<void(bool is_requested)> completion) {
+void Scheduler::hand_over_to_largest_node(const std::string& job_id,
+                                          std::shared_ptr<const SearchOutcome> outcome,
+                                          std::function<void(bool has_larger_node)> completion) {
   request_handover_to_largest_node(context_.environment, context_.gatherer, membership_, job_id,
                                    std::move(outcome), std::move(completion));
 }
@@ -472,14 +473,20 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
     return reply(capacity.SerializeAsString());
   }
   if (request.has_handover()) handover_.handle_request(origin, request.handover());
-  if (!request.has_progress()) return reply({});
   wire::ProgressReply message;
-  for (const JobId& id : running_ids_) {
-    const std::string job_id = format_job_id(id);
+  const auto add_progress = [&](const std::string& job_id, const SearchProgress& progress) {
     wire::SearchProgress& search = *message.add_searches();
     search.set_job_id(job_id);
-    encode_progress(search_->get_progress(job_id).value_or(SearchProgress{}),
-                    *search.mutable_progress());
+    encode_progress(progress, *search.mutable_progress());
+  };
+  for (const std::string& job_id : request.logged_progress().ids()) {
+    if (const auto progress = search_->find_logged_progress(job_id))
+      add_progress(job_id, *progress);
+  }
+  if (!request.has_progress()) return reply(message.SerializeAsString());
+  for (const JobId& id : running_ids_) {
+    const std::string job_id = format_job_id(id);
+    add_progress(job_id, search_->get_progress(job_id).value_or(SearchProgress{}));
   }
   reply(message.SerializeAsString());
 }

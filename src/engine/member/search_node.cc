@@ -93,6 +93,12 @@ const std::shared_ptr<MemberJob>& SearchNode::get_job(const std::string& job_id)
   return job;
 }
 
+EntryList SearchNode::list_entries(const std::string& job_id) const {
+  const auto job = jobs_.find(job_id);
+  return job != jobs_.end() && job->second.shared ? job->second.shared->log->list_entries()
+                                                  : EntryList{};
+}
+
 std::map<std::string, NodeId> SearchNode::list_drivers() const {
   std::map<std::string, NodeId> driver_ids;
   for (const auto& [job_id, job] : jobs_) {
@@ -347,7 +353,8 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   answer->set_storage_failure_count(storage.count);
   answer->set_is_stopping(is_stopping_);
   answer->set_is_leaving(is_stopping_ || !answer->storage_failure().empty() ||
-                         environment_.clock->get_time() < job.counters->retired_until);
+                         environment_.clock->get_time() < job.counters->retired_until ||
+                         (!call.invite().lists_entries() && is_reserved_()));
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
     return check_links(call.invite(), answer, reply);
 

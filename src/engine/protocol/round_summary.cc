@@ -83,6 +83,8 @@ void merge_summary(wire::RoundSummary& summary, const wire::RoundSummary& later)
   summary.set_table_load(std::max(summary.table_load(), later.table_load()));
   summary.set_min_capacity_bytes(
       std::max(summary.min_capacity_bytes(), later.min_capacity_bytes()));
+  summary.set_thread_wait_microseconds(
+      std::max(summary.thread_wait_microseconds(), later.thread_wait_microseconds()));
   if (later.exceeds_position_limit()) summary.set_exceeds_position_limit(true);
   if (summary.representation_error().empty() && !later.representation_error().empty()) {
     summary.set_representation_error(later.representation_error());
