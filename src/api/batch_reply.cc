@@ -8,22 +8,26 @@
 namespace neroli {
 namespace {
 
-nlohmann::ordered_json encode_error_entry(const ApiError& error) {
-  return {{"status", error.get_status()}, {"error", error.encode_json()}};
+std::string format_error_entry(const ApiError& error) {
+  return format_json({{"status", error.get_status()}, {"error", error.encode_json()}});
 }
 
-nlohmann::ordered_json encode_reply_entry(const BatchReplyEntry& entry,
-                                          const std::optional<Job>& job) {
-  try {
-    if (job) return {{"status", entry.is_submission ? 202 : 200}, {"job", encode_job(*job)}};
-    if (entry.accepted_job) {
-      return {{"status", 202}, {"job", encode_job(*entry.accepted_job)}};
-    }
-  } catch (const std::exception& exception) {
-    return encode_error_entry(convert_exception(exception));
+void append_reply_entry(const BatchReplyEntry& entry, const std::optional<Job>& job,
+                        std::string& text) {
+  if (!job && !entry.accepted_job) {
+    text += format_error_entry(entry.error ? *entry.error
+                                           : ApiError(ErrorCode::kNotFound, "no job has this ID"));
+    return;
   }
-  return encode_error_entry(entry.error ? *entry.error
-                                        : ApiError(ErrorCode::kNotFound, "no job has this ID"));
+  const std::size_t entry_offset = text.size();
+  try {
+    text += entry.is_submission || !job ? R"({"status":202,"job":)" : R"({"status":200,"job":)";
+    append_job(job ? *job : *entry.accepted_job, text);
+    text += '}';
+  } catch (const std::exception& exception) {
+    text.resize(entry_offset);
+    text += format_error_entry(convert_exception(exception));
+  }
 }
 
 std::size_t count_entry_bytes(const std::vector<BatchReplyEntry>& entries) {
@@ -151,11 +155,7 @@ class BatchReply : public std::enable_shared_from_this<BatchReply> {
     std::string text = part_begin_ == 0 ? R"({"entries":[)" : "";
     for (std::size_t index = part_begin_; index < part_end_; ++index) {
       if (index > 0) text += ',';
-      const std::string entry = format_json(
-          encode_reply_entry(entries_[index], std::exchange(jobs[index - part_begin_], {})));
-      // The end of the list must not double the capacity of a long text.
-      text.reserve(text.size() + entry.size() + 3);
-      text += entry;
+      append_reply_entry(entries_[index], std::exchange(jobs[index - part_begin_], {}), text);
     }
     if (part_end_ == entries_.size()) text += "]}\n";
     return text;

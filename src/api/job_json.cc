@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "api/api_error.h"
+#include "api/json_response.h"
 #include "jobs/job_record.h"
 #include "jobs/record_validation.h"
 #include "puzzle/canonical_form.h"
@@ -80,30 +81,17 @@ Json encode_statistics(const SearchStatistics& statistics, double elapsed_second
   return object;
 }
 
-// Returns the list of `encode(move)` as a binary value for format_json.
-Json serialize_moves(const std::vector<Move>& moves, const auto& encode) {
-  std::vector<std::uint8_t> text{'['};
-  for (const Move& move : moves) {
-    if (text.size() > 1) text.push_back(',');
-    std::ranges::copy(format_json(encode(move)), std::back_inserter(text));
-  }
-  text.push_back(']');
-  text.shrink_to_fit();
-  return Json::binary(std::move(text));
-}
-
 Json encode_compact_result(const PuzzleResult& result) {
   Json object =
       encode_result({result.reachable_positions, result.goal_positions, result.depth_histogram,
                      result.solvable, result.optimal_moves, /*solution=*/std::nullopt});
-  if (result.solution) object["solution"] = serialize_moves(*result.solution, encode_move);
+  if (result.solution) object["solution"] = Json::array();
   return object;
 }
 
 void add_solution_fields(const Puzzle& puzzle, const std::vector<Move>& solution, Json& object) {
   object["unmoved_pieces"] = find_unmoved_pieces(puzzle, solution);
-  object["card_notation"] =
-      serialize_moves(solution, [&](const Move& move) { return format_card_move(puzzle, move); });
+  object["card_notation"] = Json::array();
 }
 
 std::vector<std::size_t> list_terrain_cells(const Puzzle& puzzle, Terrain terrain) {
@@ -138,19 +126,13 @@ Json encode_goal(const Puzzle& puzzle, const Goal& goal) {
   return {{"placements", placements}, {"empty_cells", goal.empty_cells}};
 }
 
-}  // namespace
-
-std::string format_puzzle_digest(const Puzzle& puzzle) {
-  return fmt::format("{:016x}", compute_record_digest(serialize_compact_puzzle(puzzle)));
-}
-
-Json encode_job(const Job& job, JobDetail detail) {
+// Leaves the lists `solution` and `card_notation` empty. Sets `puzzle` if the record is valid.
+Json encode_job(const Job& job, JobDetail detail, Puzzle& puzzle) {
   Json object{{"id", job.id},
               {"name", job.name},
               {"state", kJobStateNames.at(static_cast<std::size_t>(job.state))},
               {"submitted_at", format_timestamp(job.submitted_at)}};
   if (!job.tag.empty()) object["tag"] = job.tag;
-  Puzzle puzzle;
   try {
     puzzle = decode_job_puzzle(job);
   } catch (const InputError& error) {
@@ -175,7 +157,7 @@ Json encode_job(const Job& job, JobDetail detail) {
   if (job.progress) object["progress"] = encode_progress(*job.progress);
   if (job.proven_solution) {
     object["proven_solution"] = {{"optimal_moves", job.proven_solution->size()},
-                                 {"solution", serialize_moves(*job.proven_solution, encode_move)}};
+                                 {"solution", Json::array()}};
     add_solution_fields(puzzle, *job.proven_solution, object);
   }
   if (job.state == JobState::kFailed) object["error"] = job.error;
@@ -192,6 +174,49 @@ Json encode_job(const Job& job, JobDetail detail) {
     object["statistics"] = encode_statistics(outcome->statistics, job.elapsed_seconds, detail);
   }
   return object;
+}
+
+// Appends the prefix of `remainder` up to the empty list `key`, and `encode(move)` for each move as
+// its elements. Returns the text after them. A string cannot match, because its quotes are escaped.
+std::string_view append_move_list(std::string_view remainder, std::string_view key,
+                                  const std::vector<Move>& moves, const auto& encode,
+                                  std::string& text) {
+  const std::string prefix = fmt::format(R"("{}":[)", key);
+  const std::size_t index = remainder.find(prefix + ']');
+  if (index == std::string_view::npos) return remainder;
+  text += remainder.substr(0, index + prefix.size());
+  for (const Move& move : moves) {
+    if (&move != moves.data()) text += ',';
+    text += format_json(encode(move));
+  }
+  return remainder.substr(index + prefix.size());
+}
+
+}  // namespace
+
+std::string format_puzzle_digest(const Puzzle& puzzle) {
+  return fmt::format("{:016x}", compute_record_digest(serialize_compact_puzzle(puzzle)));
+}
+
+// The moves are written directly to `text`: their tree would take about 20 times that memory.
+void append_job(const Job& job, std::string& text, JobDetail detail) {
+  constexpr std::size_t kSyntaxBytesPerMove = 28;
+  constexpr std::size_t kResponseEndBytes = 4096;
+  Puzzle puzzle;
+  const std::string outline = format_json(encode_job(job, detail, puzzle));
+  const auto& solution = job.outcome ? job.outcome->result.solution : job.proven_solution;
+  std::string_view remainder = outline;
+  if (solution) {
+    std::size_t byte_count = text.size() + outline.size() + kResponseEndBytes;
+    for (const Move& move : *solution)
+      byte_count += (2 * move.piece.size()) + (3 * move.path.size()) + kSyntaxBytesPerMove;
+    text.reserve(byte_count);
+    remainder = append_move_list(remainder, "solution", *solution, encode_move, text);
+    remainder = append_move_list(
+        remainder, "card_notation", *solution,
+        [&](const Move& move) { return format_card_move(puzzle, move); }, text);
+  }
+  text += remainder;
 }
 
 Json encode_resolved_puzzle(const Puzzle& puzzle) {

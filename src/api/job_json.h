@@ -11,8 +11,8 @@ namespace neroli {
 
 enum class JobDetail : std::uint8_t { kFull, kWithoutTimeline };
 
-// Only format_json can serialize the value.
-nlohmann::ordered_json encode_job(const Job& job, JobDetail detail = JobDetail::kFull);
+// Appends the job's JSON to `text`. After a solution, `text` has capacity for the response's end.
+void append_job(const Job& job, std::string& text, JobDetail detail = JobDetail::kFull);
 
 nlohmann::ordered_json encode_resolved_puzzle(const Puzzle& puzzle);
 

@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "api/json_response.h"
 #include "base/count.h"
 #include "jobs/job_record.h"
 #include "jobs/outcome_codec.h"
@@ -22,7 +21,9 @@ nlohmann::ordered_json encode_stored_job(const std::string& canonical_puzzle,
   fields.set_canonical_puzzle(canonical_puzzle);
   *fields.mutable_outcome() = encode_outcome(outcome);
   const Record record = decode_record(encode_record(fields, RecordState::kComplete)->bytes);
-  return nlohmann::ordered_json::parse(format_json(encode_job(convert_to_job(*record))));
+  std::string text;
+  append_job(convert_to_job(*record), text);
+  return nlohmann::ordered_json::parse(text);
 }
 
 std::string create_canonical_puzzle() {
@@ -37,6 +38,19 @@ TEST(JobJsonTest, KeepsCountsExactUpToTheirLimit) {
                     true,      2,         {{{"A", "R"}, {"A", "L"}}}};
   EXPECT_EQ(decode_result(encode_stored_job(create_canonical_puzzle(), outcome).at("result")),
             outcome.result);
+}
+
+TEST(JobJsonTest, WritesMovesOnlyIntoTheirLists) {
+  Job job;
+  job.name = R"("solution":[],"card_notation":[])";
+  job.canonical_puzzle = create_canonical_puzzle();
+  job.proven_solution = {{{"A", "R"}, {"A", "L"}}};
+  std::string text;
+  append_job(job, text);
+  const auto object = nlohmann::json::parse(text);
+  EXPECT_EQ(object.at("name"), job.name);
+  EXPECT_EQ(object.at("proven_solution").at("solution").at(1).at("path"), "L");
+  EXPECT_EQ(object.at("card_notation"), nlohmann::json({"AR1", "AL1"}));
 }
 
 TEST(JobJsonTest, ShowsAnInvalidStoredRecordAsFailed) {

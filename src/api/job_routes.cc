@@ -20,14 +20,15 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// Returns {key: [encode(item)...]}, with "next_cursor" if that is given. The items are serialized
-// one at a time, because a JSON tree takes about 20 times the memory of its text.
-HttpResponse create_list_response(const std::string& key, const auto& items, const auto& encode,
+// Returns {key: [...]}, with "next_cursor" if that is given. `append_item(item, body)` serializes
+// one item at a time, because a JSON tree takes about 20 times the memory of its text.
+HttpResponse create_list_response(const std::string& key, const auto& items,
+                                  const auto& append_item,
                                   const std::optional<std::string>& next_cursor = std::nullopt) {
   std::string body = fmt::format("{{{}:[", format_json(key));
   for (const auto& item : items) {
     if (&item != items.data()) body += ',';
-    body += format_json(encode(item));
+    append_item(item, body);
   }
   body += ']';
   if (next_cursor) {
@@ -36,6 +37,49 @@ HttpResponse create_list_response(const std::string& key, const auto& items, con
   }
   body += "}\n";
   return {.content_type = kJsonContentType, .body = std::move(body)};
+}
+
+HttpResponse create_job_page_response(const JobPage& page) {
+  const auto append_item = [](const Job& job, std::string& body) {
+    append_job(job, body, JobDetail::kWithoutTimeline);
+  };
+  return create_list_response("jobs", page.jobs, append_item, page.next_cursor);
+}
+
+HttpResponse create_record_page_response(const RecordPage& page) {
+  constexpr std::size_t kSyntaxBytes = 32;
+  const auto append_item = [&](const std::string& line, std::string& body) {
+    body.reserve(body.size() + line.size() + page.next_cursor.size() + kSyntaxBytes);
+    body.append(1, '"').append(line).append(1, '"');  // No character of `line` needs an escape.
+  };
+  return create_list_response("records", page.records, append_item, page.next_cursor);
+}
+
+// Responds with `encode(page)` for the page of `read_page(max_bytes, callback)`. Starts again with
+// `required_bytes` if one job needs that much memory, which is more than a page has.
+template <typename Page>
+void serve_page(const ApiCallPointer& call,
+                const std::function<void(std::size_t, ServiceCallback<Page>)>& read_page,
+                HttpResponse (*encode)(const Page&), std::size_t required_bytes = 0) {
+  const std::size_t max_bytes =
+      required_bytes > 0 ? required_bytes : call->reply_budget.select_part_bytes();
+  const auto next_required_bytes = std::make_shared<std::size_t>();
+  const auto step = std::make_shared<ApiCall>(*call);
+  step->respond = [=](HttpResponse response) {
+    if (*next_required_bytes == 0) return call->respond(std::move(response));
+    response.reservation.reset();
+    serve_page(call, read_page, encode, *next_required_bytes);
+  };
+  const auto read_admitted_page = [=](const ApiCallPointer& admitted) {
+    read_page(max_bytes, [=](ServiceResult<Page> result) {
+      if (const auto* error = std::get_if<ServiceError>(&result))
+        *next_required_bytes = error->required_result_bytes;
+      bind_response<Page>(admitted, encode)(std::move(result));
+    });
+  };
+  // A refusal would hide all later jobs from the list or the export.
+  reserve_memory(step, max_bytes, read_admitted_page,
+                 required_bytes > 0 ? ShortagePolicy::kExceed : ShortagePolicy::kRefuse);
 }
 
 std::size_t estimate_job_bytes(const ApiCall& call, const std::string& job_id) {
@@ -56,11 +100,15 @@ void respond_with_job(const ApiCallPointer& call,
 }
 
 HttpResponse create_job_response(const Job& job) {
-  return create_json_response(200, encode_job(job));
+  std::string body;
+  append_job(job, body);
+  body += '\n';
+  return {.content_type = kJsonContentType, .body = std::move(body)};
 }
 
 HttpResponse create_acceptance_response(const Job& job) {
-  HttpResponse response = create_json_response(202, encode_job(job));
+  HttpResponse response = create_job_response(job);
+  response.status = 202;
   response.headers["Location"] = "/v1/jobs/" + job.id;
   return response;
 }
@@ -177,13 +225,13 @@ HttpResponse create_check_response(const HttpRequest& request, bool has_estimate
   constexpr int kMaxEstimateCount = 10;
   int estimate_count = 0;
   return create_list_response(
-      "entries", parse_puzzle_request(request), [&](const PuzzleEntry& entry) {
+      "entries", parse_puzzle_request(request), [&](const PuzzleEntry& entry, std::string& body) {
         auto object = encode_puzzle_entry(entry);
         if (has_estimate && entry.parsed && estimate_count++ < kMaxEstimateCount) {
           object["puzzle"]["estimated_positions"] =
               encode_estimated_count(estimate_position_count(entry.parsed->puzzle));
         }
-        return object;
+        body += format_json(object);
       });
 }
 
@@ -198,20 +246,13 @@ void serve_job_submission(const ApiCallPointer& call) {
 }
 
 void serve_job_list(const ApiCallPointer& call) {
-  const auto create_page_response = [](const JobPage& page) {
-    return create_list_response(
-        "jobs", page.jobs,
-        [](const Job& job) { return encode_job(job, JobDetail::kWithoutTimeline); },
-        page.next_cursor);
+  const auto read_page = [call, query = parse_job_query(*call->request),
+                          page_size = parse_page_size(*call->request)](
+                             std::size_t max_bytes, ServiceCallback<JobPage> callback) {
+    call->service.list_jobs(query, get_query_value(*call->request, "cursor"), page_size, max_bytes,
+                            std::move(callback));
   };
-  const std::size_t page_bytes = call->reply_budget.select_part_bytes();
-  reserve_memory(call, page_bytes,
-                 [=, query = parse_job_query(*call->request),
-                  page_size = parse_page_size(*call->request)](const ApiCallPointer& admitted) {
-                   admitted->service.list_jobs(
-                       query, get_query_value(*admitted->request, "cursor"), page_size, page_bytes,
-                       bind_response<JobPage>(admitted, create_page_response));
-                 });
+  serve_page<JobPage>(call, read_page, create_job_page_response);
 }
 
 void serve_job(const ApiCallPointer& call) {
@@ -321,14 +362,11 @@ void serve_puzzle_check(const ApiCallPointer& call) {
 }
 
 void serve_record_export(const ApiCallPointer& call) {
-  const std::size_t page_bytes = call->reply_budget.select_part_bytes();
-  reserve_memory(call, page_bytes, [page_bytes](const ApiCallPointer& admitted) {
-    admitted->service.export_records(
-        get_query_value(*admitted->request, "cursor"), page_bytes,
-        bind_response<RecordPage>(admitted, [](const RecordPage& page) {
-          return create_list_response("records", page.records, std::identity(), page.next_cursor);
-        }));
-  });
+  const auto read_page = [call](std::size_t max_bytes, ServiceCallback<RecordPage> callback) {
+    call->service.export_records(get_query_value(*call->request, "cursor"), max_bytes,
+                                 std::move(callback));
+  };
+  serve_page<RecordPage>(call, read_page, create_record_page_response);
 }
 
 void serve_record_import(const ApiCallPointer& call) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
 
@@ -9,6 +10,9 @@
 #include "runtime/environment.h"
 
 namespace neroli {
+
+// What happens to a reservation that is not available even after an eviction.
+enum class ShortagePolicy : std::uint8_t { kRefuse, kExceed };
 
 // Queues the work of requests until the accountant grants its memory. Small, medium and large
 // reservations have separate queues, so that slow readers of large responses delay only their like.
@@ -32,9 +36,10 @@ class ReplyBudget {
   // Calls `produce` once `byte_count` bytes are reserved. `produce` calls its argument once,
   // instead of `respond`. From then on only the body of that response counts, until the response is
   // destroyed. If the accountant refuses for some seconds, it calls `respond` with status 503.
-  // A small reservation is never refused.
+  // Neither a small reservation nor one with ShortagePolicy::kExceed is refused.
   void reserve_bytes(std::size_t byte_count, Responder respond,
-                     std::function<void(Responder)> produce);
+                     std::function<void(Responder)> produce,
+                     ShortagePolicy policy = ShortagePolicy::kRefuse);
 
  private:
   class Queue;

@@ -25,9 +25,11 @@ constexpr std::string_view kExportPrefix = "neroli-record-1:";
 // A reader of only version 1 may take a record with solution_only for one with counts.
 constexpr std::string_view kSolutionOnlyExportPrefix = "neroli-record-2:";
 
-std::string format_digest_and_bytes(const StoredRecord& record) {
-  return fmt::format("{:016x}:{}", record.version.digest,
-                     boost::algorithm::hex_lower(record.bytes));
+std::string format_export_line(std::string_view prefix, const StoredRecord& record) {
+  std::string line = fmt::format("{}{:016x}:", prefix, record.version.digest);
+  line.reserve(line.size() + (2 * record.bytes.size()));
+  boost::algorithm::hex_lower(record.bytes, std::back_inserter(line));
+  return line;
 }
 
 JobId compute_sha256(std::string_view bytes) {
@@ -48,10 +50,10 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
       estimate_canonical_size(fields.canonical_puzzle()) - summary.puzzle_size;
   summary.is_solution_record = !fields.solved_job_id().empty();
   const stored::Result& result = fields.outcome().result();
-  for (const stored::Move& move : result.solution().moves()) {
-    if (move.piece_source() != 0)
-      summary.omitted_bytes += get_move_piece(result.solution(), move).size();
-  }
+  const bool is_parsed = visit_moves(result.solution(), [&](const stored::Move& move) {
+    if (move.piece_source() != 0) summary.omitted_bytes += move.piece().size();
+  });
+  if (!is_parsed) throw CorruptDataError("the solution of a job record is not valid protobuf");
   if (static_cast<RecordState>(fields.state()) != RecordState::kComplete) return summary;
   if (result.has_optimal_moves())
     summary.optimal_moves = static_cast<std::int64_t>(result.optimal_moves());
@@ -60,16 +62,21 @@ JobSummary summarize_job(const stored::JobRecord& fields) {
   return summary;
 }
 
-Record index_record(const stored::JobRecord& fields, std::string bytes) {
-  return std::make_shared<const StoredRecord>(StoredRecord{
-      .id = decode_job_id(fields.id()),
-      .version = {static_cast<RecordState>(fields.state()), fields.generation(),
-                  compute_record_digest(bytes)},
-      .submitted_at_us = fields.submitted_at_us(),
-      .puzzle_hash = compute_puzzle_hash(compute_record_digest(fields.canonical_puzzle()),
-                                         decode_options(fields), fields.is_reusable()),
-      .bytes = std::move(bytes),
-      .summary = summarize_job(fields)});
+// Returns all of a record but its `bytes`.
+StoredRecord derive_metadata(const stored::JobRecord& fields, std::string_view bytes) {
+  return {.id = decode_job_id(fields.id()),
+          .version = {static_cast<RecordState>(fields.state()), fields.generation(),
+                      compute_record_digest(bytes)},
+          .submitted_at_us = fields.submitted_at_us(),
+          .puzzle_hash = compute_puzzle_hash(compute_record_digest(fields.canonical_puzzle()),
+                                             decode_options(fields), fields.is_reusable()),
+          .bytes = {},
+          .summary = summarize_job(fields)};
+}
+
+Record attach_bytes(StoredRecord metadata, std::string&& bytes) {
+  metadata.bytes = std::move(bytes);
+  return std::make_shared<const StoredRecord>(std::move(metadata));
 }
 
 bool has_searched_result(const RecordVersion& version) {
@@ -77,19 +84,45 @@ bool has_searched_result(const RecordVersion& version) {
          (version.generation & kSearchedGenerationBit) != 0;
 }
 
-stored::Solution& get_mutable_solution(stored::JobRecord& fields) {
-  return *fields.mutable_outcome()->mutable_result()->mutable_solution();
+// Returns `record` after `edit_move` has changed each move of its solution.
+Record edit_moves(const StoredRecord& record, const std::function<void(stored::Move&)>& edit_move) {
+  stored::JobRecord fields = parse_fields(record);
+  if (fields.outcome().result().has_solution()) {
+    std::string& solution = *fields.mutable_outcome()->mutable_result()->mutable_solution();
+    visit_moves(std::exchange(solution, {}), [&](stored::Move& move) {
+      edit_move(move);
+      append_move(move, solution);
+    });
+  }
+  return encode_record(std::move(fields), record.version.state);
 }
 
 // Reverses compact_record.
 Record expand_record(const StoredRecord& record) {
-  stored::JobRecord fields = parse_fields(record);
-  stored::Solution& solution = get_mutable_solution(fields);
-  for (stored::Move& move : *solution.mutable_moves()) {
-    if (move.piece_source() != 0) move.set_piece(get_move_piece(solution, move));
-    move.clear_piece_source();
+  return edit_moves(record, [](stored::Move& move) { move.clear_piece_source(); });
+}
+
+// Throws CorruptDataError.
+StoredRecord decode_metadata(const std::string& bytes) {
+  // Every node decodes every record, and each message is several allocations.
+  google::protobuf::Arena arena;
+  auto& fields = *google::protobuf::Arena::CreateMessage<stored::JobRecord>(&arena);
+  if (!fields.ParseFromString(bytes)) throw CorruptDataError("job record is not valid protobuf");
+  if (fields.state() < static_cast<std::uint32_t>(RecordState::kSubmitted) ||
+      fields.state() > static_cast<std::uint32_t>(RecordState::kQuarantined)) {
+    throw CorruptDataError(fmt::format("job record has unknown state={}", fields.state()));
   }
-  return encode_record(std::move(fields), record.version.state);
+  if (static_cast<RecordState>(fields.state()) == RecordState::kComplete && !fields.has_outcome()) {
+    throw CorruptDataError("complete job record has no outcome");
+  }
+  if (std::max(fields.representation(), fields.outcome().statistics().representation()) >=
+      kRepresentationNames.size()) {
+    throw CorruptDataError("job record has an unknown representation");
+  }
+  if (fields.priority() < -1 || fields.priority() > 1) {
+    throw CorruptDataError(fmt::format("job record has unknown priority={}", fields.priority()));
+  }
+  return derive_metadata(fields, bytes);
 }
 
 }  // namespace
@@ -153,29 +186,28 @@ JobId decode_job_id(std::string_view bytes) {
 
 Record encode_record(stored::JobRecord fields, RecordState state) {
   fields.set_state(static_cast<std::uint32_t>(state));
-  return index_record(fields, fields.SerializeAsString());
+  std::string bytes = fields.SerializeAsString();
+  StoredRecord metadata = derive_metadata(fields, bytes);
+  return attach_bytes(std::move(metadata), std::move(bytes));
 }
 
 Record decode_record(std::string bytes) {
-  // Every node decodes every record, and each move of a solution is several allocations.
-  google::protobuf::Arena arena;
-  auto& fields = *google::protobuf::Arena::CreateMessage<stored::JobRecord>(&arena);
-  if (!fields.ParseFromString(bytes)) throw CorruptDataError("job record is not valid protobuf");
-  if (fields.state() < static_cast<std::uint32_t>(RecordState::kSubmitted) ||
-      fields.state() > static_cast<std::uint32_t>(RecordState::kQuarantined)) {
-    throw CorruptDataError(fmt::format("job record has unknown state={}", fields.state()));
+  StoredRecord metadata = decode_metadata(bytes);
+  return attach_bytes(std::move(metadata), std::move(bytes));
+}
+
+Record extract_verified_record(StoredRecord& row) {
+  try {
+    StoredRecord metadata = decode_metadata(row.bytes);
+    if (metadata.id != row.id || metadata.version != row.version ||
+        metadata.submitted_at_us != row.submitted_at_us ||
+        metadata.puzzle_hash != row.puzzle_hash) {
+      return nullptr;
+    }
+    return attach_bytes(std::move(metadata), std::move(row.bytes));
+  } catch (const CorruptDataError&) {
+    return nullptr;
   }
-  if (static_cast<RecordState>(fields.state()) == RecordState::kComplete && !fields.has_outcome()) {
-    throw CorruptDataError("complete job record has no outcome");
-  }
-  if (std::max(fields.representation(), fields.outcome().statistics().representation()) >=
-      kRepresentationNames.size()) {
-    throw CorruptDataError("job record has an unknown representation");
-  }
-  if (fields.priority() < -1 || fields.priority() > 1) {
-    throw CorruptDataError(fmt::format("job record has unknown priority={}", fields.priority()));
-  }
-  return index_record(fields, std::move(bytes));
 }
 
 stored::JobRecord parse_fields(const StoredRecord& record) {
@@ -195,17 +227,14 @@ Record clear_reusable_flag(const Record& record) {
 
 Record compact_record(const Record& record) {
   if (record->bytes.size() <= kMaxRecordBytes) return record;
-  stored::JobRecord fields = parse_fields(*record);
-  if (!fields.outcome().result().has_solution()) return record;
   std::map<std::string, std::uint32_t> first_move_numbers;
   std::uint32_t move_number = 0;
-  for (stored::Move& move : *get_mutable_solution(fields).mutable_moves()) {
+  return edit_moves(*record, [&](stored::Move& move) {
     const auto [entry, is_first] = first_move_numbers.try_emplace(move.piece(), ++move_number);
-    if (is_first) continue;
+    if (is_first) return;
     move.clear_piece();
     move.set_piece_source(entry->second);
-  }
-  return encode_record(std::move(fields), record->version.state);
+  });
 }
 
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second) {
@@ -324,9 +353,8 @@ std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
 
 std::string format_exported_record(const StoredRecord& record) {
   if (record.summary.omitted_bytes > 0) return format_exported_record(*expand_record(record));
-  return std::string(parse_fields(record).solution_only() ? kSolutionOnlyExportPrefix
-                                                          : kExportPrefix) +
-         format_digest_and_bytes(record);
+  const bool is_solution_only = parse_fields(record).solution_only();
+  return format_export_line(is_solution_only ? kSolutionOnlyExportPrefix : kExportPrefix, record);
 }
 
 Record parse_exported_record(std::string_view line) {
@@ -338,7 +366,7 @@ Record parse_exported_record(std::string_view line) {
         decode_record(decode_hexadecimal(line.substr(line.rfind(':') + 1)).value_or(""));
     // The memory for an import is reserved by the size of its text.
     if (record->summary.omitted_bytes > 0) throw CorruptDataError("a move has no piece label");
-    if (format_digest_and_bytes(*record) == line.substr(kExportPrefix.size())) return record;
+    if (format_export_line(line.substr(0, kExportPrefix.size()), *record) == line) return record;
   } catch (const CorruptDataError& error) {
     throw InputError(fmt::format("record is corrupt: {}", error.what()));
   }

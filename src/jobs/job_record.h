@@ -49,6 +49,9 @@ JobId decode_job_id(std::string_view bytes);
 Record encode_record(stored::JobRecord fields, RecordState state);
 // Validates bytes from a peer or an export. Throws CorruptDataError.
 Record decode_record(std::string bytes);
+// Returns null, and leaves `row` unchanged, unless it is exactly what its bytes encode. Otherwise
+// the result takes the bytes of `row`.
+Record extract_verified_record(StoredRecord& row);
 stored::JobRecord parse_fields(const StoredRecord& record);
 // Returns `record` without is_reusable and kSearchedGenerationBit.
 Record clear_reusable_flag(const Record& record);

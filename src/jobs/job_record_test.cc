@@ -106,6 +106,21 @@ TEST(JobRecordTest, MergeQuarantinesDifferentResultsButNotDifferentStatistics) {
   EXPECT_THAT(job.error, testing::HasSubstr("quarantined"));
 }
 
+TEST(JobRecordTest, SolutionHasTheBytesOfAMessageAndMustParse) {
+  stored::Solution solution;
+  const SearchOutcome outcome = create_outcome();
+  for (const Move& move : outcome.result.solution.value()) {
+    stored::Move& encoded = *solution.add_moves();
+    encoded.set_piece(move.piece);
+    encoded.set_path(move.path);
+  }
+  stored::JobRecord fields = parse_fields(*create_record(RecordState::kComplete));
+  std::string& bytes = *fields.mutable_outcome()->mutable_result()->mutable_solution();
+  EXPECT_EQ(bytes, solution.SerializeAsString());
+  bytes.pop_back();
+  EXPECT_THROW(decode_record(fields.SerializeAsString()), CorruptDataError);
+}
+
 TEST(JobRecordTest, ExportDetectsEveryChangedCharacter) {
   const Record record = create_record(RecordState::kComplete);
   const std::string line = format_exported_record(*record);

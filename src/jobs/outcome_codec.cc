@@ -1,5 +1,10 @@
 #include "jobs/outcome_codec.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <google/protobuf/wire_format_lite.h>
+
+#include <algorithm>
 #include <utility>
 
 namespace neroli {
@@ -60,7 +65,54 @@ SearchStatistics decode_statistics(const stored::Statistics& encoded) {
   return value;
 }
 
+// Returns the serialized moves of `solution`, or std::nullopt if it is malformed.
+std::optional<std::vector<std::string_view>> split_moves(std::string_view solution) {
+  using WireFormat = google::protobuf::internal::WireFormatLite;
+  constexpr std::uint32_t kMoveTag = WireFormat::MakeTag(stored::Solution::kMovesFieldNumber,
+                                                         WireFormat::WIRETYPE_LENGTH_DELIMITED);
+  google::protobuf::io::ArrayInputStream stream(solution.data(), static_cast<int>(solution.size()));
+  google::protobuf::io::CodedInputStream input(&stream);
+  std::vector<std::string_view> moves;
+  while (std::cmp_less(input.CurrentPosition(), solution.size())) {
+    if (const std::uint32_t tag = input.ReadTag(); tag != kMoveTag) {
+      if (!WireFormat::SkipField(&input, tag)) return std::nullopt;
+      continue;
+    }
+    int size = 0;
+    if (!input.ReadVarintSizeAsInt(&size) || !input.Skip(size)) return std::nullopt;
+    moves.push_back(solution.substr(input.CurrentPosition() - size, size));
+  }
+  return moves;
+}
+
+bool parse_move(std::string_view bytes, stored::Move& move) {
+  return move.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
+
 }  // namespace
+
+void append_move(const stored::Move& move, std::string& solution) {
+  // Concatenated messages are equal to one message with all their elements.
+  stored::Solution part;
+  *part.add_moves() = move;
+  part.AppendToString(&solution);
+}
+
+bool visit_moves(std::string_view solution, const std::function<void(stored::Move&)>& on_move) {
+  const std::optional<std::vector<std::string_view>> moves = split_moves(solution);
+  if (!moves) return false;
+  stored::Move move;
+  stored::Move source;
+  for (const std::string_view bytes : *moves) {
+    if (!parse_move(bytes, move)) return false;
+    if (move.piece_source() != 0 && move.piece_source() <= moves->size()) {
+      if (!parse_move((*moves)[move.piece_source() - 1], source)) return false;
+      move.mutable_piece()->swap(*source.mutable_piece());
+    }
+    on_move(move);
+  }
+  return true;
+}
 
 void encode_result(const PuzzleResult& result, stored::Result& encoded) {
   encoded.set_reachable_positions(result.reachable_positions);
@@ -70,19 +122,13 @@ void encode_result(const PuzzleResult& result, stored::Result& encoded) {
   if (result.solvable) encoded.set_solvable(*result.solvable);
   if (result.optimal_moves) encoded.set_optimal_moves(*result.optimal_moves);
   if (!result.solution) return;
-  stored::Solution& solution = *encoded.mutable_solution();
+  std::string& solution = *encoded.mutable_solution();
+  stored::Move encoded_move;
   for (const Move& move : *result.solution) {
-    stored::Move& encoded_move = *solution.add_moves();
     encoded_move.set_piece(move.piece);
     encoded_move.set_path(move.path);
+    append_move(encoded_move, solution);
   }
-}
-
-const std::string& get_move_piece(const stored::Solution& solution, const stored::Move& move) {
-  const std::uint32_t number = move.piece_source();
-  return number == 0 || std::cmp_greater(number, solution.moves_size())
-             ? move.piece()
-             : solution.moves(static_cast<int>(number - 1)).piece();
 }
 
 PuzzleResult decode_result(const stored::Result& encoded) {
@@ -92,11 +138,11 @@ PuzzleResult decode_result(const stored::Result& encoded) {
   result.depth_histogram.assign(encoded.depth_histogram().begin(), encoded.depth_histogram().end());
   if (encoded.has_solvable()) result.solvable = encoded.solvable();
   if (encoded.has_optimal_moves()) result.optimal_moves = encoded.optimal_moves();
-  if (encoded.has_solution()) result.solution.emplace();
-  if (result.solution) result.solution->reserve(encoded.solution().moves_size());
-  for (const stored::Move& move : encoded.solution().moves()) {
-    result.solution->push_back({get_move_piece(encoded.solution(), move), move.path()});
-  }
+  if (!encoded.has_solution()) return result;
+  std::vector<Move>& solution = result.solution.emplace();
+  solution.reserve(std::min<std::size_t>(encoded.optimal_moves(), encoded.solution().size()));
+  visit_moves(encoded.solution(),
+              [&](const stored::Move& move) { solution.push_back({move.piece(), move.path()}); });
   return result;
 }
 

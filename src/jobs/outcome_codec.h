@@ -1,5 +1,9 @@
 #pragma once
 
+#include <functional>
+#include <string>
+#include <string_view>
+
 #include "jobs/job_record.pb.h"
 #include "jobs/search_service.h"
 
@@ -8,9 +12,13 @@
 
 namespace neroli {
 
+// `solution` is a serialized stored::Solution in both.
+void append_move(const stored::Move& move, std::string& solution);
+// Passes each move to `on_move`, with `piece` resolved from piece_source. Returns false, and stops,
+// if `solution` is malformed.
+bool visit_moves(std::string_view solution, const std::function<void(stored::Move&)>& on_move);
+
 void encode_result(const PuzzleResult& result, stored::Result& encoded);
-// Resolves the piece_source of `move`.
-const std::string& get_move_piece(const stored::Solution& solution, const stored::Move& move);
 PuzzleResult decode_result(const stored::Result& encoded);
 
 void encode_progress(const SearchProgress& progress, stored::Progress& encoded);

@@ -61,7 +61,10 @@ TEST(RecordValidationTest, RefusesAnInconsistentResult) {
                  "reachable_positions");
   expect_refusal(
       [&](Fields& fields) {
-        get_result(fields)->mutable_solution()->mutable_moves(0)->set_path("U");
+        stored::Solution solution;
+        solution.ParseFromString(get_result(fields)->solution());
+        solution.mutable_moves(0)->set_path("U");
+        get_result(fields)->set_solution(solution.SerializeAsString());
       },
       "illegal");
   expect_refusal(

@@ -285,13 +285,17 @@ TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinished
   EXPECT_FALSE(get_value(cluster.get_job(2, job.id)).has_ended()) << "another submission's result";
 
   fields.set_submitted_at_us(read_job_fields(cluster, job).submitted_at_us());
-  stored::Move& move = *fields.mutable_outcome()->mutable_result()->mutable_solution()->add_moves();
+  stored::Result& result = *fields.mutable_outcome()->mutable_result();
+  stored::Solution solution;
+  stored::Move& move = *solution.add_moves();
   move.set_piece("A");
   move.set_path("R");
+  result.set_solution(solution.SerializeAsString());
   EXPECT_THAT(
       std::get<ServiceError>(import_fields(cluster, 1, fields, RecordState::kComplete)).message,
       HasSubstr("another proven solution"));
   move.set_path("L");
+  result.set_solution(solution.SerializeAsString());
   get_value(import_fields(cluster, 1, fields, RecordState::kComplete));
   const Job complete = get_value(cluster.get_job(2, job.id));
   EXPECT_EQ(complete.state, JobState::kComplete);

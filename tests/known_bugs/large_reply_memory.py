@@ -1,31 +1,31 @@
-"""Reads of a long solution must keep a node within --memory. --control reads a short one."""
+"""A stored result of 68 MB from release 0.4.0 must not take a node of 128 MiB beyond --memory.
+
+--control has a node of 384 MiB.
+"""
 
 import json
-import sys
-import time
-from pathlib import Path
+import lzma
 
 import rig
 
-sys.path += [str(Path(__file__).resolve().parents[1] / name) for name in ("cli", "http")]
-from request_isolation_test import create_ring_puzzle
-
-MEMORY_MEBIBYTES = 64
+BACKUP_PATH = rig.WORKLOAD_DIRECTORY.parent / "tests/fixtures/large-result-0.4.0.json.xz"
 
 
 def check_promise(arguments):
-    cluster = rig.Cluster([f"{MEMORY_MEBIBYTES}MiB"], thread_count=2)
-    text = json.dumps(create_ring_puzzle(64, row_count=3 if arguments.control else 15))
-    job_id = cluster.submit_job(0, text, wait=60)["id"]
-    cluster.submit_job(0, rig.read_workload("sliding-step-2g"))
-    time.sleep(10)
-    for _ in range(10):
-        cluster.get_job(0, job_id)
-        cluster.send_request(0, "POST", "/v1/jobs", text)
-        cluster.send_request(0, "GET", "/v1/records")
-        cluster.send_request(0, "POST", "/v1/batch/get", {"ids": [job_id] * 2})
+    memory_mebibytes = 384 if arguments.control else 128
+    records = json.loads(lzma.decompress(BACKUP_PATH.read_bytes()))["records"]
+    cluster = rig.Cluster(["2GiB"])
+    status, _ = cluster.send_request(0, "POST", "/v1/records", {"records": records})
+    rig.require_condition(status == 200, f"the import got {status=}")
+    cluster.kill_nodes([0])
+    cluster.memory_sizes = [f"{memory_mebibytes}MiB"]
+    cluster.start_nodes([0])
+    cluster.require_all_healthy()
+    for path in ("/v1/jobs", "/v1/records"):
+        status, _ = cluster.send_request(0, "GET", path)
+        rig.require_condition(status == 200, f"{path} got {status=}")
     peak = cluster.get_peak_rss_mebibytes(0)
-    return peak > MEMORY_MEBIBYTES, f"peak RSS {peak:.1f} of {MEMORY_MEBIBYTES} MiB"
+    return peak > memory_mebibytes, f"peak RSS {peak:.0f} of {memory_mebibytes} MiB"
 
 
 rig.run_case(check_promise)

@@ -62,11 +62,12 @@ class BatchCommit : public std::enable_shared_from_this<BatchCommit> {
     tally_ = {};
     boot_tally_ = BootRecordTally(context_.replica.get_boot_table());
     request.set_boot_digest(context_.replica.get_boot_digest());
+    std::string payload = std::exchange(request, {}).SerializeAsString();
     ++context_.metrics.replication_rounds;
     context_.gatherer.gather_replies(
         {.service = GatherService::kRecords,
          .targets = list_all_nodes(context_.environment),
-         .payload = request.SerializeAsString(),
+         .payload = std::move(payload),
          .timeout = kOfferTimeout,
          // With this node among them, later reads find the records in the local replica.
          .is_sufficient =

@@ -21,7 +21,8 @@ void add_stored_version(const RecordIndex& index, const VersionedId& entry,
   encoded.set_record_size(index.get_record_size(entry.id));
 }
 
-void answer_offer(Replica& replica, const wire::Offer& offer, const SendReply& send_reply) {
+// Takes the records of `offer`.
+void answer_offer(Replica& replica, wire::Offer& offer, const SendReply& send_reply) {
   // After a failed write the replica is not ready, so its reply acknowledges nothing.
   auto send_differences = [&replica, entries = decode_versioned_ids(offer.versions()),
                            send_reply](bool /*is_synced*/) {
@@ -33,7 +34,8 @@ void answer_offer(Replica& replica, const wire::Offer& offer, const SendReply& s
     send_reply(std::move(reply));
   };
   std::vector<Record> records;
-  for (const std::string& bytes : offer.records()) records.push_back(decode_record(bytes));
+  for (std::string& bytes : *offer.mutable_records())
+    records.push_back(decode_record(std::move(bytes)));
   if (records.empty()) {
     send_differences(true);
   } else {
@@ -113,13 +115,13 @@ RecordServer::RecordServer(RecordContext context, const Membership& membership)
           return survey_.request_survey(origin, request.survey(), std::move(reply));
         }
         context_.replica.run_after_first_load(
-            [this, request = std::move(request), reply = std::move(reply)] {
-              answer_request(request, reply);
+            [this, request = std::move(request), reply = std::move(reply)]() mutable {
+              answer_request(std::move(request), reply);
             });
       });
 }
 
-void RecordServer::answer_request(const wire::RecordRequest& request,
+void RecordServer::answer_request(wire::RecordRequest request,
                                   const std::function<void(std::string)>& reply) {
   Replica& replica = context_.replica;
   // A node with a hung or damaged store still receives offers: they stop the searches that it no
@@ -143,7 +145,7 @@ void RecordServer::answer_request(const wire::RecordRequest& request,
       };
   const RecordIndex& index = replica.get_index();
   try {
-    if (request.has_offer()) answer_offer(replica, request.offer(), send_reply);
+    if (request.has_offer()) answer_offer(replica, *request.mutable_offer(), send_reply);
     if (request.has_fetch()) answer_fetch(replica, request.fetch(), send_reply);
     if (request.has_inventory()) send_reply(list_inventory(index, request.inventory()));
     if (request.has_list_keys()) {

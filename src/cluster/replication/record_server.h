@@ -14,8 +14,7 @@ class RecordServer {
   RecordServer(RecordContext context, const Membership& membership);
 
  private:
-  void answer_request(const wire::RecordRequest& request,
-                      const std::function<void(std::string)>& reply);
+  void answer_request(wire::RecordRequest request, const std::function<void(std::string)>& reply);
   void answer_summary(const wire::SummaryRequest& request,
                       const std::function<void(wire::RecordReply)>& send_reply);
   // Passes this node's boot records to `targets`, and merges the replicas that answer.

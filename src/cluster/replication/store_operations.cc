@@ -41,10 +41,10 @@ StoreContents read_contents(RecordStore& store, std::size_t node_count,
   StoreContents contents{.state = {false, BootTable(node_count)},
                          .has_set_aside_store = store.has_set_aside_files(),
                          .index = RecordIndex(max_name_suffix_bytes)};
-  store.scan_records([&](const StoredRecord& row) {
+  store.scan_records([&](StoredRecord row) {
     contents.state.is_marked = true;
     const JobId id = row.id;
-    const Record record = verify_row(row);
+    const Record record = extract_verified_record(row);
     if (!record) {
       if (!is_salvaged && compute_record_digest(row.bytes) == row.version.digest) {
         throw CorruptDataError("a row does not match its intact record");
@@ -78,14 +78,8 @@ StoreContents load_store(RecordStore& store, std::size_t node_count,
   }
 }
 
-Record verify_row(const std::optional<StoredRecord>& row) {
-  if (!row) return nullptr;
-  try {
-    Record record = decode_record(row->bytes);
-    return *record == *row ? record : nullptr;
-  } catch (const CorruptDataError&) {
-    return nullptr;
-  }
+Record verify_row(std::optional<StoredRecord> row) {
+  return row ? extract_verified_record(*row) : nullptr;
 }
 
 std::vector<Record> read_indexed_records(RecordStore& store,

@@ -38,7 +38,7 @@ StoreContents load_store(RecordStore& store, std::size_t node_count,
                          std::size_t max_name_suffix_bytes = 0);
 
 // Returns null unless `row` is exactly what its bytes encode.
-Record verify_row(const std::optional<StoredRecord>& row);
+Record verify_row(std::optional<StoredRecord> row);
 
 // Returns one record per entry, or null for an absent version. Throws CorruptDataError if a stored
 // record is corrupt or lower than its entry.

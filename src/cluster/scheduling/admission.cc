@@ -53,9 +53,9 @@ bool can_reuse_result(const stored::JobRecord& source, const JobSubmission& subm
           source.outcome().result().reachable_positions() <= options.max_positions);
 }
 
-void copy_stored_result(const stored::JobRecord& source, stored::JobRecord& fields) {
+void copy_stored_result(stored::JobRecord source, stored::JobRecord& fields) {
   stored::Outcome& outcome = *fields.mutable_outcome();
-  outcome = source.outcome();
+  outcome = std::move(*source.mutable_outcome());
   outcome.mutable_statistics()->clear_timeline();
   if (!fields.find_hardest_start()) outcome.clear_hardest_start();
   if (!fields.analyze()) outcome.clear_analysis();
@@ -190,11 +190,11 @@ Record Admission::create_record(const Batch& batch, std::size_t index, const Job
   fields.set_driver_boot_id(driver.boot_id);
   if (!batch.stored_results[index])
     return encode_record(std::move(fields), RecordState::kSubmitted);
-  const stored::JobRecord source = parse_fields(*batch.stored_results[index]);
+  stored::JobRecord source = parse_fields(*batch.stored_results[index]);
   if (!can_reuse_result(source, submission)) {
     return encode_record(std::move(fields), RecordState::kSubmitted);
   }
-  copy_stored_result(source, fields);
+  copy_stored_result(std::move(source), fields);
   const Duration elapsed = context_.environment.clock->get_time() - batch.submission_time;
   fields.set_elapsed_seconds(std::chrono::duration<double>(elapsed).count());
   return encode_record(std::move(fields), RecordState::kComplete);

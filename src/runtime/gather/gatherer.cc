@@ -94,6 +94,7 @@ class TreeGatherer final : public Gatherer {
       send_branch(*call, {environment_.node_id, {environment_.node_id}}, std::nullopt);
     }
     start_silence_timer(*call);
+    release_payload(*call);
   }
 
   void set_dead_nodes(std::set<NodeId> node_ids) override {
@@ -175,9 +176,12 @@ class TreeGatherer final : public Gatherer {
     body.set_timeout_ms(
         std::chrono::ceil<milliseconds>(std::max(call.deadline - now, Duration::zero())).count());
     body.set_is_detour(detour_cause.has_value());
-    body.set_payload(call.request.payload);
+    // The message borrows the payload, which can have many megabytes.
+    body.mutable_payload()->swap(call.request.payload);
+    std::string bytes = message.SerializeAsString();
+    body.mutable_payload()->swap(call.request.payload);
     const NodeId receiver = route.receiver;
-    environment_.network->send_message(receiver, Channel::kGather, message.SerializeAsString());
+    environment_.network->send_message(receiver, Channel::kGather, std::move(bytes));
 
     // The branches share this node's bandwidth, which is taken to carry ten of them.
     const Duration transfer_time =
@@ -298,6 +302,13 @@ class TreeGatherer final : public Gatherer {
     start_deadline_timer(*call);
     start_silence_timer(*call);
     start_flush_timer(*call);
+    release_payload(*call);
+  }
+
+  // Only a remote target that has not replied can need the payload again.
+  void release_payload(Call& call) const {
+    if (call.pending_targets.size() == call.pending_targets.count(environment_.node_id))
+      std::string().swap(call.request.payload);
   }
 
   void handle_answer(Call& call, NodeId sender, const wire::GatherAnswer& answer) {
@@ -358,11 +369,13 @@ class TreeGatherer final : public Gatherer {
     wire::GatherAnswer& answer = *message.mutable_answer();
     answer.set_call_id(call.parent->call_id);
     std::map<std::string_view, wire::GatherReplyGroup*> groups;
-    for (const auto& [node, reply] : call.replies) {
-      wire::GatherReplyGroup*& group = groups[reply.payload];
-      if (group == nullptr) {
-        group = answer.add_groups();
-        group->set_payload(reply.payload);
+    for (auto& [node, reply] : call.replies) {
+      const auto found = groups.find(reply.payload);
+      wire::GatherReplyGroup* const group =
+          found != groups.end() ? found->second : answer.add_groups();
+      if (found == groups.end()) {
+        group->set_payload(std::move(reply.payload));
+        groups.emplace(group->payload(), group);
       }
       group->add_node_ids(node);
       group->add_boot_ids(reply.boot_id);
