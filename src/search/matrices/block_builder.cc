@@ -69,7 +69,7 @@ void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size, TableLimi
     for (const auto& [source, target] : direct_edges) ++direct_counts_[source];
     tables_.direct_counts[side][parity] = append_array(tables_, direct_counts_);
     edges.insert(edges.end(), direct_edges.begin(), direct_edges.end());
-    direct_edges.clear();
+    limit.clear_values(direct_edges);
     // Each line's offset starts at the end of its list, and moves to the start.
     offsets_.assign(lines.get_line_counts()[parity] + 1, 0);
     for (const auto& [source, target] : edges) ++offsets_[source];
@@ -81,8 +81,9 @@ void BlockBuilder::write_neighbors(Side side, std::uint32_t band_size, TableLimi
     for (const auto& [source, target] : edges)
       neighbors_[--offsets_[source] - first_offset] = target & (band_size - 1);
     tables_.neighbors[side][parity] = append_array(tables_, offsets_);
+    limit.clear_values(edges);
     append_array(tables_, neighbors_);
-    edges.clear();
+    limit.clear_values(neighbors_);
   }
 }
 
@@ -117,7 +118,7 @@ void BlockBuilder::add_column_crossings(const MatrixBlock& block) {
   });
 }
 
-const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
+BlockTables BlockBuilder::build_tables(const MatrixBlock& block) {
   TableLimit limit(max_bytes_, charge_bytes_);
   // Offset 0 means that there is no table.
   tables_ = {.words = std::move(tables_.words)};
@@ -132,14 +133,20 @@ const BlockTables& BlockBuilder::build_tables(const MatrixBlock& block) {
     lines_[side].load_node(block.node);
     tables_.line_counts[side] = lines_[side].get_line_counts();
   }
-  list_crossings(plan_, block.node, lines_, crossings_);
-  if (block.layout.has_bands()) add_column_crossings(block);
   write_neighbors(kPrefixSide, kMaxBlockColumnCount, limit);
   write_neighbors(kSuffixSide, block.layout.get_band_size(), limit);
   write_goal_masks(plan_.rules.goals, lines_, limit, tables_);
-  write_products(plan_, block, crossings_, get_vector_shape(), limit, tables_);
+  list_crossings(plan_, block.node, lines_, limit, crossings_);
+  if (block.layout.has_bands()) add_column_crossings(block);
+  const std::vector<std::uint32_t> shuffle_words =
+      write_products(plan_, block, crossings_, get_vector_shape(), limit, tables_);
+  limit.clear_values(crossings_.ranges);
+  limit.clear_values(crossings_.crossings);
+  if (limit.is_large_block())
+    tables_.words.reserve(tables_.words.size() + shuffle_words.size() + kPanelWordCount);
+  tables_.shuffles = append_array(tables_, shuffle_words);
   allocate_words(tables_, kPanelWordCount);
-  return tables_;
+  return limit.is_large_block() ? std::exchange(tables_, {}) : tables_;
 }
 
 }  // namespace neroli

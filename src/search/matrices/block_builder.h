@@ -19,8 +19,8 @@ class BlockBuilder {
   BlockBuilder(const MatrixPlan& plan, std::size_t max_bytes,
                std::function<void(std::size_t)> charge_bytes = nullptr);
 
-  // The result is valid until the next call. Throws RepresentationError.
-  const BlockTables& build_tables(const MatrixBlock& block);
+  // Throws RepresentationError.
+  BlockTables build_tables(const MatrixBlock& block);
   // Beside the edges, the other arrays are about twice as large as the tables.
   [[nodiscard]] std::size_t estimate_byte_count() const {
     std::size_t edge_count = 0;

@@ -5,6 +5,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <tuple>
 
+#include "search/matrices/table_writer.h"
+
 namespace neroli {
 
 namespace {
@@ -118,7 +120,7 @@ class CrossingFinder {
 }  // namespace
 
 void list_crossings(const MatrixPlan& plan, NodeIndex node, const std::array<LineSet, 2>& lines,
-                    CrossingList& list) {
+                    TableLimit& limit, CrossingList& list) {
   list.ranges.clear();
   list.crossings.clear();
   CrossingFinder finder(plan, node, lines, list);
@@ -131,6 +133,7 @@ void list_crossings(const MatrixPlan& plan, NodeIndex node, const std::array<Lin
         if ((move.swept_cells & ~usable_cells) == 0 && !source_lines.is_inner_move(move))
           finder.add_move(move);
       }
+      limit.admit_bytes(2 * list.get_byte_count());  // A growing array is copied.
     }
   }
 }

@@ -9,6 +9,8 @@
 
 namespace neroli {
 
+class TableLimit;
+
 // The moves that leave a block, each as a map of rows and a map of columns into one other block.
 struct CrossingList {
   // A part of `ranges`, by parity. Maps with the same parts are the same map.
@@ -29,12 +31,16 @@ struct CrossingList {
     return {ranges.data() + map.firsts[parity], map.sizes[parity]};
   }
 
+  [[nodiscard]] std::size_t get_byte_count() const {
+    return std::span(ranges).size_bytes() + std::span(crossings).size_bytes();
+  }
+
   std::vector<RankRange> ranges;
   std::vector<Crossing> crossings;
 };
 
 // Replaces `list` with the moves across the cut of the block of `node`, whose sides are `lines`.
 void list_crossings(const MatrixPlan& plan, WordGraph::NodeIndex node,
-                    const std::array<LineSet, 2>& lines, CrossingList& list);
+                    const std::array<LineSet, 2>& lines, TableLimit& limit, CrossingList& list);
 
 }  // namespace neroli

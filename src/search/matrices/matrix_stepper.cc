@@ -1,5 +1,7 @@
 #include "search/matrices/matrix_stepper.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <bit>
 #include <optional>
@@ -29,13 +31,21 @@ class MatrixStepper final : public DepthStepper {
         excess_memory_(accountant.charge_bytes(0)),
         scratch_byte_limit_(scratch_byte_limit),
         builder_(plan, std::max(accountant.get_capacity_bytes(), kMinBuilderBytes),
-                 [this](std::size_t byte_count) { charge_excess_memory(byte_count); }),
+                 [this](std::size_t byte_count) {
+                   // No matrix is visited during a build, so the kernel's memory is unused.
+                   if (byte_count > scratch_byte_limit_) scratch_ = {};
+                   charge_excess_memory(byte_count);
+                 }),
         successors_(plan.blocks_by_band.size() * kMatricesPerBand) {}
 
   StepOutput run_step(const StepInput& input) override {
     if (input.prepares_tables) prepare_tables(input);
     list_band_owners(*input.partition_map);
     Task task(input);
+    successors_.set_overflow_handler(scratch_byte_limit_ / 4, [this, &task] {
+      write_successors(task);
+      drain_excess_output(task);
+    });
     RoleArray<std::span<const RecordView>> unread_records;
     for (const RunRole role : kMatrixInputRoles) {
       task.output.read_digests[role] =
@@ -53,7 +63,7 @@ class MatrixStepper final : public DepthStepper {
       band = std::move(next_band);
       if (successors_.get_byte_count() >= std::min(kMaxSuccessorBytes, scratch_byte_limit_ / 10))
         write_successors(task);
-      if (task.undrained_bytes > input.output_byte_limit) drain_output(task);
+      drain_excess_output(task);
     }
     write_successors(task);
     for (RecordWriter* writer :
@@ -246,10 +256,17 @@ class MatrixStepper final : public DepthStepper {
                                    std::max(builder_bytes, builder_.estimate_byte_count());
     if (byte_count <= scratch_byte_limit_ + excess_memory_.get_byte_count()) return;
     excess_memory_.set_byte_count(byte_count - scratch_byte_limit_);
+    const bool is_full = accountant_.get_available_bytes(MemoryClass::kEvictable) == 0;
     accountant_.restore_headroom();
+    // Large arrays cannot reuse the pages of evicted tables, and grow before the node's next check.
+    if (is_full && byte_count > trimmed_bytes_ + (trimmed_bytes_ / 8)) {
+      trimmed_bytes_ = byte_count;
+      malloc_trim(0);
+    }
   }
 
-  static void drain_output(Task& task) {
+  static void drain_excess_output(Task& task) {
+    if (task.undrained_bytes <= task.input.output_byte_limit) return;
     for (const RunRole role : kRunRoles) task.input.drain_runs(role, task.output.runs[role]);
     task.undrained_bytes = 0;
   }
@@ -260,6 +277,7 @@ class MatrixStepper final : public DepthStepper {
   MemoryAccountant accountant_;
   MemoryReservation excess_memory_;
   std::size_t scratch_byte_limit_;
+  std::size_t trimmed_bytes_ = 0;  // The scratch memory at the last malloc_trim.
   BlockBuilder builder_;
   MatrixScratch scratch_;
   PartitionMap listed_map_;

@@ -60,7 +60,7 @@ class ProductWriter {
         limit_(limit),
         tables_(tables) {}
 
-  void write_product_sets() {
+  std::vector<std::uint32_t> write_product_sets() {
     std::array<std::vector<const Crossing*>, 2> crossings;
     for (const Crossing& crossing : list_.crossings)
       crossings[choose_picked_side(crossing)].push_back(&crossing);
@@ -75,7 +75,7 @@ class ProductWriter {
         sets.push_back(write_product_set(crossings[side], side, column));
     }
     tables_.product_sets = append_array(tables_, sets);
-    tables_.shuffles = append_array(tables_, shuffle_words_);
+    return std::move(shuffle_words_);
   }
 
  private:
@@ -147,10 +147,10 @@ class ProductWriter {
     for (std::uint32_t parity = 0; parity < parity_count_; ++parity) {
       set.window_counts[parity] = windows_[parity].size();
       set.windows[parity] = append_array(tables_, windows_[parity]);
+      limit_.clear_values(windows_[parity]);
       set.target_lines[parity] = append_array(tables_, target_lines_[parity]);
+      limit_.clear_values(target_lines_[parity]);
       set.products[parity] = append_array(tables_, products_[parity]);
-      windows_[parity].clear();
-      target_lines_[parity].clear();
       products_[parity].clear();
     }
     return set;
@@ -199,8 +199,13 @@ class ProductWriter {
           {target_matrix, offset,
            write_shuffles(ranges_, side, layout_, first.target->layout, shape_, shuffle_words_)});
     }
-    limit_.admit_part(std::span(tables_.words).size_bytes() +
-                      std::span(shuffle_words_).size_bytes());
+    std::size_t byte_count =
+        std::span(tables_.words).size_bytes() + std::span(shuffle_words_).size_bytes();
+    limit_.admit_part(byte_count);
+    for (std::uint32_t parity = 0; parity < parity_count_; ++parity)
+      byte_count +=
+          std::span(windows_[parity]).size_bytes() + std::span(target_lines_[parity]).size_bytes();
+    limit_.admit_bytes(list_.get_byte_count() + (2 * byte_count));  // Appending copies the arrays.
   }
 
   [[nodiscard]] bool can_extend_window(const LineWindow& window, std::uint32_t crossing,
@@ -240,9 +245,10 @@ class ProductWriter {
 
 }  // namespace
 
-void write_products(const MatrixPlan& plan, const MatrixBlock& block, const CrossingList& list,
-                    VectorShape shape, TableLimit& limit, BlockTables& tables) {
-  ProductWriter(plan, block, list, shape, limit, tables).write_product_sets();
+std::vector<std::uint32_t> write_products(const MatrixPlan& plan, const MatrixBlock& block,
+                                          const CrossingList& list, VectorShape shape,
+                                          TableLimit& limit, BlockTables& tables) {
+  return ProductWriter(plan, block, list, shape, limit, tables).write_product_sets();
 }
 
 }  // namespace neroli

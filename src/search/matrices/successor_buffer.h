@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <utility>
 #include <vector>
 
 #include "search/matrices/matrix_record.h"
@@ -15,6 +17,13 @@ class SuccessorBuffer {
  public:
   explicit SuccessorBuffer(std::size_t matrix_count)
       : last_batches_(matrix_count), used_flags_((matrix_count + 63) / 64) {}
+
+  // `on_overflow` calls write_records. It runs after a batch that brings the panels above
+  // `max_bytes`, because the successors of one large band can exceed a node's memory.
+  void set_overflow_handler(std::size_t max_bytes, std::function<void()> on_overflow) {
+    max_word_count_ = max_bytes / sizeof(std::uint32_t);
+    on_overflow_ = std::move(on_overflow);
+  }
 
   [[gnu::always_inline]] void prefetch_matrix(MatrixIndex matrix) const {
     __builtin_prefetch(&last_batches_[matrix]);
@@ -38,6 +47,8 @@ class SuccessorBuffer {
     }
     batches_.back().header_end = header_end;
     batches_.back().word_end = end.word - words_.get_words();
+    if (header_end + batches_.back().word_end > max_word_count_) [[unlikely]]
+      on_overflow_();
   }
 
   [[nodiscard]] std::size_t get_panel_count() const { return batches_.back().header_end; }
@@ -70,6 +81,8 @@ class SuccessorBuffer {
   WordArray words_;
   WordArray joined_headers_;
   WordArray record_;
+  std::size_t max_word_count_ = SIZE_MAX;
+  std::function<void()> on_overflow_;
 };
 
 }  // namespace neroli

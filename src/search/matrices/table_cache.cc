@@ -52,7 +52,8 @@ void TableCache::prepare_tables(std::uint32_t block, BlockBuilder& builder) {
 std::shared_ptr<const BlockTables> TableCache::add_tables(std::uint32_t block,
                                                           BlockBuilder& builder) {
   auto tables = std::make_shared<const BlockTables>(builder.build_tables(plan_.blocks[block]));
-  const std::size_t byte_count = sizeof(BlockTables) + std::span(tables->words).size_bytes();
+  const std::size_t byte_count =
+      sizeof(BlockTables) + (tables->words.capacity() * sizeof(std::uint32_t));
   // Every depth visits the blocks in the same order, so replacing one table by another gains
   // nothing.
   if (auto memory = accountant_.try_reserve_bytes(byte_count, MemoryClass::kEvictable)) {

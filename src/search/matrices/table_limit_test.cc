@@ -35,6 +35,17 @@ TEST(TableLimitTest, ChargesALargeBlockWhileItIsBuilt) {
   EXPECT_EQ(charged_bytes, 3 << 19);
 }
 
+TEST(TableLimitTest, BoundsTheSumOfThePartsAndReleasesThoseOfALargeBlock) {
+  TableLimit limit(3 << 20);
+  std::vector<int> values(100);
+  limit.clear_values(values);
+  EXPECT_GE(values.capacity(), 100);
+  limit.admit_bytes(3 << 20);
+  limit.clear_values(values);
+  EXPECT_EQ(values.capacity(), 0);
+  EXPECT_THROW(limit.admit_bytes((3 << 20) + 1), RepresentationError);
+}
+
 TEST(TableLimitTest, BoundsTheGoalMasks) {
   const auto plan =
       choose_matrix_plan(read_workload("small-huarong-dao-step"), get_matrix_plan_limits(1 << 30));

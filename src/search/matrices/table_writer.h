@@ -21,19 +21,37 @@ class TableLimit {
                       std::function<void(std::size_t)> charge_bytes = nullptr)
       : max_part_bytes_(max_builder_bytes / 3), charge_bytes_(std::move(charge_bytes)) {}
 
-  // Can block. Throws RepresentationError.
+  // Both can block, and throw RepresentationError.
   void admit_part(std::size_t byte_count) {
+    require_fit(byte_count, max_part_bytes_);
+    admit_bytes(3 * byte_count);
+  }
+  // `byte_count` is the size of all parts and their copies.
+  void admit_bytes(std::size_t byte_count) {
     constexpr std::size_t kLargeBlockDivisor = 16;
     static std::mutex large_block_mutex;
-    if (byte_count > max_part_bytes_)
-      throw RepresentationError(
-          "bit matrices cannot hold the tables of one block at this --memory");
-    if (byte_count > max_part_bytes_ / kLargeBlockDivisor && !lock_)
+    require_fit(byte_count, 3 * max_part_bytes_);
+    if (byte_count > 3 * max_part_bytes_ / kLargeBlockDivisor && !lock_)
       lock_ = std::unique_lock(large_block_mutex);
-    if (charge_bytes_ && lock_) charge_bytes_(3 * byte_count);
+    if (charge_bytes_ && lock_) charge_bytes_(byte_count);
+  }
+
+  [[nodiscard]] bool is_large_block() const { return lock_.owns_lock(); }
+
+  // Clears `values`. Only a small block leaves their memory to its further parts and to the next.
+  template <typename Value>
+  void clear_values(std::vector<Value>& values) const {
+    values.clear();
+    if (is_large_block()) std::vector<Value>().swap(values);
   }
 
  private:
+  static void require_fit(std::size_t byte_count, std::size_t max_bytes) {
+    if (byte_count > max_bytes)
+      throw RepresentationError(
+          "bit matrices cannot hold the tables of one block at this --memory");
+  }
+
   std::size_t max_part_bytes_;
   std::function<void(std::size_t)> charge_bytes_;
   std::unique_lock<std::mutex> lock_;
