@@ -8,7 +8,7 @@
 
 **Fix.** It counts the cells of the masks. A large puzzle is now stored in compact form whenever that is shorter; with 255 pieces it was not halved, and the driver took 82 MiB of 64.
 
-**Not fixed.** That driver still takes 65 to 67 MiB, and more with further goals: it holds about 20 copies of the text, and placements have no shorter form. That needs shared buffers in the records, gathers and invitations. `known_bug_goal_placement_memory` shows it.
+That driver still took 65 to 67 MiB: see [many goal placements](bug-goal-placement-memory.md).
 
 **Cost.** One pass over a compact text when its record is decoded.
 

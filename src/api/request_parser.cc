@@ -292,12 +292,24 @@ Parameters convert_to_parameters(const json& entry) {
   return values;
 }
 
+// Spaces and line breaks do not count: a client's conversion of a puzzle file can add them.
+void check_goal_size(const PuzzleDefinition& definition) {
+  std::size_t byte_count = 0;
+  for (const std::string& goal : definition.goals)
+    byte_count += goal.size() - std::ranges::count(goal, ' ') - std::ranges::count(goal, '\n');
+  if (byte_count <= kMaxPuzzleBytes) return;
+  throw ApiError(ErrorCode::kTooLarge,
+                 fmt::format("the cells of `goal` have {} bytes; a puzzle's limit is {} bytes",
+                             byte_count, kMaxPuzzleBytes));
+}
+
 Puzzle parse_entry_puzzle(const json& entry, const ReadOptions& options) {
   if (entry.contains("text")) {
     return parse_single_puzzle(entry.value("text", ""), options,
                                "give each puzzle its own entry; /v1/check splits a pack");
   }
   PuzzleDefinition definition = read_json_definition(entry.at("puzzle"));
+  check_goal_size(definition);
   if (definition.name.empty()) definition.name = options.default_name;
   apply_read_options(options, definition);
   return resolve_puzzle(std::move(definition)).puzzle;

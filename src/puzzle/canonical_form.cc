@@ -10,7 +10,9 @@
 //
 // The compact form starts with "neroli-compact-puzzle 1". There, an ascending list of over an
 // eighth of the cells is one token instead: "x" and a hexadecimal digit per four cells, the first
-// in bit 0.
+// in bit 0. If the goals have over 10,000 placements in all, a nonempty list of placements with one
+// anchor each is one token too: "p" and CLASS_INDEX * 1024 + ANCHOR for each, in three digits of
+// base 64 from '0' on, the lowest first.
 
 #include <fmt/format.h>
 
@@ -19,6 +21,7 @@
 #include <functional>
 #include <iterator>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "puzzle/cell_grid.h"
@@ -32,6 +35,12 @@ namespace {
 constexpr std::string_view kHeader = "neroli-puzzle 1\n";
 constexpr std::string_view kCompactHeader = "neroli-compact-puzzle 1\n";
 constexpr std::string_view kMaskDigits = "0123456789abcdef";
+constexpr std::size_t kMaxUnpackedPlacementCount = 10'000;
+constexpr std::size_t kPackedCellCount = 1024;
+constexpr std::size_t kPackedDigitCount = 3;
+constexpr std::size_t kPackedBase = 64;
+static_assert(kMaxBoardSide * kMaxBoardSide <= kPackedCellCount &&
+              kMaxPieceCount * kPackedCellCount <= kPackedBase * kPackedBase * kPackedBase);
 
 void require_valid(bool is_valid, std::string_view cause) {
   if (!is_valid) throw InputError(fmt::format("invalid canonical puzzle: {}", cause));
@@ -72,7 +81,36 @@ class TokenReader {
     return cells;
   }
 
+  std::vector<GoalPlacement> read_placements(const Puzzle& puzzle) {
+    if (remaining_text_.starts_with('p')) return read_packed_placements(puzzle);
+    std::vector<GoalPlacement> placements(read_integer(0, kMaxPieceCount));
+    for (GoalPlacement& placement : placements) {
+      placement.class_index = read_index(puzzle.classes.size());
+      placement.anchors = AnchorList(read_cells(puzzle, 1));
+    }
+    return placements;
+  }
+
  private:
+  // Leaves the check of the digits to the comparison with the canonical form.
+  std::vector<GoalPlacement> read_packed_placements(const Puzzle& puzzle) {
+    std::string_view digits = read_token().substr(1);
+    require_valid(digits.size() <= kPackedDigitCount * kMaxPieceCount,
+                  "a goal has too many placements");
+    std::vector<GoalPlacement> placements(digits.size() / kPackedDigitCount);
+    for (GoalPlacement& placement : placements) {
+      std::size_t value = 0;
+      for (std::size_t index = kPackedDigitCount; index > 0; --index)
+        value = (value * kPackedBase) + static_cast<unsigned char>(digits[index - 1] - '0');
+      digits.remove_prefix(kPackedDigitCount);
+      placement = {value / kPackedCellCount, {static_cast<CellIndex>(value % kPackedCellCount)}};
+      require_valid(placement.class_index < puzzle.classes.size() &&
+                        placement.anchors[0] < puzzle.terrain.size(),
+                    "a packed placement is out of range");
+    }
+    return placements;
+  }
+
   std::vector<CellIndex> read_cell_mask(std::size_t cell_count) {
     const std::string_view digits = read_token().substr(1);
     require_valid(digits.size() == (cell_count + 3) / 4,
@@ -117,11 +155,9 @@ PieceClass read_class(TokenReader& reader, const Puzzle& puzzle) {
 
 Goal read_goal(TokenReader& reader, const Puzzle& puzzle) {
   Goal goal;
+  goal.placements = reader.read_placements(puzzle);
   std::vector<std::size_t> placed_counts(puzzle.classes.size());
-  for (int count = reader.read_length(0); count > 0; --count) {
-    GoalPlacement& placement = goal.placements.emplace_back();
-    placement.class_index = reader.read_index(puzzle.classes.size());
-    placement.anchors = reader.read_cells(puzzle, 1);
+  for (const GoalPlacement& placement : goal.placements) {
     const PieceClass& piece_class = puzzle.classes[placement.class_index];
     require_valid(++placed_counts[placement.class_index] <= piece_class.pieces.size(),
                   "a goal has more placements than the class has pieces");
@@ -162,17 +198,34 @@ void validate_start(const Puzzle& puzzle) {
                 "the classes are not ascending");
 }
 
-std::string format_cell_mask(const std::vector<CellIndex>& cells, std::size_t cell_count) {
+std::string format_cell_mask(std::span<const CellIndex> cells, std::size_t cell_count) {
   std::string digits((cell_count + 3) / 4, '\0');
   for (const CellIndex cell : cells) digits[cell / 4] += static_cast<char>(1 << (cell % 4));
   for (char& digit : digits) digit = kMaskDigits[digit];
   return digits;
 }
 
+bool can_pack_placements(const Goal& goal) {
+  return !goal.placements.empty() &&
+         std::ranges::all_of(goal.placements, [](const GoalPlacement& placement) {
+           return placement.anchors.size() == 1;
+         });
+}
+
+std::string format_packed_placements(const Goal& goal) {
+  std::string digits;
+  for (const GoalPlacement& placement : goal.placements) {
+    std::size_t value = (placement.class_index * kPackedCellCount) + placement.anchors[0];
+    for (std::size_t index = 0; index < kPackedDigitCount; ++index, value /= kPackedBase)
+      digits += static_cast<char>('0' + (value % kPackedBase));
+  }
+  return digits;
+}
+
 std::string format_puzzle_text(const Puzzle& puzzle, bool is_compact) {
   std::string text(is_compact ? kCompactHeader : kHeader);
   const auto output = std::back_inserter(text);
-  const auto append_cells = [&](const std::vector<CellIndex>& cells) {
+  const auto append_cells = [&](std::span<const CellIndex> cells) {
     if (is_compact && 8 * cells.size() > puzzle.terrain.size() &&
         std::ranges::adjacent_find(cells, std::greater_equal()) == cells.end()) {
       text += " x" + format_cell_mask(cells, puzzle.terrain.size());
@@ -199,11 +252,17 @@ std::string format_puzzle_text(const Puzzle& puzzle, bool is_compact) {
     }
   }
   fmt::format_to(output, "\n{}", puzzle.goals.size());
+  std::size_t placement_count = 0;
+  for (const Goal& goal : puzzle.goals) placement_count += goal.placements.size();
   for (const Goal& goal : puzzle.goals) {
-    fmt::format_to(output, "\n{}", goal.placements.size());
-    for (const GoalPlacement& placement : goal.placements) {
-      fmt::format_to(output, " {}", placement.class_index);
-      append_cells(placement.anchors);
+    if (is_compact && placement_count > kMaxUnpackedPlacementCount && can_pack_placements(goal)) {
+      text += "\np" + format_packed_placements(goal);
+    } else {
+      fmt::format_to(output, "\n{}", goal.placements.size());
+      for (const GoalPlacement& placement : goal.placements) {
+        fmt::format_to(output, " {}", placement.class_index);
+        append_cells(placement.anchors);
+      }
     }
     append_cells(goal.empty_cells);
   }
@@ -221,7 +280,8 @@ std::string serialize_compact_puzzle(const Puzzle& puzzle) {
   return format_puzzle_text(puzzle, /*is_compact=*/true);
 }
 
-// Adds four characters for each cell of a mask. A label that resembles a mask counts as one.
+// Adds four characters for each cell of a mask, and two for each packed digit. A label that
+// resembles a mask counts as one.
 std::size_t estimate_canonical_size(std::string_view text) {
   std::size_t size = text.size();
   if (!text.starts_with(kCompactHeader)) return size;
@@ -232,6 +292,9 @@ std::size_t estimate_canonical_size(std::string_view text) {
       size += std::size_t{4} * std::popcount(digit);
     }
   }
+  for (std::size_t index = text.find("\np"); index < text.size();
+       index = text.find("\np", index + 1))
+    size += 2 * (std::min(text.find_first_of(" \n", index + 1), text.size()) - index);
   return size;
 }
 

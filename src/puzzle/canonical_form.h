@@ -11,7 +11,8 @@ namespace neroli {
 // equal for equal puzzles whichever file they came from.
 std::string serialize_puzzle(const Puzzle& puzzle);
 
-// Returns a text of the same puzzle in which a long list of cells is a bit mask.
+// Returns a text of the same puzzle in which a long list of cells is a bit mask, and very many
+// goal placements are packed.
 std::string serialize_compact_puzzle(const Puzzle& puzzle);
 // Returns about the size that serialize_puzzle gives for the puzzle of `text`, which either
 // function has written.

@@ -58,6 +58,20 @@ TEST(CanonicalFormTest, SizeEstimateExpandsOnlyTheMasks) {
   }
 }
 
+TEST(CanonicalFormTest, CompactFormPacksVeryManyPlacements) {
+  Puzzle puzzle = deserialize_puzzle(kVersion1Text);
+  puzzle.goals.assign(10'000, Goal{{{1, {2}}}, {}});
+  EXPECT_EQ(serialize_compact_puzzle(puzzle).find("\np"), std::string::npos);
+  puzzle.goals.push_back({{{0, {0, 4}}}, {}});
+  const std::string text = serialize_compact_puzzle(puzzle);
+  EXPECT_EQ(deserialize_puzzle(text), puzzle);
+  EXPECT_GE(estimate_canonical_size(text), serialize_puzzle(puzzle).size());
+  for (const char* token : {"p", "p2@", "p2@00", "p9@0", "p2P0", "pr?0", "p2@02@0", "1 1 x40"}) {
+    EXPECT_THROW(deserialize_puzzle(boost::replace_first_copy(text, "p2@0", token)), InputError)
+        << token;
+  }
+}
+
 TEST(CanonicalFormTest, IsEqualForEquivalentDefinitions) {
   EXPECT_EQ(serialize_definition({.name = "one", .kind = PuzzleKind::kParking, .start = "AA."}),
             serialize_definition({.name = "two",

@@ -254,7 +254,7 @@ std::vector<std::string> format_goal_rows(const Puzzle& puzzle, const Goal& goal
   for (const GoalPlacement& placement : goal.placements) {
     const PieceClass& piece_class = puzzle.classes[placement.class_index];
     const Piece& piece = piece_class.pieces.at(placed_counts[placement.class_index]++);
-    for (const CellIndex cell : get_covered_cells(puzzle, piece_class, placement.anchors.at(0))) {
+    for (const CellIndex cell : get_covered_cells(puzzle, piece_class, placement.anchors[0])) {
       grid.cells[cell] = piece.label;
     }
   }

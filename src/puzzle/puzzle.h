@@ -4,10 +4,9 @@
 #include <string>
 #include <vector>
 
-namespace neroli {
+#include "puzzle/anchor_list.h"
 
-// Row-major cell index: row * column_count + column.
-using CellIndex = std::uint16_t;
+namespace neroli {
 
 enum class PuzzleKind : std::uint8_t { kSliding, kParking };
 enum class Metric : std::uint8_t { kStep, kSlide, kPiece };
@@ -41,7 +40,7 @@ struct PieceClass {
 // Holds if some piece of the class has its anchor on any one of `anchors`.
 struct GoalPlacement {
   std::size_t class_index = 0;
-  std::vector<CellIndex> anchors;
+  AnchorList anchors;
   bool operator==(const GoalPlacement&) const = default;
 };
 

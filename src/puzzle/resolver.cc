@@ -265,7 +265,8 @@ class Resolver {
     }
     std::ranges::sort(anchors);
     anchors.erase(std::unique(anchors.begin(), anchors.end()), anchors.end());
-    puzzle_.goals.emplace_back().placements.push_back({.class_index = index, .anchors = anchors});
+    puzzle_.goals.emplace_back().placements.push_back(
+        {.class_index = index, .anchors = AnchorList(anchors)});
   }
 
   GoalPlacement read_placement(const CellGrid& grid, const std::string& label,

@@ -72,11 +72,11 @@ class RepresentationCatalog::PlanMemory {
   bool was_refused_ = false;
 };
 
-RepresentationCatalog::RepresentationCatalog(Puzzle puzzle,
+RepresentationCatalog::RepresentationCatalog(const Puzzle& puzzle,
                                              std::shared_ptr<const PositionSpace> space,
                                              MemoryAccountant accountant,
                                              MemoryAccountant table_budget)
-    : puzzle_(std::move(puzzle)),
+    : puzzle_(puzzle),
       space_(std::move(space)),
       accountant_(std::move(accountant)),
       table_budget_(std::move(table_budget)) {

@@ -53,7 +53,8 @@ class RepresentationCatalog {
  public:
   using Pin = std::shared_ptr<void>;
 
-  RepresentationCatalog(Puzzle puzzle, std::shared_ptr<const PositionSpace> space,
+  // `puzzle` must outlive the catalog.
+  RepresentationCatalog(const Puzzle& puzzle, std::shared_ptr<const PositionSpace> space,
                         MemoryAccountant accountant, MemoryAccountant table_budget);
 
   // The result may outlive the catalog.
@@ -116,7 +117,7 @@ class RepresentationCatalog {
                                                         const std::stop_token& stop_token);
   void evict_representations();
 
-  Puzzle puzzle_;
+  const Puzzle& puzzle_;
   std::shared_ptr<const PositionSpace> space_;
   MemoryAccountant accountant_;  // For tables.
   MemoryAccountant table_budget_;

@@ -18,7 +18,8 @@ namespace {
 class RepresentationCatalogTest : public ::testing::Test {
  protected:
   RepresentationCatalog& add_catalog(const Puzzle& puzzle = read_workload("sliding-step-2g")) {
-    return catalogs_.emplace_back(puzzle, create_position_space(puzzle), accountant_, budget_);
+    return catalogs_.emplace_back(puzzles_.emplace_back(puzzle), create_position_space(puzzle),
+                                  accountant_, budget_);
   }
 
   static void build_matrices(RepresentationCatalog& catalog, const std::stop_token& token = {}) {
@@ -28,6 +29,7 @@ class RepresentationCatalogTest : public ::testing::Test {
 
   MemoryAccountant accountant_{std::uint64_t{128} << 20};
   MemoryAccountant budget_ = create_table_budget(accountant_);
+  std::deque<Puzzle> puzzles_;
   std::deque<RepresentationCatalog> catalogs_;
 };
 

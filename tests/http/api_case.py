@@ -44,7 +44,7 @@ OPERATIONS = [(method.upper(), path) for path, methods in PATHS.items() for meth
 
 
 class ClusterTestCase(unittest.TestCase):
-    def start_cluster(self, node_count, *node_options):
+    def start_cluster(self, node_count, *node_options, thread_count=1):
         """Starts one process per node and waits for their health. Later requests go to them."""
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         ports = [self.reserve_port() for _ in range(2 * node_count)]
@@ -63,7 +63,8 @@ class ClusterTestCase(unittest.TestCase):
         )
         self.processes = []
         for node in range(node_count):
-            options = ["--id", str(node), "--data-dir", directory / str(node), "--threads", "1"]
+            options = ["--id", str(node), "--data-dir", directory / str(node)]
+            options += ["--threads", str(thread_count)]
             process = subprocess.Popen(
                 [BINARY, "node", "--config", config, *options, *node_options]
             )

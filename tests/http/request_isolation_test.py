@@ -1,7 +1,9 @@
 """One entry of a batch does not decide another's status, and no request exhausts a node."""
 
 import json
+import random
 import signal
+import string
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -160,6 +162,28 @@ class RequestIsolationTest(ClusterTestCase):
         self.assertEqual(job["result"]["goal_positions"], len(goals))
         (record,) = self.call_api("GET", "/v1/records", 200)["records"]
         self.assertTrue(b"neroli-compact-puzzle".hex() in record)
+
+    def test_puzzle_with_the_most_placements_is_restored_and_a_larger_one_refused(self):
+        generator, cells = random.Random(1), [*string.ascii_letters, *string.digits, ".", "."]
+
+        def draw_grid():
+            generator.shuffle(cells)
+            return "\n".join("".join(cells[index : index + 8]) for index in range(0, 64, 8))
+
+        puzzle = {"start": draw_grid(), "goal": [draw_grid() for _ in range(17_000)]}
+        self.start_cluster(1, "--memory=1GiB")
+        entries = [{"puzzle": puzzle, "max_positions": 1}, {"puzzle": SMALL_PUZZLE}]
+        self.assertEqual(self.list_statuses("submit", {"entries": entries}), [413, 202])
+        del puzzle["goal"][12_700:]
+        job_id = self.submit_job(puzzle, max_positions=1, wait=60)["id"]
+        pages = [self.call_api("GET", "/v1/records", 200)]
+        while pages[-1]["next_cursor"]:
+            pages.append(self.call_api("GET", "/v1/records", 200, cursor=pages[-1]["next_cursor"]))
+
+        self.start_cluster(1, "--memory=64MiB")
+        for page in pages:
+            self.call_api("POST", "/v1/records", 200, {"records": page["records"]})
+        self.assertIn("max_positions", self.call_api("GET", JOB_PATH, 200, id=job_id)["error"])
 
     def test_result_of_megabytes_is_read_and_reused_on_the_smallest_node(self):
         self.start_cluster(1, "--memory=64MiB")

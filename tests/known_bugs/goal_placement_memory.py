@@ -1,33 +1,32 @@
-"""A puzzle whose 900 goals each place 255 pieces must not take a node beyond --memory.
+"""A puzzle whose 11,000 goals each place 57 pieces must not take a node beyond --memory.
 
---control has 50 goals.
+--control has 1,000 goals.
 """
 
+import json
+import random
 import string
 
 import rig
 
 MEMORY_MEBIBYTES = 64
-LABELS = [first + second for first in "abcdefghij" for second in string.ascii_uppercase][:254]
+LABELS = list(string.ascii_letters + string.digits)[:56]
 
 
-def format_grid(piece_index):
-    cells = LABELS + ["#"] * 34 + ["."] * piece_index + ["A"] + ["."] * (63 - piece_index)
-    rows = (" ".join(cells[index : index + 32]) for index in range(0, len(cells), 32))
-    return '"""\n' + "\n".join(rows) + '"""'
+def format_grid(labels):
+    cells = "".join(labels) + "#" * 14 + "9."
+    return "\n".join(cells[index : index + 8] for index in range(0, len(cells), 8))
 
 
 def check_promise(arguments):
-    goal_count = 50 if arguments.control else 900
-    # Each goal omits one piece, so that all differ.
-    goals = ", ".join(
-        format_grid(index % 64).replace(LABELS[index // 64], ".") for index in range(goal_count)
-    )
-    text = f'metric = "step"\nstart = {format_grid(0)}\ngoal = [{goals}]\n'
+    generator = random.Random(1)
+    goal_count = 1000 if arguments.control else 11_000
+    goals = [format_grid(generator.sample(LABELS, len(LABELS))) for _ in range(goal_count)]
+    text = json.dumps({"metric": "step", "start": format_grid(LABELS), "goal": goals})
     cluster = rig.Cluster([f"{MEMORY_MEBIBYTES}MiB"] * 3)
-    status, _ = cluster.send_request(0, "POST", "/v1/jobs", text, wait=20)
+    cluster.submit_job(0, text, wait=20)
     peak = cluster.get_peak_rss_mebibytes(0)
-    return peak > MEMORY_MEBIBYTES, f"peak RSS {peak:.0f} of {MEMORY_MEBIBYTES} MiB, {status=}"
+    return peak > MEMORY_MEBIBYTES, f"peak RSS {peak:.0f} of {MEMORY_MEBIBYTES} MiB"
 
 
 rig.run_case(check_promise)

@@ -38,7 +38,7 @@ Puzzle generate_tile_puzzle(std::uint64_t seed) {
     GoalPlacement& placement = puzzle.goals.emplace_back().placements.emplace_back();
     placement.class_index = class_index;
     placement.anchors = {cells[class_index]};
-    if (cells[class_index] != last_cell) placement.anchors.push_back(last_cell);
+    if (cells[class_index] != last_cell) placement.anchors = {cells[class_index], last_cell};
   }
   return puzzle;
 }

@@ -114,7 +114,7 @@ class UnboundedGenerator {
       if (draw_chance(70)) {
         anchors.insert(puzzle_.classes[placement.class_index].pieces.back().start_anchor);
       }
-      placement.anchors.assign(anchors.begin(), anchors.end());
+      placement.anchors = AnchorList(std::vector(anchors.begin(), anchors.end()));
     }
     if (draw_chance(50)) goal.empty_cells.push_back(draw_cell());
   }

@@ -25,7 +25,7 @@ std::vector<Goal> list_goal_terms(const Puzzle& puzzle) {
       for (GoalPlacement& placement : terms.emplace_back(goal).placements) {
         const CellIndex anchor = placement.anchors[digits % placement.anchors.size()];
         digits /= placement.anchors.size();
-        placement.anchors.assign(1, anchor);
+        placement.anchors = {anchor};
       }
     }
   }

@@ -25,7 +25,7 @@ std::vector<ConditionPath> split_goals(const std::vector<Goal>& goals,
     const auto [entry, is_new] = indices.try_emplace({class_index, cells}, conditions.size());
     if (is_new) {
       conditions.push_back(class_index == kNoClass ? Goal{{}, cells}
-                                                   : Goal{{{class_index, cells}}, {}});
+                                                   : Goal{{{class_index, AnchorList(cells)}}, {}});
     }
     paths.back().push_back(entry->second);
   };
@@ -37,7 +37,8 @@ std::vector<ConditionPath> split_goals(const std::vector<Goal>& goals,
       continue;
     }
     std::ranges::stable_sort(goal.placements, {}, &GoalPlacement::class_index);
-    for (const auto& [class_index, anchors] : goal.placements) add_condition(class_index, anchors);
+    for (const auto& [class_index, anchors] : goal.placements)
+      add_condition(class_index, {anchors.begin(), anchors.end()});
     if (goal.empty_cells.size() > kMaxSplitEmptyCellCount) {
       add_condition(kNoClass, goal.empty_cells);
       continue;

@@ -303,7 +303,7 @@ class BoardPlanner {
     layout_.classes = std::move(classes);
   }
 
-  [[nodiscard]] Bitboard convert_cells(const std::vector<CellIndex>& cells) const {
+  [[nodiscard]] Bitboard convert_cells(std::span<const CellIndex> cells) const {
     Bitboard board;
     for (const CellIndex cell : cells) {
       const int bit = layout_.bit_by_cell[cell];

@@ -1,0 +1,97 @@
+"""Large results, goals and matrix blocks keep the peak RSS of a node within --memory."""
+
+import json
+import lzma
+import string
+from pathlib import Path
+
+from api_case import JOB_PATH, ClusterTestCase
+from request_isolation_test import create_ring_puzzle
+from support import REPOSITORY, read_peak_mebibytes, run_tests, wait_until
+
+LABELS = [first + second for first in "abcdefghij" for second in string.ascii_uppercase][:254]
+
+
+def format_full_grid(piece_index):
+    cells = LABELS + ["#"] * 34 + ["."] * piece_index + ["A"] + ["."] * (63 - piece_index)
+    rows = (" ".join(cells[index : index + 32]) for index in range(0, len(cells), 32))
+    return '"""\n' + "\n".join(rows) + '"""'
+
+
+class PeakMemoryTest(ClusterTestCase):
+    def send_json_request(self, method, target, body=None):
+        """Omits the schema validation of call_api, which takes seconds for a large reply."""
+        response, content = self.send_request(method, target, body)
+        self.assertIn(response.status, (200, 202), content[:1000])
+        return json.loads(content)
+
+    def measure_growth_mebibytes(self, target):
+        """Returns how far the peak RSS during a GET exceeds the RSS before it."""
+        process_id = self.processes[0].pid
+        Path(f"/proc/{process_id}/clear_refs").write_text("5")  # Sets the peak to the current RSS.
+        initial_mebibytes = read_peak_mebibytes(process_id)
+        self.send_json_request("GET", target)
+        return read_peak_mebibytes(process_id) - initial_mebibytes
+
+    def test_long_solution_fits_beside_a_search(self):
+        self.start_cluster(1, "--memory=64MiB", thread_count=2)
+        text = json.dumps(create_ring_puzzle(label_length=64))
+        job = self.send_json_request("POST", "/v1/jobs?wait=60", text)
+        job = self.send_json_request("GET", f"/v1/jobs/{job['id']}?wait=60")
+        self.assertEqual(len(job["card_notation"]), 30_382)
+        search_path = REPOSITORY / "workloads/sliding-step-2g.toml"
+        search_id = self.submit_job(search_path.read_text())["id"]
+
+        def has_filled_memory():
+            progress = self.call_api("GET", JOB_PATH, 200, id=search_id).get("progress", {})
+            return progress.get("positions_so_far", 0) > 10_000_000
+
+        wait_until(has_filled_memory, "the search has filled the memory")
+        for _ in range(3):
+            self.send_json_request("GET", f"/v1/jobs/{job['id']}")
+            self.send_json_request("GET", "/v1/jobs?state=complete")
+            self.send_json_request("GET", "/v1/records")
+            self.send_json_request("POST", "/v1/batch/get", json.dumps({"ids": [job["id"]] * 2}))
+            self.send_json_request("POST", "/v1/jobs", text)
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
+
+    def test_page_with_a_result_of_65_mebibytes_takes_few_copies(self):
+        backup_path = REPOSITORY / "tests/fixtures/large-result-0.4.0.json.xz"
+        records = json.loads(lzma.decompress(backup_path.read_bytes()))["records"]
+        self.start_cluster(1, "--memory=2GiB")
+        self.send_json_request("POST", "/v1/records", json.dumps({"records": records}))
+        for target in ("/v1/jobs", "/v1/records"):
+            self.assertLess(self.measure_growth_mebibytes(target), 4.5 * 65, target)
+
+    def test_goals_with_230_000_placements(self):
+        # Each goal omits one piece, so that all differ.
+        goals = ", ".join(
+            format_full_grid(index % 64).replace(LABELS[index // 64], ".") for index in range(900)
+        )
+        text = f'metric = "step"\nstart = {format_full_grid(0)}\ngoal = [{goals}]\n'
+        self.start_cluster(3, "--memory=64MiB")
+        job = self.call_api("GET", JOB_PATH, 200, id=self.submit_job(text)["id"], wait=60)
+        self.assertEqual(job["state"], "complete")
+        for process in self.processes:
+            self.assertLess(read_peak_mebibytes(process.pid), 64)
+
+    def solve_with_matrices(self, start, mebibytes):
+        goal = [".......", "....D..", ".......", ".......", "......."]
+        self.start_cluster(1, f"--memory={mebibytes}MiB")
+        puzzle = {"metric": "piece", "start": start, "goal": goal}
+        job = self.submit_job(puzzle, representation="matrices", wait=60)
+        job = self.call_api("GET", JOB_PATH, 200, id=job["id"], wait=60)
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), mebibytes)
+        return job
+
+    def test_matrix_block_that_exceeds_the_node(self):
+        job = self.solve_with_matrices(["BB#....", "D......", "CC.....", "CA#....", "EE#...."], 64)
+        self.assertIn("cannot hold the tables of one block", job["error"])
+
+    def test_matrix_band_with_megabytes_of_successors(self):
+        job = self.solve_with_matrices(["B.#....", "D......", "CC.....", "CA#....", "..#...."], 96)
+        self.assertEqual(job["result"]["reachable_positions"], 208_278)
+
+
+if __name__ == "__main__":
+    run_tests()
