@@ -17,7 +17,7 @@ job now takes 57 to 63 MiB, and another 116 instead of 168 of 128.
 | cause | fix |
 | --- | --- |
 | The builder kept its edges, crossings and tables after the block, and the cache copied the tables. | A large block releases each array after its last use, and hands over its tables. The kernel's scratch memory is released before. |
-| The limit bounded each part, but neither the crossings, the current product set nor their sum. | Their sum is charged, and limited to the accountant's capacity. |
+| The limit bounded each part, but neither the crossings, the current product set nor their sum. | Their sum is charged, and limited to the accountant's capacity and the stepper's scratch memory. |
 | The successors of one band took 17 MB, and were copied twice before the step could drain them. | The buffer is written and drained between two products once it exceeds a quarter of the scratch memory. |
 | The pages of evicted tables stayed resident until the memory monitor's next check: 53 to 60 MiB. | A stepper that has to evict returns them at once: 49 to 52 MiB. |
 

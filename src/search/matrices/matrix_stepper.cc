@@ -30,7 +30,8 @@ class MatrixStepper final : public DepthStepper {
         accountant_(accountant),
         excess_memory_(accountant.charge_bytes(0)),
         scratch_byte_limit_(scratch_byte_limit),
-        builder_(plan, std::max(accountant.get_capacity_bytes(), kMinBuilderBytes),
+        builder_(plan,
+                 std::max(accountant.get_capacity_bytes() + scratch_byte_limit, kMinBuilderBytes),
                  [this](std::size_t byte_count) {
                    // No matrix is visited during a build, so the kernel's memory is unused.
                    if (byte_count > scratch_byte_limit_) scratch_ = {};
