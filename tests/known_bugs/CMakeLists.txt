@@ -25,7 +25,6 @@ add_known_bug(copy_before_upgrade timing "complete job gets status=404" copy_bef
 add_known_bug(damaged_store_metadata timing "is_healthy=False" damaged_store_metadata.py)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
 add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job_delay.py)
-add_known_bug(matrix_block_memory timing "peak RSS" matrix_block_memory.py)
 add_known_bug(foreign_json_reply deterministic "prints.*ok" foreign_json_reply.py)
 add_known_bug(concurrent_down timing "pid: No such file" concurrent_down.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
