@@ -6,10 +6,12 @@
 
 **Cause.** Any status such as 404 counted as the cluster's final answer.
 
-**Fix.** It does only with a node's error body. Statuses 400 and 413 stay final, because a proxy can send them for the request itself.
+**Fix.** It does only with a node's error body. Without one, 400 and 413 are final from most nodes, because a proxy can send them for the request itself.
 
-A success whose body is not JSON is retried too.
+Any success counted too, so `status` printed the other server's JSON, and `import` exited with 0 without an effect. Each request now
+checks the members that its reply must have, and otherwise goes to the next node.
 
-**Open.** Another server's success with a JSON body counts as the reply: `known_bug_foreign_json_reply`.
+**Rejected.** A response header with the cluster ID: nodes of 0.4.0 send none, and an export from them must work.
 
-**Test.** `test_error_of_another_server_is_retried` in `tests/cli/failover_test.py`.
+**Tests.** `test_error_of_another_server_is_retried`, `test_success_of_another_server_is_retried` and
+`test_bad_request_without_an_error_body_is_final_only_from_most_nodes` in `tests/cli/failover_test.py`.

@@ -41,7 +41,8 @@ FailoverClient::FailoverClient(ClusterAccess access)
   std::ranges::shuffle(access_.endpoints, std::random_device());
 }
 
-Json FailoverClient::send_request(const Request& request, milliseconds extra_timeout) {
+Json FailoverClient::send_request(const Request& request, const ReplyValidator& is_valid_reply,
+                                  milliseconds extra_timeout) {
   Clock::duration remaining_time = extra_timeout + access_.retry_timeout;
   const std::size_t attempts_per_pass = get_attempts_per_pass();
   milliseconds response_timeout = kInitialResponseTimeout;
@@ -49,6 +50,7 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
   std::string last_failure;
   while (true) {
     std::size_t refusal_count = 0;
+    std::size_t bad_request_count = 0;
     std::string refusal;
     for (std::size_t attempt = 0; attempt < attempts_per_pass; ++attempt) {
       const Endpoint& endpoint = access_.endpoints[endpoint_index_];
@@ -60,10 +62,15 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
         const Response response =
             connection_->send_request(request, extra_timeout + response_timeout);
         Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-        if (response.status / 100 == 2 && !body.is_discarded()) return body;
+        if (response.status / 100 == 2 && is_valid_reply(body)) return body;
         const std::optional<std::string> message = find_error_message(body);
-        last_failure = message.value_or(fmt::format("HTTP status {}", response.status));
-        if (response.status == 400 || response.status == 413) throw BadRequestError(last_failure);
+        last_failure =
+            message.value_or(fmt::format("HTTP status {} without a node's reply", response.status));
+        // A proxy before every node can refuse the request itself, without a node's error body.
+        if ((response.status == 400 || response.status == 413) &&
+            (message || 2 * ++bad_request_count > attempts_per_pass)) {
+          throw BadRequestError(last_failure);
+        }
         // One node can have an old token, or its address can now belong to another cluster.
         const bool is_refusal = response.status == 401 || response.status == 421;
         if (message && !is_refusal && !is_retryable_status(response.status))

@@ -21,7 +21,7 @@ class UnavailableError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// A node has answered with status 400 or 413: the content of the request is at fault.
+// The cluster has answered with status 400 or 413: the content of the request is at fault.
 class BadRequestError : public InputError {
  public:
   using InputError::InputError;
@@ -40,17 +40,23 @@ struct ClusterAccess {
 // Returns true for an HTTP status that leaves the outcome of a request unknown.
 bool is_retryable_status(int status);
 
+// Returns true if the body of a 2xx response has the form of a node's reply to the request. Another
+// server can have the port of a stopped node.
+using ReplyValidator = std::function<bool(const Json& body)>;
+
 // Sends each request to one node of a cluster, and to further nodes, in random order, while the
 // outcome is unknown. It stays with the node that answered last. Not thread-safe.
 class FailoverClient {
  public:
   explicit FailoverClient(ClusterAccess access);
 
-  // Returns the JSON body of a 2xx response. `extra_timeout` allows for a long poll or a large
-  // request. Throws InputError with the server's message for a 4xx response other than 408 and 429
-  // (for 401 and 421, only if most nodes agree or no other serves), and UnavailableError once
-  // retry_timeout has passed without another answer. Precondition: `request` is idempotent.
-  Json send_request(const Request& request, std::chrono::milliseconds extra_timeout = {});
+  // Returns the first JSON body of a 2xx response that satisfies `is_valid_reply`. `extra_timeout`
+  // allows for a long poll or a large request. Throws InputError with the server's message for a
+  // 4xx response other than 408 and 429 (for 401 and 421, only if most nodes agree or no other
+  // serves), and UnavailableError once retry_timeout has passed without another answer.
+  // Precondition: `request` is idempotent.
+  Json send_request(const Request& request, const ReplyValidator& is_valid_reply,
+                    std::chrono::milliseconds extra_timeout = {});
 
   // Makes the next request go to another node.
   void switch_node();

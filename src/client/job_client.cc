@@ -101,6 +101,25 @@ std::string get_job_path(const std::string& job_id) {
   return "/v1/jobs/" + job_id;
 }
 
+bool has_string_member(const Json& body, const std::string& key) {
+  return body.contains(key) && body.at(key).is_string();
+}
+
+bool has_array_member(const Json& body, const std::string& key) {
+  return body.contains(key) && body.at(key).is_array();
+}
+
+bool is_job_object(const Json& body) {
+  return has_string_member(body, "id") && has_string_member(body, "name") &&
+         has_string_member(body, "state");
+}
+
+bool is_batch_entry(const Json& entry) {
+  return entry.contains("status") && entry.at("status").is_number_integer() &&
+         (entry.contains("job") ? is_job_object(entry.at("job"))
+                                : entry.contains("error") && entry.at("error").is_object());
+}
+
 }  // namespace
 
 bool is_pending_job(const Json& job) {
@@ -228,11 +247,15 @@ void JobClient::wait_for_jobs(std::span<JobReply> replies, milliseconds poll_int
 }
 
 Json JobClient::get_job(const std::string& job_id) {
-  return cluster_.send_request({Method::kGet, get_job_path(job_id), ""});
+  return cluster_.send_request({Method::kGet, get_job_path(job_id), ""}, [&](const Json& body) {
+    return is_job_object(body) && body.at("id").get<std::string>().starts_with(job_id);
+  });
 }
 
 Json JobClient::get_puzzle(const std::string& job_id) {
-  return cluster_.send_request({Method::kGet, get_job_path(job_id) + "/puzzle", ""});
+  return cluster_.send_request(
+      {Method::kGet, get_job_path(job_id) + "/puzzle", ""},
+      [](const Json& body) { return has_string_member(body, "canonical_form"); });
 }
 
 std::vector<JobReply> JobClient::cancel_jobs(std::span<const Json> job_ids) {
@@ -261,7 +284,9 @@ void JobClient::import_records(std::span<const Json> records, const RefusalHandl
       std::string body = serialize_batch("records", batch);
       const milliseconds extra_timeout =
           (std::ssize(batch) * kTimeoutPerItem) + ((std::ssize(body) >> 10) * kTimeoutPerKibibyte);
-      cluster_.send_request({Method::kPost, "/v1/records", std::move(body)}, extra_timeout);
+      cluster_.send_request(
+          {Method::kPost, "/v1/records", std::move(body)},
+          [](const Json& reply) { return reply.contains("imported_count"); }, extra_timeout);
     } catch (const BadRequestError& error) {
       // One record makes a node refuse the whole request.
       if (batch.size() == 1) {
@@ -281,8 +306,13 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
       server_wait == milliseconds::zero()
           ? path
           : fmt::format("{}?wait={}", path, std::chrono::duration<double>(server_wait).count());
-  Json response = cluster_.send_request({Method::kPost, target, serialize_batch(list_key, items)},
-                                        server_wait + (std::ssize(items) * kTimeoutPerItem));
+  const auto is_valid_reply = [&](const Json& body) {
+    return has_array_member(body, "entries") && body.at("entries").size() == items.size() &&
+           std::ranges::all_of(body.at("entries"), is_batch_entry);
+  };
+  Json response =
+      cluster_.send_request({Method::kPost, target, serialize_batch(list_key, items)},
+                            is_valid_reply, server_wait + (std::ssize(items) * kTimeoutPerItem));
   std::vector<JobReply> replies;
   for (std::size_t index = 0; index < items.size(); ++index) {
     Json& entry = response.at("entries").at(index);
@@ -305,7 +335,11 @@ void JobClient::read_pages(const std::string& path, QueryParameters parameters,
       if (!value.empty()) assignments.push_back(name + "=" + encode_query_value(value));
     }
     const Json page = cluster_.send_request(
-        {Method::kGet, fmt::format("{}?{}", path, fmt::join(assignments, "&")), ""}, kPageTimeout);
+        {Method::kGet, fmt::format("{}?{}", path, fmt::join(assignments, "&")), ""},
+        [&](const Json& body) {
+          return has_array_member(body, list_key) && body.contains("next_cursor");
+        },
+        kPageTimeout);
     if (!std::ranges::all_of(page.at(list_key), on_item) || page.at("next_cursor").is_null()) {
       return;
     }

@@ -1,5 +1,6 @@
 """The client's retries, against mock nodes that fail in a scripted order."""
 
+import hashlib
 import json
 import signal
 import subprocess
@@ -21,12 +22,18 @@ def create_batch_reply(*statuses, state="queued"):
     return 200, {"entries": entries}
 
 
+def create_record_line(index):
+    """Returns a submitted record with an ID, a state and a puzzle of 32 KiB."""
+    record = b"\x0a\x20" + bytes([index]) * 32 + b"\x10\x01\x2a\x80\x80\x02" + b"p" * (1 << 15)
+    return f"neroli-record-1:{hashlib.sha256(record).hexdigest()[:16]}:{record.hex()}"
+
+
 class MockNodeHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_POST(self):  # noqa: N802
         test = self.server.test
-        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
         test.requests.append((self.server.server_port, self.client_address, body))
         status, reply = test.replies.pop(0) if test.replies else (503, ERROR)
         time.sleep(test.delay_seconds)
@@ -40,6 +47,9 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         for offset in range(0, len(content), CHUNK_SIZE):
             time.sleep(test.chunk_delay_seconds)
             self.wfile.write(content[offset : offset + CHUNK_SIZE])
+
+    def do_GET(self):  # noqa: N802
+        self.do_POST()
 
     def log_message(self, *_):
         pass
@@ -99,6 +109,32 @@ class FailoverTest(MockClusterCase):
         for reply in ((404, b"<h1>Not Found</h1>"), (200, b"<h1>App</h1>"), (404, json_error)):
             self.replies = [reply, create_batch_reply(202)]
             self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
+
+    def test_success_of_another_server_is_retried(self):
+        batch = create_batch_reply(202)[1]
+        job = batch["entries"][0]["job"]
+        foreign_bodies = [
+            {"status": "ok", "jobs": [], "records": []},
+            {"entries": [{"status": "ok"}], "id": "cd" * 32, "name": "app", "state": "up"},
+        ]
+        for arguments, body in (
+            (("submit", PARKING), batch),
+            (("status", JOB_ID, "--json"), job),
+            (("jobs", "--json"), {"jobs": [job], "next_cursor": None}),
+            (("export", "backup"), {"records": [create_record_line(1)], "next_cursor": None}),
+            (("import", "backup"), {"imported_count": 1}),
+        ):
+            with self.subTest(command=arguments[0]):
+                self.replies = [(200, reply) for reply in (*foreign_bodies, body)]
+                self.run_neroli(*arguments, expected_status=int(arguments[0] == "status"))
+                self.assertEqual(self.replies, [])
+
+    def test_bad_request_without_an_error_body_is_final_only_from_most_nodes(self):
+        for status in (400, 413):
+            self.replies = [(status, b"<h1>Error</h1>"), create_batch_reply(202)]
+            self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
+            self.replies = [(status, b"<h1>Error</h1>")] * 2
+            self.run_neroli("submit", PARKING, expected_status=2)
 
     def test_node_whose_reply_is_too_slow_is_left(self):
         self.chunk_delay_seconds = 1.5

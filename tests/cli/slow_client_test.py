@@ -1,20 +1,13 @@
 """Clients behind a slow link, a blocked output or a full disk. Each test waits for a timeout."""
 
-import hashlib
 import json
 import subprocess
 import time
 
-from failover_test import MockClusterCase, create_batch_reply
+from failover_test import MockClusterCase, create_batch_reply, create_record_line
 from support import BINARY, PARKING, CommandTest, run_tests, wait_until
 
 WAIT_RETRY_TIMEOUT_SECONDS = 120
-
-
-def create_record_line(index):
-    """Returns a submitted record with an ID, a state and a puzzle of 32 KiB."""
-    record = b"\x0a\x20" + bytes([index]) * 32 + b"\x10\x01\x2a\x80\x80\x02" + b"p" * (1 << 15)
-    return f"neroli-record-1:{hashlib.sha256(record).hexdigest()[:16]}:{record.hex()}"
 
 
 class SlowLinkTest(MockClusterCase):
