@@ -1,7 +1,9 @@
 """`neroli cluster` never abandons job stores, and exits with 0 only after a confirmed effect."""
 
+import contextlib
 import fcntl
 import json
+import os
 import shutil
 import signal
 import socket
@@ -229,6 +231,21 @@ class ServiceTest(ServiceCase):
             self.assertTrue(path.exists())
         self.run_cluster("down")
         self.assertFalse(path.exists())
+
+    def test_down_tolerates_the_removal_of_a_pid_file_that_it_reads(self):
+        self.run_cluster("init", "--local", 1)
+        path = self.directory / "main/node-0.pid"
+        # A FIFO blocks the reader until the path is removed, as by a concurrent `down`.
+        os.mkfifo(path)
+        command = self.enterContext(
+            subprocess.Popen([BINARY, "cluster", "down", "--dir", path.parent])
+        )
+        self.addCleanup(command.kill)
+        pid_file = self.enterContext(path.open("wb", buffering=0))
+        path.unlink(missing_ok=True)
+        with contextlib.suppress(BrokenPipeError):
+            pid_file.write(b"99999999\n")
+        self.assertEqual(command.wait(), 0)
 
     def test_up_does_not_replace_a_node_whose_peers_may_hold_jobs(self):
         self.run_cluster("init", "--local", 3)

@@ -239,6 +239,15 @@ class SshTest(SshCase):
         )
         self.assertEqual(find_processes(self.remote_directory), [])
 
+    def test_down_tolerates_a_node_that_ends_just_before_its_stop(self):
+        self.start_hosts(HOSTS[:1])
+        (process_id,) = find_processes(self.remote_directory)
+        # The node ends between the test of its process and the use of its executable.
+        stop = f"kill {process_id}; while test -e /proc/{process_id}/exe; do sleep 0.1; done;"
+        script = f"$(printf %s \"$1\" | sed 's|then (cd|then {stop} (cd|')"
+        self.wrap_ssh(f'shift $(($# - 1)); exec sh -c "{script}"')
+        self.run_cluster("down")
+
     def test_libraries_are_found_in_a_directory_with_a_colon(self):
         """The directory of a host with an IPv6 address has colons too."""
         self.remote_directory = self.directory / "remote:1"

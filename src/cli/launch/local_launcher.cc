@@ -5,6 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
+#include <charconv>
 #include <csignal>
 #include <fstream>
 #include <optional>
@@ -46,10 +49,12 @@ bool handles_reload_signal(pid_t process_id) {
   return false;
 }
 
-// A concurrent start locks the pid file before it writes the process ID.
+// A concurrent start locks the pid file before it writes the process ID, and a concurrent stop can
+// remove the file at any time.
 void remove_unlocked_file(const std::filesystem::path& path) {
-  if (!exists(path)) return;
-  const UniqueDescriptor file = open_descriptor(path, O_RDONLY);
+  const UniqueDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0 && errno == ENOENT) return;
+  check_system_call(file.get(), path.native());
   if (flock(file.get(), LOCK_SH | LOCK_NB) == 0) std::filesystem::remove(path);
 }
 
@@ -153,11 +158,14 @@ class LocalLauncher final : public NodeLauncher {
   }
 
   [[nodiscard]] std::optional<pid_t> find_process(NodeId node_id) const {
-    const std::filesystem::path path = get_path(node_id, ".pid");
+    // The lock and the contents come from one descriptor, because the path can be removed.
+    const UniqueDescriptor file(open(get_path(node_id, ".pid").c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.get() < 0 || flock(file.get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
+    std::array<char, 16> text{};
+    if (read(file.get(), text.data(), text.size()) <= 0) return std::nullopt;
     pid_t process_id = 0;
-    if (!(std::ifstream(path) >> process_id) || process_id <= 0) return std::nullopt;
-    if (flock(open_descriptor(path, O_RDONLY).get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
-    return process_id;
+    std::from_chars(text.begin(), text.end(), process_id);
+    return process_id > 0 ? std::optional(process_id) : std::nullopt;
   }
 
   // Returns false if the node is running already.

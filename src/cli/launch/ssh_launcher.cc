@@ -138,8 +138,9 @@ class SshLauncher final : public NodeLauncher {
       for (const RemoteNode& node : running_nodes) ids_by_directory[node.host].push_back(node.id);
       std::string script = fmt::format("cd -- {}; ", quote_for_shell(get_remote_directory()));
       for (const RemoteNode& node : running_nodes) {
-        script += fmt::format("if {}; then (cd -- {}; {}); fi; ", format_process_test(node),
-                              quote_for_shell(node.host),
+        // A concurrent stop can end the process, and so remove its /proc entry, after the test.
+        script += fmt::format("if {0}; then (cd -- {1} && {2}) || if {0}; then exit 1; fi; fi; ",
+                              format_process_test(node), quote_for_shell(node.host),
                               format_cluster_command(fmt::format("/proc/{}/exe", node.process_id),
                                                      {"down"}, ids_by_directory[node.host]));
       }
