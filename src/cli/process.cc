@@ -37,6 +37,12 @@ pid_t spawn_process(const ProcessOptions& options) {
     argument_pointers.push_back(const_cast<char*>(argument.c_str()));
   }
   argument_pointers.push_back(nullptr);
+  std::vector<char*> environment_pointers;
+  if (!options.environment_entry.empty()) {
+    environment_pointers.push_back(const_cast<char*>(options.environment_entry.c_str()));
+  }
+  for (char** entry = environ; *entry != nullptr; ++entry) environment_pointers.push_back(*entry);
+  environment_pointers.push_back(nullptr);
 
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
@@ -54,7 +60,7 @@ pid_t spawn_process(const ProcessOptions& options) {
 
   pid_t process_id = 0;
   const int error = posix_spawnp(&process_id, argument_pointers.front(), &actions, &attributes,
-                                 argument_pointers.data(), environ);
+                                 argument_pointers.data(), environment_pointers.data());
   posix_spawn_file_actions_destroy(&actions);
   posix_spawnattr_destroy(&attributes);
   if (error != 0) {

@@ -24,6 +24,7 @@ struct ProcessOptions {
   int output_descriptor = -1;  // Standard output and standard error.
   // If not negative, the process starts a new session and inherits this descriptor as number 3.
   int daemon_descriptor = -1;
+  std::string environment_entry{};  // A NAME=VALUE beside the inherited environment, or empty.
 };
 
 // Starts a process that inherits no other descriptor. Throws std::system_error.

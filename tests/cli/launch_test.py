@@ -104,6 +104,23 @@ class RollingRestartTest(CommandTest):
         self.assertEqual(process.stdout, "Restarted node 1.\n")
 
 
+class DeletedPidFileTest(CommandTest):
+    def test_down_stops_only_the_node_of_its_own_cluster(self):
+        directory = self.directory / "main"
+        self.start_cluster("main", 1)
+        (first_id,) = find_processes(directory)
+        (directory / "node-0.pid").unlink()
+        directory.rename(self.directory / "first")
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "first")
+        # The second cluster's node has the same arguments, and its pid file the same path.
+        self.start_cluster("main", 1)
+        (directory / "node-0.pid").unlink()
+        self.run_cluster("down")
+        self.assertEqual(find_processes(directory), [first_id])
+        self.run_neroli("cluster", "down", "--dir", "first")
+        self.assertEqual(find_processes(directory), [])
+
+
 class IsolatedOldNodeHandler(BaseHTTPRequestHandler):
     """Answers as node 0 with wire protocol 4, for any token."""
 

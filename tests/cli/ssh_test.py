@@ -248,6 +248,18 @@ class SshTest(SshCase):
         self.wrap_ssh(f'shift $(($# - 1)); exec sh -c "{script}"')
         self.run_cluster("down")
 
+    def test_nodes_of_a_deleted_host_directory_restart_and_stop(self):
+        self.start_hosts(HOSTS)
+        job_id = self.solve_job()
+        shutil.rmtree(self.remote_directory / HOSTS[0])
+        self.run_cluster("restart", "--id", 0)
+        self.assert_job_exists(job_id)
+        shutil.rmtree(self.remote_directory)
+        self.run_cluster("down", "--id", 1)
+        self.assertEqual(len(find_processes(self.remote_directory)), 2)
+        self.run_cluster("down")
+        self.assertEqual(find_processes(self.remote_directory), [])
+
     def test_libraries_are_found_in_a_directory_with_a_colon(self):
         """The directory of a host with an IPv6 address has colons too."""
         self.remote_directory = self.directory / "remote:1"

@@ -17,6 +17,7 @@
 #include "cli/cluster_access.h"
 #include "cli/launch/credential_reload.h"
 #include "cli/launch/node_launcher.h"
+#include "cli/launch/orphaned_nodes.h"
 #include "cli/launch/service_nodes.h"
 #include "cli/process.h"
 #include "node/node_options.h"
@@ -28,7 +29,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kStartTimeout{120};
-constexpr std::chrono::seconds kStopTimeout = kMaxHandoverDuration + std::chrono::seconds(15);
 constexpr std::chrono::seconds kReloadTimeout{20};
 constexpr std::chrono::milliseconds kPollInterval{10};
 
@@ -103,7 +103,7 @@ class LocalLauncher final : public NodeLauncher {
     for (const int signal_number : {SIGTERM, SIGKILL}) {
       // A concurrent `cluster up` can replace a node's process between two polls.
       std::set<pid_t> signalled_ids;
-      const Clock::time_point deadline = Clock::now() + kStopTimeout;
+      const Clock::time_point deadline = Clock::now() + kNodeStopTimeout;
       while (!running_ids.empty() && Clock::now() < deadline) {
         for (const NodeId node_id : running_ids) {
           const std::optional<pid_t> process_id = find_process(node_id);
@@ -123,6 +123,9 @@ class LocalLauncher final : public NodeLauncher {
         remove_unlocked_file(get_path(node_id, ".pid"));
       }
     }
+    ProcessResult result =
+        run_process({"/bin/sh", "-c", format_orphan_stop_script(cluster_.config, node_ids)});
+    if (!result.has_succeeded) failures.push_back(std::move(result.output));
     return failures;
   }
 
@@ -189,10 +192,12 @@ class LocalLauncher final : public NodeLauncher {
     const UniqueDescriptor input = open_descriptor("/dev/null", O_RDONLY);
     const UniqueDescriptor log_file =
         open_descriptor(get_path(node_id, ".log"), O_WRONLY | O_CREAT | O_APPEND);
-    const pid_t process_id = spawn_process({.arguments = std::move(arguments),
-                                            .input_descriptor = input.get(),
-                                            .output_descriptor = log_file.get(),
-                                            .daemon_descriptor = pid_file.get()});
+    const pid_t process_id = spawn_process(
+        {.arguments = std::move(arguments),
+         .input_descriptor = input.get(),
+         .output_descriptor = log_file.get(),
+         .daemon_descriptor = pid_file.get(),
+         .environment_entry = format_node_environment_entry(cluster_.config, node_id)});
     if (dprintf(pid_file.get(), "%d\n", process_id) < 0) {
       const int error_number = errno;
       kill(process_id, SIGKILL);  // No later command could stop it.

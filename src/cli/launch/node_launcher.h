@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 #include <span>
@@ -9,8 +10,13 @@
 #include "cli/launch/launch_settings.h"
 #include "cli/terminal.h"
 #include "node/cluster_config.h"
+#include "node/node_options.h"
 
 namespace neroli::cli {
+
+// How long a node may take to end after a signal.
+inline constexpr std::chrono::seconds kNodeStopTimeout =
+    kMaxHandoverDuration + std::chrono::seconds(15);
 
 // An error message that names a node or a host.
 using LaunchFailure = std::string;

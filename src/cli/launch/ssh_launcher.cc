@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "cli/launch/node_launcher.h"
+#include "cli/launch/orphaned_nodes.h"
 #include "cli/launch/remote_nodes.h"
 #include "cli/launch/service_nodes.h"
 #include "cli/process.h"
@@ -133,6 +134,10 @@ class SshLauncher final : public NodeLauncher {
     return visit_hosts(node_ids, [&](const HostNodes& nodes) {
       const std::vector<RemoteNode> running_nodes =
           nodes.remote_nodes.list_running_nodes(nodes.node_ids);
+      if (running_nodes.size() < nodes.node_ids.size()) {
+        run_script(nodes.host, format_orphan_stop_script(cluster_.config, nodes.node_ids),
+                   kRemoteStopTimeout);
+      }
       if (running_nodes.empty()) return;
       std::map<std::string, std::vector<NodeId>> ids_by_directory;
       for (const RemoteNode& node : running_nodes) ids_by_directory[node.host].push_back(node.id);
