@@ -6,8 +6,16 @@
 
 **Cause.** One deadline covered the request and the whole reply.
 
-**Fix.** Every 128 KiB of a body renew the deadline. A slower reply still times out.
+**Fix.** Every 128 KiB of a body renew the deadline. That left links of 200 kbit/s or less failing. So if a pass over the nodes finds only
+slower replies, 4 KiB suffice in the next, and in all later requests if most nodes were that slow. A node also closed a reply after 30 s; it now
+allows that time for each 128 KiB.
+
+**Cost.** On such a link, a command loses one pass, about 15 s with three nodes. A slow reader holds its reply's memory for longer.
 
 **Failed attempt.** With 16 KiB, a client stayed on one node of 100 kbit/s although the others were fast.
 
-**Tests.** `test_reply_that_keeps_arriving_has_no_timeout` and `test_node_whose_reply_is_too_slow_is_left` in `tests/cli/failover_test.py`.
+**Tests.** `test_reply_that_keeps_arriving_has_no_timeout` and `test_node_whose_reply_is_too_slow_is_left` in `tests/cli/failover_test.py`,
+`test_slow_replies_are_read_if_no_node_is_faster` in `tests/cli/slow_client_test.py`, and `HttpServerTest.SendsAResponseThatIsReadForLongerThanTheTimeout`.
+
+**Still open.** An upload has one deadline in the client and one in the node, so `submit` and `import` of 1,000 jobs fail at 150 kbit/s:
+`known_bug_very_slow_upload`.

@@ -22,6 +22,8 @@ constexpr milliseconds kMaxBackoff{1'000};
 // Fewer than half of the nodes are faulty, so a pass over this many random nodes misses every
 // working one with a probability below 1e-6.
 constexpr std::size_t kMaxAttemptsPerPass = 20;
+// Replaces kDefaultMinProgressBytes once a pass has found no node that is fast enough for that.
+constexpr std::size_t kSlowLinkMinProgressBytes = std::size_t{4} << 10;
 
 // Returns nullopt if the body is not a node's error.
 std::optional<std::string> find_error_message(const Json& body) {
@@ -47,10 +49,12 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
   const std::size_t attempts_per_pass = get_attempts_per_pass();
   milliseconds response_timeout = kInitialResponseTimeout;
   milliseconds backoff{2};
+  bool accepts_slow_reply = has_slow_link_;
   std::string last_failure;
   while (true) {
     std::size_t refusal_count = 0;
     std::size_t bad_request_count = 0;
+    std::size_t slow_reply_count = 0;
     std::string refusal;
     for (std::size_t attempt = 0; attempt < attempts_per_pass; ++attempt) {
       const Endpoint& endpoint = access_.endpoints[endpoint_index_];
@@ -59,8 +63,9 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
       }
       const Clock::time_point start_time = Clock::now();
       try {
-        const Response response =
-            connection_->send_request(request, extra_timeout + response_timeout);
+        const Response response = connection_->send_request(
+            request, extra_timeout + response_timeout,
+            accepts_slow_reply ? kSlowLinkMinProgressBytes : kDefaultMinProgressBytes);
         Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
         if (response.status / 100 == 2 && is_valid_reply(body)) return body;
         const std::optional<std::string> message = find_error_message(body);
@@ -79,6 +84,9 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
           refusal = last_failure;
           if (2 * ++refusal_count > access_.endpoints.size()) throw InputError(refusal);
         }
+      } catch (const SlowResponseError& error) {
+        last_failure = error.what();
+        ++slow_reply_count;
       } catch (const ConnectionError& error) {
         last_failure = error.what();
       }
@@ -89,7 +97,10 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
       switch_node();
     }
     if (2 * refusal_count > attempts_per_pass) throw InputError(refusal);
-    if (remaining_time <= Clock::duration::zero()) {
+    if (slow_reply_count > 0 && !accepts_slow_reply) {
+      accepts_slow_reply = true;
+      has_slow_link_ = 2 * slow_reply_count > attempts_per_pass;
+    } else if (remaining_time <= Clock::duration::zero()) {
       if (refusal_count > 0) throw InputError(refusal);
       throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_failure));
     }

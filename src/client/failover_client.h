@@ -80,6 +80,7 @@ class FailoverClient {
   ClusterAccess access_;
   std::string token_;
   std::size_t endpoint_index_ = 0;
+  bool has_slow_link_ = false;  // The replies of most nodes of one pass have been too slow.
   std::unique_ptr<HttpConnection> connection_;  // To endpoints[endpoint_index_], or null.
 };
 

@@ -23,13 +23,12 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace http = boost::beast::http;
 using boost::system::system_error;
+using ResponseParser = http::response_parser<http::string_body>;
 
 constexpr std::chrono::seconds kConnectTimeout{2};
 constexpr std::uint64_t kMaxResponseBytes = std::uint64_t{1} << 30;
 // Beast reads no more at a time than its buffer's capacity, and 512 bytes into an empty one.
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
-// Each time that this much of a response has arrived, its timeout starts again.
-constexpr std::size_t kMinProgressBytes = std::size_t{128} << 10;
 
 }  // namespace
 
@@ -41,16 +40,24 @@ class HttpConnection::Implementation {
     buffer_.reserve(kReadSize);
   }
 
-  Response send_request(const Request& request, std::chrono::milliseconds timeout) {
+  Response send_request(const Request& request, std::chrono::milliseconds timeout,
+                        std::size_t min_progress_bytes) {
+    ResponseParser parser;
     const bool was_open = tcp_stream_.socket().is_open();
     try {
       if (!was_open) open_connection(timeout);
       tcp_stream_.expires_after(timeout);
-      return tls_stream_ ? exchange_messages(*tls_stream_, request, timeout)
-                         : exchange_messages(tcp_stream_, request, timeout);
+      return tls_stream_
+                 ? exchange_messages(*tls_stream_, request, parser, timeout, min_progress_bytes)
+                 : exchange_messages(tcp_stream_, request, parser, timeout, min_progress_bytes);
     } catch (const system_error& error) {
       tcp_stream_.close();
-      if (was_open && error.code() != beast::error::timeout) return send_request(request, timeout);
+      const bool is_timeout = error.code() == beast::error::timeout;
+      if (was_open && !is_timeout) return send_request(request, timeout, min_progress_bytes);
+      if (is_timeout && parser.is_header_done()) {
+        throw SlowResponseError(
+            fmt::format("the reply timed out after {} bytes", parser.get().body().size()));
+      }
       throw ConnectionError(error.code().message());
     }
   }
@@ -121,8 +128,8 @@ class HttpConnection::Implementation {
   }
 
   template <typename Stream>
-  Response exchange_messages(Stream& stream, const Request& request,
-                             std::chrono::milliseconds timeout) {
+  Response exchange_messages(Stream& stream, const Request& request, ResponseParser& parser,
+                             std::chrono::milliseconds timeout, std::size_t min_progress_bytes) {
     constexpr unsigned kHttpVersion = 11;
     http::request<http::string_body> message(
         request.method == Method::kPost ? http::verb::post : http::verb::get, request.target,
@@ -134,13 +141,12 @@ class HttpConnection::Implementation {
     message.prepare_payload();
     run_operation([&](auto handler) { http::async_write(stream, message, handler); });
 
-    http::response_parser<http::string_body> parser;
     parser.body_limit(kMaxResponseBytes);
     parser.eager(true);
-    for (std::size_t renewal_size = kMinProgressBytes; !parser.is_done();) {
+    for (std::size_t renewed_size = 0; !parser.is_done();) {
       run_operation([&](auto handler) { http::async_read_some(stream, buffer_, parser, handler); });
-      if (parser.get().body().size() < renewal_size) continue;
-      renewal_size = parser.get().body().size() + kMinProgressBytes;
+      if (parser.get().body().size() - renewed_size < min_progress_bytes) continue;
+      renewed_size = parser.get().body().size();
       tcp_stream_.expires_after(timeout);
     }
     if (!parser.keep_alive()) tcp_stream_.close();
@@ -163,8 +169,9 @@ HttpConnection::HttpConnection(Endpoint endpoint, std::string bearer_token)
 
 HttpConnection::~HttpConnection() = default;
 
-Response HttpConnection::send_request(const Request& request, std::chrono::milliseconds timeout) {
-  return implementation_->send_request(request, timeout);
+Response HttpConnection::send_request(const Request& request, std::chrono::milliseconds timeout,
+                                      std::size_t min_progress_bytes) {
+  return implementation_->send_request(request, timeout, min_progress_bytes);
 }
 
 }  // namespace neroli::client

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstddef>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -18,6 +19,8 @@ struct Endpoint {
   std::string cluster_id;  // A node of another cluster refuses each request.
   bool accepts_expired_certificate = false;
 };
+
+inline constexpr std::size_t kDefaultMinProgressBytes = std::size_t{128} << 10;
 
 enum class Method : std::uint8_t { kGet, kPost };
 
@@ -38,6 +41,12 @@ class ConnectionError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The timeout expired after the header of the response had arrived.
+class SlowResponseError : public ConnectionError {
+ public:
+  using ConnectionError::ConnectionError;
+};
+
 // A blocking HTTP/1.1 connection that opens on demand and stays open between requests.
 // Not thread-safe.
 class HttpConnection {
@@ -46,10 +55,12 @@ class HttpConnection {
   HttpConnection(Endpoint endpoint, std::string bearer_token);
   ~HttpConnection();
 
-  // Throws ConnectionError if no complete response arrives within `timeout` of sending.
+  // Throws ConnectionError if no complete response arrives within `timeout` of sending. The timeout
+  // starts again each time that `min_progress_bytes` of the body have arrived.
   // Precondition: `request` is idempotent. It is sent again if the server had closed the idle
   // connection.
-  Response send_request(const Request& request, std::chrono::milliseconds timeout);
+  Response send_request(const Request& request, std::chrono::milliseconds timeout,
+                        std::size_t min_progress_bytes = kDefaultMinProgressBytes);
 
  private:
   class Implementation;

@@ -44,9 +44,9 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
         self.end_headers()
-        for offset in range(0, len(content), CHUNK_SIZE):
+        for offset in range(0, len(content), test.chunk_size):
             time.sleep(test.chunk_delay_seconds)
-            self.wfile.write(content[offset : offset + CHUNK_SIZE])
+            self.wfile.write(content[offset : offset + test.chunk_size])
 
     def do_GET(self):  # noqa: N802
         self.do_POST()
@@ -61,6 +61,7 @@ class MockClusterCase(CommandTest):
         self.requests = []
         self.replies = []
         self.delay_seconds = self.chunk_delay_seconds = 0
+        self.chunk_size = CHUNK_SIZE
         self.run_neroli("cluster", "init", "--dir", "mock", "--local", 3)
         config = self.directory / "mock" / "cluster.toml"
         lines = config.read_text().splitlines()

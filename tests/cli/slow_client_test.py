@@ -21,6 +21,19 @@ class SlowLinkTest(MockClusterCase):
         self.assertEqual(sum(map(len, batches)), len(lines), "no request is repeated")
         self.assertLessEqual(max(map(len, batches)), 8)
 
+    def test_slow_replies_are_read_if_no_node_is_faster(self):
+        self.chunk_size, self.chunk_delay_seconds = 4096, 0.25
+        padding = {"padding": " " * 28 * self.chunk_size}
+        replies = [create_batch_reply(503)] * 4 + [create_batch_reply(202)]
+        self.replies = [(status, reply | padding) for status, reply in replies]
+        self.run_neroli("submit", PARKING, "--timeout", 1)
+        self.assertEqual(len(self.requests), 5, "only the first pass abandons replies")
+
+    def test_replies_that_stall_are_an_outage(self):
+        self.chunk_delay_seconds = 10
+        self.replies = [create_batch_reply(202)] * 100
+        self.run_neroli("submit", PARKING, "--timeout", 1, expected_status=3)
+
 
 class BlockedOutputTest(MockClusterCase):
     def test_time_behind_a_pager_is_no_outage(self):
