@@ -132,10 +132,15 @@ class SqliteRecordStore final : public RecordStore {
     StoreConnection& connection = get_connection();
     connection.monitor.scrub_files();
     const bool has_origin = has_file(get_origin_path(path_));
-    if (has_origin && has_file(get_metadata_path(path_))) return;
+    const std::optional<StoreMetadata> metadata = read_store_metadata(path_);
+    // It can be the first file of a copy of another store.
+    if (metadata && metadata->database_identity != connection.metadata.database_identity) {
+      throw CorruptDataError("another program has replaced " + get_metadata_path(path_).string());
+    }
+    if (has_origin && metadata) return;
     // While the database and its log are unchanged, the store is known not to be a copy.
-    connection.monitor.verify_stamps();
-    spdlog::warn("a metadata file of job store {} was deleted, and is written again",
+    verify_files();
+    spdlog::warn("a metadata file of job store {} was deleted or damaged, and is written again",
                  path_.string());
     if (!has_origin) renew_store_origin(path_);
     write_store_metadata(path_, connection.metadata, /*is_synced=*/true);

@@ -18,6 +18,7 @@
 #include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"
 #include "storage/file_descriptor.h"
+#include "storage/store_metadata.h"
 
 namespace neroli {
 namespace {
@@ -719,6 +720,54 @@ TEST_F(SqliteRecordStoreTest, ScrubRecreatesDeletedMetadataFiles) {
     crash_store(std::move(store));
     EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
   }
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubRewritesDamagedMetadata) {
+  for (const bool is_truncated : {false, true}) {
+    SCOPED_TRACE(is_truncated);
+    auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    store->write_records({create_record(1)});
+    std::ofstream(get_path("-meta"), is_truncated ? std::ios::trunc : std::ios::in) << "damaged!";
+    store->scrub_files();
+    EXPECT_EQ(read_store_metadata(path_).value().last_written_id, create_record(1).id);
+    crash_store(std::move(store));
+    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+  }
+}
+
+// Only the synced write replaces the file, so a hard link to the previous one stays empty.
+TEST_F(SqliteRecordStoreTest, WriteReplacesTruncatedMetadataDurably) {
+  const auto store = open_sqlite_record_store(path_);
+  std::filesystem::resize_file(get_path("-meta"), 0);
+  std::filesystem::create_hard_link(get_path("-meta"), get_path("-link"));
+  store->write_records({create_record(1)});
+  EXPECT_EQ(read_store_metadata(path_).value().last_written_id, create_record(1).id);
+  EXPECT_EQ(std::filesystem::file_size(get_path("-link")), 0);
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubKeepsDamagedMetadataOfAModifiedStore) {
+  for (const char* suffix : {"", "-wal", "-origin"}) {
+    SCOPED_TRACE(suffix);
+    const auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    std::filesystem::resize_file(get_path("-meta"), 0);
+    std::filesystem::last_write_time(
+        get_path(suffix), std::filesystem::last_write_time(path_) - std::chrono::hours(1));
+    EXPECT_THROW(store->scrub_files(), CorruptDataError);
+    store->reopen_files();
+    EXPECT_EQ(store->read_replica_state(), "");
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, DetectsTheMetadataOfAnotherStoreWhileItIsOpen) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_replica_state("marked");
+  write_store_metadata(path_, {read_file_identity(get_path("-wal"))}, /*is_synced=*/false);
+  EXPECT_THROW(store->scrub_files(), CorruptDataError);
+  store->reopen_files();
+  EXPECT_NO_THROW(store->scrub_files());
+  EXPECT_EQ(store->read_replica_state(), "");
 }
 
 TEST_F(SqliteRecordStoreTest, DetectsAModifiedOriginWhileItIsOpen) {

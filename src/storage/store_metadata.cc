@@ -112,9 +112,10 @@ void write_store_metadata(const std::filesystem::path& path, const StoreMetadata
                           version.digest,
                           0};
   encoded.checksum = encoded.compute_checksum();
-  if (is_synced) return write_file_durably(get_metadata_path(path), encoded.get_bytes(), 0644);
-  FileDescriptor(get_metadata_path(path), O_WRONLY | O_CREAT, 0644)
-      .write_bytes(0, encoded.get_bytes());
+  // A power loss would leave a new or truncated file empty.
+  if (is_synced || !read_store_metadata(path))
+    return write_file_durably(get_metadata_path(path), encoded.get_bytes(), 0644);
+  FileDescriptor(get_metadata_path(path), O_WRONLY).write_bytes(0, encoded.get_bytes());
 }
 
 void remove_store_metadata(const std::filesystem::path& path) {
