@@ -286,6 +286,15 @@ class ServiceTest(ServiceCase):
 
         wait_until(has_recorded_start, "launch.json has has_started")
 
+    def test_up_does_not_replace_a_node_with_jobs_beside_a_running_one(self):
+        self.run_cluster("init", "--local", 2, *NODE_RESOURCES)
+        self.addCleanup(self.run_cluster, "down")
+        self.start_process("node", "--config", "main/cluster.toml", "--id", 1, "--data-dir", "peer")
+        self.run_unmanaged_node("solve", PARKING, "--timeout", 60)
+        self.assertIn("node-0.has-jobs", self.run_cluster("up", expected_status=2).stderr)
+        (self.directory / "main/node-0.has-jobs").unlink()
+        self.run_cluster("up")
+
     def run_unmanaged_node(self, *client_arguments):
         """Runs one client command on a node whose data `cluster up` does not use."""
         process = self.start_process(

@@ -62,6 +62,22 @@ class ServiceDataTest(ServiceCase):
         command = ("setpriv", "--bounding-set=-all", BINARY, "cluster", "up", "--dir", "main")
         self.assertIn("Start the services", self.run_program(*command, expected_status=2).stderr)
 
+    def test_up_refuses_beside_a_running_service(self):
+        self.initialize_cluster("--local", 3)
+        shutil.copytree(self.directory / "main", self.directory / "etc")
+        self.addCleanup(shutil.rmtree, STATE_DIRECTORY)
+        options = ("node", "--config", "etc/cluster.toml")
+        processes = [
+            self.start_process(*options, "--id", i, "--data-dir", STATE_DIRECTORY / str(i))
+            for i in range(3)
+        ]
+        self.wait_until_healthy()
+        for process in processes[:2]:
+            process.kill()
+            process.wait()
+        self.run_cluster("up", "--id", 0, expected_status=2)
+        self.assert_up_needs_the_explicit_setting()
+
     def test_up_ignores_a_service_of_another_cluster(self):
         self.initialize_cluster()
         self.run_neroli("cluster", "init", "--dir", "other", "--local", 1)

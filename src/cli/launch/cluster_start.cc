@@ -64,15 +64,32 @@ std::string format_empty_start_advice(const ManagedCluster& cluster) {
 }
 
 // The services run from a copy of the directory, so only their hosts show that they have run.
-void require_no_service_data(const ManagedCluster& cluster, NodeLauncher& launcher) {
-  const std::vector<NodeId> node_ids =
-      launcher.find_service_nodes(select_nodes(cluster.config, {}));
-  if (node_ids.empty()) return;
+void require_no_service_data(const ManagedCluster& cluster, NodeLauncher& launcher,
+                             std::span<const NodeId> node_ids) {
+  const std::vector<NodeId> service_ids = launcher.find_service_nodes(node_ids);
+  if (service_ids.empty()) return;
   throw InputError(fmt::format(
-      "node {} has a data directory of systemd in {}, which `cluster up` does not use, so this "
-      "cluster would "
-      "start without its jobs. Start the services instead. If that data is another cluster's, {}",
-      fmt::join(node_ids, ", "), kServiceStateDirectory, format_empty_start_advice(cluster)));
+      "node {} has a data directory of systemd in {}, which `cluster up` does not use, so it would "
+      "start without its jobs. Start the services instead. If that data is obsolete or another "
+      "cluster's, {}",
+      fmt::join(service_ids, ", "), kServiceStateDirectory, format_empty_start_advice(cluster)));
+}
+
+// Throws InputError if one of `empty_ids` has run with another data directory. An empty store in
+// its place would count as a lost disk.
+void require_no_other_data(const ManagedCluster& cluster, NodeLauncher& launcher,
+                           std::span<const NodeId> empty_ids) {
+  require_no_service_data(cluster, launcher, empty_ids);
+  for (const NodeId node_id : empty_ids) {
+    const std::filesystem::path marker =
+        cluster.directory / fmt::format("node-{}{}", node_id, kJobMarkerSuffix);
+    if (!exists(marker)) continue;
+    throw InputError(
+        fmt::format("node {} has no job store here, but `neroli node` has stored its jobs in "
+                    "another data directory. "
+                    "Start it that way. If that data is lost, remove {}",
+                    node_id, marker.string()));
+  }
 }
 
 }  // namespace
@@ -89,7 +106,7 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
     std::ranges::move(launcher.start_nodes(ids), std::back_inserter(failures));
   };
   if (!cluster.settings.has_started && running_ids.empty() && survey.stored_ids.empty()) {
-    require_no_service_data(cluster, launcher);
+    require_no_service_data(cluster, launcher, select_nodes(cluster.config, {}));
   }
   if (!may_have_started(cluster) && running_ids.empty() && survey.stored_ids.empty()) {
     start_nodes(survey.empty_ids);
@@ -103,6 +120,8 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
   start_nodes(survey.stored_ids);
   if (survey.empty_ids.empty()) return failures;
   if (has_running_node(cluster.config)) {
+    if (cluster.settings.has_started != false)
+      require_no_other_data(cluster, launcher, survey.empty_ids);
     start_nodes(survey.empty_ids);
     return failures;
   }
