@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <random>
+#include <string_view>
 #include <thread>
 #include <utility>
 
@@ -22,6 +23,8 @@ constexpr milliseconds kMaxBackoff{1'000};
 // Fewer than half of the nodes are faulty, so a pass over this many random nodes misses every
 // working one with a probability below 1e-6.
 constexpr std::size_t kMaxAttemptsPerPass = 20;
+// A temporary lack of memory has no error code of its own, nor has any in release 0.4.0.
+constexpr std::string_view kMemoryErrorPrefix = "this node cannot free ";
 // Replaces kDefaultMinProgressBytes once a pass has found no node that is fast enough for that.
 constexpr std::size_t kSlowLinkMinProgressBytes = std::size_t{4} << 10;
 
@@ -44,7 +47,7 @@ FailoverClient::FailoverClient(ClusterAccess access)
 }
 
 Json FailoverClient::send_request(const Request& request, const ReplyValidator& is_valid_reply,
-                                  milliseconds extra_timeout) {
+                                  milliseconds extra_timeout, bool is_splittable) {
   Clock::duration remaining_time = extra_timeout + access_.retry_timeout;
   const std::size_t attempts_per_pass = get_attempts_per_pass();
   milliseconds response_timeout = kInitialResponseTimeout;
@@ -74,6 +77,10 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
         // A proxy before every node can refuse the request itself, without a node's error body.
         if ((response.status == 400 || response.status == 413) &&
             (message || 2 * ++bad_request_count > attempts_per_pass)) {
+          throw BadRequestError(last_failure);
+        }
+        if (is_splittable && last_failure.starts_with(kMemoryErrorPrefix)) {
+          switch_node();
           throw BadRequestError(last_failure);
         }
         // One node can have an old token, or its address can now belong to another cluster.

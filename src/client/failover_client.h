@@ -54,9 +54,10 @@ class FailoverClient {
   // allows for a long poll or a large request. Throws InputError with the server's message for a
   // 4xx response other than 408 and 429 (for 401 and 421, only if most nodes agree or no other
   // serves), and UnavailableError once retry_timeout has passed without another answer.
+  // If `is_splittable`, a node's lack of memory for the request is a BadRequestError too.
   // Precondition: `request` is idempotent.
   Json send_request(const Request& request, const ReplyValidator& is_valid_reply,
-                    std::chrono::milliseconds extra_timeout = {});
+                    std::chrono::milliseconds extra_timeout = {}, bool is_splittable = false);
 
   // Makes the next request go to another node.
   void switch_node();

@@ -162,7 +162,8 @@ void JobClient::resolve_entries(const std::string& path, const std::string& list
       const std::span<const Json> batch_items = select_batch(items);
       std::vector<JobReply> batch;
       try {
-        batch = send_batch(path, list_key, batch_items, {});
+        batch =
+            send_batch(path, list_key, batch_items, {}, /*is_splittable=*/batch_items.size() > 1);
       } catch (const BadRequestError& error) {
         if (batch_items.size() == 1) batch.push_back({kStatusBadRequest, nullptr, error.what()});
       }
@@ -286,7 +287,8 @@ void JobClient::import_records(std::span<const Json> records, const RefusalHandl
           (std::ssize(batch) * kTimeoutPerItem) + ((std::ssize(body) >> 10) * kTimeoutPerKibibyte);
       cluster_.send_request(
           {Method::kPost, "/v1/records", std::move(body)},
-          [](const Json& reply) { return reply.contains("imported_count"); }, extra_timeout);
+          [](const Json& reply) { return reply.contains("imported_count"); }, extra_timeout,
+          /*is_splittable=*/batch.size() > 1);
     } catch (const BadRequestError& error) {
       // One record makes a node refuse the whole request.
       if (batch.size() == 1) {
@@ -301,7 +303,8 @@ void JobClient::import_records(std::span<const Json> records, const RefusalHandl
 }
 
 std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::string& list_key,
-                                            std::span<const Json> items, milliseconds server_wait) {
+                                            std::span<const Json> items, milliseconds server_wait,
+                                            bool is_splittable) {
   const std::string target =
       server_wait == milliseconds::zero()
           ? path
@@ -310,9 +313,9 @@ std::vector<JobReply> JobClient::send_batch(const std::string& path, const std::
     return has_array_member(body, "entries") && body.at("entries").size() == items.size() &&
            std::ranges::all_of(body.at("entries"), is_batch_entry);
   };
-  Json response =
-      cluster_.send_request({Method::kPost, target, serialize_batch(list_key, items)},
-                            is_valid_reply, server_wait + (std::ssize(items) * kTimeoutPerItem));
+  Json response = cluster_.send_request(
+      {Method::kPost, target, serialize_batch(list_key, items)}, is_valid_reply,
+      server_wait + (std::ssize(items) * kTimeoutPerItem), is_splittable);
   std::vector<JobReply> replies;
   for (std::size_t index = 0; index < items.size(); ++index) {
     Json& entry = response.at("entries").at(index);

@@ -75,7 +75,8 @@ class JobClient {
   // Posts {list_key: items} and returns one reply per item.
   std::vector<JobReply> send_batch(const std::string& path, const std::string& list_key,
                                    std::span<const Json> items,
-                                   std::chrono::milliseconds server_wait);
+                                   std::chrono::milliseconds server_wait,
+                                   bool is_splittable = false);
   void read_pages(const std::string& path, QueryParameters parameters, const std::string& list_key,
                   const std::function<bool(const Json&)>& on_item);
 

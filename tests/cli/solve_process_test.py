@@ -29,6 +29,16 @@ class SolveProcessTest(CommandTest):
                 process.kill()
             wait_until(lambda: not os.listdir(self.temporary_directory), "the files are removed")
 
+    def test_pack_whose_batch_exceeds_a_node_is_solved(self):
+        labels = [str(number) for number in range(1, 144)]
+        cells = [".", *labels]
+        rows = [" ".join(cells[index : index + 12]) for index in range(0, 144, 12)]
+        puzzle = json.dumps({"start": "\n".join(rows), "interchangeable": [labels]})
+        pack = self.write_file("pack.jsonl", "\n".join([puzzle] * 1000))
+        config = self.start_cluster("main", 3, ("--threads", 1, "--memory", "64MiB"))
+        output = self.run_neroli("solve", pack, "--csv", "--config", config).stdout
+        self.assertEqual(output.count(",complete,"), 1000)
+
     def test_nodes_do_not_inherit_the_memory_of_the_inputs(self):
         goal = ["A" + "." * 31] + ["." * 32] * 31
         row = json.dumps({"start": ["A#" + "#" * 30] + ["#" * 32] * 31, "goal": [goal] * 25})
