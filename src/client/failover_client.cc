@@ -48,7 +48,9 @@ FailoverClient::FailoverClient(ClusterAccess access)
 
 Json FailoverClient::send_request(const Request& request, const ReplyValidator& is_valid_reply,
                                   milliseconds extra_timeout, bool is_splittable) {
-  Clock::duration remaining_time = extra_timeout + access_.retry_timeout;
+  Clock::duration remaining_time = access_.retry_timeout;
+  // Only attempts use extra_timeout, so it does not delay the report of refused connections.
+  Clock::duration remaining_extra_time = extra_timeout;
   const std::size_t attempts_per_pass = get_attempts_per_pass();
   milliseconds response_timeout = kInitialResponseTimeout;
   milliseconds backoff{2};
@@ -98,8 +100,11 @@ Json FailoverClient::send_request(const Request& request, const ReplyValidator& 
         last_failure = error.what();
       }
       // Any time beyond the attempt's own timeout is a pause of this process, and no outage.
-      remaining_time -=
+      const auto elapsed_time =
           std::min<Clock::duration>(Clock::now() - start_time, extra_timeout + response_timeout);
+      const Clock::duration used_extra_time = std::min(elapsed_time, remaining_extra_time);
+      remaining_extra_time -= used_extra_time;
+      remaining_time -= elapsed_time - used_extra_time;
       last_failure = fmt::format("{}: {}", format_network_address(endpoint.address), last_failure);
       switch_node();
     }

@@ -173,6 +173,17 @@ class FailoverTest(MockClusterCase):
             process.send_signal(signal.SIGCONT)
         self.assertEqual(process.returncode, 0)
 
+    def test_size_of_an_import_does_not_extend_the_retries(self):
+        lines = [create_record_line(index) for index in range(1, 8)]
+        backup = self.write_file("backup", json.dumps({"neroli_backup": 1, "records": lines}))
+        self.run_neroli("import", backup, "--timeout", 1, expected_status=3)
+        # The backoff starts at 2 ms and doubles, so 1 s allows 10 passes over the 3 nodes.
+        self.assertLessEqual(len(self.requests), 30)
+
+    def test_cancellation_refuses_an_empty_list_of_states(self):
+        process = self.run_neroli("cancel", "--state", ",", "--timeout", 1, expected_status=2)
+        self.assertIn("names no state", process.stderr)
+
     def test_cancellation_retries_unresolved_entries(self):
         self.replies = [
             create_batch_reply(200, 503, state="cancelled"),

@@ -31,6 +31,10 @@ std::vector<Json> list_cancellable_jobs(client::JobClient& client, client::Query
     throw InputError("pass job IDs, --tag, --name or --state (see --help)");
   }
   if (filter["state"].empty()) filter["state"] = "queued,running";
+  // A node takes an empty list for all states.
+  if (filter["state"].find_first_not_of(',') == std::string::npos) {
+    throw InputError(fmt::format("--state \"{}\" names no state", filter["state"]));
+  }
   filter["limit"] = std::to_string(kMaxPageSize);
   std::vector<Json> job_ids;
   client.list_jobs(filter, [&](const Json& job) {
