@@ -11,7 +11,7 @@
 Two more cases had the same effect. Damage inside `jobs.db-meta` lasted until the next write, so the scrub now reads the file. One that
 fails its checksum holds no more than a missing one, and is written again under the same condition. The valid file of another store can be the first
 of a copy, and causes a reload. Second, a busy node created a deleted `jobs.db-meta` without a sync, and a power loss left it empty. A write now
-syncs the file unless it overwrites valid contents.
+replaces a missing or invalid file durably.
 
 **Rejected.** Unmarking the store after a deletion: that stops a cluster which has one node down, although nothing is lost.
 

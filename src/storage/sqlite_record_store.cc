@@ -20,7 +20,7 @@ namespace {
 // Records that the current files are the node's own.
 void adopt_store_files(const std::filesystem::path& path) {
   renew_store_origin(path);
-  write_store_metadata(path, {read_file_identity(path)}, /*is_synced=*/true);
+  write_store_metadata(path, {read_file_identity(path)}, /*syncs_directory=*/true);
 }
 
 // The open database. Its constructor throws like open_job_store_file.
@@ -85,7 +85,7 @@ class SqliteRecordStore final : public RecordStore {
     });
     connection.metadata = {connection.metadata.database_identity, records.back().id,
                            records.back().version};
-    write_store_metadata(path_, connection.metadata, /*is_synced=*/false);
+    write_store_metadata(path_, connection.metadata, /*syncs_directory=*/false);
   }
 
   std::optional<StoredRecord> read_record(const JobId& id) override {
@@ -106,7 +106,7 @@ class SqliteRecordStore final : public RecordStore {
   void erase_record(const JobId& id) override {
     StoreConnection& connection = get_connection();
     connection.metadata = {connection.metadata.database_identity};
-    write_store_metadata(path_, connection.metadata, /*is_synced=*/false);
+    write_store_metadata(path_, connection.metadata, /*syncs_directory=*/false);
     run_transaction([&] { connection.table.erase_record(id); });
   }
 
@@ -143,7 +143,7 @@ class SqliteRecordStore final : public RecordStore {
     spdlog::warn("a metadata file of job store {} was deleted or damaged, and is written again",
                  path_.string());
     if (!has_origin) renew_store_origin(path_);
-    write_store_metadata(path_, connection.metadata, /*is_synced=*/true);
+    write_store_metadata(path_, connection.metadata, /*syncs_directory=*/true);
   }
 
   void reopen_files() override {

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -21,6 +22,23 @@
 #include "storage/store_metadata.h"
 
 namespace neroli {
+
+// The linker's --wrap=fsync redirects the calls of this module.
+int call_real_fsync(int descriptor) asm("__real_fsync");
+int call_recorded_fsync(int descriptor) asm("__wrap_fsync");
+
+namespace {
+
+thread_local ino_t last_synced_inode = 0;
+
+}  // namespace
+
+int call_recorded_fsync(int descriptor) {
+  struct stat status{};
+  if (fstat(descriptor, &status) == 0) last_synced_inode = status.st_ino;
+  return call_real_fsync(descriptor);
+}
+
 namespace {
 
 using testing::ElementsAre;
@@ -736,7 +754,15 @@ TEST_F(SqliteRecordStoreTest, ScrubRewritesDamagedMetadata) {
   }
 }
 
-// Only the synced write replaces the file, so a hard link to the previous one stays empty.
+TEST_F(SqliteRecordStoreTest, WriteSyncsTheIdOfItsLastRecord) {
+  const auto store = open_sqlite_record_store(path_);
+  last_synced_inode = 0;
+  store->write_records({create_record(1)});
+  EXPECT_EQ(last_synced_inode, read_file_identity(get_path("-meta")).inode);
+}
+
+// The write that syncs the directory replaces the file, so a hard link to the previous one stays
+// empty.
 TEST_F(SqliteRecordStoreTest, WriteReplacesTruncatedMetadataDurably) {
   const auto store = open_sqlite_record_store(path_);
   std::filesystem::resize_file(get_path("-meta"), 0);
@@ -763,7 +789,7 @@ TEST_F(SqliteRecordStoreTest, ScrubKeepsDamagedMetadataOfAModifiedStore) {
 TEST_F(SqliteRecordStoreTest, DetectsTheMetadataOfAnotherStoreWhileItIsOpen) {
   const auto store = open_sqlite_record_store(path_);
   store->write_replica_state("marked");
-  write_store_metadata(path_, {read_file_identity(get_path("-wal"))}, /*is_synced=*/false);
+  write_store_metadata(path_, {read_file_identity(get_path("-wal"))}, /*syncs_directory=*/false);
   EXPECT_THROW(store->scrub_files(), CorruptDataError);
   store->reopen_files();
   EXPECT_NO_THROW(store->scrub_files());

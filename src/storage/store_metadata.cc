@@ -102,7 +102,7 @@ std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& pa
 }
 
 void write_store_metadata(const std::filesystem::path& path, const StoreMetadata& metadata,
-                          bool is_synced) {
+                          bool syncs_directory) {
   const RecordVersion& version = metadata.last_written_version;
   EncodedMetadata encoded{metadata.database_identity.inode,
                           metadata.database_identity.birth_time_ns,
@@ -112,10 +112,12 @@ void write_store_metadata(const std::filesystem::path& path, const StoreMetadata
                           version.digest,
                           0};
   encoded.checksum = encoded.compute_checksum();
-  // A power loss would leave a new or truncated file empty.
-  if (is_synced || !read_store_metadata(path))
+  if (syncs_directory || !read_store_metadata(path))
     return write_file_durably(get_metadata_path(path), encoded.get_bytes(), 0644);
-  FileDescriptor(get_metadata_path(path), O_WRONLY).write_bytes(0, encoded.get_bytes());
+  const FileDescriptor file(get_metadata_path(path), O_WRONLY);
+  file.write_bytes(0, encoded.get_bytes());
+  // After a power loss, earlier contents would not show that the log has lost its last records.
+  file.sync_file();
 }
 
 void remove_store_metadata(const std::filesystem::path& path) {

@@ -35,10 +35,10 @@ void renew_store_origin(const std::filesystem::path& path);
 bool has_valid_store_origin(const std::filesystem::path& path);
 // Returns std::nullopt if the file is absent, as in releases up to 0.4.0, or fails its checksum.
 std::optional<StoreMetadata> read_store_metadata(const std::filesystem::path& path);
-// Without `is_synced`, a power loss can leave earlier contents, which are still true. With it, or
-// if the file has no valid contents, the file and its directory are synced.
+// Syncs the file. With `syncs_directory`, or if the file has no valid contents, it replaces the
+// file and syncs the directory too.
 void write_store_metadata(const std::filesystem::path& path, const StoreMetadata& metadata,
-                          bool is_synced);
+                          bool syncs_directory);
 void remove_store_metadata(const std::filesystem::path& path);
 
 }  // namespace neroli

@@ -184,6 +184,13 @@ class FailoverTest(MockClusterCase):
         process = self.run_neroli("cancel", "--state", ",", "--timeout", 1, expected_status=2)
         self.assertIn("names no state", process.stderr)
 
+    def test_export_replaces_no_file_of_the_cluster(self):
+        for name in ("cluster.toml", "token", "secret", "launch.json"):
+            self.replies = [(200, {"records": [create_record_line(1)], "next_cursor": None})]
+            content = (self.directory / "mock" / name).read_bytes()
+            self.run_neroli("export", f"mock/{name}", expected_status=2)
+            self.assertEqual((self.directory / "mock" / name).read_bytes(), content)
+
     def test_cancellation_retries_unresolved_entries(self):
         self.replies = [
             create_batch_reply(200, 503, state="cancelled"),

@@ -93,7 +93,10 @@ class MemoryRecordStore final : public RecordStore {
   }
 
   void reopen_files() override { is_overwritten_ = has_latent_damage_ = false; }
-  bool has_set_aside_files() override { return has_set_aside_files_; }
+  bool has_set_aside_files() override {
+    if (is_unreadable_) throw StorageError("the simulated data directory cannot be listed");
+    return has_set_aside_files_;
+  }
 
   void salvage_files() override {
     has_set_aside_files_ = true;

@@ -38,7 +38,9 @@ ReplicaState decode_replica_state(const std::string& bytes, std::size_t node_cou
 
 StoreContents read_contents(RecordStore& store, std::size_t node_count,
                             std::size_t max_name_suffix_bytes, bool is_salvaged) {
-  StoreContents contents{.state = {false, BootTable(node_count)},
+  // GCC 12 destroys the members of a nested aggregate twice if a later initializer throws.
+  const ReplicaState unmarked_state{false, BootTable(node_count)};
+  StoreContents contents{.state = unmarked_state,
                          .has_set_aside_store = store.has_set_aside_files(),
                          .index = RecordIndex(max_name_suffix_bytes)};
   store.scan_records([&](const StoredRecord& row) {

@@ -1,0 +1,11 @@
+# An error while listing the data directory aborted a node
+
+**Found by** a model that tested 0.4.1 before its release.
+
+**Symptom.** A read error during the load of the job store ended the node with "double free detected".
+
+**Cause.** If an initializer throws, GCC 12 destroys the members of an earlier nested aggregate twice. `read_contents` had that form.
+
+**Fix.** It initializes that member from a variable.
+
+**Test.** `StoreFaultTest.UnreadableStoresKeepTheirDataAndMarks`, whose store now also fails to list its directory.
