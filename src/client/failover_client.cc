@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <random>
+#include <string_view>
 #include <thread>
 #include <utility>
 
@@ -22,6 +23,10 @@ constexpr milliseconds kMaxBackoff{1'000};
 // Fewer than half of the nodes are faulty, so a pass over this many random nodes misses every
 // working one with a probability below 1e-6.
 constexpr std::size_t kMaxAttemptsPerPass = 20;
+// A temporary lack of memory has no error code of its own, nor has any in release 0.4.0.
+constexpr std::string_view kMemoryErrorPrefix = "this node cannot free ";
+// Replaces kDefaultMinProgressBytes once a pass has found no node that is fast enough for that.
+constexpr std::size_t kSlowLinkMinProgressBytes = std::size_t{4} << 10;
 
 // Returns nullopt if the body is not a node's error.
 std::optional<std::string> find_error_message(const Json& body) {
@@ -41,14 +46,20 @@ FailoverClient::FailoverClient(ClusterAccess access)
   std::ranges::shuffle(access_.endpoints, std::random_device());
 }
 
-Json FailoverClient::send_request(const Request& request, milliseconds extra_timeout) {
-  Clock::duration remaining_time = extra_timeout + access_.retry_timeout;
+Json FailoverClient::send_request(const Request& request, const ReplyValidator& is_valid_reply,
+                                  milliseconds extra_timeout, bool is_splittable) {
+  Clock::duration remaining_time = access_.retry_timeout;
+  // Only attempts use extra_timeout, so it does not delay the report of refused connections.
+  Clock::duration remaining_extra_time = extra_timeout;
   const std::size_t attempts_per_pass = get_attempts_per_pass();
   milliseconds response_timeout = kInitialResponseTimeout;
   milliseconds backoff{2};
+  bool accepts_slow_reply = has_slow_link_;
   std::string last_failure;
   while (true) {
     std::size_t refusal_count = 0;
+    std::size_t bad_request_count = 0;
+    std::size_t slow_reply_count = 0;
     std::string refusal;
     for (std::size_t attempt = 0; attempt < attempts_per_pass; ++attempt) {
       const Endpoint& endpoint = access_.endpoints[endpoint_index_];
@@ -57,13 +68,23 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
       }
       const Clock::time_point start_time = Clock::now();
       try {
-        const Response response =
-            connection_->send_request(request, extra_timeout + response_timeout);
+        const Response response = connection_->send_request(
+            request, extra_timeout + response_timeout,
+            accepts_slow_reply ? kSlowLinkMinProgressBytes : kDefaultMinProgressBytes);
         Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-        if (response.status / 100 == 2 && !body.is_discarded()) return body;
+        if (response.status / 100 == 2 && is_valid_reply(body)) return body;
         const std::optional<std::string> message = find_error_message(body);
-        last_failure = message.value_or(fmt::format("HTTP status {}", response.status));
-        if (response.status == 400 || response.status == 413) throw BadRequestError(last_failure);
+        last_failure =
+            message.value_or(fmt::format("HTTP status {} without a node's reply", response.status));
+        // A proxy before every node can refuse the request itself, without a node's error body.
+        if ((response.status == 400 || response.status == 413) &&
+            (message || 2 * ++bad_request_count > attempts_per_pass)) {
+          throw BadRequestError(last_failure);
+        }
+        if (is_splittable && last_failure.starts_with(kMemoryErrorPrefix)) {
+          switch_node();
+          throw BadRequestError(last_failure);
+        }
         // One node can have an old token, or its address can now belong to another cluster.
         const bool is_refusal = response.status == 401 || response.status == 421;
         if (message && !is_refusal && !is_retryable_status(response.status))
@@ -72,17 +93,26 @@ Json FailoverClient::send_request(const Request& request, milliseconds extra_tim
           refusal = last_failure;
           if (2 * ++refusal_count > access_.endpoints.size()) throw InputError(refusal);
         }
+      } catch (const SlowResponseError& error) {
+        last_failure = error.what();
+        ++slow_reply_count;
       } catch (const ConnectionError& error) {
         last_failure = error.what();
       }
       // Any time beyond the attempt's own timeout is a pause of this process, and no outage.
-      remaining_time -=
+      const auto elapsed_time =
           std::min<Clock::duration>(Clock::now() - start_time, extra_timeout + response_timeout);
+      const Clock::duration used_extra_time = std::min(elapsed_time, remaining_extra_time);
+      remaining_extra_time -= used_extra_time;
+      remaining_time -= elapsed_time - used_extra_time;
       last_failure = fmt::format("{}: {}", format_network_address(endpoint.address), last_failure);
       switch_node();
     }
     if (2 * refusal_count > attempts_per_pass) throw InputError(refusal);
-    if (remaining_time <= Clock::duration::zero()) {
+    if (slow_reply_count > 0 && !accepts_slow_reply) {
+      accepts_slow_reply = true;
+      has_slow_link_ = 2 * slow_reply_count > attempts_per_pass;
+    } else if (remaining_time <= Clock::duration::zero()) {
       if (refusal_count > 0) throw InputError(refusal);
       throw UnavailableError(fmt::format("the cluster is unavailable ({})", last_failure));
     }

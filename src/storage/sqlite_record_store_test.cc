@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -18,8 +19,26 @@
 #include "jobs/job_record.h"
 #include "puzzle/canonical_form.h"
 #include "storage/file_descriptor.h"
+#include "storage/store_metadata.h"
 
 namespace neroli {
+
+// The linker's --wrap=fsync redirects the calls of this module.
+int call_real_fsync(int descriptor) asm("__real_fsync");
+int call_recorded_fsync(int descriptor) asm("__wrap_fsync");
+
+namespace {
+
+thread_local ino_t last_synced_inode = 0;
+
+}  // namespace
+
+int call_recorded_fsync(int descriptor) {
+  struct stat status{};
+  if (fstat(descriptor, &status) == 0) last_synced_inode = status.st_ino;
+  return call_real_fsync(descriptor);
+}
+
 namespace {
 
 using testing::ElementsAre;
@@ -719,6 +738,62 @@ TEST_F(SqliteRecordStoreTest, ScrubRecreatesDeletedMetadataFiles) {
     crash_store(std::move(store));
     EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
   }
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubRewritesDamagedMetadata) {
+  for (const bool is_truncated : {false, true}) {
+    SCOPED_TRACE(is_truncated);
+    auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    store->write_records({create_record(1)});
+    std::ofstream(get_path("-meta"), is_truncated ? std::ios::trunc : std::ios::in) << "damaged!";
+    store->scrub_files();
+    EXPECT_EQ(read_store_metadata(path_).value().last_written_id, create_record(1).id);
+    crash_store(std::move(store));
+    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, WriteSyncsTheIdOfItsLastRecord) {
+  const auto store = open_sqlite_record_store(path_);
+  last_synced_inode = 0;
+  store->write_records({create_record(1)});
+  EXPECT_EQ(last_synced_inode, read_file_identity(get_path("-meta")).inode);
+}
+
+// The write that syncs the directory replaces the file, so a hard link to the previous one stays
+// empty.
+TEST_F(SqliteRecordStoreTest, WriteReplacesTruncatedMetadataDurably) {
+  const auto store = open_sqlite_record_store(path_);
+  std::filesystem::resize_file(get_path("-meta"), 0);
+  std::filesystem::create_hard_link(get_path("-meta"), get_path("-link"));
+  store->write_records({create_record(1)});
+  EXPECT_EQ(read_store_metadata(path_).value().last_written_id, create_record(1).id);
+  EXPECT_EQ(std::filesystem::file_size(get_path("-link")), 0);
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubKeepsDamagedMetadataOfAModifiedStore) {
+  for (const char* suffix : {"", "-wal", "-origin"}) {
+    SCOPED_TRACE(suffix);
+    const auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    std::filesystem::resize_file(get_path("-meta"), 0);
+    std::filesystem::last_write_time(
+        get_path(suffix), std::filesystem::last_write_time(path_) - std::chrono::hours(1));
+    EXPECT_THROW(store->scrub_files(), CorruptDataError);
+    store->reopen_files();
+    EXPECT_EQ(store->read_replica_state(), "");
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, DetectsTheMetadataOfAnotherStoreWhileItIsOpen) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_replica_state("marked");
+  write_store_metadata(path_, {read_file_identity(get_path("-wal"))}, /*syncs_directory=*/false);
+  EXPECT_THROW(store->scrub_files(), CorruptDataError);
+  store->reopen_files();
+  EXPECT_NO_THROW(store->scrub_files());
+  EXPECT_EQ(store->read_replica_state(), "");
 }
 
 TEST_F(SqliteRecordStoreTest, DetectsAModifiedOriginWhileItIsOpen) {

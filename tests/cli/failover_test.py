@@ -1,5 +1,6 @@
 """The client's retries, against mock nodes that fail in a scripted order."""
 
+import hashlib
 import json
 import signal
 import subprocess
@@ -21,12 +22,18 @@ def create_batch_reply(*statuses, state="queued"):
     return 200, {"entries": entries}
 
 
+def create_record_line(index):
+    """Returns a submitted record with an ID, a state and a puzzle of 32 KiB."""
+    record = b"\x0a\x20" + bytes([index]) * 32 + b"\x10\x01\x2a\x80\x80\x02" + b"p" * (1 << 15)
+    return f"neroli-record-1:{hashlib.sha256(record).hexdigest()[:16]}:{record.hex()}"
+
+
 class MockNodeHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_POST(self):  # noqa: N802
         test = self.server.test
-        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
         test.requests.append((self.server.server_port, self.client_address, body))
         status, reply = test.replies.pop(0) if test.replies else (503, ERROR)
         time.sleep(test.delay_seconds)
@@ -37,9 +44,12 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
         self.end_headers()
-        for offset in range(0, len(content), CHUNK_SIZE):
+        for offset in range(0, len(content), test.chunk_size):
             time.sleep(test.chunk_delay_seconds)
-            self.wfile.write(content[offset : offset + CHUNK_SIZE])
+            self.wfile.write(content[offset : offset + test.chunk_size])
+
+    def do_GET(self):  # noqa: N802
+        self.do_POST()
 
     def log_message(self, *_):
         pass
@@ -51,6 +61,7 @@ class MockClusterCase(CommandTest):
         self.requests = []
         self.replies = []
         self.delay_seconds = self.chunk_delay_seconds = 0
+        self.chunk_size = CHUNK_SIZE
         self.run_neroli("cluster", "init", "--dir", "mock", "--local", 3)
         config = self.directory / "mock" / "cluster.toml"
         lines = config.read_text().splitlines()
@@ -100,6 +111,32 @@ class FailoverTest(MockClusterCase):
             self.replies = [reply, create_batch_reply(202)]
             self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
 
+    def test_success_of_another_server_is_retried(self):
+        batch = create_batch_reply(202)[1]
+        job = batch["entries"][0]["job"]
+        foreign_bodies = [
+            {"status": "ok", "jobs": [], "records": []},
+            {"entries": [{"status": "ok"}], "id": "cd" * 32, "name": "app", "state": "up"},
+        ]
+        for arguments, body in (
+            (("submit", PARKING), batch),
+            (("status", JOB_ID, "--json"), job),
+            (("jobs", "--json"), {"jobs": [job], "next_cursor": None}),
+            (("export", "backup"), {"records": [create_record_line(1)], "next_cursor": None}),
+            (("import", "backup"), {"imported_count": 1}),
+        ):
+            with self.subTest(command=arguments[0]):
+                self.replies = [(200, reply) for reply in (*foreign_bodies, body)]
+                self.run_neroli(*arguments, expected_status=int(arguments[0] == "status"))
+                self.assertEqual(self.replies, [])
+
+    def test_bad_request_without_an_error_body_is_final_only_from_most_nodes(self):
+        for status in (400, 413):
+            self.replies = [(status, b"<h1>Error</h1>"), create_batch_reply(202)]
+            self.assertEqual(self.run_neroli("submit", PARKING).stdout, JOB_ID + "\n")
+            self.replies = [(status, b"<h1>Error</h1>")] * 2
+            self.run_neroli("submit", PARKING, expected_status=2)
+
     def test_node_whose_reply_is_too_slow_is_left(self):
         self.chunk_delay_seconds = 1.5
         status, reply = create_batch_reply(202)
@@ -136,6 +173,24 @@ class FailoverTest(MockClusterCase):
             process.send_signal(signal.SIGCONT)
         self.assertEqual(process.returncode, 0)
 
+    def test_size_of_an_import_does_not_extend_the_retries(self):
+        lines = [create_record_line(index) for index in range(1, 8)]
+        backup = self.write_file("backup", json.dumps({"neroli_backup": 1, "records": lines}))
+        self.run_neroli("import", backup, "--timeout", 1, expected_status=3)
+        # The backoff starts at 2 ms and doubles, so 1 s allows 10 passes over the 3 nodes.
+        self.assertLessEqual(len(self.requests), 30)
+
+    def test_cancellation_refuses_an_empty_list_of_states(self):
+        process = self.run_neroli("cancel", "--state", ",", "--timeout", 1, expected_status=2)
+        self.assertIn("names no state", process.stderr)
+
+    def test_export_replaces_no_file_of_the_cluster(self):
+        for name in ("cluster.toml", "token", "secret", "launch.json"):
+            self.replies = [(200, {"records": [create_record_line(1)], "next_cursor": None})]
+            content = (self.directory / "mock" / name).read_bytes()
+            self.run_neroli("export", f"mock/{name}", expected_status=2)
+            self.assertEqual((self.directory / "mock" / name).read_bytes(), content)
+
     def test_cancellation_retries_unresolved_entries(self):
         self.replies = [
             create_batch_reply(200, 503, state="cancelled"),
@@ -145,7 +200,9 @@ class FailoverTest(MockClusterCase):
         self.assertEqual(self.requests[1][2], {"ids": ["bb"]})
 
     def test_batch_that_is_refused_whole_is_split(self):
-        for refusal in (create_batch_reply(429, 429), (413, ERROR)):
+        message = "this node cannot free 25 MiB for the request; retry, or raise its --memory"
+        memory_error = {"error": {"code": "unavailable", "message": message}}
+        for refusal in (create_batch_reply(429, 429), (413, ERROR), (503, memory_error)):
             self.requests.clear()
             self.replies = [refusal, create_batch_reply(202), create_batch_reply(202)]
             self.run_neroli("submit", PARKING, PARKING, "--timeout", 1)

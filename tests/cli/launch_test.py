@@ -1,7 +1,9 @@
 """`neroli cluster` never abandons job stores, and exits with 0 only after a confirmed effect."""
 
+import contextlib
 import fcntl
 import json
+import os
 import shutil
 import signal
 import socket
@@ -100,6 +102,23 @@ class RollingRestartTest(CommandTest):
         process = self.run_cluster("restart", "--id", "0,1", expected_status=3)
         self.assertIn("node 0 did not start", process.stderr)
         self.assertEqual(process.stdout, "Restarted node 1.\n")
+
+
+class DeletedPidFileTest(CommandTest):
+    def test_down_stops_only_the_node_of_its_own_cluster(self):
+        directory = self.directory / "main"
+        self.start_cluster("main", 1)
+        (first_id,) = find_processes(directory)
+        (directory / "node-0.pid").unlink()
+        directory.rename(self.directory / "first")
+        self.addCleanup(self.run_neroli, "cluster", "down", "--dir", "first")
+        # The second cluster's node has the same arguments, and its pid file the same path.
+        self.start_cluster("main", 1)
+        (directory / "node-0.pid").unlink()
+        self.run_cluster("down")
+        self.assertEqual(find_processes(directory), [first_id])
+        self.run_neroli("cluster", "down", "--dir", "first")
+        self.assertEqual(find_processes(directory), [])
 
 
 class IsolatedOldNodeHandler(BaseHTTPRequestHandler):
@@ -230,6 +249,21 @@ class ServiceTest(ServiceCase):
         self.run_cluster("down")
         self.assertFalse(path.exists())
 
+    def test_down_tolerates_the_removal_of_a_pid_file_that_it_reads(self):
+        self.run_cluster("init", "--local", 1)
+        path = self.directory / "main/node-0.pid"
+        # A FIFO blocks the reader until the path is removed, as by a concurrent `down`.
+        os.mkfifo(path)
+        command = self.enterContext(
+            subprocess.Popen([BINARY, "cluster", "down", "--dir", path.parent])
+        )
+        self.addCleanup(command.kill)
+        pid_file = self.enterContext(path.open("wb", buffering=0))
+        path.unlink(missing_ok=True)
+        with contextlib.suppress(BrokenPipeError):
+            pid_file.write(b"99999999\n")
+        self.assertEqual(command.wait(), 0)
+
     def test_up_does_not_replace_a_node_whose_peers_may_hold_jobs(self):
         self.run_cluster("init", "--local", 3)
         self.addCleanup(self.run_cluster, "down")
@@ -251,6 +285,15 @@ class ServiceTest(ServiceCase):
             return json.loads((self.directory / "main/launch.json").read_text())["has_started"]
 
         wait_until(has_recorded_start, "launch.json has has_started")
+
+    def test_up_does_not_replace_a_node_with_jobs_beside_a_running_one(self):
+        self.run_cluster("init", "--local", 2, *NODE_RESOURCES)
+        self.addCleanup(self.run_cluster, "down")
+        self.start_process("node", "--config", "main/cluster.toml", "--id", 1, "--data-dir", "peer")
+        self.run_unmanaged_node("solve", PARKING, "--timeout", 60)
+        self.assertIn("node-0.has-jobs", self.run_cluster("up", expected_status=2).stderr)
+        (self.directory / "main/node-0.has-jobs").unlink()
+        self.run_cluster("up")
 
     def run_unmanaged_node(self, *client_arguments):
         """Runs one client command on a node whose data `cluster up` does not use."""

@@ -1,20 +1,13 @@
 """Clients behind a slow link, a blocked output or a full disk. Each test waits for a timeout."""
 
-import hashlib
 import json
 import subprocess
 import time
 
-from failover_test import MockClusterCase, create_batch_reply
+from failover_test import MockClusterCase, create_batch_reply, create_record_line
 from support import BINARY, PARKING, CommandTest, run_tests, wait_until
 
 WAIT_RETRY_TIMEOUT_SECONDS = 120
-
-
-def create_record_line(index):
-    """Returns a submitted record with an ID, a state and a puzzle of 32 KiB."""
-    record = b"\x0a\x20" + bytes([index]) * 32 + b"\x10\x01\x2a\x80\x80\x02" + b"p" * (1 << 15)
-    return f"neroli-record-1:{hashlib.sha256(record).hexdigest()[:16]}:{record.hex()}"
 
 
 class SlowLinkTest(MockClusterCase):
@@ -27,6 +20,19 @@ class SlowLinkTest(MockClusterCase):
         batches = [body["records"] for _, _, body in self.requests]
         self.assertEqual(sum(map(len, batches)), len(lines), "no request is repeated")
         self.assertLessEqual(max(map(len, batches)), 8)
+
+    def test_slow_replies_are_read_if_no_node_is_faster(self):
+        self.chunk_size, self.chunk_delay_seconds = 4096, 0.25
+        padding = {"padding": " " * 28 * self.chunk_size}
+        replies = [create_batch_reply(503)] * 4 + [create_batch_reply(202)]
+        self.replies = [(status, reply | padding) for status, reply in replies]
+        self.run_neroli("submit", PARKING, "--timeout", 1)
+        self.assertEqual(len(self.requests), 5, "only the first pass abandons replies")
+
+    def test_replies_that_stall_are_an_outage(self):
+        self.chunk_delay_seconds = 10
+        self.replies = [create_batch_reply(202)] * 100
+        self.run_neroli("submit", PARKING, "--timeout", 1, expected_status=3)
 
 
 class BlockedOutputTest(MockClusterCase):

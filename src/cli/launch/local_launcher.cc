@@ -5,6 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
+#include <charconv>
 #include <csignal>
 #include <fstream>
 #include <optional>
@@ -14,6 +17,7 @@
 #include "cli/cluster_access.h"
 #include "cli/launch/credential_reload.h"
 #include "cli/launch/node_launcher.h"
+#include "cli/launch/orphaned_nodes.h"
 #include "cli/launch/service_nodes.h"
 #include "cli/process.h"
 #include "node/node_options.h"
@@ -25,7 +29,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kStartTimeout{120};
-constexpr std::chrono::seconds kStopTimeout = kMaxHandoverDuration + std::chrono::seconds(15);
 constexpr std::chrono::seconds kReloadTimeout{20};
 constexpr std::chrono::milliseconds kPollInterval{10};
 
@@ -46,10 +49,12 @@ bool handles_reload_signal(pid_t process_id) {
   return false;
 }
 
-// A concurrent start locks the pid file before it writes the process ID.
+// A concurrent start locks the pid file before it writes the process ID, and a concurrent stop can
+// remove the file at any time.
 void remove_unlocked_file(const std::filesystem::path& path) {
-  if (!exists(path)) return;
-  const UniqueDescriptor file = open_descriptor(path, O_RDONLY);
+  const UniqueDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0 && errno == ENOENT) return;
+  check_system_call(file.get(), path.native());
   if (flock(file.get(), LOCK_SH | LOCK_NB) == 0) std::filesystem::remove(path);
 }
 
@@ -98,7 +103,7 @@ class LocalLauncher final : public NodeLauncher {
     for (const int signal_number : {SIGTERM, SIGKILL}) {
       // A concurrent `cluster up` can replace a node's process between two polls.
       std::set<pid_t> signalled_ids;
-      const Clock::time_point deadline = Clock::now() + kStopTimeout;
+      const Clock::time_point deadline = Clock::now() + kNodeStopTimeout;
       while (!running_ids.empty() && Clock::now() < deadline) {
         for (const NodeId node_id : running_ids) {
           const std::optional<pid_t> process_id = find_process(node_id);
@@ -118,6 +123,9 @@ class LocalLauncher final : public NodeLauncher {
         remove_unlocked_file(get_path(node_id, ".pid"));
       }
     }
+    ProcessResult result =
+        run_process({"/bin/sh", "-c", format_orphan_stop_script(cluster_.config, node_ids)});
+    if (!result.has_succeeded) failures.push_back(std::move(result.output));
     return failures;
   }
 
@@ -153,11 +161,14 @@ class LocalLauncher final : public NodeLauncher {
   }
 
   [[nodiscard]] std::optional<pid_t> find_process(NodeId node_id) const {
-    const std::filesystem::path path = get_path(node_id, ".pid");
+    // The lock and the contents come from one descriptor, because the path can be removed.
+    const UniqueDescriptor file(open(get_path(node_id, ".pid").c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.get() < 0 || flock(file.get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
+    std::array<char, 16> text{};
+    if (read(file.get(), text.data(), text.size()) <= 0) return std::nullopt;
     pid_t process_id = 0;
-    if (!(std::ifstream(path) >> process_id) || process_id <= 0) return std::nullopt;
-    if (flock(open_descriptor(path, O_RDONLY).get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
-    return process_id;
+    std::from_chars(text.begin(), text.end(), process_id);
+    return process_id > 0 ? std::optional(process_id) : std::nullopt;
   }
 
   // Returns false if the node is running already.
@@ -181,10 +192,12 @@ class LocalLauncher final : public NodeLauncher {
     const UniqueDescriptor input = open_descriptor("/dev/null", O_RDONLY);
     const UniqueDescriptor log_file =
         open_descriptor(get_path(node_id, ".log"), O_WRONLY | O_CREAT | O_APPEND);
-    const pid_t process_id = spawn_process({.arguments = std::move(arguments),
-                                            .input_descriptor = input.get(),
-                                            .output_descriptor = log_file.get(),
-                                            .daemon_descriptor = pid_file.get()});
+    const pid_t process_id = spawn_process(
+        {.arguments = std::move(arguments),
+         .input_descriptor = input.get(),
+         .output_descriptor = log_file.get(),
+         .daemon_descriptor = pid_file.get(),
+         .environment_entry = format_node_environment_entry(cluster_.config, node_id)});
     if (dprintf(pid_file.get(), "%d\n", process_id) < 0) {
       const int error_number = errno;
       kill(process_id, SIGKILL);  // No later command could stop it.
