@@ -310,7 +310,11 @@ class ReplicatedJobService final : public JobService {
     } catch (const InputError& error) {
       return reject_argument(callback, error.what());
     }
-    admission_.get_claims().claim_records(new_records, require_majority(callback, write_changes));
+    assignments_.assign_first_drivers(
+        std::move(new_records), [=, this](std::vector<Record> assigned_records) {
+          admission_.get_claims().claim_records(std::move(assigned_records),
+                                                require_majority(callback, write_changes));
+        });
   }
 
   void cancel_records(std::vector<Record> records,

@@ -343,6 +343,7 @@ TEST(JobServiceTest, ImportsAnExportIntoASmallerCluster) {
   target.simulator.run_for(2s);
   ASSERT_EQ(target.searches.size(), 1);
   EXPECT_EQ(target.searches[0].request.job_id, unfinished.id);
+  EXPECT_EQ(target.searches[0].request.earlier_driver_count, 0);
 
   stored::JobRecord fields = parse_fields(*records[0]);
   fields.set_canonical_puzzle("another");
@@ -358,7 +359,23 @@ TEST(JobServiceTest, SearchesAgainInsteadOfReusingAnInvalidResult) {
   EXPECT_EQ(cluster.searches.size(), 2);
 }
 
-TEST(JobServiceTest, EndsAnImportedJobWithAnyDriverAndGeneration) {
+TEST(JobServiceTest, CompletesAnImportedJobWithAnyDriverAndGeneration) {
+  TestCluster cluster(3);
+  for (const std::uint32_t generation : {1U, ~0U}) {
+    const JobId id{static_cast<std::uint8_t>(generation)};
+    stored::JobRecord fields;
+    fields.set_id(encode_job_id(id));
+    fields.set_generation(generation);
+    fields.set_driver_id(99);
+    get_value(cluster.call_service<std::size_t>(
+        0, &JobService::import_records,
+        std::vector{encode_record(fields, RecordState::kSubmitted)}));
+    EXPECT_EQ(get_value(cluster.get_job(1, format_job_id(id), 5s)).state, JobState::kComplete);
+    EXPECT_EQ(cluster.searches.back().request.earlier_driver_count, 0);
+  }
+}
+
+TEST(JobServiceTest, EndsAStoredJobWithAnyDriverAndGeneration) {
   TestCluster cluster(3);
   for (const auto& [generation, expected_state] :
        {std::pair(1U, JobState::kComplete), std::pair(~0U, JobState::kFailed)}) {
@@ -367,8 +384,8 @@ TEST(JobServiceTest, EndsAnImportedJobWithAnyDriverAndGeneration) {
     fields.set_id(encode_job_id(id));
     fields.set_generation(generation);
     fields.set_driver_id(99);
-    get_value(cluster.call_service<std::size_t>(
-        0, &JobService::import_records,
+    get_value(cluster.call_service<std::monostate>(
+        0, &JobService::write_records,
         std::vector{encode_record(fields, RecordState::kSubmitted)}));
     EXPECT_EQ(get_value(cluster.get_job(1, format_job_id(id), 5s)).state, expected_state);
   }

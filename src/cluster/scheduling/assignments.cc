@@ -26,6 +26,14 @@ constexpr Duration kDriverChoiceTimeout = milliseconds(200);
 constexpr Duration kOrphanCheckTimeout = milliseconds(500);
 constexpr std::size_t kMaxRefreshedJobCount = 2048;
 
+Record encode_assigned_record(stored::JobRecord fields, std::uint32_t generation,
+                              const ProcessId& driver) {
+  fields.set_generation(generation);
+  fields.set_driver_id(driver.node_id);
+  fields.set_driver_boot_id(driver.boot_id);
+  return encode_record(std::move(fields), RecordState::kSubmitted);
+}
+
 }  // namespace
 
 Record change_driver(const StoredRecord& record, const ProcessId& driver) {
@@ -36,10 +44,8 @@ Record change_driver(const StoredRecord& record, const ProcessId& driver) {
         "key");
     return encode_record(std::move(fields), RecordState::kFailed);
   }
-  fields.set_generation(fields.generation() + 1);
-  fields.set_driver_id(driver.node_id);
-  fields.set_driver_boot_id(driver.boot_id);
-  return encode_record(std::move(fields), RecordState::kSubmitted);
+  const std::uint32_t generation = fields.generation() + 1;
+  return encode_assigned_record(std::move(fields), generation, driver);
 }
 
 std::size_t estimate_queued_bytes(const StoredRecord& record) {
@@ -108,6 +114,25 @@ void Assignments::choose_drivers(std::size_t job_count,
                          });
 }
 
+void Assignments::assign_first_drivers(std::vector<Record> records,
+                                       const std::function<void(std::vector<Record>)>& callback) {
+  const auto is_unfinished = [](const Record& record) {
+    return record->version.state == RecordState::kSubmitted;
+  };
+  const std::size_t job_count = std::ranges::count_if(records, is_unfinished);
+  if (job_count == 0) return callback(std::move(records));
+  choose_drivers(
+      job_count, [=, records = std::move(records)](const std::vector<ProcessId>& drivers) mutable {
+        std::size_t index = 0;
+        for (Record& record : records) {
+          if (!is_unfinished(record)) continue;
+          record =
+              encode_assigned_record(parse_fields(*record), 0, drivers[index++ % drivers.size()]);
+        }
+        callback(std::move(records));
+      });
+}
+
 // A coordinator that cannot store records can hold the only copy of a job's result, and would take
 // that job for ended.
 bool Assignments::is_responsible_for_orphans() const {
@@ -127,7 +152,7 @@ void Assignments::reassign_orphaned_jobs() {
   for (const auto& [driver, ids] : jobs_by_driver_) {
     if (membership_.is_process_ready(driver.node_id, driver.boot_id)) continue;
     suspects.push_back(driver);
-    // An imported record can name a node of a larger cluster.
+    // A record that an earlier release has imported can name a node of a larger cluster.
     if (driver.node_id < context_.environment.get_node_count()) {
       suspect_nodes.push_back(driver.node_id);
     }

@@ -53,6 +53,10 @@ class Assignments {
   // Passes the drivers for `job_count` new jobs: this node, and some of its grid neighbors if the
   // jobs are many or this node cannot store records. The callback may run inside the call.
   void choose_drivers(std::size_t job_count, std::function<void(std::vector<ProcessId>)> callback);
+  // Passes imported `records` of new jobs, with the unfinished ones in generation 0 and with
+  // drivers from choose_drivers. The callback may run inside the call.
+  void assign_first_drivers(std::vector<Record> records,
+                            const std::function<void(std::vector<Record>)>& callback);
 
   // Does nothing unless this node is the coordinator or, while that is not ready, the first ready
   // node.
