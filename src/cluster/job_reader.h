@@ -15,7 +15,7 @@ class JobReader {
   // A driver that does not answer yields only a waiting_reason.
   using ProgressByJobId = std::map<std::string, SearchProgress>;
 
-  JobReader(RecordContext context, Replicator& replicator, const Scheduler& scheduler)
+  JobReader(RecordContext context, Replicator& replicator, Scheduler& scheduler)
       : context_(context), replicator_(replicator), scheduler_(scheduler) {}
 
   // Passes one record or null per ID, followed by the solution records, in one read of a majority.
@@ -42,7 +42,7 @@ class JobReader {
 
   RecordContext context_;
   Replicator& replicator_;
-  const Scheduler& scheduler_;
+  Scheduler& scheduler_;
 };
 
 }  // namespace neroli

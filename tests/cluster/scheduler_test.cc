@@ -43,6 +43,54 @@ TEST(SchedulerTest, BoundsTheSearchesOfANodeExceptThoseThatWaitForTheCluster) {
   }
 }
 
+TEST(SchedulerTest, SearchesThatHavePassedTheQueueDelayOnlyTheirSizeClass) {
+  TestCluster cluster(1);
+  const auto request_share = [&](const std::string& id) {
+    cluster.get_host(0).request_share(id, {}, [](const MachineShare&) {});
+  };
+  const auto submit_job = [&](const std::string& position_count) {
+    const std::string id = cluster.submit_job(0, "held positions=" + position_count).id;
+    cluster.simulator.run_for(1s);
+    if (get_value(cluster.get_job(0, id)).state != JobState::kRunning) return false;
+    request_share(id);
+    return true;
+  };
+  request_share(cluster.submit_job(0, "held").id);
+  for (int index = 0; index < 20; ++index) cluster.submit_job(0, "held" + std::to_string(index));
+  for (const char* const position_count : {"3e7", "1e6", "1e5", "4e6"}) {
+    SCOPED_TRACE(position_count);
+    EXPECT_TRUE(submit_job(position_count));
+    EXPECT_TRUE(submit_job(position_count));
+    EXPECT_FALSE(submit_job(position_count));
+  }
+  EXPECT_FALSE(submit_job("1e8"));
+}
+
+TEST(SchedulerTest, CancellationBetweenTheEndOfASearchAndItsWriteKeepsTheProgress) {
+  for (const NodeId node : {0, 1}) {
+    TestCluster cluster(3);
+    const std::string id = get_value(cluster.submit_jobs(0, create_pack("held", 20))).front().id;
+    ASSERT_TRUE(get_value(cluster.get_job(node, id)).progress);
+    cluster.get_search(0).stop_search(id);
+    cluster.get_host(0).fail_search(id, "max_positions", {});
+    const Job job = get_value(cluster.cancel_job(node, id));
+    EXPECT_EQ(job.state, JobState::kCancelled);
+    EXPECT_TRUE(job.progress) << "node=" << node;
+    cluster.simulator.run_for(2s);
+    EXPECT_TRUE(get_value(cluster.get_job(2, id)).progress) << "node=" << node;
+  }
+}
+
+TEST(SchedulerTest, JobWithAnInvalidResultKeepsItsProgress) {
+  TestCluster cluster(3);
+  const std::string id = cluster.submit_job(0, "held invalid").id;
+  ASSERT_TRUE(get_value(cluster.get_job(1, id)).progress);
+  cluster.get_search(0).complete_search(id);
+  const Job job = get_value(cluster.get_job(1, id, 5s));
+  EXPECT_EQ(job.state, JobState::kFailed);
+  EXPECT_TRUE(job.progress);
+}
+
 TEST(SchedulerTest, ResumesAJobOnceAfterEachKindOfDriverLoss) {
   const std::vector<std::function<void(TestCluster&, NodeId)>> faults{
       [](TestCluster& cluster, NodeId node) { cluster.simulator.crash_node(node); },

@@ -46,9 +46,14 @@ class ScriptedSearch final : public SearchService {
       const std::string& /*job_id*/) const override {
     return std::nullopt;
   }
-  void estimate_positions(std::string /*canonical_puzzle*/,
+  // The estimate is the number that follows "positions=" in `canonical_puzzle`, if any.
+  void estimate_positions(std::string canonical_puzzle,
                           std::function<void(std::optional<double>)> completion) override {
-    environment_.compute_executor->submit_work([] {}, std::bind_front(completion, std::nullopt));
+    constexpr std::string_view kPrefix = "positions=";
+    std::optional<double> count;
+    if (const std::size_t index = canonical_puzzle.find(kPrefix); index != std::string::npos)
+      count = std::stod(canonical_puzzle.substr(index + kPrefix.size()));
+    environment_.compute_executor->submit_work([] {}, std::bind_front(completion, count));
   }
   void complete_search(const std::string& job_id);
   SearchHost& get_host() { return host_; }

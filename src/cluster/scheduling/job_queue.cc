@@ -1,15 +1,13 @@
 #include "cluster/scheduling/job_queue.h"
 
+#include <algorithm>
+
 namespace neroli {
 namespace {
 
 SizeClass classify_size(std::optional<double> position_count) {
-  // Such a search rarely waits for a share.
-  constexpr double kMaxSmallCount = 1 << 19;
-  // An estimate can be far too high.
-  constexpr double kMaxMediumCount = 1 << 26;
-  if (!position_count || *position_count > kMaxMediumCount) return SizeClass::kLarge;
-  return *position_count > kMaxSmallCount ? SizeClass::kMedium : SizeClass::kSmall;
+  if (!position_count) return kSizeClassLimits.size();
+  return std::ranges::lower_bound(kSizeClassLimits, *position_count) - kSizeClassLimits.begin();
 }
 
 }  // namespace
@@ -21,7 +19,7 @@ void JobQueue::add_job(const JobRank& rank) {
 
 void JobQueue::remove_job(const JobRank& rank) {
   const auto job = size_classes_.extract(rank);
-  if (job && job.mapped()) estimated_jobs_.erase({*job.mapped(), rank});
+  if (job && job.mapped()) estimated_jobs_.at(*job.mapped()).erase(rank);
   unestimated_jobs_.erase({rank.submitted_at_us, rank});
 }
 
@@ -34,13 +32,12 @@ void JobQueue::set_estimate(const JobRank& rank, std::optional<double> position_
   if (unestimated_jobs_.erase({rank.submitted_at_us, rank}) == 0) return;
   const SizeClass size_class = classify_size(position_count);
   size_classes_.at(rank) = size_class;
-  estimated_jobs_.emplace(size_class, rank);
+  estimated_jobs_.at(size_class).insert(rank);
 }
 
-std::optional<JobRank> JobQueue::find_smallest_job() const {
-  if (estimated_jobs_.empty() || estimated_jobs_.begin()->first == SizeClass::kLarge)
-    return std::nullopt;
-  return estimated_jobs_.begin()->second;
+std::optional<JobRank> JobQueue::find_first_job(SizeClass size_class) const {
+  const std::set<JobRank>& ranks = estimated_jobs_.at(size_class);
+  return ranks.empty() ? std::nullopt : std::optional(*ranks.begin());
 }
 
 }  // namespace neroli

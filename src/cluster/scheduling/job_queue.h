@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -10,8 +11,11 @@
 
 namespace neroli {
 
-// By the estimated number of a job's positions.
-enum class SizeClass : std::uint8_t { kSmall, kMedium, kLarge };
+// The greatest estimated number of positions of each size class. A search of the first rarely
+// waits for a share. The others exist because an estimate can be far too high.
+inline constexpr std::array<double, 4> kSizeClassLimits{1 << 19, 1 << 21, 1 << 23, 1 << 26};
+// An index of kSizeClassLimits, or its size for a job that exceeds all limits.
+using SizeClass = std::uint8_t;
 
 // The jobs that wait for a search slot, by their ranks and by their sizes. Performs no I/O.
 class JobQueue {
@@ -32,13 +36,12 @@ class JobQueue {
   [[nodiscard]] std::optional<SizeClass> get_size_class(const JobRank& rank) const {
     return size_classes_.at(rank);
   }
-  // Returns the first job of the least size class, unless that is kLarge.
-  [[nodiscard]] std::optional<JobRank> find_smallest_job() const;
+  [[nodiscard]] std::optional<JobRank> find_first_job(SizeClass size_class) const;
 
  private:
   std::map<JobRank, std::optional<SizeClass>> size_classes_;
   std::set<std::pair<std::int64_t, JobRank>> unestimated_jobs_;  // By submitted_at_us.
-  std::set<std::pair<SizeClass, JobRank>> estimated_jobs_;
+  std::array<std::set<JobRank>, kSizeClassLimits.size() + 1> estimated_jobs_;  // By SizeClass.
 };
 
 }  // namespace neroli

@@ -36,7 +36,7 @@ Record encode_reusable_record(stored::JobRecord fields, RecordValidator validato
 }  // namespace
 
 Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outcome,
-                             RecordValidator validator) {
+                             const SearchProgress& progress, RecordValidator validator) {
   try {
     stored::JobRecord complete_fields = fields;
     *complete_fields.mutable_outcome() = encode_outcome(outcome);
@@ -44,6 +44,7 @@ Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outc
   } catch (const InputError& error) {
     spdlog::error("job {} fails: {}", format_job_id(decode_job_id(fields.id())), error.what());
     fields.set_error(error.what());
+    set_last_progress(progress, fields);
     return encode_record(std::move(fields), RecordState::kFailed);
   }
 }

@@ -12,7 +12,7 @@ namespace neroli {
 // Returns the complete record of the job with `fields`, or a failed one that gives the cause if
 // `outcome` is too large or `validator` rejects it.
 Record create_outcome_record(stored::JobRecord fields, const SearchOutcome& outcome,
-                             RecordValidator validator);
+                             const SearchProgress& progress, RecordValidator validator);
 
 // Returns the solution record of the job, or null in the same cases.
 Record create_solution_record(const StoredRecord& job_record, const std::vector<Move>& solution,

@@ -81,17 +81,30 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   if (found->second.solution_timer) commit_solution(found->second);
   jobs_.erase(found);
   share_client_.release_share(id);
-  if (running_ids_.erase(id) == 0) return;
-  record_probe("scheduler_search_stopped");
+  const std::optional<SearchProgress> progress = get_progress(format_job_id(id));
+  reported_progress_.erase(id);
   // The node that has cancelled the job may have had no answer from this one.
-  if (record->version.state == RecordState::kCancelled &&
+  if (progress && record->version.state == RecordState::kCancelled &&
       !parse_fields(*record).has_last_progress()) {
-    const Record cancellation =
-        create_cancellation(*record, get_progress(format_job_id(id)).value_or(SearchProgress{}));
+    const Record cancellation = create_cancellation(*record, *progress);
     if (cancellation->version > record->version) commit_record(cancellation, {});
   }
+  if (running_ids_.erase(id) == 0) return;
+  record_probe("scheduler_search_stopped");
   search_->stop_search(format_job_id(id));
   schedule_starts();
+}
+
+std::optional<SearchProgress> Scheduler::get_progress(const std::string& job_id) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  if (!id) return std::nullopt;
+  if (running_ids_.contains(*id)) {
+    std::optional<SearchProgress> progress = search_->get_progress(job_id);
+    if (progress && progress->waiting_reason.empty()) reported_progress_[*id] = *progress;
+    return progress;
+  }
+  const auto found = reported_progress_.find(*id);
+  return found == reported_progress_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
@@ -154,17 +167,20 @@ bool Scheduler::can_start_search(SchedulingClass scheduling_class) const {
   return running_count < slot_count + granted_count + waiting_count;
 }
 
-// A few jobs of each size class pass the queue, however many larger ones have started.
+// A few jobs of each size class pass the queue, however many of other classes have started.
+// Those that wait for a share count, because they keep their memory.
 std::optional<JobRank> Scheduler::find_startable_job() const {
   if (queue_.is_empty()) return std::nullopt;
   if (const JobRank first = queue_.get_first_job(); can_start_search(first.scheduling_class))
     return first;
-  const std::optional<JobRank> smallest = queue_.find_smallest_job();
-  if (!smallest) return std::nullopt;
-  const std::size_t running_count = std::ranges::count_if(running_ids_, [&](const JobId& id) {
-    return jobs_.at(id).size_class == queue_.get_size_class(*smallest);
-  });
-  return running_count < kPassingSearchCount ? smallest : std::nullopt;
+  for (SizeClass size_class = 0; size_class < SizeClass{kSizeClassLimits.size()}; ++size_class) {
+    const std::optional<JobRank> rank = queue_.find_first_job(size_class);
+    if (!rank) continue;
+    const std::size_t running_count = std::ranges::count_if(
+        running_ids_, [&](const JobId& id) { return jobs_.at(id).size_class == size_class; });
+    if (running_count < kPassingSearchCount) return rank;
+  }
+  return std::nullopt;
 }
 
 void Scheduler::start_searches() {
@@ -310,8 +326,9 @@ void Scheduler::complete_search(const std::string& job_id, SearchOutcome outcome
   const auto record = std::make_shared<Record>();
   context_.environment.compute_executor->submit_short_work(
       [record, fields = std::move(*fields), outcome = std::move(outcome),
+       progress = get_progress(job_id).value_or(SearchProgress{}),
        validator = validator_]() mutable {
-        *record = create_outcome_record(std::move(fields), outcome, validator);
+        *record = create_outcome_record(std::move(fields), outcome, progress, validator);
       },
       [this, record] { publish_outcome(*record); });
 }
@@ -486,7 +503,10 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
   if (!request.has_progress()) return reply(message.SerializeAsString());
   for (const JobId& id : running_ids_) {
     const std::string job_id = format_job_id(id);
-    add_progress(job_id, search_->get_progress(job_id).value_or(SearchProgress{}));
+    add_progress(job_id, get_progress(job_id).value_or(SearchProgress{}));
+  }
+  for (const auto& [id, progress] : reported_progress_) {
+    if (!running_ids_.contains(id)) add_progress(format_job_id(id), progress);
   }
   reply(message.SerializeAsString());
 }

@@ -33,9 +33,8 @@ class Scheduler final : public SearchHost {
   void observe_record(const Record& record, std::optional<TimePoint> submission_time);
   void handle_view_update();
 
-  [[nodiscard]] std::optional<SearchProgress> get_progress(const std::string& job_id) const {
-    return search_->get_progress(job_id);
-  }
+  // From the end of a search until its outcome is merged, returns what it has last returned.
+  [[nodiscard]] std::optional<SearchProgress> get_progress(const std::string& job_id);
 
   void hand_over_searches(std::function<void()> completion) {
     search_->hand_over_searches(std::move(completion));
@@ -111,6 +110,7 @@ class Scheduler final : public SearchHost {
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
   JobQueue queue_;
   std::set<JobId> running_ids_;
+  std::map<JobId, SearchProgress> reported_progress_;  // The last of get_progress, for `jobs_`.
   MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.
   std::unique_ptr<Timer> start_timer_;
