@@ -229,6 +229,16 @@ class SshTest(SshCase):
         )
         self.assertEqual(len(find_processes(self.remote_directory)), 1)
 
+    def test_host_whose_writes_hang_fails_before_the_copy(self):
+        self.start_hosts(["127.0.0.1", "127.0.0.2"])
+        self.wrap_ssh(
+            'case "$*" in *"-- 127.0.0.2 "*mkdir*) exec sleep 1000; esac\nexec "$ssh" "$@"'
+        )
+        self.addCleanup((self.directory / "bin/ssh").unlink)
+        errors = self.run_cluster("add-token", "alice", expected_status=3).stderr
+        self.assertIn("127.0.0.2 failed: timeout", errors)
+        self.assertNotIn("127.0.0.1 failed", errors)
+
     def test_down_needs_neither_the_program_name_nor_the_installed_program(self):
         self.start_hosts(HOSTS)
         for program in self.remote_directory.glob("*/neroli"):

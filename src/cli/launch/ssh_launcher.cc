@@ -172,12 +172,16 @@ class SshLauncher final : public NodeLauncher {
   // complete, so a full disk or a lost connection damages none.
   void copy_files_and_run(const std::string& host, const std::string& script) {
     if (const std::lock_guard lock(mutex_); !archive_) create_archive();
-    run_script(
-        host,
-        fmt::format("umask 077; mkdir -p -- {0}; cd -- {0}; rm -rf .staging; mkdir .staging; "
-                    "trap 'rm -rf .staging' EXIT; tar -xzof - -C .staging; {1}{2}",
-                    quote_for_shell(get_remote_directory() + "/" + host), install_script_, script),
-        kCopyTimeout, get_archive_path());
+    const std::string directory = quote_for_shell(get_remote_directory() + "/" + host);
+    // A hung disk fails here, and so does not hold the command for kCopyTimeout.
+    run_script(host,
+               fmt::format("umask 077; mkdir -p -- {0}; touch -- {0}; sync -- {0}", directory),
+               kListTimeout);
+    run_script(host,
+               fmt::format("umask 077; cd -- {0}; rm -rf .staging; mkdir .staging; "
+                           "trap 'rm -rf .staging' EXIT; tar -xzof - -C .staging; {1}{2}",
+                           directory, install_script_, script),
+               kCopyTimeout, get_archive_path());
   }
 
   [[nodiscard]] std::filesystem::path get_archive_path() const {
