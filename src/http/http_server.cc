@@ -28,8 +28,6 @@ constexpr std::size_t kHeaderReadSize = 1024;
 // Also bounds chunk extensions and trailers, which Beast's own limits do not cover.
 constexpr std::size_t kMaxBufferSize = std::size_t{64} << 10;
 constexpr std::chrono::seconds kDrainTimeout{2};
-// Each slice of a response has its own transfer_timeout.
-constexpr std::size_t kMaxSliceSize = std::size_t{128} << 10;
 constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
 class Session;
@@ -290,16 +288,10 @@ class Session : public std::enable_shared_from_this<Session> {
   void send_part(HttpResponse part) {
     if (!stream_.get_socket().is_open()) return;
     response_ = std::move(part);
-    if (!response_.produce_next_part) set_reserved_body_size(0);
-    unsent_body_ =
+    const bool is_last = !response_.produce_next_part;
+    if (is_last) set_reserved_body_size(0);
+    const std::string_view body =
         parser_->get().method() == http::verb::head ? std::string_view() : get_body(response_);
-    send_slice();
-  }
-
-  void send_slice() {
-    const std::string_view body = unsent_body_.substr(0, kMaxSliceSize);
-    unsent_body_.remove_prefix(body.size());
-    const bool is_last = unsent_body_.empty() && !response_.produce_next_part;
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the serializer only reads the buffer.
     message_.body() = {const_cast<char*>(body.data()), body.size(), !is_last};
     set_timeout(server_.options.transfer_timeout);
@@ -310,7 +302,6 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void finish_part() {
-    if (!unsent_body_.empty()) return send_slice();
     const auto produce_next_part = std::exchange(response_, {}).produce_next_part;
     if (!produce_next_part) {
       finish_response();
@@ -358,7 +349,6 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t max_body_size_ = 0;
   MemoryReservation body_reservation_;
   HttpResponse response_;
-  std::string_view unsent_body_;               // A suffix of the body of response_.
   http::response<http::buffer_body> message_;  // Views the body of response_.
   std::optional<http::response_serializer<http::buffer_body>> serializer_;
 };

@@ -30,8 +30,8 @@ struct HttpServerOptions {
   // only one. Otherwise a request gets 503.
   MemoryAccountant memory_accountant = MemoryAccountant();
   std::size_t max_total_body_size = std::size_t{16} << 20;
-  // Limits the time for a whole header, with the idle time before it; for a body; for each 128 KiB
-  // of a response.
+  // Limits the time for a whole header, with the idle time before it; for a body; for a response,
+  // or for each of its parts.
   std::chrono::milliseconds transfer_timeout = std::chrono::seconds(30);
 };
 

@@ -24,11 +24,10 @@ using ::testing::HasSubstr;
 using ::testing::StartsWith;
 
 constexpr std::size_t kBodyLimit = 1000;
-constexpr std::size_t kLargeResponseSize = std::size_t{64} << 20;
 constexpr std::string_view kLastRequest = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
-// Echoes each request, except that it refuses /refused, keeps /delayed waiting, answers /parts
-// in two parts and /large with kLargeResponseSize bytes.
+// Echoes each request, except that it refuses /refused, keeps /delayed waiting and answers /parts
+// in two parts.
 class HttpServerTest : public ::testing::Test, public HttpHandler {
  protected:
   HttpServerTest() {
@@ -52,7 +51,6 @@ class HttpServerTest : public ::testing::Test, public HttpHandler {
       delayed_responders_.push_back(std::move(respond));
       return;
     }
-    if (request.path == "/large") return respond({.body = std::string(kLargeResponseSize, 'a')});
     if (request.path == "/parts") {
       respond({.content_type = "text/plain",
                .body = std::string("first"),
@@ -231,25 +229,6 @@ TEST_F(HttpServerTest, ClosesRequestsThatTrickleIn) {
     }));
     EXPECT_EQ(client.receive_bytes(), "");
   }
-}
-
-TEST_F(HttpServerTest, SendsAResponseThatIsReadForLongerThanTheTimeout) {
-  options_.transfer_timeout = std::chrono::seconds(4);
-  start_server();
-  boost::asio::ip::tcp::socket socket(io_context_);
-  socket.connect(port_.get_endpoint());
-  socket.send(boost::asio::buffer(std::string_view("GET /large HTTP/1.0\r\n\r\n")));
-  socket.non_blocking(true);
-  std::string buffer(std::size_t{1} << 20, '\0');
-  std::size_t received_size = 0;
-  boost::system::error_code error;
-  while (!error || error == boost::asio::error::would_block) {
-    run_handlers(io_context_);
-    const std::size_t size = socket.read_some(boost::asio::buffer(buffer), error);
-    received_size += size;
-    std::this_thread::sleep_for(std::chrono::microseconds(size / 10));  // 10 MB/s.
-  }
-  EXPECT_GT(received_size, kLargeResponseSize);
 }
 
 TEST_F(HttpServerTest, EvictsIdleConnectionsButNotRequestsInProgress) {

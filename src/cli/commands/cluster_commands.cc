@@ -250,7 +250,8 @@ ExitStatus run_cluster_restart(const Options& options) {
     if (node_count > 2 &&
         2 * count_other_nodes(cluster.config, batch, NodeState::kHealthy) <= node_count) {
       throw client::UnavailableError(
-          fmt::format("the healthy nodes other than {} are not a majority: run `cluster up` first",
+          fmt::format("the healthy nodes other than {} are not a majority: run `cluster up` first, "
+                      "or `cluster restart --id` for a node that runs but is unhealthy",
                       fmt::join(batch, ", ")));
     }
     const std::vector<NodeId> running_ids = find_running_nodes(cluster.config, batch);
