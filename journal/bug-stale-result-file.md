@@ -10,7 +10,8 @@ changes. A file without it is compared with a local search of up to 20 million p
 figures that it has not checked, and `render` solves the puzzle again.
 
 **Failed attempt.** A search of only the first 500,000 moves accepted versions that differ at greater depths, and neither
-command said so.
+command said so. A later version searched only 100,000 positions if the stated counts were too large to confirm; a model that
+tested it found that a stale "unsolvable" passed. The stated counts no longer limit the search.
 
 **Rejected.** A complete search in `verify`. In 0.4.0 it was documented not to search, and it would take hours for the largest jobs.
 

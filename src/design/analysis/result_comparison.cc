@@ -2,17 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <numeric>
-#include <ranges>
-
 #include "search/local/local_search.h"
 
 namespace neroli {
 namespace {
 
-// The size of a search that can contradict a figure, but not confirm it.
-constexpr std::uint64_t kMinComparedPositions = 100'000;
 constexpr std::uint64_t kMaxComparisonBytes = std::uint64_t{256} << 20U;
 
 // The figures of the depths that a search has completed.
@@ -29,18 +23,8 @@ struct SearchPrefix {
   }
 };
 
-// Returns the stated number of positions that a proof of the optimum searches; 0 without counts.
-std::uint64_t count_proof_positions(const PuzzleResult& stated) {
-  if (!stated.optimal_moves) return stated.reachable_positions;
-  const auto counts = stated.depth_histogram | std::views::take(*stated.optimal_moves);
-  return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
-}
-
 SearchPrefix search_first_depths(const Puzzle& puzzle, const PuzzleResult& stated,
                                  std::uint64_t max_positions) {
-  const bool can_decide_counts = stated.has_counts() && stated.reachable_positions <= max_positions;
-  if (count_proof_positions(stated) > max_positions)
-    max_positions = std::min(max_positions, kMinComparedPositions);
   LocalSearch search(
       create_position_space(puzzle),
       {.max_positions = max_positions, .memory_accountant = MemoryAccountant(kMaxComparisonBytes)});
@@ -50,10 +34,7 @@ SearchPrefix search_first_depths(const Puzzle& puzzle, const PuzzleResult& state
     position_count = search.get_position_count();
     search.visit_positions(kGoalRole, [&](const Position&) { ++prefix.goal_count; });
     if (search.has_goal() && !prefix.first_goal_depth) prefix.first_goal_depth = search.get_depth();
-    if (!can_decide_counts && prefix.decides_optimum(stated) &&
-        position_count >= kMinComparedPositions) {
-      break;
-    }
+    if (!stated.has_counts() && prefix.decides_optimum(stated)) break;
   }
   prefix.is_complete = search.get_state() == LocalSearchState::kComplete;
   return prefix;

@@ -43,5 +43,25 @@ TEST(ResultComparisonTest, ConfirmsUnsolvabilityOnlyByACompleteSearch) {
               testing::Optional(testing::HasSubstr("optimal_moves is null")));
 }
 
+TEST(ResultComparisonTest, SearchesUpToThePositionLimitHoweverLargeTheStatedCounts) {
+  // 24^4 positions, of which the goal is the deepest.
+  const std::string lane(23, '.');
+  const Puzzle puzzle =
+      resolve_puzzle({.metric = Metric::kStep,
+                      .start = "A" + lane + "\nB" + lane + "\nC" + lane + "\nD" + lane,
+                      .goals = {lane + "A\n" + lane + "B\n" + lane + "C\n" + lane + "D"},
+                      .horizontal = {"A", "B", "C", "D"}})
+          .puzzle;
+  PuzzleResult result = solve_reference(puzzle, {.thread_count = 1});
+  result.depth_histogram.at(80) += kMaxComparedPositions;
+  result.reachable_positions += kMaxComparedPositions;
+  EXPECT_THAT(compare_with_local_search(puzzle, result).mismatch,
+              testing::Optional(testing::HasSubstr("depth_histogram[80]")));
+  result.solvable = false;
+  result.optimal_moves.reset();
+  EXPECT_THAT(compare_with_local_search(puzzle, result).mismatch,
+              testing::Optional(testing::HasSubstr("optimal_moves is null")));
+}
+
 }  // namespace
 }  // namespace neroli
