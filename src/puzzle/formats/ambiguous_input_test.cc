@@ -1,5 +1,7 @@
 // No line that can be a car or a puzzle is ignored, and no file with two readings gets one of them.
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "puzzle/formats/test_helpers.h"
 
 namespace neroli {
@@ -45,6 +47,68 @@ TEST(AmbiguousCsvTest, IgnoresNoShortLotWithLowerCaseLabels) {
               ElementsAre("One"));
 }
 
+TEST(AmbiguousCsvTest, TakesNoRowWithAShortBoardForAComment) {
+  const std::string header = "name,board,target\n";
+  for (const std::string row : {"..2.112.........,1\n", "..baab...,a\n"}) {
+    EXPECT_THAT(summarize_entries(header + "# 1," + row), ElementsAre("# 1"));
+    EXPECT_THAT(summarize_entries("One," + row + header + "Two," + row),
+                ElementsAre(HasSubstr("above the header"), "Two"));
+  }
+  EXPECT_THAT(summarize_entries("---------\n" + header + "# updated,2027-01-08\n# 1,..b.aab....."),
+              ElementsAre(HasSubstr("has 12 characters")));
+}
+
+TEST(AmbiguousCsvTest, RejectsQuotesThatMergeRows) {
+  for (const std::string rows :
+       {"name\ttier\tboard\nb\t\"\t%\nc\t\"\t%", "name,board,tier\nb,%,\"\r\n\r\nc,%,\"\r\n",
+        "name,board\n\",%\n\",%", "name,board,note\nb,%,\"big\nc,%,\nd,%,6\"\n"}) {
+    EXPECT_THAT(parse_error(boost::replace_all_copy(rows, "%", kLotLine)),
+                HasSubstr("line 2: a quote"))
+        << rows;
+  }
+  const std::string cars = "car,orientation,col,row,length,note\nX,H,1,3,2,\"";
+  EXPECT_THAT(parse_error(cars + "\nB,V,4,2,2,\"", {.board_size = 6}),
+              HasSubstr("line 2: a quote"));
+  EXPECT_EQ(parse_puzzle(cars + "\nred, 1, 2, 3, 4, 5\n\"\nB,V,4,2,2,", {.board_size = 6}),
+            make_two_car_lot('X'));
+  EXPECT_THAT(summarize_entries(std::string("name,board,note\na,") + kLotLine + ",\"Like\n" +
+                                kLotLine + "\nbut short, easy, small\""),
+              ElementsAre("a"));
+}
+
+TEST(AmbiguousCsvTest, RejectsASecondHeaderWithOtherColumns) {
+  const std::string table = std::string("board,exit\n") + kLotLine + ",left\n";
+  EXPECT_THAT(summarize_entries("Board,6x6\n" + table),
+              ElementsAre(HasSubstr("line 2: the row can be a second header")));
+  EXPECT_THAT(summarize_entries(table + table), SizeIs(3));
+  EXPECT_THAT(summarize_entries(std::string("name,board\n# board,name\nBoard,") + kLotLine),
+              ElementsAre("Board"));
+}
+
+TEST(AmbiguousGridTest, TakesNoNumberedTitleForARow) {
+  const std::string lot = "\nBB...C\nD..E.C\nDAAE.C\nD..E..\nF...GG\nF.HHH.";
+  for (const std::string& text :
+       {"LOT-01" + lot, "No.123" + lot, "Lot_01" + lot, std::string("Lv-1\nABBC\nABBC\nD..E")}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
+  }
+  for (const char* text : {"AB12\nAB..\nC..D", "AB12\nC3..\nC..D", "AA12\nBC..\nB..D"}) {
+    EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
+  }
+}
+
+TEST(AmbiguousCarLinesTest, TakesNoVehicleCountForTheSizeOfALargerBoard) {
+  const std::string lot = "8\n1 2 h 2\n0 0 h 2\n5 0 v 3\n0 1 v 3\n3 1 v 3\n0 4 v 2\n4 4 h 2\n";
+  for (const std::string name : {"", "6×6\n", "Size 6\n", "Lot 6 x 6\n", "Six by six\n"}) {
+    EXPECT_THAT(parse_error(name + lot + "2 5 h 3"), HasSubstr("the count of vehicles")) << name;
+  }
+  EXPECT_EQ(parse_puzzle(lot + "2 7 h 3").row_count, 8);
+  const std::string small_lot = "4\n0 1 h 2\n2 0 v 2\n0 0 h 2\n0 2 h 2\n";
+  for (const std::string name : {"3×3\n", "Size: 3\n", "Lot 3 x 3\n", "3 by 3\n", "3;3\n"}) {
+    EXPECT_THAT(parse_error(name + small_lot), HasSubstr("the count of vehicles")) << name;
+  }
+  EXPECT_THAT(parse_error(small_lot, {}, "lot-3x3.txt"), HasSubstr("the count of vehicles"));
+}
+
 TEST(AmbiguousGridTest, TakesNoTitleWithADashOrAHashForARow) {
   for (const std::string text :
        {"Lot-1\n..B..\n..B..\nAAC..\n..C..\n.....", "# Easy start\n1 2 3\n4 . 6\n7 5 8",
@@ -65,8 +129,9 @@ TEST(AmbiguousCsvTest, RejectsAnExitColumnThatContradictsTheFrame) {
 
 TEST(AmbiguousGridTest, RejectsATitleThatSetsAKeyToAnotherValue) {
   const std::string rows = "\n......\n...B..\nAA.B..\n......\n......\n......";
-  for (const std::string title : {"exit: left", "Exit left", "# Card 7, exit=left", "target: B",
-                                  "metric: step", "kind: sliding"}) {
+  for (const std::string title :
+       {"exit: left", "Exit left", "# Card 7, exit=left", "target: B", "metric: step",
+        "kind: sliding", "Lot 3, exit left", "Lot 3 [target B]", "Lot 3 with exit left"}) {
     EXPECT_THAT(parse_error(title + rows), HasSubstr("the first line can be a title"));
     EXPECT_EQ(parse_puzzle(title + rows, {.format = PuzzleFormat::kGrid}), make_two_car_lot('A'));
   }
@@ -143,6 +208,7 @@ TEST(AmbiguousGridTest, DoesNotMergeTheGridsOfAPack) {
            {lots + "\n\n....", lot_options},
            {lot + "...C\n...C\n....\n....", lot_options},
            {lot + "...C\nXX.C>\n....\n....", {}},
+           {lot + "...C\n.X.C\n.X..\n....\n ↓", {}},
            {"ooBo\nAABo\nxooo\n\noooC\nXXoC\noxoo", lot_options},
            {"#####\n#AA.#\n#...#\n#####\n\n#####\n#XX.#\n#...#\n#####", lot_options},
            {"AAB\nAA.\n\nCD.\nCEE", {}},

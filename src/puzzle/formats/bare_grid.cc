@@ -373,10 +373,11 @@ void check_no_merged_pack(LineBlock lines, std::span<const LineBlock> blocks,
     if (is_complete_board(*board, is_lot)) boards.push_back(std::move(*board));
   }
   if (boards.size() < 2) return;
-  const bool has_common_frame = merged->drawing.has_wall_frame
-                                    ? !boards[0].drawing.has_wall_frame
-                                    : merged->drawing.rows.back().number != lines.back().number &&
-                                          trim_whitespace(lines.back().text).size() > 1;
+  const bool has_common_frame =
+      merged->drawing.has_wall_frame
+          ? !boards[0].drawing.has_wall_frame
+          : merged->drawing.rows.back().number != lines.back().number &&
+                split_characters(trim_whitespace(lines.back().text)).size() > 1;
   const bool has_cut_piece = piece_count > merged->piece_count;
   if (has_common_frame || (has_cut_piece && boards[0].grid.row_count != boards[1].grid.row_count))
     return;
@@ -391,13 +392,14 @@ void check_no_merged_pack(LineBlock lines, std::span<const LineBlock> blocks,
 void check_no_key_in_title(std::string_view title, const CellGrid& grid,
                            const PuzzleDefinition& definition, const ReadOptions& options) {
   const std::vector<std::string_view> words =
-      split_fields(title.substr(0, kMaxNameBytes), " \t:=,;.()\"'");
+      split_fields(title.substr(0, kMaxNameBytes), " \t:=,;.()[]\"'");
   // A vertical target is valid only together with its exit.
   PuzzleDefinition with_all_keys = definition;
   for (std::size_t index = 1; index < words.size(); ++index) {
     const std::string key = boost::to_lower_copy(std::string(words[index - 1]));
     const std::string_view separator(words[index - 1].end(), words[index].begin());
-    if (words.size() > 2 && separator.find_first_of(":=") == std::string_view::npos) continue;
+    const bool is_negated = index > 1 && boost::iequals(words[index - 2], "no");
+    if (is_negated && separator.find_first_of(":=") == std::string_view::npos) continue;
     const bool has_next_word =
         index + 1 < words.size() &&
         trim_whitespace({words[index].end(), words[index + 1].begin()}).empty() &&

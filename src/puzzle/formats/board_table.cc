@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "puzzle/cell_grid.h"
@@ -20,17 +21,21 @@ std::optional<std::uint64_t> parse_stated_count(std::string_view text) {
   return count;
 }
 
-// True if `text` has the cells of a 4x4 or 5x5 lot with lower-case labels.
+constexpr std::size_t kMinBoardCellCount = 9;
+
+// True if `text` has the cells of a lot from 3x3 to 5x5, with any labels.
 bool is_short_lot(std::string_view text) {
-  if (text.size() != 16 && text.size() != 25) return false;
-  const std::size_t side = text.size() == 16 ? 4 : 5;
+  std::size_t side = 3;
+  while (side < 5 && side * side < text.size()) ++side;
+  if (side * side != text.size()) return false;
   std::string rows;
   for (std::size_t offset = 0; offset < text.size(); offset += side)
     rows += fmt::format("{}\n", text.substr(offset, side));
   try {
     CellGrid grid = parse_cell_grid("start", rows);
     translate_foreign_empty_symbols(grid);
-    return has_cell(grid, ".") && has_lower_case_labels(grid) && can_be_lot(grid);
+    return has_cell(grid, ".") && !collect_labeled_cells(grid, kDrawingSymbols).empty() &&
+           can_be_lot(grid);
   } catch (const PuzzleError&) {
     return false;
   }
@@ -38,7 +43,6 @@ bool is_short_lot(std::string_view text) {
 
 // Tells a board, even a mistyped one, from prose, a number and a date.
 bool can_be_board(std::string_view text) {
-  constexpr std::size_t kMinCellCount = 9;
   const auto contains = [text](std::string_view part) {
     return text.find(part) != std::string_view::npos;
   };
@@ -50,7 +54,7 @@ bool can_be_board(std::string_view text) {
     });
     const bool has_empty_cell =
         text.find_first_of("._-o") != std::string_view::npos ||
-        (text.size() >= kMinCellCount + 2 &&
+        (text.size() >= kMinBoardCellCount + 2 &&
          (has_tokens || contains("000") || std::ranges::count(text, '0') == 1));
     return has_only_drawing_characters(text) &&
            (contains("..") || contains("ooo") || (is_rectangle && has_empty_cell));
@@ -59,15 +63,26 @@ bool can_be_board(std::string_view text) {
     return left == right && left >= 'A' && left <= 'Z';
   };
   return is_board_row(text) || is_short_lot(text) ||
-         (text.size() >= kMinCellCount && !has_inner_whitespace(text) &&
+         (text.size() >= kMinBoardCellCount && !has_inner_whitespace(text) &&
           std::ranges::adjacent_find(text, is_vehicle_pair) != text.end() &&
           (std::ranges::count(text, '.') > 1 || contains("oo") || contains("@") || contains("--") ||
            contains("__") || contains("000")));
 }
 
+// The board column needs less evidence of a board than other fields: two adjacent empty cells.
+bool has_adjacent_empty_cells(std::string_view text) {
+  const auto is_empty_pair = [](char left, char right) {
+    return left == right && std::string_view(".o-_0").find(left) != std::string_view::npos;
+  };
+  return text.size() >= kMinBoardCellCount && !has_inner_whitespace(text) &&
+         std::ranges::adjacent_find(text, is_empty_pair) != text.end();
+}
+
 // A row is a comment unless a field after its "# " has a board. Rows of tokens can begin with a
 // wall.
-bool is_comment_record(const CsvRecord& record) {
+bool is_comment_record(const CsvRecord& record, std::size_t board_column) {
+  if (board_column < record.size() && has_adjacent_empty_cells(record[board_column].text))
+    return false;
   const std::string& first = record[0].text;
   return is_comment_line(first) && !(has_joined_rows(first) && can_be_board(first)) &&
          std::ranges::none_of(std::span(record).subspan(1), can_be_board, &CsvField::text);
@@ -109,7 +124,7 @@ bool is_leading_board_row(std::string_view line) {
 }
 
 BoardTable::BoardTable(std::span<const TextLine> lines)
-    : table_(lines, kBoardColumn),
+    : table_(lines, kBoardColumn, can_be_board),
       board_column_(table_.get_column(kBoardColumn)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),
@@ -124,12 +139,28 @@ BoardTable::BoardTable(std::span<const TextLine> lines)
         {"", "a goal column is not supported; use the TOML keys start and goal"},
         {.line = lines.front().number});
   }
+  // The rows below another header would be read with the columns of the first.
+  const auto is_board_name = [](const CsvField& field) {
+    return boost::iequals(field.text, *kBoardColumn.begin());
+  };
+  for (const CsvRecord* record : list_records()) {
+    if (std::ranges::none_of(*record, is_board_name) ||
+        std::ranges::any_of(*record, can_be_board, &CsvField::text) ||
+        std::ranges::equal(*record, table_.get_header(), {}, &CsvField::text, &CsvField::text)) {
+      continue;
+    }
+    throw add_text_position(
+        {"", fmt::format("the row can be a second header; delete line {} if it is a title, or use "
+                         "a file for each table",
+                         lines.front().number)},
+        {.line = record->front().position.line});
+  }
 }
 
 std::vector<const CsvRecord*> BoardTable::list_records() const {
   std::vector<const CsvRecord*> records;
   for (const CsvRecord& record : table_.get_records()) {
-    if (!is_comment_record(record)) records.push_back(&record);
+    if (!is_comment_record(record, board_column_)) records.push_back(&record);
   }
   return records;
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "puzzle/formats/importers.h"
 #include "puzzle/formats/parking_lot.h"
@@ -66,12 +67,15 @@ std::optional<std::int64_t> parse_board_size_line(const TextLine& line) {
   return parse_integer(trim_whitespace(line.text));
 }
 
-// Returns the size in a name such as "6", "6 6" or "Lot 6x6".
+// Returns the size in a name such as "6", "6 6", "Size 6" or "Lot 6 x 6".
 std::optional<std::int64_t> parse_size_in_name_line(const TextLine& line) {
-  const std::vector<std::string_view> fields = split_fields(line.text, " \t,xX");
-  if (fields.size() == 2 && fields[0] == fields[1]) return parse_integer(fields[0]);
-  if (const auto size = parse_board_size_line(line)) return size;
-  return find_size_in_name(std::string(line.text));
+  static const std::regex size_pattern(
+      R"(^(\d+)(?:[\s,;]+\1)?$|size\W*(\d+)|(?:^|\D)(\d+)\s*(?:x|×|\*|by)\s*\3(?!\d))",
+      std::regex::icase);
+  const std::string name(trim_whitespace(line.text).substr(0, kMaxNameBytes));
+  std::smatch match;
+  if (!std::regex_search(name, match, size_pattern)) return std::nullopt;
+  return parse_integer(match.str(1) + match.str(2) + match.str(3));
 }
 
 // Returns the number of lines, 0 to 2, with which `lines` state a name and a board size.
@@ -81,8 +85,8 @@ std::size_t count_heading_lines(std::span<const TextLine> lines) {
   return parse_board_size_line(lines[0]) ? 1 : 0;
 }
 
-// The line that states list.board_size can also state the number of vehicles, if the name or
-// --board-size gives `other_size`.
+// The line that states list.board_size can also state the number of vehicles, if they also fit a
+// board of `other_size`.
 void check_size_is_no_count(VehicleList list, std::optional<std::int64_t> other_size,
                             const TextLine& size_line) {
   if (std::ssize(list.vehicles) != list.board_size || !other_size ||
@@ -123,7 +127,8 @@ std::vector<std::span<const TextLine>> split_car_lines(std::span<const TextLine>
   return blocks;
 }
 
-PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const ReadOptions& options) {
+PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const std::string& file_stem,
+                                  const ReadOptions& options) {
   const std::size_t heading_count = count_heading_lines(lines);
   std::optional<std::int64_t> size = options.board_size;
   if (heading_count > 0) size = parse_board_size_line(lines[heading_count - 1]);
@@ -140,8 +145,16 @@ PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const ReadOpt
   if (options.format == PuzzleFormat::kAuto) {
     if (heading_count == 2)
       check_size_is_no_count(list, parse_size_in_name_line(lines[0]), lines[1]);
-    if (heading_count > 0)
-      check_size_is_no_count(list, options.board_size, lines[heading_count - 1]);
+    if (heading_count > 0) {
+      // A count that exceeds the true size leaves outer rows and columns empty. One of each is
+      // plausible in a lot whose target is in the exit row.
+      const int smaller_size = list.board_size - (is_standard_lot(list, 0) ? 2 : 1);
+      for (const std::optional<std::int64_t> other_size :
+           std::initializer_list<std::optional<std::int64_t>>{
+               options.board_size, find_size_in_name(file_stem), smaller_size}) {
+        check_size_is_no_count(list, other_size, lines[heading_count - 1]);
+      }
+    }
     infer_origin(list, PuzzleFormat::kCarLines);
     check_axis_order(list, PuzzleFormat::kCarLines);
   }

@@ -214,12 +214,14 @@ void convert_xy_coordinates(VehicleList& list, CoordinateColumns coordinates,
        .candidates = {"csv"}});
 }
 
+bool is_orientation_value(std::string_view text) {
+  return find_is_horizontal(std::string(text)).has_value();
+}
+
 // True for a line above `header` that has a car's numbers, unlike a title.
 bool is_leading_car_row(std::string_view line, std::string_view header) {
   const std::vector<std::string_view> parts = split_leading_line(line);
-  const bool has_orientation = std::ranges::any_of(parts, [](std::string_view part) {
-    return find_is_horizontal(std::string(part)).has_value();
-  });
+  const bool has_orientation = std::ranges::any_of(parts, is_orientation_value);
   const auto is_coordinate = [](std::string_view part) {
     const std::int64_t value = parse_csv_integer(part).value_or(-1);
     return value >= 0 && value <= kMaxBoardSide;
@@ -242,7 +244,7 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
                                const ReadOptions& options) {
   const auto header = std::ranges::find_if(lines, is_car_list_header, &TextLine::text);
   const std::size_t header_index = header == lines.end() ? 0 : header - lines.begin();
-  const CsvTable table(lines.subspan(header_index), kOrientationColumn);
+  const CsvTable table(lines.subspan(header_index), kOrientationColumn, is_orientation_value);
   const CarColumns columns = find_car_columns(table);
   for (const TextLine& line : lines.first(header_index)) {
     if (is_leading_car_row(line.text, lines[header_index].text)) throw make_leading_row_error(line);

@@ -8,6 +8,7 @@
 #include <charconv>
 #include <cmath>
 #include <memory>
+#include <ranges>
 #include <utility>
 
 namespace neroli {
@@ -21,6 +22,8 @@ struct CsvDocument {
   CsvRecord open_record{};
   TextPosition position{};
   std::optional<TextPosition> field_position{};  // Set from a field's first byte to its end.
+  std::optional<int> record_first_line{};        // Set from a record's first byte to its end.
+  std::vector<std::pair<int, int>> multiline_ranges{};  // The first and last line of such records.
   bool is_valid = true;
 };
 
@@ -37,6 +40,9 @@ void finish_csv_field(void* data, std::size_t size, void* context) {
 void finish_csv_record(int /*terminator*/, void* context) {
   auto& document = *static_cast<CsvDocument*>(context);
   CsvRecord record = std::exchange(document.open_record, {});
+  const int last_line = document.position.line;
+  const int first_line = std::exchange(document.record_first_line, {}).value_or(last_line);
+  if (first_line < last_line) document.multiline_ranges.emplace_back(first_line, last_line);
   if (std::ranges::all_of(record, &std::string::empty, &CsvField::text)) return;
   document.records.push_back(std::move(record));
 }
@@ -51,8 +57,9 @@ CsvDocument parse_csv(std::string_view text, char separator, int line_number) {
   CsvDocument document{.position = {.line = line_number}};
   while (!text.empty() && document.is_valid) {
     const std::string_view unit = text.substr(0, text.starts_with("\r\n") ? 2 : 1);
-    if (!document.field_position && !trim_whitespace(unit).empty() && unit != "\"") {
-      document.field_position = document.position;
+    if (!trim_whitespace(unit).empty()) {
+      if (!document.record_first_line) document.record_first_line = document.position.line;
+      if (!document.field_position && unit != "\"") document.field_position = document.position;
     }
     document.is_valid = csv_parse(&parser, unit.data(), unit.size(), finish_csv_field,
                                   finish_csv_record, &document) == unit.size();
@@ -93,6 +100,22 @@ std::optional<char> find_separator(std::string_view line, ColumnNames names) {
   return best_separator;
 }
 
+// True if `line`, with its quotes taken literally, has all columns or a ditto mark, and a key
+// value. That can be after `key_index`, since a quoted separator shifts the columns.
+bool can_be_whole_row(std::string_view line, char separator, std::size_t column_count,
+                      std::size_t key_index, KeyPredicate is_key_value) {
+  std::size_t field_count = 0;
+  bool has_key_value = false;
+  bool has_ditto_mark = false;
+  for (const auto part : std::views::split(line, separator)) {
+    const std::string_view field = trim_whitespace({part.begin(), part.end()});
+    has_ditto_mark |= field == "\"";
+    if (field_count++ >= key_index)
+      has_key_value |= std::ranges::any_of(split_fields(field, "\""), is_key_value);
+  }
+  return has_key_value && (has_ditto_mark || field_count >= column_count);
+}
+
 }  // namespace
 
 std::optional<std::int64_t> parse_csv_integer(std::string_view text) {
@@ -123,7 +146,8 @@ PuzzleError make_leading_row_error(const TextLine& line) {
                            {.line = line.number});
 }
 
-CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column) {
+CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
+                   KeyPredicate is_key_value) {
   const std::string_view text(lines.front().text.begin(), lines.back().text.end());
   const char separator = find_separator(lines.front().text, key_column).value_or(',');
   CsvDocument document = parse_csv(text, separator, lines.front().number);
@@ -141,6 +165,21 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column) {
     throw add_text_position(
         {"", fmt::format("the header has more than {} columns", kMaxCsvColumnCount)},
         header_.back().position);
+  }
+  const std::vector<std::size_t> key_indices = list_matching_columns(header_, key_column);
+  if (key_indices.empty()) return;
+  const auto is_row = [&](const TextLine& line) {
+    return can_be_whole_row(line.text, separator, header_.size(), key_indices[0], is_key_value);
+  };
+  for (const auto& [first_line, last_line] : document.multiline_ranges) {
+    const auto begin = std::ranges::lower_bound(lines, first_line, {}, &TextLine::number);
+    const auto end = std::ranges::upper_bound(lines, last_line, {}, &TextLine::number);
+    if (std::count_if(begin, end, is_row) < 2) continue;
+    throw add_text_position(
+        {"", fmt::format("a quote merges the rows up to line {} into one; write the value in "
+                         "place of a ditto mark, and a literal quote as \"\"\"\"",
+                         last_line)},
+        {.line = first_line});
   }
 }
 

@@ -22,6 +22,9 @@ using CsvRecord = std::vector<CsvField>;
 // The alternative names of one column: in lower case, without spaces, "_" and "-".
 using ColumnNames = std::initializer_list<std::string_view>;
 
+// True if its argument can be a value of the key column.
+using KeyPredicate = bool (*)(std::string_view);
+
 // Like parse_integer, but also accepts 3.0, 3,00 and 3E+00, as spreadsheets write them.
 std::optional<std::int64_t> parse_csv_integer(std::string_view text);
 
@@ -39,8 +42,12 @@ PuzzleError make_leading_row_error(const TextLine& line);
 // the key column in the header. All members throw PuzzleError.
 class CsvTable {
  public:
-  // `lines` are consecutive results of split_lines, and the first one is the header.
-  CsvTable(std::span<const TextLine> lines, ColumnNames key_column);
+  // `lines` are consecutive results of split_lines, and the first one is the header. Rejects a
+  // record of which several lines have a key value: stray quotes, such as ditto marks, have merged
+  // rows.
+  CsvTable(std::span<const TextLine> lines, ColumnNames key_column, KeyPredicate is_key_value);
+
+  [[nodiscard]] const CsvRecord& get_header() const { return header_; }
 
   // Both return the index of the first of `names` that the header has. It must have it only once.
   [[nodiscard]] std::optional<std::size_t> find_column(ColumnNames names) const;

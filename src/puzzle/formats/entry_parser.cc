@@ -178,8 +178,9 @@ class EntryParser {
   void add_car_lines() {
     const auto lots = split_car_lines(lines_);
     for (const std::span<const TextLine> lot : lots) {
-      add_entry(make_pack_entry(lot.front().number, lots.size()),
-                [&] { return ImportedPuzzle{.definition = import_car_lines(lot, options_)}; });
+      add_entry(make_pack_entry(lot.front().number, lots.size()), [&] {
+        return ImportedPuzzle{.definition = import_car_lines(lot, file_entry_.name, options_)};
+      });
     }
   }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 #include <utility>
 
 namespace neroli {
@@ -120,6 +121,29 @@ bool can_be_title_or_row(std::string_view line, std::span<const TextLine> rows) 
          !has_repeated_cell;
 }
 
+// True if `line` is as wide as the `rows` below it, but is letters and then a number, such as
+// "LOT-01". No piece continues below it, and the labels there do not mix letters and digits.
+bool can_be_numbered_title(std::string_view line, std::span<const TextLine> rows) {
+  static const std::regex title_pattern(R"(([A-Za-z])(?!\1)[A-Za-z]+[-_.#]?0*[1-9]\d*)");
+  if (rows.size() < 2 || line.size() > kMaxBoardSide ||
+      !std::regex_match(line.begin(), line.end(), title_pattern)) {
+    return false;
+  }
+  const std::string_view next_row = trim_whitespace(rows.front().text);
+  if (line.size() != next_row.size()) return false;
+  for (std::size_t index = 0; index < line.size(); ++index) {
+    if (line[index] == next_row[index] && is_piece_label(line.substr(index, 1))) return false;
+  }
+  const auto has_label_in = [rows](std::string_view labels) {
+    return std::ranges::any_of(rows, [labels](const TextLine& row) {
+      return row.text.find_first_of(labels) != std::string_view::npos;
+    });
+  };
+  return !has_label_in("123456789") ||
+         !(has_label_in("ABCDEFGHIJKLMNOPQRSTUVWXYZ") ||
+           std::ranges::any_of(rows, has_lower_case_label, &TextLine::text));
+}
+
 // A title has a word, and cannot be a row like the `rows` below it, or a mistyped one.
 bool is_title(std::string_view line, std::span<const TextLine> rows) {
   if (rows.size() < 2 || !has_word(line)) return false;
@@ -150,7 +174,10 @@ void remove_title(GridDrawing& drawing, const ReadOptions& options) {
   const std::string_view line = trim_whitespace(drawing.rows.front().text);
   const std::span<const TextLine> rows = std::span(drawing.rows).subspan(1);
   if (!is_title(line, rows)) {
-    if (options.format == PuzzleFormat::kGrid || !can_be_title_or_row(line, rows)) return;
+    if (options.format == PuzzleFormat::kGrid ||
+        !(can_be_title_or_row(line, rows) || can_be_numbered_title(line, rows))) {
+      return;
+    }
     throw make_first_line_error("title");
   }
   const RowCells words = split_fields(line, " \t#/:");

@@ -59,7 +59,8 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
 bool begins_with_car_lines(std::span<const TextLine> lines);
 // Returns the lines of each puzzle.
 std::vector<std::span<const TextLine>> split_car_lines(std::span<const TextLine> lines);
-PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const ReadOptions& options);
+PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const std::string& file_stem,
+                                  const ReadOptions& options);
 
 // JimSlide configurations: jimslide.cc.
 
