@@ -13,11 +13,8 @@
 #include "cli/commands/commands.h"
 #include "cli/commands/job_support.h"
 #include "cli/files.h"
-#include "cli/launch/launch_settings.h"
 #include "cli/terminal.h"
 #include "jobs/job_record.h"
-#include "node/api_tokens.h"
-#include "node/cluster_config.h"
 
 namespace neroli::cli {
 namespace {
@@ -67,21 +64,6 @@ void require_no_backup_records(const std::string& path) {
   } catch (const InputError& error) {
     throw InputError(fmt::format("the cluster has no job, but {}; remove that file to replace it",
                                  error.what()));
-  }
-}
-
-// Throws InputError if options.path is the cluster's configuration or one of its credentials.
-void require_no_cluster_file(const Options& options) {
-  const std::filesystem::path config_file = options.config_file;
-  const ClusterConfig config = load_cluster_config(config_file);
-  for (const std::filesystem::path& path :
-       {config_file, config_file.parent_path() / kLaunchSettingsFileName, config.secret_file,
-        config.token_file, get_client_tokens_path(config), config.http_certificate_file,
-        config.http_key_file, config.http_ca_file}) {
-    if (std::error_code error; equivalent(path, options.path, error)) {
-      throw InputError(
-          fmt::format("the backup would replace the cluster's file {}", path.string()));
-    }
   }
 }
 
@@ -135,7 +117,7 @@ void import_large_record(const Options& options, const Json& line, ImportTally& 
 
 ExitStatus run_export(const Options& options) {
   client::JobClient client = connect_to_cluster(options);
-  require_no_cluster_file(options);
+  check_output_is_no_input(options, options.path);
   std::size_t record_count = 0;
   const auto write_backup = [&](const ByteSink& write_bytes) {
     BackupWriter backup(write_bytes);

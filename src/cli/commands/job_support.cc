@@ -12,8 +12,10 @@
 
 #include "base/errors.h"
 #include "cli/cluster_access.h"
+#include "cli/launch/launch_settings.h"
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
+#include "node/api_tokens.h"
 #include "puzzle/formats/native_format.h"
 
 namespace neroli::cli {
@@ -35,6 +37,25 @@ std::string derive_entry_key(const std::string& key, std::size_t index) {
   std::string entry_key = fmt::format("{}:{}", key, index);
   if (entry_key.size() <= kMaxKeySize || key.size() > kMaxKeySize) return entry_key;
   return to_string(boost::uuids::name_generator_sha1(boost::uuids::ns::oid())(entry_key));
+}
+
+// Returns the configuration and the credentials of the cluster of `config_file`, which can be
+// empty.
+std::vector<std::filesystem::path> list_cluster_files(const std::filesystem::path& config_file) {
+  if (config_file.empty()) return {};
+  try {
+    const ClusterConfig config = load_cluster_config(config_file);
+    return {config_file,
+            config_file.parent_path() / kLaunchSettingsFileName,
+            config.secret_file,
+            config.token_file,
+            get_client_tokens_path(config),
+            config.http_certificate_file,
+            config.http_key_file,
+            config.http_ca_file};
+  } catch (const InputError&) {
+    return {config_file};  // A command that needs the cluster reports the error when it connects.
+  }
 }
 
 }  // namespace
@@ -93,9 +114,9 @@ void check_output_is_no_input(const Options& options, const std::filesystem::pat
   std::error_code error;
   const std::filesystem::path resolved_path =
       std::filesystem::weakly_canonical(std::filesystem::absolute(output_path), error);
-  std::vector<std::filesystem::path> inputs(options.paths.begin(), options.paths.end());
-  inputs.insert(inputs.end(),
-                {options.result_path, options.pdf_options.font_file, options.config_file});
+  std::vector<std::filesystem::path> inputs = list_cluster_files(options.config_file);
+  inputs.insert(inputs.end(), options.paths.begin(), options.paths.end());
+  inputs.insert(inputs.end(), {options.result_path, options.pdf_options.font_file});
   for (const std::filesystem::path& input : inputs) {
     if (!is_input_file(input, resolved_path)) continue;
     throw InputError(fmt::format("the output {} is also an input", output_path.string()));
