@@ -91,6 +91,8 @@ TEST(AmbiguousGridTest, TakesNoNumberedTitleForARow) {
        {"LOT-01" + lot, "No.123" + lot, "Lot_01" + lot, std::string("Lv-1\nABBC\nABBC\nD..E")}) {
     EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
   }
+  EXPECT_THAT(parse_error("Lv-1\n\nABBC\nABBC\nD..E", {.kind = PuzzleKind::kSliding}),
+              HasSubstr("can be the title or a row"));
   for (const char* text : {"AB12\nAB..\nC..D", "AB12\nC3..\nC..D", "AA12\nBC..\nB..D"}) {
     EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
   }

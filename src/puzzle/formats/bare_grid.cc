@@ -443,6 +443,9 @@ std::vector<LineBlock> split_grids(LineBlock lines, const ReadOptions& options) 
       check_no_merged_pack(lines, blocks, options);
     return {lines};
   }
+  // A single line above a blank one can be an ambiguous title, which is no puzzle of a pack.
+  if (blocks.size() > 1 && blocks[0].size() == 1)
+    check_unambiguous_title(lines.first(1 + blocks[1].size()), options);
   if (can_have_goal) {
     throw PuzzleError(
         {.message = "the second grid can be a goal or another puzzle; for a goal use the TOML keys "

@@ -399,6 +399,11 @@ bool has_only_drawing_characters(std::string_view line) {
   });
 }
 
+void check_unambiguous_title(std::span<const TextLine> lines, const ReadOptions& options) {
+  GridDrawing drawing{.rows = {lines.begin(), lines.end()}};
+  remove_title(drawing, options);
+}
+
 GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& options) {
   GridDrawing drawing{.rows = {lines.begin(), lines.end()}};
   if (lines.size() > std::size_t{2} * kMaxBoardSide) return drawing;
