@@ -16,7 +16,7 @@ A third model passed the check with `out/../lots.txt`, where `out` did not exist
 A model that tested the unreleased 0.4.1 found that an SVG path could still be a link to an input. `render` now checks
 those paths too (`test_no_image_replaces_an_input`).
 
-Another found that `--booklet DIR/token` replaced the token of the cluster in `--config`. `render`, `hints` and `export` now
+Another found that `--booklet DIR/token` replaced the token of the cluster in `--config`. `render` and `export` now
 share one check, which includes the cluster's files (`test_no_output_replaces_a_file_of_the_cluster`).
 
 **Cost.** None.

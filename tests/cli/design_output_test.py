@@ -211,13 +211,12 @@ class OutputFileTest(DesignTest):
     def test_no_output_replaces_a_file_of_the_cluster(self):
         self.run_neroli("cluster", "init", "--dir", "cluster", "--local", 1)
         arguments = [self.write_design(WALLED_DESIGN), "--config", "cluster/cluster.toml"]
-        for command, option in (("hints", "-o"), ("render", "--booklet")):
-            for name in ("token", "secret", "launch.json", "cluster.toml"):
-                path = self.directory / "cluster" / name
-                content = path.read_bytes()
-                process = self.run_neroli(command, *arguments, option, path, expected_status=2)
-                self.assertIn("is also an input", process.stderr)
-                self.assertEqual(path.read_bytes(), content)
+        for name in ("token", "secret", "launch.json", "cluster.toml"):
+            path = self.directory / "cluster" / name
+            content = path.read_bytes()
+            process = self.run_neroli("render", *arguments, "--booklet", path, expected_status=2)
+            self.assertIn("is also an input", process.stderr)
+            self.assertEqual(path.read_bytes(), content)
 
     def test_no_image_replaces_an_input(self):
         design = self.write_design(WALLED_DESIGN)

@@ -77,6 +77,8 @@ DesignOptimizer::Evaluation DesignOptimizer::evaluate_design(Puzzle puzzle) {
       Key key = select_key(search, random_());
       if (!key.empty()) starts.push_back({search.get_depth(), std::move(key)});
     }
+    // A search that a limit has ended lacks the hardest starts.
+    if (search.get_state() != LocalSearchState::kComplete) starts.clear();
     work_count_ += search.get_position_count() + (kWorkPerDepth * search.get_depth());
   }
   return {std::move(puzzle), space, std::move(starts)};

@@ -63,5 +63,26 @@ TEST(DesignOptimizerTest, KeepsTheIdenticalPiecesOfTheDesign) {
   }
 }
 
+TEST(DesignOptimizerTest, ReportsNoMoveCountBelowTheHardestAtAMemoryLimit) {
+  // The search from the goals needs more memory than the search from the start.
+  const Puzzle design = resolve_puzzle({.metric = Metric::kSlide,
+                                        .start = "AB...\nCD...\n.....\n.....\n.....",
+                                        .goals = {"AB...\n.....\n.....\n.....\n....."},
+                                        .distinct = true})
+                            .puzzle;
+  const std::uint64_t expected_moves = DesignOptimizer(design, 1, {}).get_move_count();
+  ASSERT_GT(expected_moves, 0U);
+  // Finds the least limit at which the design has a start.
+  std::uint64_t insufficient_bytes = 0;
+  std::uint64_t sufficient_bytes = std::uint64_t{8} << 20U;
+  while (sufficient_bytes - insufficient_bytes > 100'000) {
+    const std::uint64_t limit = (insufficient_bytes + sufficient_bytes) / 2;
+    const std::uint64_t move_count =
+        DesignOptimizer(design, 1, {.memory_accountant = MemoryAccountant(limit)}).get_move_count();
+    EXPECT_TRUE(move_count == 0 || move_count == expected_moves) << limit << ": " << move_count;
+    (move_count == 0 ? insufficient_bytes : sufficient_bytes) = limit;
+  }
+}
+
 }  // namespace
 }  // namespace neroli
