@@ -24,6 +24,7 @@ add_known_bug(copy_before_upgrade timing "complete job gets status=404" copy_bef
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
 add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job_delay.py)
 add_known_bug(size_class_delay timing "small job is queued" size_class_delay.py)
+add_known_bug(up_after_service deterministic "is_job_listed=False" up_after_service.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 
