@@ -11,12 +11,12 @@ Each of these has its original limits. The simulated ones fail as soon as the be
 | --- | --- | --- |
 | `ReplayTest.WipesThatInterruptEveryReplayDoNotRestartTheSearch` | Under 40% repeated, no restart | 71% repeated, one restart at depth 0 |
 | `ReplayTest.FullDisksCostOnlyTheWorkOfTheirNodes` | No checkpoint is confirmed | 5 are: `schedule_snapshot` ignores failed copies |
-| `PlannedStopTest.MemberStopsSoonWhileTheDiskOfTheDriverHangs` | 15 s | 31 s; [since fixed](bug-stop-during-driver-fault.md) |
+| `PlannedStopTest.MemberStopsSoonWhileTheDiskOfTheDriverHangs` | 15 s | 31 s, within the documented 60 s |
 | `faults_large_convert-worker_256_mib` | The search converts to matrices | It keeps positions |
 
 The third replaces the overlap of SIGTERM and other faults in `random`, which depends on timing.
-On real processes, a member stops within that limit during seven kinds of fault of the driver, but not always
-if the driver stalls (`faults_stop-during-*`).
+On real processes, a member stops within that limit during six kinds of fault of the driver, but not always
+if the driver stalls or its disk hangs (`faults_stop-during-*`).
 
 ## Restored checks that pass
 

@@ -69,7 +69,6 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool may_need_leavers = false;         // Until the round after the replay has ended.
     std::function<void()> continue_on_share;
     std::size_t roster_size = 1;
-    std::optional<TimePoint> next_stop_notice_time = std::nullopt;
     bool has_failed = false;
   };
 
@@ -113,8 +112,6 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void handle_representation_error(const std::string& error);
   void restart_search();
   void start_trace();
-  // Lets a member that blocks the attempt detect its hung disk sooner, because a stop waits.
-  void send_stop_notice();
   void apply_response(const FailureResponse& response);
   void resign_job(bool is_planned);
   void recover_from_failure(const wire::Failure& failure);

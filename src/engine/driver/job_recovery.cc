@@ -108,28 +108,12 @@ bool JobDriver::handle_leave(NodeId node_id) {
     }
     request_handover();
   }
-  if (attempt_->stall_detector) send_stop_notice();
   // A handover does not wait for a share.
   if (const auto action = std::exchange(attempt_->continue_on_share, nullptr)) {
     waiting_reason_.clear();
     action();
   }
   return waiting_reason_.empty();
-}
-
-void JobDriver::send_stop_notice() {
-  // Most handovers end before the first notice. The members check their disks once a second.
-  constexpr Duration kFirstNoticeDelay = std::chrono::seconds(2);
-  constexpr Duration kNoticeInterval = std::chrono::milliseconds(500);
-  const TimePoint now = environment_.clock->get_time();
-  std::optional<TimePoint>& notice_time = attempt_->next_stop_notice_time;
-  if (!notice_time) notice_time = now + kFirstNoticeDelay;
-  if (now < *notice_time) return;
-  notice_time = now + kNoticeInterval;
-  wire::SearchCall call;
-  call.set_job_id(request_.job_id);
-  call.mutable_stop_notice()->set_attempt_id(attempt_->id);
-  node_.call_nodes(call, list_member_node_ids(state_), [](const GatherReplies& /*replies*/) {});
 }
 
 bool JobDriver::declines_to_drive(const MemberSelection& selection) {

@@ -119,11 +119,6 @@ bool AttemptMember::is_active() const {
           environment_.clock->get_time() - activity_time_ < node_.tuning.stall_timeout);
 }
 
-bool AttemptMember::is_blocked() const {
-  return phase_ != Phase::kFailed && (running_work_count_ > 0 || unspilled_bytes_ > 0) &&
-         environment_.clock->get_time() - activity_time_ >= node_.tuning.stall_timeout / 2;
-}
-
 void AttemptMember::receive_frame(NodeId sender, Frame frame) {
   const FrameKind kind = frame.trailer.kind;
   if (phase_ == Phase::kFailed && kind != FrameKind::kFailure) {

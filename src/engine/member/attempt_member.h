@@ -80,10 +80,6 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // finished a task or received a round's frame within stall_timeout.
   [[nodiscard]] bool is_active() const;
 
-  // Returns true if this member waits for a task or a spill, and has neither finished a task nor
-  // received a round's frame within half of stall_timeout.
-  [[nodiscard]] bool is_blocked() const;
-
   // Returns true if this member may yet add log entries of `step`.
   [[nodiscard]] bool is_before_step_end(std::uint64_t step) const {
     return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;

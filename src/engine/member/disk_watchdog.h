@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <utility>
 
 #include "runtime/environment.h"
 
@@ -27,16 +26,8 @@ class DiskWatchdog {
     blocked_check_count_ =
         operation_id != 0 && operation_id == operation_id_ ? blocked_check_count_ + 1 : 0;
     operation_id_ = operation_id;
-    if (std::exchange(is_timeout_shortened_, false)) {
-      max_check_count_ = kShortHungCheckCount;
-    } else if (!is_hung()) {
-      max_check_count_ = kHungCheckCount;
-    }
     return is_hung() && !was_hung;
   }
-
-  // Applies to the next check_progress, and until the end of a hang that it detects.
-  void shorten_timeout() { is_timeout_shortened_ = true; }
 
   // Makes the file thread owe a completion.
   void start_probe() {
@@ -50,12 +41,11 @@ class DiskWatchdog {
   }
 
   [[nodiscard]] bool is_hung() const {
-    return stalled_check_count_ >= max_check_count_ || blocked_check_count_ >= max_check_count_;
+    return stalled_check_count_ >= kHungCheckCount || blocked_check_count_ >= kHungCheckCount;
   }
 
  private:
   static constexpr std::uint64_t kHungCheckCount = 15;
-  static constexpr std::uint64_t kShortHungCheckCount = 6;
 
   Executor& file_executor_;
   const FileSystem& file_system_;
@@ -64,8 +54,6 @@ class DiskWatchdog {
   bool is_probing_ = false;
   std::uint64_t operation_id_ = 0;
   std::uint64_t blocked_check_count_ = 0;
-  std::uint64_t max_check_count_ = kHungCheckCount;
-  bool is_timeout_shortened_ = false;
 };
 
 }  // namespace neroli

@@ -321,10 +321,6 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
     answer_invite(origin, call, reply);
   } else if (call.has_leave()) {
     reply(handle_leave_(call.job_id(), origin).SerializeAsString());
-  } else if (call.has_stop_notice()) {
-    const auto member = members_.find(call.stop_notice().attempt_id());
-    if (member != members_.end() && member->second->is_blocked()) disk_watchdog_.shorten_timeout();
-    reply({});
   } else if (call.has_find_keys()) {
     find_keys(call, reply);
   } else if (call.has_query_activity()) {
