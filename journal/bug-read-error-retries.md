@@ -8,10 +8,17 @@ its healthy driver resigned.
 **Cause.** A failed lookup or copy removed the entries of one file, and counted against no node. The replay wrote them to the same disk
 again, and that node went on accepting copies.
 
-**Fix.** A node counts its read errors for each job. From the second on, it has a storage failure, as with a full disk: it
-leaves the search at the next attempt, lists no entry of its files, and refuses copies. Such errors no longer make the driver resign.
+**Fix.** A node reports two read errors of a job within 10 minutes in its reply to an invitation. If another ready node can do the
+work, the driver repeats the invitation, and that node leaves the search, lists no entry of its files, and refuses copies.
+The driver decides anew in each attempt. Such errors no longer make it resign.
 
-**Cost.** One field in the wire protocol. Two passing read errors keep a node out of that job, and fail a job on a single node.
+**Failed attempt.** The second read error first counted as a storage failure, for the rest of the job. A model found that four transient errors then
+failed the job of a single node, and that two on each of three nodes paused it for 30 s.
+
+**Cost.** Three fields in the wire protocol, and one more invitation per attempt while a node is left out.
 A disk that returns wrong bytes without an error still loses one file per attempt: after a power loss, all nodes can have several damaged files.
 
-**Tests.** `RecoveryTest.ReadErrorsOfOneNodeCostAtMostTwoRecoveries` and `JobFailsWhenNoDiskIsReadable`.
+**Still open.** As in 0.4.0, one read error during a replay is a storage failure. If every node has one, the job pauses for 30 s, or fails on a single node.
+
+**Tests.** `RecoveryTest.ReadErrorsOfOneNodeCostAtMostTwoRecoveries`, `TransientReadErrorsOnEveryNodeNeitherFailNorPauseTheJob` and
+`JobFailsWhenNoDiskIsReadable`.

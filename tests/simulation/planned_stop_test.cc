@@ -72,6 +72,38 @@ TEST(PlannedStopTest, ForcedMatricesWaitForTheOnlyNodeThatCanHoldThem) {
   }
 }
 
+TEST(PlannedStopTest, MatricesResumeSoonAfterARestartOfTheOnlyLargeNode) {
+  LargeJob job(create_unequal_scenario({1, 2}), get_large_job_puzzle());
+  job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+  job.wait_for_depth(0, kFaultDepth);
+  terminate_nodes(job, {0});
+  Simulator& simulator = job.cluster.simulator;
+  simulator.run_for(3s);
+  simulator.start_node(0);
+  const Duration start_time = simulator.get_time();
+  job.wait_for_depth(1, kFaultDepth + 5);
+  EXPECT_LT((simulator.get_time() - start_time) / 1s, 15);
+}
+
+TEST(PlannedStopTest, SmallNodeStopsAtOnceWhileMatricesWaitForALargeOne) {
+  for (const auto kind : {RepresentationKind::kMatrices, RepresentationKind::kAuto}) {
+    SCOPED_TRACE(testing::Message() << "representation=" << static_cast<int>(kind));
+    Scenario scenario = create_long_job_scenario(5, 1);
+    for (const NodeId node_id : {1, 2, 3, 4}) scenario.memory_capacities[node_id] = 100'000;
+    scenario.tuning.conversion_depth = 2;
+    LargeJob job(scenario, get_large_job_puzzle());
+    job.submit_job(0, {.representation = kind});
+    job.wait_for_depth(0, 2 * kFaultDepth);
+    // The small nodes forget their storage failures of the conversion.
+    for (const NodeId node_id : {1, 2, 3, 4}) restart_node_gracefully(job, node_id);
+    job.cluster.simulator.crash_node(0);
+    job.wait_for_job(1, [](const Job& waiting) {
+      return waiting.waiting_reason.find("waits for a larger node") != std::string::npos;
+    });
+    EXPECT_LT(terminate_nodes(job, {2}) / 1s, 3);
+  }
+}
+
 TEST(PlannedStopTest, AutoFallsBackOnlyIfTheOnlyLargeNodeStaysDown) {
   for (const bool is_planned : {true, false}) {
     for (const bool is_restarted : {true, false}) {

@@ -66,6 +66,19 @@ TEST(RecoveryTest, ReadErrorsOfOneNodeCostAtMostTwoRecoveries) {
   }
 }
 
+TEST(RecoveryTest, TransientReadErrorsOnEveryNodeNeitherFailNorPauseTheJob) {
+  // Only the solution trace reads the disks.
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.min_checkpoint_interval = 1h;
+  scenario.tuning.snapshot_interval = 1h;
+  RunningJob job(scenario);
+  for (const NodeId node_id : {0, 1, 2}) job.simulator.get_disk(node_id).set_read_failing(true);
+  job.simulator.run_until([&] { return job.count_probes("engine.recovery") >= 3; }, 30min);
+  for (const NodeId node_id : {0, 1, 2}) job.simulator.get_disk(node_id).set_read_failing(false);
+  EXPECT_GE(job.verify_result(0).recoveries, 3);
+  EXPECT_EQ(job.count_probes("engine.wait_for_capacity"), 0);
+}
+
 TEST(RecoveryTest, JobFailsWhenNoDiskIsReadable) {
   for (const std::size_t node_count : {1, 3}) {
     SCOPED_TRACE(testing::Message() << "node_count=" << node_count);

@@ -72,6 +72,7 @@ void JobDriver::begin_attempt(bool is_recovery) {
   invite.set_driver_capacity_bytes(
       std::max(invite.driver_capacity_bytes(), max_node_capacity_bytes_));
   invite.set_retries_storage(std::exchange(is_waiting_for_storage_, false));
+  invite.set_excludes_unreadable_disks(std::exchange(excludes_unreadable_disks_, false));
   attempt_->omits_outputs = state_.suspension() == wire::SUSPENSION_COMPLETE;
   invite.set_omits_outputs(attempt_->omits_outputs);
   state_.clear_suspension();

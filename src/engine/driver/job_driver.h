@@ -84,14 +84,20 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void begin_attempt(bool is_recovery);
   void end_attempt();
   void plan_resumption(MemberSelection selection);
+  // Excludes the nodes with unreadable disks only while another node can do their work. Returns
+  // true if the invitation is therefore repeated.
+  bool update_disk_exclusion(const RecoveryInput& input);
   // Returns true if another node should drive, or none can.
-  bool declines_to_drive(const MemberSelection& selection);
+  bool declines_to_drive(const RecoveryInput& input, std::size_t unreachable_count);
   // Returns true if a node with more memory can have chosen the representation, and the invitation
   // must therefore be repeated.
   bool raise_node_capacity(const InviteReplies& replies);
   // Returns true if a selected member cannot hold the matrices of the newest state, and the job is
-  // therefore handed over or the invitation repeated.
+  // therefore handed over or waits, or the invitation is repeated.
   bool reject_small_members(const RecoveryInput& input);
+  // For a driver that cannot hold the matrices. Returns false once `auto` should fall back. A job
+  // that forces them ends as unrepresentable, which lets RunningJob pass it on, wait or fail.
+  bool wait_for_larger_node(const RecoveryInput& input, bool is_larger_node_stopping);
   void resume_search(RecoveryPlan plan);
   void start_at_depth_zero(std::uint64_t epoch);
   void start_replay(const wire::Join& join);
@@ -142,6 +148,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   std::string waiting_reason_;
   FailurePolicy failure_policy_;
   bool is_waiting_for_storage_ = false;
+  bool excludes_unreadable_disks_ = false;  // In the next attempt only.
   bool is_waiting_for_tables_ = false;
   bool is_unrepresentable_ = false;
   std::uint64_t max_node_capacity_bytes_ = 0;  // Only known to a driver that succeeds another.
@@ -149,6 +156,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   bool is_every_node_leaving_ = false;
   std::optional<TimePoint> outage_start_time_;  // Until the next attempt's members start.
   TimePoint recovery_time_ = TimePoint::min();  // When they last did.
+  std::optional<TimePoint> fallback_time_;      // When `auto` stops waiting for a larger node.
   std::unique_ptr<Timer> timer_;
 };
 

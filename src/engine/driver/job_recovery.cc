@@ -17,6 +17,7 @@ namespace {
 // With fewer members, an attempt costs less than waiting.
 constexpr int kMinBurstMemberCount = 16;
 constexpr Duration kMaxBurstDuration = std::chrono::seconds(10);
+constexpr Duration kMaxFallbackDelay = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -116,23 +117,40 @@ bool JobDriver::handle_leave(NodeId node_id) {
   return waiting_reason_.empty();
 }
 
-bool JobDriver::declines_to_drive(const MemberSelection& selection) {
-  const wire::InviteReply& own_reply = selection.replies.at(environment_.node_id);
+bool JobDriver::update_disk_exclusion(const RecoveryInput& input) {
+  const auto is_unreadable = [](const auto& entry) { return entry.second.is_disk_unreadable(); };
+  const std::uint64_t min_capacity_bytes = find_newest_state(input).min_capacity_bytes();
+  const auto can_do_work = [&](const auto& entry) {
+    const auto& [node_id, reply] = entry;
+    return !reply.is_disk_unreadable() && !reply.is_leaving() &&
+           reply.capacity_bytes() >= min_capacity_bytes &&
+           node_id < environment_.get_node_count() && host_.is_node_ready(node_id);
+  };
+  const bool excludes = std::ranges::any_of(input.replies, is_unreadable) &&
+                        std::ranges::any_of(input.replies, can_do_work);
+  if (excludes == attempt_->member->get_invite().excludes_unreadable_disks()) return false;
+  if (excludes) record_probe("engine.unreadable_disk");
+  excludes_unreadable_disks_ = excludes;
+  schedule_recovery({});
+  return true;
+}
+
+bool JobDriver::declines_to_drive(const RecoveryInput& input, std::size_t unreachable_count) {
+  const wire::InviteReply& own_reply = input.replies.at(environment_.node_id);
   const bool hands_over =
-      has_successor(selection.replies, environment_.node_id, environment_.get_node_count());
+      has_successor(input.replies, environment_.node_id, environment_.get_node_count());
   is_every_node_leaving_ = own_reply.is_stopping() && !hands_over;
   attempt_->is_driver_irreplaceable = own_reply.is_leaving() && !hands_over;
   if (!own_reply.storage_failure().empty()) {
     std::set<NodeId> unready_ids;
-    for (const auto& [node_id, reply] : selection.replies) {
+    for (const auto& [node_id, reply] : input.replies) {
       if (node_id != environment_.node_id && !host_.is_node_ready(node_id))
         unready_ids.insert(node_id);
     }
-    apply_response(
-        respond_to_storage_failure(selection.replies, node_.get_resources(), unready_ids));
+    apply_response(respond_to_storage_failure(input.replies, node_.get_resources(), unready_ids));
   } else if (hands_over) {
     apply_response({.retry_delay = kResignationDelay, .hands_over = true});
-  } else if (is_driver_cut_off(selection.members.size(), selection.unreachable_ids.size())) {
+  } else if (is_driver_cut_off(input.members.size() - input.leaver_count, unreachable_count)) {
     resign_job(/*is_planned=*/false);
   }
   return attempt_->has_failed;
@@ -151,7 +169,7 @@ bool JobDriver::raise_node_capacity(const InviteReplies& replies) {
 }
 
 bool JobDriver::reject_small_members(const RecoveryInput& input) {
-  const std::uint64_t min_capacity_bytes = find_min_capacity(input);
+  const std::uint64_t min_capacity_bytes = find_newest_state(input).min_capacity_bytes();
   const auto is_too_small = [&](NodeId node_id) {
     return input.replies.at(node_id).capacity_bytes() < min_capacity_bytes;
   };
@@ -162,24 +180,51 @@ bool JobDriver::reject_small_members(const RecoveryInput& input) {
     schedule_recovery({});
     return true;
   }
+  bool has_large_node = false;
+  bool has_stopping_large_node = false;
   for (const auto& [node_id, reply] : input.replies) {
-    if (is_too_small(node_id) || reply.is_leaving() || !host_.is_node_ready(node_id)) continue;
-    apply_response({.retry_delay = kResignationDelay, .hands_over = true});
+    if (is_too_small(node_id) || !host_.is_node_ready(node_id)) continue;
+    if (!reply.is_leaving()) {
+      apply_response({.retry_delay = kResignationDelay, .hands_over = true});
+      return true;
+    }
+    (reply.is_stopping() ? has_stopping_large_node : has_large_node) = true;
+  }
+  // A large node that leaves for a fault gets the job if the other nodes fail too.
+  if (has_large_node) return false;
+  // A stopping node first sends its runs. The step after that replay fails on this node.
+  if (has_stopping_large_node && input.replies.at(environment_.node_id).storage_failure().empty())
+    return false;
+  return wait_for_larger_node(input, has_stopping_large_node);
+}
+
+bool JobDriver::wait_for_larger_node(const RecoveryInput& input, bool is_larger_node_stopping) {
+  max_node_capacity_bytes_ = 0;
+  if (request_.options.representation == RepresentationKind::kAuto) {
+    const std::chrono::microseconds search_time(
+        get_sum(find_newest_state(input).counters(), kElapsedMicrosecondCounter));
+    const TimePoint now = environment_.clock->get_time();
+    fallback_time_ =
+        fallback_time_.value_or(now + std::min<Duration>(search_time, kMaxFallbackDelay));
+    if (environment_.get_node_count() == 1 || now >= *fallback_time_) return false;
+  } else if (!is_larger_node_stopping) {
+    // Unlike end_job, this keeps the log, from which a larger node resumes.
+    is_unrepresentable_ = true;
+    stop_job();
+    handle_end_(
+        "no node has the memory for the bit matrices of this search; raise --memory, or submit "
+        "the puzzle with representation=auto");
     return true;
   }
-  // A job that forces matrices must wait for a larger node, rather than fail at this one's limit.
-  if (request_.options.representation == RepresentationKind::kAuto ||
-      max_node_capacity_bytes_ >= min_capacity_bytes)
-    return false;
-  max_node_capacity_bytes_ = min_capacity_bytes;
-  schedule_recovery({});
+  // A stopping node does not wait for a job that has a waiting_reason.
+  apply_response({.retry_delay = tuning_.silence_timeout / 4,
+                  .waiting_reason = "its matrices need more memory than its driver has, and it "
+                                    "waits for a larger node"});
   return true;
 }
 
 void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
-  if (declines_to_drive(selection)) return;
-  if (raise_node_capacity(selection.replies)) return schedule_recovery({});
   selection.members.insert(selection.members.end(), selection.leavers.begin(),
                            selection.leavers.end());
   RecoveryInput input{.replies = std::move(selection.replies),
@@ -191,7 +236,10 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .representation_kind = static_cast<std::uint32_t>(representation_),
                       .is_solution_known = !solution_keys_.empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step()};
-  if (reject_small_members(input)) return;
+  if (update_disk_exclusion(input) || reject_small_members(input) ||
+      declines_to_drive(input, selection.unreachable_ids.size()))
+    return;
+  if (raise_node_capacity(input.replies)) return schedule_recovery({});
   const auto plan = std::make_shared<RecoveryPlan>();
   environment_.compute_executor->submit_short_work(
       [plan, input = std::move(input), node = node_.get_resources()]() mutable {

@@ -114,25 +114,12 @@ void count_recovery(SumList& counters, std::uint32_t earlier_driver_count) {
           std::max<std::uint64_t>(count + 1, earlier_driver_count) - count);
 }
 
-// Returns true if the driver cannot hold the matrices of `state`, and a node that can may return.
-// A leaving node that can hold them is either waiting for this attempt, or has a faulty disk.
-bool awaits_larger_node(const wire::SearchState& state, const RecoveryInput& input,
-                        const NodeResources& node) {
-  return node.memory_accountant.get_capacity_bytes() < state.min_capacity_bytes() &&
-         node.node_count > 1 && std::ranges::none_of(input.replies, [&](const auto& entry) {
-           return entry.second.is_leaving() &&
-                  entry.second.capacity_bytes() >= state.min_capacity_bytes();
-         });
-}
-
 // No node can join during a replay. After a power loss, the others return soon, with their logs.
 // Otherwise they may never return.
 Duration choose_max_delay(const wire::SearchState& state, const RecoveryInput& input,
-                          const NodeResources& node, double replayed_share) {
+                          double replayed_share) {
   const std::chrono::microseconds search_time(
       get_sum(state.counters(), kElapsedMicrosecondCounter));
-  if (awaits_larger_node(state, input, node))
-    return std::min<Duration>(search_time, kMaxPowerLossDelay);
   const auto replay_time = std::chrono::round<Duration>(search_time * replayed_share);
   const std::size_t width = state.width();
   if (have_all_restarted(input.replies) && input.members.size() < width)
@@ -156,7 +143,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
   plan.is_handover = !replays && state.suspension() >= wire::SUSPENSION_BARRIER;
   if (!plan.is_handover) count_recovery(plan.counters, input.earlier_driver_count);
 
-  plan.max_delay = choose_max_delay(state, input, node, plan.replayed_share);
+  plan.max_delay = choose_max_delay(state, input, plan.replayed_share);
   // While failures recur, the next one comes before a restarted node could get ranges. Among few
   // members, it would do more work than they do during this delay.
   constexpr std::size_t kMaxWaitingMemberCount = 3;
@@ -193,9 +180,9 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
 
 }  // namespace
 
-std::uint64_t find_min_capacity(const RecoveryInput& input) {
+const wire::SearchState& find_newest_state(const RecoveryInput& input) {
   const std::vector<const wire::SearchState*> states = list_states(input);
-  return states.empty() ? 0 : states.front()->min_capacity_bytes();
+  return states.empty() ? wire::SearchState::default_instance() : *states.front();
 }
 
 RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node) {

@@ -35,8 +35,8 @@ struct RecoveryPlan {
   Duration max_delay{};
 };
 
-// Returns SearchState.min_capacity_bytes of the newest state, or 0 if there is none.
-std::uint64_t find_min_capacity(const RecoveryInput& input);
+// Returns the newest state of `input`, or an empty one if there is none.
+const wire::SearchState& find_newest_state(const RecoveryInput& input);
 
 // Chooses the newest state whose input the members can restore. Takes time in proportion to the
 // listed entries.

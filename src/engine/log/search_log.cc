@@ -326,13 +326,8 @@ void SearchLog::remove_damaged_entries(const LogEntry& damaged) {
   remove_entries(is_damaged);
 }
 
-void SearchLog::record_read_error(const std::string& detail) {
-  StorageFailures& failures = counters_->storage_failures;
-  ++failures.read_error_count;
-  if (!failures.is_disk_unreadable() || !failures.detail.empty()) return;
-  record_probe("engine.unreadable_disk");
-  failures.detail = detail;
-  ++failures.count;
+void SearchLog::record_read_error() {
+  counters_->read_errors.record_error(environment_.clock->get_time());
 }
 
 void SearchLog::remove_written_entries() {

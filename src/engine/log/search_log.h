@@ -63,8 +63,7 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
 
   // Removes an unreadable entry, and those that follow it in its file.
   void remove_damaged_entries(const LogEntry& damaged);
-  // Counts a failed read. If the disk is then unreadable, the node has a storage failure.
-  void record_read_error(const std::string& detail);
+  void record_read_error();
   void remove_written_entries();
   void remove_kept_snapshots();
   void remove_deferred_entries();

@@ -145,7 +145,7 @@ void AttemptMember::submit_task(std::shared_ptr<const RoundInput> input, RoundTa
 void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failure& failure) {
   const auto* transfer = std::get_if<TransferTask>(&task);
   if (failure.cause() == wire::FAILURE_CAUSE_DISK && transfer != nullptr) {
-    log_.record_read_error(failure.detail());
+    log_.record_read_error();
     log_.remove_all_entries();
   }
   if (failure.cause() != wire::FAILURE_CAUSE_CORRUPT) return;

@@ -284,7 +284,7 @@ void SearchNode::handle_copy_part(NodeId sender, wire::CopyPart part) {
   const std::shared_ptr<MemberJob> job = get_job(part.job_id());
   // A straggler would delay the checkpoints, and the replays that read them.
   if (environment_.clock->get_time() < job->counters->retired_until ||
-      job->counters->storage_failures.is_disk_unreadable())
+      job->counters->is_disk_excluded)
     return refuse_copy(*environment_.network, sender, part);
   job->copy_receiver->handle_part(sender, std::move(part));
 }
@@ -339,22 +339,24 @@ void SearchNode::answer_invite(NodeId origin, const wire::SearchCall& call, cons
   if (origin != resources_.node_id && !accept_invite(call.job_id(), origin, call.invite())) return;
   const MemberJob& job = *get_job(call.job_id());
   StorageFailures& storage = job.counters->storage_failures;
-  if (call.invite().retries_storage()) {
-    storage.detail.clear();
-    storage.read_error_count = 0;
-  }
+  if (call.invite().retries_storage()) storage.detail.clear();
   const auto answer = std::make_shared<wire::InviteReply>();
+  answer->set_is_disk_unreadable(
+      job.counters->read_errors.is_disk_unreadable(environment_.clock->get_time()));
+  const bool is_disk_excluded =
+      answer->is_disk_unreadable() && call.invite().excludes_unreadable_disks();
+  job.counters->is_disk_excluded = is_disk_excluded;
   answer->set_storage_failure(disk_watchdog_.is_hung() ? kHungDiskDetail : storage.detail);
   answer->set_capacity_bytes(resources_.memory_accountant.get_capacity_bytes());
   answer->set_storage_failure_count(storage.count);
   answer->set_is_stopping(is_stopping_);
-  answer->set_is_leaving(is_stopping_ || !answer->storage_failure().empty() ||
+  answer->set_is_leaving(is_stopping_ || !answer->storage_failure().empty() || is_disk_excluded ||
                          environment_.clock->get_time() < job.counters->retired_until ||
                          (!call.invite().lists_entries() && is_reserved_()));
   if (!call.invite().lists_entries() || disk_watchdog_.is_hung())
     return check_links(call.invite(), answer, reply);
 
-  if (storage.is_disk_unreadable()) job.log->remove_written_entries();
+  if (is_disk_excluded) job.log->remove_written_entries();
   // A node that has failed can have taken copies with it.
   job.copy_sender->verify_copies();
   *answer->mutable_counters() = job.counters->totals;
@@ -410,7 +412,7 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
       },
       [answer, unreadable_entries, reply, log = job->log] {
         for (const EntryPointer& entry : *unreadable_entries) log->remove_damaged_entries(*entry);
-        if (!answer->read_error().empty()) log->record_read_error(answer->read_error());
+        if (!answer->read_error().empty()) log->record_read_error();
         reply(answer->SerializeAsString());
       });
 }
