@@ -19,6 +19,7 @@ failed the job of a single node, and that two on each of three nodes paused it f
 A disk that returns wrong bytes without an error still loses one file per attempt: after a power loss, all nodes can have several damaged files.
 
 **Still open.** As in 0.4.0, one read error during a replay is a storage failure. If every node has one, the job pauses for 30 s, or fails on a single node.
+`RecoveryTest.ReadErrorsDuringAReplayDoNotPauseTheJob` is an expected failure.
 
 **Tests.** `RecoveryTest.ReadErrorsOfOneNodeCostAtMostTwoRecoveries`, `TransientReadErrorsOnEveryNodeNeitherFailNorPauseTheJob` and
 `JobFailsWhenNoDiskIsReadable`.

@@ -1,5 +1,6 @@
 // Durations are simulated time, so these tests do not depend on the machine's speed.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -66,17 +67,33 @@ TEST(RecoveryTest, ReadErrorsOfOneNodeCostAtMostTwoRecoveries) {
   }
 }
 
-TEST(RecoveryTest, TransientReadErrorsOnEveryNodeNeitherFailNorPauseTheJob) {
-  // Only the solution trace reads the disks.
-  Scenario scenario = create_long_job_scenario(3, 1);
+// Fails all reads of all nodes for three recoveries. Returns how often the job then has paused.
+std::uint64_t count_pauses_after_read_errors(std::size_t node_count) {
+  // Only the solution trace and the replays read the disks.
+  Scenario scenario = create_long_job_scenario(node_count, 1);
   scenario.tuning.min_checkpoint_interval = 1h;
   scenario.tuning.snapshot_interval = 1h;
   RunningJob job(scenario);
-  for (const NodeId node_id : {0, 1, 2}) job.simulator.get_disk(node_id).set_read_failing(true);
-  job.simulator.run_until([&] { return job.count_probes("engine.recovery") >= 3; }, 30min);
-  for (const NodeId node_id : {0, 1, 2}) job.simulator.get_disk(node_id).set_read_failing(false);
-  EXPECT_GE(job.verify_result(0).recoveries, 3);
-  EXPECT_EQ(job.count_probes("engine.wait_for_capacity"), 0);
+  const auto set_reads_failing = [&](bool is_failing) {
+    for (NodeId node_id = 0; node_id < node_count; ++node_id)
+      job.simulator.get_disk(node_id).set_read_failing(is_failing);
+  };
+  set_reads_failing(true);
+  EXPECT_TRUE(
+      job.simulator.run_until([&] { return job.count_probes("engine.recovery") >= 3; }, 30min));
+  set_reads_failing(false);
+  job.verify_result(0);
+  return job.count_probes("engine.wait_for_capacity");
+}
+
+TEST(RecoveryTest, TransientReadErrorsOnEveryNodeNeitherFailNorPauseTheJob) {
+  EXPECT_EQ(count_pauses_after_read_errors(3), 0);
+}
+
+TEST(RecoveryTest, ReadErrorsDuringAReplayDoNotPauseTheJob) {
+  const std::uint64_t pause_count = count_pauses_after_read_errors(2);
+  // Expected failure: such an error counts as a storage failure.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pause_count, 0), "pause_count");
 }
 
 TEST(RecoveryTest, JobFailsWhenNoDiskIsReadable) {
