@@ -25,6 +25,7 @@ add_known_bug(representation_restart timing "starting again" representation_rest
 add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job_delay.py)
 add_known_bug(size_class_delay timing "small job is queued" size_class_delay.py)
 add_known_bug(up_after_service deterministic "is_job_listed=False" up_after_service.py)
+add_known_bug(large_node_restart timing "recovery_count=" large_node_restart.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 
