@@ -21,12 +21,26 @@ to the largest. The job fails only if no node has more memory.
 
 **Fix.** The heartbeats announce the greatest capacity of any node. While a node does not answer and that capacity is
 greater than the driver's, or unknown, the job stays `queued` and asks again every 2 s. It holds no thread, search slot or
-analysis memory. Each handover goes to a strictly larger node, so the job ends once the largest is up.
+search memory. Each handover goes to a strictly larger node, so the job ends once the largest is up.
 
 **Rejected.** Waiting for every node: on equal nodes, one lost node would keep each oversized analysis from ending.
 
 **Cost.** Two fields in the heartbeats. The job waits for as long as that node is down. So does one on equal nodes, if no
-coordinator has heard all nodes since its driver started.
+running node has heard of all nodes, as after a start of the cluster with one missing.
 
 **Tests.** `MemberLimitTest.AnAnalysisWaitsForTheOnlyNodeThatCanHoldIt`, `AForcedRepresentationWaitsForTheOnlyNodeThatCanHoldIt` and
 `AnAnalysisDoesNotWaitForALostNodeOfEqualMemory`.
+
+## Regressions of the wait
+
+**Found by** a model that tested that fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Nine waiting jobs blocked their driver's queue. | They counted as running searches, with their memory and their slots. | The scheduler stops the search and keeps the job in `OversizedJobs`, which asks once for all of them. | `OversizedJobTest.WaitingJobsDoNotBlockTheQueue` |
+| SIGTERM took 45 s. | The failed analysis counted as running. | The same. A stopping node sends the outcomes to other nodes. | `OversizedJobTest.AWaitingJobDoesNotDelayAStop` |
+| On equal nodes, a restarted one waited for the lost coordinator. | A new coordinator announced no capacity until all nodes had replied. | Each reply repeats the last announcement. | `MemberLimitTest.ARestartedNodeLearnsThatALostCoordinatorHasNoMoreMemory` |
+| `labels` on a sliding puzzle waited. | Every error of a representation counted as a lack of memory. | Only limits that depend on `--memory` do. | `MemberLimitTest.ARepresentationThatNoMemoryHoldsFailsOnASmallSuccessor` |
+
+**Cost.** One more field in the heartbeat replies. The outcomes and histograms of waiting jobs get 1/16 of a node's
+capacity. A job beyond that shows no depth, and the larger node repeats its search.

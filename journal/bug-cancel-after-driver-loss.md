@@ -12,3 +12,15 @@
 behind the driver. A search of which no other node has a snapshot still has no progress once its driver is lost.
 
 **Test.** `JobProgressTest.ACancellationKeepsTheProgressOfALostDriver`.
+
+## A paused driver
+
+**Found by** a model that tested that fix. A cancellation during a pause of the driver set the depth back from 204 to 134.
+
+**Cause.** The driver corrected only a cancellation without progress, and this one had that of a snapshot.
+
+**Fix.** It also corrects one whose progress is behind the last that it has reported.
+
+**Cost.** One more write. Until the driver returns, the job shows the snapshot's progress.
+
+**Test.** `SchedulerTest.APausedDriverReplacesTheSnapshotProgressOfACancellation`.

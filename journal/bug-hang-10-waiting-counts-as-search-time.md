@@ -56,3 +56,13 @@ count. The pauses of a recovery no longer do. Tasks that run beside those of oth
 
 **Tests.** `JobProgressTest.WaitingForAThreadOfAnotherMemberIsNoSearchTime`, `SuspensionOfTheDriverIsNoSearchTime`,
 `ASuccessorInheritsTheSearchTimeWithoutTheWaits` and `ADistributedSearchFailsAtItsTimeLimit`.
+
+## The solution trace
+
+**Found by** a model that tested that fix. With `solution_only` and `max_seconds=2`, a job completed after up to 8.7 s.
+
+**Cause.** The trace runs outside the rounds, and recorded no task time.
+
+**Fix.** Its tasks on the driver count. Its waits for the lookups of other nodes, and the planning of a recovery, do not.
+
+**Test.** `test_solution_trace_counts_toward_max_seconds` in `tests/cli/solve_process_test.py`.

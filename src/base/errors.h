@@ -16,7 +16,8 @@ class CorruptDataError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// A representation cannot hold a puzzle, or cannot within a node's memory.
+// A representation cannot hold a puzzle, or cannot within a node's memory. The message of the
+// latter names --memory; see depends_on_memory.
 class RepresentationError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

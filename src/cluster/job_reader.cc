@@ -42,15 +42,12 @@ void add_driver_progress(NodeId driver_id, const std::set<std::string>& job_ids,
 
 // Keeps the progress of each job that has the most positions.
 void add_logged_progress(const GatherReplies& replies, JobReader::ProgressByJobId& progress_by_id) {
-  const auto get_rank = [](const SearchProgress& progress) {
-    return std::pair(progress.positions_so_far, progress.distance_histogram.size());
-  };
   for (const auto& [node_id, reply] : replies) {
     const auto message = parse_message<wire::ProgressReply>(reply.payload);
     for (const wire::SearchProgress& search : message.searches()) {
       SearchProgress progress = decode_progress(search.progress());
       SearchProgress& latest = progress_by_id[search.job_id()];
-      if (get_rank(progress) > get_rank(latest)) latest = std::move(progress);
+      if (latest.is_behind(progress)) latest = std::move(progress);
     }
   }
 }

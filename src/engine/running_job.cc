@@ -105,13 +105,8 @@ void RunningJob::start_analysis() {
     analyzed.analysis = std::move(analysis);
     end_job(std::move(analyzed));
   };
-  auto run_slice = [task_time = driver_->get_task_time(),
-                    &clock = *environment_.clock](const std::function<void()>& work) {
-    task_time->record_submission(clock.get_time());
-    task_time->record_start(clock.get_time());
-    work();
-    task_time->record_end(clock.get_time());
-  };
+  auto run_slice = [task_time = driver_->get_task_time(), &clock = *environment_.clock](
+                       const std::function<void()>& work) { task_time->run_task(clock, work); };
   analysis_.emplace(
       environment_, analysis_load_, request_.canonical_puzzle, request_.searched_outcome->result,
       AnalysisTask::Callbacks{

@@ -76,6 +76,12 @@ struct SearchProgress {
   std::optional<double> estimated_positions = std::nullopt;
   std::optional<double> estimated_remaining_seconds = std::nullopt;
   double idle_seconds = 0;  // For which none of its tasks has run on this node.
+
+  [[nodiscard]] bool is_behind(const SearchProgress& other) const {
+    return positions_so_far != other.positions_so_far
+               ? positions_so_far < other.positions_so_far
+               : distance_histogram.size() < other.distance_histogram.size();
+  }
 };
 
 // What a job that has outgrown one core asks for.
@@ -124,6 +130,7 @@ class SearchHost : public MemberHost {
   virtual void hand_over_analysis(const std::string& job_id, const SearchOutcome& outcome) = 0;
   // The same for the ready node with the most memory, which searches if `outcome` is null.
   // `completion` later receives false if no node has more than this one, not even one that is down.
+  // If every larger node is down, the host then stops the search and keeps the job waiting.
   virtual void hand_over_to_largest_node(const std::string& job_id,
                                          std::shared_ptr<const SearchOutcome> outcome,
                                          std::function<void(bool has_larger_node)> completion) = 0;

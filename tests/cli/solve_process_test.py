@@ -14,6 +14,27 @@ class SolveProcessTest(CommandTest):
         process = self.run_program("sh", "-c", script, "sh", *command, expected_status=1)
         self.assertIn("max_seconds", process.stderr)
 
+    def test_solution_trace_counts_toward_max_seconds(self):
+        # The search is short. The trace must cross a corridor beside an independent 15-puzzle.
+        width = 23
+        start = [["#"] * (width - 9) + ["."] * 9] * 2 + [
+            ["#"] * (width - 1) + ["."],
+            [".", *(f"c{index}" for index in range(width - 3)), "D", "D"],
+            ["#"] * (width - 1) + ["P"],
+            ["#"] * (width - 6) + [f"q{index}" for index in range(6)],
+            ["#"] * width,
+        ]
+        tiles = [".", *(f"t{index}" for index in range(15))]
+        start += [tiles[index : index + 4] + ["#"] * (width - 4) for index in range(0, 16, 4)]
+        goal = [["."] * width for _ in start]
+        goal[0][width - 9] = "P"
+        boards = {"start": list(map(" ".join, start)), "goal": list(map(" ".join, goal))}
+        text = json.dumps({"distinct": True, "metric": "piece", **boards})
+        puzzle = self.write_file("corridor.json", text)
+        options = ("--solution-only", "--max-seconds", 2, "--threads", 1, "--memory", "1GiB")
+        process = self.run_neroli("solve", puzzle, *options, expected_status=1)
+        self.assertIn("max_seconds", process.stderr)
+
     def test_warning_to_a_full_device_keeps_the_result(self):
         puzzle = self.write_file("tiles.txt", "1 2 3\n4 0 5\n")
         script = 'exec "$@" 2>/dev/full'

@@ -66,6 +66,23 @@ TEST(SchedulerTest, SearchesThatHavePassedTheQueueDelayOnlyTheirSizeClass) {
   EXPECT_FALSE(submit_job("1e8"));
 }
 
+TEST(SchedulerTest, APausedDriverReplacesTheSnapshotProgressOfACancellation) {
+  TestCluster cluster(3);
+  const NodeId node_id = cluster.get_coordinator_id();
+  const NodeId driver_id = (node_id + 1) % 3;
+  const std::string id = cluster.submit_job(driver_id, "held").id;
+  cluster.simulator.run_for(1s);
+  ASSERT_EQ(get_value(cluster.get_job(node_id, id)).progress.value().positions_so_far,
+            kScriptedProgress);
+  cluster.get_search(node_id).logged_progress = SearchProgress{{1}, 1, 1, ""};
+  cluster.simulator.pause_node(driver_id);
+  ASSERT_EQ(get_value(cluster.cancel_job(node_id, id)).progress.value().positions_so_far, 1);
+  cluster.simulator.resume_node(driver_id);
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(get_value(cluster.get_job(node_id, id)).progress.value().positions_so_far,
+            kScriptedProgress);
+}
+
 TEST(SchedulerTest, CancellationBetweenTheEndOfASearchAndItsWriteKeepsTheProgress) {
   for (const NodeId node : {0, 1}) {
     TestCluster cluster(3);

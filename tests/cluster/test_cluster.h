@@ -44,7 +44,7 @@ class ScriptedSearch final : public SearchService {
       const std::string& job_id) const override;
   [[nodiscard]] std::optional<SearchProgress> find_logged_progress(
       const std::string& /*job_id*/) const override {
-    return std::nullopt;
+    return logged_progress;
   }
   // The estimate is the number that follows "positions=" in `canonical_puzzle`, if any.
   void estimate_positions(std::string canonical_puzzle,
@@ -57,6 +57,8 @@ class ScriptedSearch final : public SearchService {
   }
   void complete_search(const std::string& job_id);
   SearchHost& get_host() { return host_; }
+
+  std::optional<SearchProgress> logged_progress;  // Of every job.
 
  private:
   struct Search {

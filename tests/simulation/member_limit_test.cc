@@ -119,6 +119,89 @@ TEST(MemberLimitTest, AnAnalysisDoesNotWaitForALostNodeOfEqualMemory) {
   }
 }
 
+TEST(MemberLimitTest, ARestartedNodeLearnsThatALostCoordinatorHasNoMoreMemory) {
+  const SolvedPuzzle lot = create_open_lot();
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{0, 1'000'000}, {1, 1'000'000}, {2, 1'000'000}};
+  LargeJob job(scenario, lot);
+  Simulator& simulator = job.cluster.simulator;
+  simulator.run_for(5s);
+  const NodeId lost_id = job.get_coordinator_id();
+  const NodeId driver_id = (lost_id + 1) % 3;
+  simulator.crash_node(lost_id);
+  simulator.run_for(5s);
+  simulator.crash_node(driver_id);
+  simulator.start_node(driver_id);
+  simulator.run_for(10s);
+  job.submit_job(driver_id, {.analyze = true});
+  EXPECT_THAT(job.wait_for_end(driver_id).error, ::testing::HasSubstr("raise --memory"));
+}
+
+TEST(MemberLimitTest, ARepresentationThatNoMemoryHoldsFailsOnASmallSuccessor) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{1, 1'000'000}, {2, 1'000'000}};
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.cluster.simulator.run_for(5s);
+  job.cluster.simulator.block_executor(0, ExecutorKind::kCompute, 60s);
+  job.submit_job(0, {.representation = RepresentationKind::kLabels});
+  job.cluster.simulator.crash_node(0);
+  EXPECT_THAT(job.wait_for_end(1).error, ::testing::HasSubstr("representation=labels"));
+}
+
+// Node 1 drives a job that waits for node 0, which is down.
+class OversizedJobTest : public testing::Test {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.memory_capacities = {{1, 1'000'000}, {2, 1'000'000}};
+    return scenario;
+  }
+
+  void SetUp() override {
+    simulator_.run_for(5s);
+    simulator_.crash_node(0);
+    simulator_.run_for(5s);
+  }
+
+  std::string submit_oversized_job() {
+    std::string job_id = job_.submit_job(1, {.force = true, .analyze = true});
+    job_.wait_for_job(2, [](const Job& reply) {
+      return reply.waiting_reason.starts_with("it needs more memory");
+    });
+    return job_id;
+  }
+
+  SolvedPuzzle lot_ = create_open_lot();
+  LargeJob job_{create_scenario(), lot_};
+  Simulator& simulator_ = job_.cluster.simulator;
+};
+
+TEST_F(OversizedJobTest, AWaitingJobDoesNotDelayAStop) {
+  submit_oversized_job();
+  bool has_stopped = false;
+  job_.cluster.get_service(1).hand_over_searches([&] { has_stopped = true; });
+  EXPECT_TRUE(simulator_.run_until([&] { return has_stopped; }, 10s));
+}
+
+TEST_F(OversizedJobTest, WaitingJobsDoNotBlockTheQueue) {
+  std::vector<std::string> job_ids(60);
+  std::ranges::generate(job_ids, [this] { return submit_oversized_job(); });
+  EXPECT_EQ(job_.cluster.get_service(1).get_metrics().running_search_count, 0);
+  // The memory budget holds the outcomes of only the first jobs.
+  for (const std::string& job_id : {job_ids.front(), job_ids.back()}) {
+    job_.select_job(job_id);
+    const Job waiting = job_.wait_for_job(2, [](const Job&) { return true; });
+    EXPECT_EQ(waiting.progress.value().depth_histogram.empty(), job_id == job_ids.back());
+  }
+  job_.submit_job(1, {.force = true});
+  EXPECT_TRUE(job_.wait_for_end(1).outcome);
+  simulator_.start_node(0);
+  for (const std::string& job_id : job_ids) {
+    job_.select_job(job_id);
+    EXPECT_TRUE(job_.wait_for_end(1).outcome.value().analysis);
+  }
+}
+
 TEST(MemberLimitTest, AnAnalysisEndsAlthoughLaterSearchesKeepArriving) {
   for (const NodeId driver_id : {0, 1}) {
     Scenario scenario = create_long_job_scenario(2, 1);

@@ -111,6 +111,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   std::uint32_t useful_machine_count_ = 0;
   std::map<NodeId, std::uint64_t> queue_limits_;  // The last max_queued_bytes of each node.
   std::map<NodeId, std::uint64_t> capacities_;    // The last capacity_bytes of each node.
+  std::uint64_t inherited_capacity_bytes_ = 0;    // The greatest max_capacity_bytes of a reply.
   // Both have an entry for each node and each of workers_.
   std::map<NodeId, Observation> observations_;
   std::map<NodeId, Contact> contacts_;

@@ -139,6 +139,7 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
   reply.set_term(max_term_);
   reply.set_max_queued_bytes(compute_queue_limit(environment_));
   reply.set_capacity_bytes(environment_.memory_accountant.get_capacity_bytes());
+  reply.set_max_capacity_bytes(max_capacity_bytes_);
   return reply;
 }
 

@@ -17,6 +17,8 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 constexpr Duration kDriverPingTimeout = std::chrono::milliseconds(150);
 constexpr Duration kCapacityTimeout = std::chrono::seconds(3);
 
+}  // namespace
+
 void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
                    NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome) {
   wire::SchedulerRequest request;
@@ -29,8 +31,6 @@ void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& j
       {GatherService::kScheduler, {successor_id}, request.SerializeAsString(), kRequestTimeout},
       [](const GatherReplies&) {});
 }
-
-}  // namespace
 
 void request_driver_handover(const Environment& environment, Gatherer& gatherer,
                              const Membership& membership, const std::string& job_id,
@@ -49,10 +49,9 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
   send_handover(gatherer, successor_id, job_id, driver_id, is_planned, searched_outcome);
 }
 
-void request_handover_to_largest_node(const Environment& environment, Gatherer& gatherer,
-                                      const Membership& membership, const std::string& job_id,
-                                      std::shared_ptr<const SearchOutcome> outcome,
-                                      std::function<void(bool has_larger_node)> completion) {
+void find_largest_node(const Environment& environment, Gatherer& gatherer,
+                       const Membership& membership,
+                       std::function<void(const LargestNode&)> completion) {
   wire::SchedulerRequest request;
   request.mutable_capacity();
   std::vector<NodeId> node_ids = membership.list_nodes(NodeState::kReady);
@@ -61,7 +60,7 @@ void request_handover_to_largest_node(const Environment& environment, Gatherer& 
   gatherer.gather_replies(
       {GatherService::kScheduler, std::move(node_ids), request.SerializeAsString(),
        kCapacityTimeout},
-      [&environment, &gatherer, &membership, job_id, outcome = std::move(outcome),
+      [&environment, &membership,
        completion = std::move(completion)](const GatherReplies& replies) {
         std::uint64_t max_bytes = environment.memory_accountant.get_capacity_bytes();
         std::optional<NodeId> successor_id;
@@ -72,12 +71,9 @@ void request_handover_to_largest_node(const Environment& environment, Gatherer& 
           max_bytes = capacity.capacity_bytes();
           successor_id = node_id;
         }
-        if (successor_id)
-          send_handover(gatherer, *successor_id, job_id, environment.node_id, /*is_planned=*/true,
-                        outcome.get());
         const bool has_missing_reply = replies.size() < environment.get_node_count();
-        completion(successor_id ||
-                   (has_missing_reply && membership.get_max_capacity_bytes() > max_bytes));
+        completion(
+            {successor_id, has_missing_reply && membership.get_max_capacity_bytes() > max_bytes});
       });
 }
 

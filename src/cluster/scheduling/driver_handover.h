@@ -15,11 +15,19 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
                              NodeId driver_id, std::uint64_t attempt_id, bool is_planned,
                              const SearchOutcome* searched_outcome = nullptr);
 
-// See SearchHost::hand_over_to_largest_node. The references must outlive the call.
-void request_handover_to_largest_node(const Environment& environment, Gatherer& gatherer,
-                                      const Membership& membership, const std::string& job_id,
-                                      std::shared_ptr<const SearchOutcome> outcome,
-                                      std::function<void(bool has_larger_node)> completion);
+// Asks `successor_id` to take the job over from `driver_id`. `searched_outcome` may be null.
+void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
+                   NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome);
+
+struct LargestNode {
+  std::optional<NodeId> ready_id;  // The ready node with the most memory, if this one has less.
+  bool may_be_down = false;        // A node that has not answered can have more than all others.
+};
+
+// `completion` runs later. The references must outlive the call.
+void find_largest_node(const Environment& environment, Gatherer& gatherer,
+                       const Membership& membership,
+                       std::function<void(const LargestNode&)> completion);
 
 // Gives a large job to another driver as soon as its members find the driver silent, or the driver
 // resigns. It needs no coordinator, which may be the same node. A lost request costs only time: the

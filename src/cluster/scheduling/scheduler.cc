@@ -78,21 +78,33 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   }
   if (found == jobs_.end()) return;
   queue_.remove_job(found->second.rank);
+  oversized_jobs_.remove_job(found->second.rank);
   if (found->second.solution_timer) commit_solution(found->second);
   jobs_.erase(found);
   share_client_.release_share(id);
-  const std::optional<SearchProgress> progress = get_progress(format_job_id(id));
+  if (record->version.state == RecordState::kCancelled) correct_cancellation(*record);
   reported_progress_.erase(id);
-  // The node that has cancelled the job may have had no answer from this one.
-  if (progress && record->version.state == RecordState::kCancelled &&
-      !parse_fields(*record).has_last_progress()) {
-    const Record cancellation = create_cancellation(*record, *progress);
-    if (cancellation->version > record->version) commit_record(cancellation, {});
-  }
   if (running_ids_.erase(id) == 0) return;
   record_probe("scheduler_search_stopped");
   search_->stop_search(format_job_id(id));
   schedule_starts();
+}
+
+// Without an answer from this node, the cancelling node stores no progress or that of a snapshot.
+// Progress that no reader has seen does not replace a stored one.
+void Scheduler::correct_cancellation(const StoredRecord& record) {
+  const stored::JobRecord fields = parse_fields(record);
+  std::optional<SearchProgress> progress;
+  if (!fields.has_last_progress()) {
+    progress = get_progress(format_job_id(record.id));
+  } else if (const auto reported = reported_progress_.find(record.id);
+             reported != reported_progress_.end() &&
+             decode_progress(fields.last_progress()).is_behind(reported->second)) {
+    progress = reported->second;
+  }
+  if (!progress) return;
+  const Record cancellation = create_cancellation(record, *progress);
+  if (cancellation->version > record.version) commit_record(cancellation, {});
 }
 
 std::optional<SearchProgress> Scheduler::get_progress(const std::string& job_id) {
@@ -100,7 +112,10 @@ std::optional<SearchProgress> Scheduler::get_progress(const std::string& job_id)
   if (!id) return std::nullopt;
   if (running_ids_.contains(*id)) {
     std::optional<SearchProgress> progress = search_->get_progress(job_id);
-    if (progress && progress->waiting_reason.empty()) reported_progress_[*id] = *progress;
+    if (progress && (progress->waiting_reason.empty() || !progress->depth_histogram.empty())) {
+      reported_progress_[*id] = *progress;
+      reported_progress_[*id].waiting_reason.clear();
+    }
     return progress;
   }
   const auto found = reported_progress_.find(*id);
@@ -280,8 +295,43 @@ void Scheduler::hand_over_analysis(const std::string& job_id, const SearchOutcom
 void Scheduler::hand_over_to_largest_node(const std::string& job_id,
                                           std::shared_ptr<const SearchOutcome> outcome,
                                           std::function<void(bool has_larger_node)> completion) {
-  request_handover_to_largest_node(context_.environment, context_.gatherer, membership_, job_id,
-                                   std::move(outcome), std::move(completion));
+  const std::optional<JobId> id = parse_job_id(job_id);
+  if (!id || !running_ids_.contains(*id)) return;
+  find_largest_node(
+      context_.environment, context_.gatherer, membership_,
+      [this, job_id, record = jobs_.at(*id).record, outcome = std::move(outcome),
+       completion = std::move(completion)](const LargestNode& node) {
+        if (!running_ids_.contains(record->id) || jobs_.at(record->id).record != record) return;
+        if (node.ready_id) {
+          send_handover(context_.gatherer, *node.ready_id, job_id, context_.environment.node_id,
+                        /*is_planned=*/true, outcome.get());
+        }
+        completion(node.ready_id || node.may_be_down);
+        if (!node.ready_id && node.may_be_down) suspend_oversized_job(record->id, outcome);
+      });
+}
+
+// The wait has no limit, so the job must hold neither a slot nor the memory of a search.
+void Scheduler::suspend_oversized_job(const JobId& id,
+                                      std::shared_ptr<const SearchOutcome> outcome) {
+  const std::string job_id = format_job_id(id);
+  SearchProgress progress = search_->get_progress(job_id).value_or(SearchProgress{});
+  oversized_jobs_.add_job(jobs_.at(id).rank, std::move(outcome), progress);
+  reported_progress_[id] = std::move(progress);
+  running_ids_.erase(id);
+  search_->stop_search(job_id);
+  schedule_starts();
+}
+
+// The job then fails with the error of its next run.
+void Scheduler::requeue_oversized_job(const JobRank& rank,
+                                      std::shared_ptr<const SearchOutcome> outcome) {
+  DrivenJob& job = jobs_.at(rank.id);
+  job.searched_outcome = std::move(outcome);
+  job.has_released_slot = false;
+  reported_progress_.erase(rank.id);
+  queue_.add_job(rank);
+  schedule_starts();
 }
 
 bool Scheduler::is_job_ended(const std::string& job_id) {

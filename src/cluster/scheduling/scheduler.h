@@ -12,6 +12,7 @@
 
 #include "cluster/scheduling/driver_handover.h"
 #include "cluster/scheduling/job_queue.h"
+#include "cluster/scheduling/oversized_jobs.h"
 #include "cluster/scheduling/share_client.h"
 #include "cluster/scheduling/share_server.h"
 #include "jobs/job_service.h"
@@ -37,6 +38,7 @@ class Scheduler final : public SearchHost {
   [[nodiscard]] std::optional<SearchProgress> get_progress(const std::string& job_id);
 
   void hand_over_searches(std::function<void()> completion) {
+    oversized_jobs_.hand_over_outcomes();
     search_->hand_over_searches(std::move(completion));
   }
 
@@ -77,6 +79,7 @@ class Scheduler final : public SearchHost {
                       const std::function<void(std::string)>& reply);
   void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
                      std::shared_ptr<const SearchOutcome> searched_outcome);
+  void correct_cancellation(const StoredRecord& record);
   void record_search_count();
   void schedule_starts();
   [[nodiscard]] bool can_start_search(SchedulingClass scheduling_class) const;
@@ -84,6 +87,8 @@ class Scheduler final : public SearchHost {
   [[nodiscard]] std::optional<JobRank> find_startable_job() const;
   void start_searches();
   void estimate_queued_job();
+  void suspend_oversized_job(const JobId& id, std::shared_ptr<const SearchOutcome> outcome);
+  void requeue_oversized_job(const JobRank& rank, std::shared_ptr<const SearchOutcome> outcome);
 
   // Frees the slot of the job's search, and returns the job's fields with its elapsed_seconds.
   // Returns std::nullopt if the search was stopped.
@@ -107,9 +112,11 @@ class Scheduler final : public SearchHost {
   ShareClient share_client_;
   ShareServer share_server_;
   DriverHandover handover_;
-  std::map<JobId, DrivenJob> jobs_;  // Queued, running, or with an outcome that is not merged yet.
+  std::map<JobId, DrivenJob> jobs_;  // Queued, running, oversized, or with an unmerged outcome.
   JobQueue queue_;
   std::set<JobId> running_ids_;
+  OversizedJobs oversized_jobs_{context_.environment, context_.gatherer, membership_,
+                                std::bind_front(&Scheduler::requeue_oversized_job, this)};
   std::map<JobId, SearchProgress> reported_progress_;  // The last of get_progress, for `jobs_`.
   MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.

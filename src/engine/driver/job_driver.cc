@@ -204,7 +204,8 @@ void JobDriver::handle_representation_error(const std::string& error) {
     return;
   }
   if (request_.options.representation != RepresentationKind::kAuto) {
-    is_unrepresentable_ = true;
+    is_unrepresentable_ =
+        depends_on_memory(error, environment_.memory_accountant.get_capacity_bytes());
     fail_job(error + "; submit the puzzle with representation=auto");
     return;
   }

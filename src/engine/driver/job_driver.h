@@ -38,7 +38,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   // No callback has an effect afterwards.
   void stop_job();
   [[nodiscard]] SearchProgress get_progress() const;
-  // Returns true if the search has failed because its forced representation cannot hold it here.
+  // Returns true if the search has failed because its forced representation needs more memory.
   [[nodiscard]] bool is_unrepresentable() const { return is_unrepresentable_; }
   // A task that is recorded there counts as search time.
   [[nodiscard]] std::shared_ptr<ThreadWaitTime> get_task_time() const {

@@ -111,12 +111,15 @@ TraceQueryRunner::~TraceQueryRunner() { work_->stopper.stop_tasks(); }
 
 void TraceQueryRunner::advance_trace() {
   node_.get_environment().compute_executor->submit_short_work(
-      [work = work_] {
-        try {
-          work->has_failed = capture_failure([&] { work->run_local_queries(); }).has_value();
-        } catch (const TraceLimitError&) {
-          work->exceeds_limit = true;
-        }
+      [work = work_, task_time = node_.get_counters(context_->job_id)->thread_wait_time,
+       &clock = *node_.get_environment().clock] {
+        task_time->run_task(clock, [&] {
+          try {
+            work->has_failed = capture_failure([&] { work->run_local_queries(); }).has_value();
+          } catch (const TraceLimitError&) {
+            work->exceeds_limit = true;
+          }
+        });
       },
       [this, weak_self = weak_from_this()] {
         const std::shared_ptr<TraceQueryRunner> self = weak_self.lock();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 
 #include "runtime/environment.h"
@@ -17,6 +18,13 @@ class ThreadWaitTime {
   void record_submission(TimePoint now) { update_counts(now, 1, 0); }
   void record_start(TimePoint now) { update_counts(now, -1, 1); }
   void record_end(TimePoint now) { update_counts(now, 0, -1); }
+
+  // Runs `work`, whose submission has not been recorded, as a task. `work` must not throw.
+  void run_task(const Clock& clock, const std::function<void()>& work) {
+    update_counts(clock.get_time(), 0, 1);
+    work();
+    record_end(clock.get_time());
+  }
 
   [[nodiscard]] Totals get_totals(TimePoint now) { return update_counts(now, 0, 0); }
 

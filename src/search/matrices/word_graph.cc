@@ -60,8 +60,8 @@ std::vector<WordGraph::Link> WordGraph::enumerate_prefixes(const ItemBoard& boar
       links.push_back({{index, entry->second}, item_index});
     }
     if (prefixes.size() > max_node_count) {
-      throw RepresentationError(fmt::format(
-          "bit matrices cannot hold a word graph of more than {} nodes", max_node_count));
+      throw RepresentationError(
+          fmt::format("{} of more than {} nodes", kWordGraphLimitError, max_node_count));
     }
     if (report_progress && (index + 1) % kReportInterval == 0) report_progress(prefixes.size());
   }

@@ -6,12 +6,16 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <string_view>
 #include <utility>
 #include <vector>
 
 #include "search/matrices/item_board.h"
 
 namespace neroli {
+
+// The start of the error of a graph that exceeds its max_node_count.
+inline constexpr std::string_view kWordGraphLimitError = "bit matrices cannot hold a word graph";
 
 // The two parts of a word around a node.
 enum Side : std::uint8_t { kPrefixSide, kSuffixSide };

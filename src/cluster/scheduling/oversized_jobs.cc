@@ -1,0 +1,73 @@
+#include "cluster/scheduling/oversized_jobs.h"
+
+#include <ranges>
+#include <utility>
+
+#include "jobs/outcome_codec.h"
+
+namespace neroli {
+
+OversizedJobs::OversizedJobs(Environment& environment, Gatherer& gatherer,
+                             const Membership& membership, RestartHandler restart_job)
+    : environment_(environment),
+      gatherer_(gatherer),
+      membership_(membership),
+      restart_job_(std::move(restart_job)) {}
+
+void OversizedJobs::add_job(const JobRank& rank, Outcome outcome, SearchProgress& progress) {
+  constexpr std::uint64_t kCapacityDivisor = 16;
+  // One encoded byte can decode to a 64-bit integer.
+  std::size_t byte_count = sizeof(std::uint64_t) *
+                           (progress.depth_histogram.size() + progress.distance_histogram.size() +
+                            (outcome ? encode_outcome(*outcome).ByteSizeLong() : 0));
+  if (memory_.get_byte_count() + byte_count >
+      environment_.memory_accountant.get_capacity_bytes() / kCapacityDivisor) {
+    byte_count = 0;
+    outcome = nullptr;
+    progress.depth_histogram = std::vector<std::uint64_t>();
+    progress.distance_histogram = std::vector<std::uint64_t>();
+  }
+  memory_.set_byte_count(memory_.get_byte_count() + byte_count);
+  jobs_.emplace(rank, Entry{std::move(outcome), byte_count});
+  if (!timer_) schedule_check();
+}
+
+void OversizedJobs::remove_job(const JobRank& rank) {
+  if (const auto job = jobs_.extract(rank))
+    memory_.set_byte_count(memory_.get_byte_count() - job.mapped().byte_count);
+}
+
+void OversizedJobs::hand_over_outcomes() {
+  for (const auto& [rank, job] : jobs_) {
+    if (!job.outcome || job.outcome->statistics.bytes_sent == 0) continue;
+    request_driver_handover(environment_, gatherer_, membership_, format_job_id(rank.id),
+                            environment_.node_id, environment_.generate_random(),
+                            /*is_planned=*/true, job.outcome.get());
+  }
+}
+
+void OversizedJobs::schedule_check() {
+  constexpr Duration kCheckInterval = std::chrono::seconds(2);
+  timer_ = environment_.clock->start_timer(kCheckInterval, [this] {
+    find_largest_node(environment_, gatherer_, membership_,
+                      std::bind_front(&OversizedJobs::handle_largest_node, this));
+  });
+}
+
+// A job stays until its record names another driver, because a request can be lost.
+void OversizedJobs::handle_largest_node(const LargestNode& node) {
+  constexpr int kMaxHandoverCount = 256;
+  timer_ = nullptr;
+  if (node.ready_id) {
+    for (const auto& [rank, job] : jobs_ | std::views::take(kMaxHandoverCount)) {
+      send_handover(gatherer_, *node.ready_id, format_job_id(rank.id), environment_.node_id,
+                    /*is_planned=*/true, job.outcome.get());
+    }
+  } else if (!node.may_be_down) {
+    memory_.set_byte_count(0);
+    for (const auto& [rank, job] : std::exchange(jobs_, {})) restart_job_(rank, job.outcome);
+  }
+  if (!jobs_.empty()) schedule_check();
+}
+
+}  // namespace neroli

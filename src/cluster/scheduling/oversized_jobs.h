@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/scheduling/driver_handover.h"
+#include "cluster/scheduling/job_rank.h"
+
+namespace neroli {
+
+// The jobs of this driver that need more memory than it has, while every larger node is down. They
+// have no running search, and one periodic request finds a larger node for all of them.
+class OversizedJobs {
+ public:
+  using Outcome = std::shared_ptr<const SearchOutcome>;
+  using RestartHandler = std::function<void(const JobRank&, Outcome)>;
+
+  // `restart_job` receives each job once it is known that no larger node exists.
+  OversizedJobs(Environment& environment, Gatherer& gatherer, const Membership& membership,
+                RestartHandler restart_job);
+
+  // `outcome` may be null. If the memory budget is exhausted, it discards `outcome` and clears the
+  // histograms of `progress`, which the caller keeps; the next driver then searches again.
+  void add_job(const JobRank& rank, Outcome outcome, SearchProgress& progress);
+  void remove_job(const JobRank& rank);
+  // Sends the outcomes of distributed searches to other nodes, because this one stops.
+  void hand_over_outcomes();
+
+ private:
+  struct Entry {
+    Outcome outcome;
+    std::size_t byte_count = 0;
+  };
+
+  void schedule_check();
+  void handle_largest_node(const LargestNode& node);
+
+  Environment& environment_;
+  Gatherer& gatherer_;
+  const Membership& membership_;
+  RestartHandler restart_job_;
+  std::map<JobRank, Entry> jobs_;
+  MemoryReservation memory_ = environment_.memory_accountant.charge_bytes(0);
+  std::unique_ptr<Timer> timer_;  // Until the check that it starts has ended.
+};
+
+}  // namespace neroli
