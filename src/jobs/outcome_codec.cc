@@ -196,6 +196,7 @@ SearchProgress decode_progress(const stored::Progress& encoded) {
 
 void set_last_progress(const SearchProgress& progress, stored::JobRecord& fields) {
   if (progress.depth_histogram.empty()) return;
+  fields.clear_last_progress();
   stored::Progress& encoded = *fields.mutable_last_progress();
   encode_progress(progress, encoded);
   encoded.clear_waiting_reason();

@@ -79,8 +79,8 @@ TEST(SchedulerTest, APausedDriverReplacesTheSnapshotProgressOfACancellation) {
   ASSERT_EQ(get_value(cluster.cancel_job(node_id, id)).progress.value().positions_so_far, 1);
   cluster.simulator.resume_node(driver_id);
   cluster.simulator.run_for(5s);
-  EXPECT_EQ(get_value(cluster.get_job(node_id, id)).progress.value().positions_so_far,
-            kScriptedProgress);
+  EXPECT_THAT(get_value(cluster.get_job(node_id, id)).progress.value().depth_histogram,
+              testing::ElementsAre(kScriptedProgress));
 }
 
 TEST(SchedulerTest, CancellationBetweenTheEndOfASearchAndItsWriteKeepsTheProgress) {
