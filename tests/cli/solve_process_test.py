@@ -16,7 +16,7 @@ class SolveProcessTest(CommandTest):
 
     def test_solution_trace_counts_toward_max_seconds(self):
         # The search is short. The trace must cross a corridor beside an independent 15-puzzle.
-        width = 23
+        width = 21
         start = [["#"] * (width - 9) + ["."] * 9] * 2 + [
             ["#"] * (width - 1) + ["."],
             [".", *(f"c{index}" for index in range(width - 3)), "D", "D"],

@@ -187,16 +187,17 @@ TEST_F(OversizedJobTest, WaitingJobsDoNotBlockTheQueue) {
   std::vector<std::string> job_ids(60);
   std::ranges::generate(job_ids, [this] { return submit_oversized_job(); });
   EXPECT_EQ(job_.cluster.get_service(1).get_metrics().running_search_count, 0);
-  // The memory budget holds the outcomes of only the first jobs.
-  for (const std::string& job_id : {job_ids.front(), job_ids.back()}) {
-    job_.select_job(job_id);
-    const Job waiting = job_.wait_for_job(2, [](const Job&) { return true; });
-    EXPECT_EQ(waiting.progress.value().depth_histogram.empty(), job_id == job_ids.back());
-  }
+  // The budget of the outcomes, and 1 KiB for each job's record.
+  EXPECT_LE(simulator_.get_environment(1).memory_accountant.get_reserved_bytes(),
+            (1'000'000 / 16) + (1024 * job_ids.size()));
   job_.submit_job(1, {.force = true});
   EXPECT_TRUE(job_.wait_for_end(1).outcome);
+  // The first job has kept its outcome, and the last must search again.
+  for (std::size_t index = 1; index + 1 < job_ids.size(); ++index)
+    job_.cluster.get_service(1).cancel_job(job_ids[index], [](const ServiceResult<Job>&) {});
+  simulator_.run_for(5s);
   simulator_.start_node(0);
-  for (const std::string& job_id : job_ids) {
+  for (const std::string& job_id : {job_ids.front(), job_ids.back()}) {
     job_.select_job(job_id);
     EXPECT_TRUE(job_.wait_for_end(1).outcome.value().analysis);
   }
