@@ -66,3 +66,13 @@ count. The pauses of a recovery no longer do. Tasks that run beside those of oth
 **Fix.** Its tasks on the driver count. Its waits for the lookups of other nodes, and the planning of a recovery, do not.
 
 **Test.** `test_solution_trace_counts_toward_max_seconds` in `tests/cli/solve_process_test.py`.
+
+## A successor checked the limit too late
+
+**Found by** the same model, as a lead. After a driver's loss at 10 s, a job with `max_seconds=24` failed at 32 s.
+
+**Cause.** The successor set its timer to the whole limit before it had learned the earlier drivers' search time.
+
+**Fix.** It checks at least every 500 ms.
+
+**Test.** `JobProgressTest.ASuccessorFailsAtTheTimeLimitOfTheWholeSearch`.

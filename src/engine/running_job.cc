@@ -63,14 +63,16 @@ SearchProgress RunningJob::get_search_progress() const {
   return progress;
 }
 
-// The search time stops while the job waits, so the timer can expire early.
+// The search time stops while the job waits, so the timer can expire early. It also jumps when this
+// driver learns the time of an earlier one.
 void RunningJob::enforce_time_limit() {
   constexpr Duration kMinCheckInterval = std::chrono::milliseconds(20);
+  constexpr Duration kMaxCheckInterval = std::chrono::milliseconds(500);
   const double max_seconds = request_.options.max_seconds;
   const std::chrono::duration<double> remaining(max_seconds - get_progress().elapsed_seconds);
   if (remaining.count() > 0) {
     time_limit_timer_ = environment_.clock->start_timer(
-        std::max(std::chrono::ceil<Duration>(remaining), kMinCheckInterval),
+        std::clamp(std::chrono::ceil<Duration>(remaining), kMinCheckInterval, kMaxCheckInterval),
         [this] { enforce_time_limit(); });
     return;
   }

@@ -92,6 +92,17 @@ TEST(JobProgressTest, ASuccessorInheritsTheSearchTimeWithoutTheWaits) {
   EXPECT_TRUE(ended.outcome) << ended.error;
 }
 
+TEST(JobProgressTest, ASuccessorFailsAtTheTimeLimitOfTheWholeSearch) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  job.submit_job(0, {.max_seconds = 20});
+  job.wait_for_job(
+      0, [](const Job& reply) { return reply.progress && reply.progress->elapsed_seconds > 15; });
+  job.cluster.simulator.crash_node(0);
+  const Job ended = job.wait_for_end(1);
+  EXPECT_THAT(ended.error, ::testing::HasSubstr("max_seconds"));
+  EXPECT_LT(ended.progress.value().elapsed_seconds, 23);
+}
+
 TEST(JobProgressTest, SuspensionOfTheDriverIsNoSearchTime) {
   for (const std::size_t node_count : {1, 3}) {
     LargeJob job(create_large_job_scenario(node_count, 1), get_large_job_puzzle());
