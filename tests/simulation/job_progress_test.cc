@@ -93,14 +93,19 @@ TEST(JobProgressTest, ASuccessorInheritsTheSearchTimeWithoutTheWaits) {
 }
 
 TEST(JobProgressTest, ASuccessorFailsAtTheTimeLimitOfTheWholeSearch) {
-  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
-  job.submit_job(0, {.max_seconds = 20});
-  job.wait_for_job(
-      0, [](const Job& reply) { return reply.progress && reply.progress->elapsed_seconds > 15; });
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.options.work_duration = {10ms, 20ms, 0, 20ms};
+  scenario.options.message_latency = {80ms, 90ms, 0, 90ms};  // It counts as search time.
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.submit_job(0, {.max_seconds = 8});
+  const Job earlier = job.wait_for_job(0, [](const Job& reply) {
+    return reply.has_ended() || (reply.progress && reply.progress->elapsed_seconds > 7);
+  });
+  ASSERT_FALSE(earlier.has_ended()) << earlier.error;
   job.cluster.simulator.crash_node(0);
   const Job ended = job.wait_for_end(1);
   EXPECT_THAT(ended.error, ::testing::HasSubstr("max_seconds"));
-  EXPECT_LT(ended.progress.value().elapsed_seconds, 23);
+  EXPECT_LT(ended.progress.value().elapsed_seconds, 8.6);
 }
 
 TEST(JobProgressTest, SuspensionOfTheDriverIsNoSearchTime) {
