@@ -92,6 +92,22 @@ TEST(JobProgressTest, ASuccessorInheritsTheSearchTimeWithoutTheWaits) {
   EXPECT_TRUE(ended.outcome) << ended.error;
 }
 
+TEST(JobProgressTest, ASuccessorFailsAtTheTimeLimitOfTheWholeSearch) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.options.work_duration = {10ms, 20ms, 0, 20ms};
+  scenario.options.message_latency = {80ms, 90ms, 0, 90ms};  // It counts as search time.
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.submit_job(0, {.max_seconds = 8});
+  const Job earlier = job.wait_for_job(0, [](const Job& reply) {
+    return reply.has_ended() || (reply.progress && reply.progress->elapsed_seconds > 7);
+  });
+  ASSERT_FALSE(earlier.has_ended()) << earlier.error;
+  job.cluster.simulator.crash_node(0);
+  const Job ended = job.wait_for_end(1);
+  EXPECT_THAT(ended.error, ::testing::HasSubstr("max_seconds"));
+  EXPECT_LT(ended.progress.value().elapsed_seconds, 8.6);
+}
+
 TEST(JobProgressTest, SuspensionOfTheDriverIsNoSearchTime) {
   for (const std::size_t node_count : {1, 3}) {
     LargeJob job(create_large_job_scenario(node_count, 1), get_large_job_puzzle());
