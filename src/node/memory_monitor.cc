@@ -8,6 +8,7 @@ namespace neroli {
 namespace {
 
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(2);
+constexpr Duration kChargedReleaseInterval = std::chrono::seconds(1);
 constexpr Duration kLowUsageCheckInterval = std::chrono::milliseconds(250);
 constexpr Duration kHighUsageCheckInterval = std::chrono::milliseconds(50);
 
@@ -49,6 +50,13 @@ void MemoryMonitor::check_pressure() {
   // Free pages are still resident here, so the charge may only fall.
   unreserved_memory_.set_byte_count(
       std::min(unreserved_memory_.get_byte_count(), measure_unreserved_bytes(resident_bytes)));
+  // They must not keep the charge after the memory that it was for has been freed.
+  const TimePoint now = environment_.clock->get_time();
+  if (unreserved_memory_.get_byte_count() > 0 && now >= next_release_time_) {
+    next_release_time_ = now + kChargedReleaseInterval;
+    environment_.file_executor->submit_work(release_free_memory, schedule_check);
+    return;
+  }
   schedule_check();
 }
 

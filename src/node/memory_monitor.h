@@ -28,6 +28,7 @@ class MemoryMonitor {
   const ThreadPool& compute_executor_;
   MemoryReservation unreserved_memory_;
   std::unique_ptr<Timer> idle_timer_;
+  TimePoint next_release_time_;  // Of free pages, while unreserved_memory_ is not empty.
   std::unique_ptr<Timer> pressure_timer_;
 };
 
