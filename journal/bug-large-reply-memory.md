@@ -10,14 +10,17 @@ for its check, the JSON was built in pieces and then joined, and an offer held i
 size, however large its first job was.
 
 **Fix.** A record's solution stays serialized, in the same bytes, and its moves are parsed one at a time. The moves are written directly into
-the reply. Rows, offers and gathered payloads are moved, or released after their last use. A page whose first job is too large starts again
-with a reservation for it. That reservation evicts, and waits for other large replies, but is never refused, because a refusal would hide
-all later jobs. The first case now takes 53 to 60 MiB, and the second 282 MiB.
+the reply. Rows, offers and gathered payloads are moved, or released after their last use.
+The first case now takes 53 to 60 MiB, and the second 282 MiB.
 
-**Cost.** Such a page takes a second round for its keys.
+**Failed attempt.** A page with a large first job started again with a reservation for that job, which was never refused. A testing model
+found that it then waited behind one slow download of a large job, so that `jobs` and `export` failed, and that it took the memory of a
+lone analysis. That part was undone.
 
 **Still open.** A node holds a record three times to check it, and four times to export it. One of 68 MB, which only 0.4.0 could
 store, therefore exceeds a node below 300 MiB, even at its start: `known_bug_large_reply_memory`. A fix must stream records from the store.
+A page reserves only its usual size, however large its first job is.
 
 **Tests.** `peak_memory_test`: `test_long_solution_fits_beside_a_search` and `test_page_with_a_result_of_65_mebibytes_takes_few_copies`;
-`ReplyBudgetTest.ExceedsAFullNodeWithOneLargePageAtATime`; `JobRecordTest.SolutionHasTheBytesOfAMessageAndMustParse`.
+`bulk_reply_test`: `test_unread_large_job_delays_no_list_or_export`;
+`JobRecordTest.SolutionHasTheBytesOfAMessageAndMustParse`.

@@ -13,16 +13,14 @@ ApiError convert_service_error(const ServiceError& error) {
 }
 
 void reserve_memory(const ApiCallPointer& call, std::size_t byte_count,
-                    std::function<void(const ApiCallPointer&)> serve, ShortagePolicy policy) {
+                    std::function<void(const ApiCallPointer&)> serve) {
   const bool is_bulk = byte_count >= call->reply_budget.get_max_part_bytes();
   call->reply_budget.reserve_bytes(
-      byte_count, call->respond,
-      [call, is_bulk, serve = std::move(serve)](Responder respond) {
+      byte_count, call->respond, [call, is_bulk, serve = std::move(serve)](Responder respond) {
         serve(std::make_shared<const ApiCall>(ApiCall{
             call->service, is_bulk ? call->bulk_executor : call->executor, call->bulk_executor,
             call->reply_budget, call->request, call->job_id, std::move(respond)}));
-      },
-      policy);
+      });
 }
 
 ApiCallPointer create_step(const ApiCallPointer& call, std::function<void()> continuation) {

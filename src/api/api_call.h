@@ -37,8 +37,7 @@ ApiError convert_service_error(const ServiceError& error);
 // Calls `serve` with a copy of `call` that has reserved `byte_count` bytes until it responds.
 // Precondition: `call` is not such a copy, because waiting with a reservation could deadlock.
 void reserve_memory(const ApiCallPointer& call, std::size_t byte_count,
-                    std::function<void(const ApiCallPointer&)> serve,
-                    ShortagePolicy policy = ShortagePolicy::kRefuse);
+                    std::function<void(const ApiCallPointer&)> serve);
 
 // Returns a copy of `call` for a step before the last. Its response is passed on only if it is an
 // error; any other is discarded, with its reservation, and `continuation` runs.

@@ -55,33 +55,6 @@ HttpResponse create_record_page_response(const RecordPage& page) {
   return create_list_response("records", page.records, append_item, page.next_cursor);
 }
 
-// Responds with `encode(page)` for the page of `read_page(max_bytes, callback)`. Starts again with
-// `required_bytes` if one job needs that much memory, which is more than a page has.
-template <typename Page>
-void serve_page(const ApiCallPointer& call,
-                const std::function<void(std::size_t, ServiceCallback<Page>)>& read_page,
-                HttpResponse (*encode)(const Page&), std::size_t required_bytes = 0) {
-  const std::size_t max_bytes =
-      required_bytes > 0 ? required_bytes : call->reply_budget.select_part_bytes();
-  const auto next_required_bytes = std::make_shared<std::size_t>();
-  const auto step = std::make_shared<ApiCall>(*call);
-  step->respond = [=](HttpResponse response) {
-    if (*next_required_bytes == 0) return call->respond(std::move(response));
-    response.reservation.reset();
-    serve_page(call, read_page, encode, *next_required_bytes);
-  };
-  const auto read_admitted_page = [=](const ApiCallPointer& admitted) {
-    read_page(max_bytes, [=](ServiceResult<Page> result) {
-      if (const auto* error = std::get_if<ServiceError>(&result))
-        *next_required_bytes = error->required_result_bytes;
-      bind_response<Page>(admitted, encode)(std::move(result));
-    });
-  };
-  // A refusal would hide all later jobs from the list or the export.
-  reserve_memory(step, max_bytes, read_admitted_page,
-                 required_bytes > 0 ? ShortagePolicy::kExceed : ShortagePolicy::kRefuse);
-}
-
 std::size_t estimate_job_bytes(const ApiCall& call, const std::string& job_id) {
   return call.reply_budget.limit_job_bytes(
       call.service.select_reply_part({&job_id, 1}, 0).byte_count);
@@ -246,13 +219,14 @@ void serve_job_submission(const ApiCallPointer& call) {
 }
 
 void serve_job_list(const ApiCallPointer& call) {
-  const auto read_page = [call, query = parse_job_query(*call->request),
-                          page_size = parse_page_size(*call->request)](
-                             std::size_t max_bytes, ServiceCallback<JobPage> callback) {
-    call->service.list_jobs(query, get_query_value(*call->request, "cursor"), page_size, max_bytes,
-                            std::move(callback));
-  };
-  serve_page<JobPage>(call, read_page, create_job_page_response);
+  const std::size_t page_bytes = call->reply_budget.select_part_bytes();
+  reserve_memory(call, page_bytes,
+                 [=, query = parse_job_query(*call->request),
+                  page_size = parse_page_size(*call->request)](const ApiCallPointer& admitted) {
+                   admitted->service.list_jobs(
+                       query, get_query_value(*admitted->request, "cursor"), page_size, page_bytes,
+                       bind_response<JobPage>(admitted, create_job_page_response));
+                 });
 }
 
 void serve_job(const ApiCallPointer& call) {
@@ -362,11 +336,12 @@ void serve_puzzle_check(const ApiCallPointer& call) {
 }
 
 void serve_record_export(const ApiCallPointer& call) {
-  const auto read_page = [call](std::size_t max_bytes, ServiceCallback<RecordPage> callback) {
-    call->service.export_records(get_query_value(*call->request, "cursor"), max_bytes,
-                                 std::move(callback));
-  };
-  serve_page<RecordPage>(call, read_page, create_record_page_response);
+  const std::size_t page_bytes = call->reply_budget.select_part_bytes();
+  reserve_memory(call, page_bytes, [page_bytes](const ApiCallPointer& admitted) {
+    admitted->service.export_records(
+        get_query_value(*admitted->request, "cursor"), page_bytes,
+        bind_response<RecordPage>(admitted, create_record_page_response));
+  });
 }
 
 void serve_record_import(const ApiCallPointer& call) {

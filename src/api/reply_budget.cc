@@ -33,17 +33,16 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
         executor_(executor),
         capacity_bytes_(capacity_bytes) {}
 
-  void add_waiter(std::size_t byte_count, ShortagePolicy policy, Responder respond,
+  void add_waiter(std::size_t byte_count, Responder respond,
                   std::function<void(Responder)> produce) {
-    waiters_.push_back({byte_count, policy, clock_.get_time() + kReservationTimeout,
-                        std::move(respond), std::move(produce)});
+    waiters_.push_back({byte_count, clock_.get_time() + kReservationTimeout, std::move(respond),
+                        std::move(produce)});
     admit_waiters();
   }
 
  private:
   struct Waiter {
     std::size_t byte_count = 0;
-    ShortagePolicy policy = ShortagePolicy::kRefuse;
     TimePoint deadline;
     Responder respond;
     std::function<void(Responder)> produce;
@@ -72,8 +71,9 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
 
   void finish_eviction(std::optional<MemoryReservation> reservation) {
     // Reading or cancelling a job must work on a full node. capacity_bytes_ bounds this excess.
-    if (!reservation && waiters_.front().policy == ShortagePolicy::kExceed)
-      reservation = accountant_.charge_bytes(waiters_.front().byte_count);
+    if (const std::size_t byte_count = waiters_.front().byte_count;
+        !reservation && byte_count <= kMaxSmallBytes)
+      reservation = accountant_.charge_bytes(byte_count);
     if (!reservation && clock_.get_time() < waiters_.front().deadline) {
       retry_timer_ = clock_.start_timer(kReservationRetryDelay, [this] { start_eviction(); });
       return;
@@ -155,14 +155,10 @@ ApiError ReplyBudget::create_refusal(std::size_t byte_count) const {
 const MemoryAccountant& ReplyBudget::get_accountant() const { return accountant_; }
 
 void ReplyBudget::reserve_bytes(std::size_t byte_count, Responder respond,
-                                std::function<void(Responder)> produce, ShortagePolicy policy) {
-  if (policy == ShortagePolicy::kExceed)
-    byte_count = std::min<std::size_t>(byte_count, accountant_.get_capacity_bytes() / 2);
-  const bool is_small = byte_count <= kMaxSmallBytes;
+                                std::function<void(Responder)> produce) {
   Queue& bulk_queue = byte_count <= get_max_part_bytes() ? *medium_queue_ : *large_queue_;
-  Queue& queue = is_small ? *small_queue_ : bulk_queue;
-  queue.add_waiter(byte_count, is_small ? ShortagePolicy::kExceed : policy, std::move(respond),
-                   std::move(produce));
+  Queue& queue = byte_count <= kMaxSmallBytes ? *small_queue_ : bulk_queue;
+  queue.add_waiter(byte_count, std::move(respond), std::move(produce));
 }
 
 }  // namespace neroli

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <functional>
 #include <memory>
 
@@ -10,9 +9,6 @@
 #include "runtime/environment.h"
 
 namespace neroli {
-
-// What happens to a reservation that is not available even after an eviction.
-enum class ShortagePolicy : std::uint8_t { kRefuse, kExceed };
 
 // Queues the work of requests until the accountant grants its memory. Small, medium and large
 // reservations have separate queues, so that slow readers of large responses delay only their like.
@@ -36,10 +32,9 @@ class ReplyBudget {
   // Calls `produce` once `byte_count` bytes are reserved. `produce` calls its argument once,
   // instead of `respond`. From then on only the body of that response counts, until the response is
   // destroyed. If the accountant refuses for some seconds, it calls `respond` with status 503.
-  // Neither a small reservation nor one with ShortagePolicy::kExceed is refused.
+  // A small reservation is never refused.
   void reserve_bytes(std::size_t byte_count, Responder respond,
-                     std::function<void(Responder)> produce,
-                     ShortagePolicy policy = ShortagePolicy::kRefuse);
+                     std::function<void(Responder)> produce);
 
  private:
   class Queue;

@@ -13,10 +13,10 @@ constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 
 class ReplyBudgetTest : public ::testing::Test {
  protected:
-  void reserve_bytes(std::size_t byte_count, ShortagePolicy policy = ShortagePolicy::kRefuse) {
+  void reserve_bytes(std::size_t byte_count) {
     budget_.reserve_bytes(
         byte_count, [this](HttpResponse response) { responses_.push_back(std::move(response)); },
-        [this](Responder respond) { admitted_responders_.push_back(std::move(respond)); }, policy);
+        [this](Responder respond) { admitted_responders_.push_back(std::move(respond)); });
   }
 
   simulation::Simulator simulator_{{.node_count = 1}, [](Environment&) { return nullptr; }};
@@ -53,19 +53,6 @@ TEST_F(ReplyBudgetTest, AdmitsSmallResponsesOnAFullNode) {
   reserve_bytes(10'000);
   simulator_.run_for(std::chrono::seconds(1));
   EXPECT_EQ(admitted_responders_.size(), 2);
-}
-
-TEST_F(ReplyBudgetTest, ExceedsAFullNodeWithOneLargePageAtATime) {
-  const MemoryReservation other_memory = accountant_.charge_bytes(accountant_.get_capacity_bytes());
-  reserve_bytes(500 * kMebibyte, ShortagePolicy::kExceed);
-  reserve_bytes(500 * kMebibyte, ShortagePolicy::kExceed);
-  simulator_.run_for(std::chrono::seconds(10));
-  ASSERT_EQ(admitted_responders_.size(), 1);
-  admitted_responders_[0]({});
-  responses_.clear();
-  simulator_.run_for(std::chrono::seconds(1));
-  EXPECT_EQ(admitted_responders_.size(), 2);
-  EXPECT_TRUE(responses_.empty());
 }
 
 TEST_F(ReplyBudgetTest, EvictsOrElseRefuses) {

@@ -96,7 +96,7 @@ void JobListing::resolve_job_id(const std::string& prefix,
   auto byte = previous_key.id.rbegin();
   while (*lowest_id != JobId{} && (*byte)-- == 0) ++byte;
   replicator_.list_keys(
-      {{.order = JobOrder::kId, .is_descending = false}, previous_key, /*max_count=*/2},
+      {JobQuery{.order = JobOrder::kId, .is_descending = false}, previous_key, /*max_count=*/2},
       [this, prefix = convert_to_lowercase(prefix),
        callback](const std::optional<ListedKeys>& listed) {
         if (!listed) return callback(create_unavailable_error(context_));
@@ -121,12 +121,7 @@ void JobListing::read_page(PageQuery page, std::size_t max_bytes,
     if (!listed) return callback(create_unavailable_error(context_));
     const std::vector<ListKey>& keys = listed->keys;
     std::vector<JobId> ids = list_key_ids(keys);
-    const ReplyPart part = select_reply_part(ids, max_bytes);
-    if (max_bytes > 0 && part.byte_count > max_bytes) {
-      return callback(ServiceError{.message = "the first job of the page exceeds max_bytes",
-                                   .required_result_bytes = part.byte_count});
-    }
-    ids.resize(std::min(page_size, part.job_count));
+    ids.resize(std::min(page_size, select_reply_part(ids, max_bytes).job_count));
     const std::optional<ListKey> last_key =
         ids.size() < keys.size() ? std::optional(keys[ids.size() - 1]) : std::nullopt;
     // Nodes with different records of one job supply different keys.

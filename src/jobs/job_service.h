@@ -34,9 +34,9 @@ enum class ServiceErrorCode : std::uint8_t {
 struct ServiceError {
   ServiceErrorCode code = ServiceErrorCode::kUnavailable;
   std::string message;
-  // Each says how a refused call can succeed at once, unless it is empty or 0.
+  // Each says how a refused submit_jobs can succeed at once, unless it is empty or 0.
   std::vector<std::size_t> refused_indices{};  // Ascending. The queue has room for the others.
-  std::size_t required_result_bytes = 0;       // The byte limit that the first job needs.
+  std::size_t required_result_bytes = 0;       // The max_result_bytes that the first one needs.
 };
 
 template <typename Value>
@@ -143,8 +143,7 @@ class JobService {
                        ServiceCallback<Job> callback) = 0;
 
   // `cursor` is empty or a previous next_cursor. `page_size` is clamped to 1..kMaxPageSize.
-  // A page is at most a ReplyPart of `max_bytes`, or one job if that is 0. A first job that needs
-  // more is an error with required_result_bytes. Only the last page can be empty.
+  // A page is at most a ReplyPart of `max_bytes`. Only the last page can be empty.
   virtual void list_jobs(JobQuery query, std::string cursor, std::size_t page_size,
                          std::size_t max_bytes, ServiceCallback<JobPage> callback) = 0;
 
@@ -154,8 +153,7 @@ class JobService {
   // Returns the job after the cancellation. A job that has ended is returned unchanged.
   virtual void cancel_job(std::string job_id, ServiceCallback<Job> callback) = 0;
 
-  // The pages together hold every job that was accepted before the first call. `max_bytes` is that
-  // of list_jobs.
+  // The pages together hold every job that was accepted before the first call.
   virtual void export_records(std::string cursor, std::size_t max_bytes,
                               ServiceCallback<RecordPage> callback) = 0;
   // Adds the records of any cluster by merge_imported_record, and returns the count of their jobs.

@@ -261,10 +261,6 @@ TEST(JobServiceTest, EndsAPageAtItsByteLimitButNotBeforeOneJob) {
   ASSERT_EQ(second_page.jobs.size(), 1);
   EXPECT_EQ(second_page.jobs[0].id, jobs[2].id);
   EXPECT_NE(second_page.next_cursor, "");
-  const auto refusal =
-      cluster.call_service<JobPage>(0, &JobService::list_jobs, JobQuery{}, "", 5, 1);
-  EXPECT_EQ(std::get<ServiceError>(refusal).required_result_bytes,
-            cluster.get_service(0).select_reply_part(std::vector{jobs[4].id}, 0).byte_count);
 }
 
 TEST(JobServiceTest, ListsAJobOnceWhileANodeHoldsAnotherSubmissionTime) {

@@ -6,7 +6,8 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 
 from api_case import SMALL_PUZZLE, UNKNOWN_ID, ClusterTestCase
-from support import REPOSITORY, WORKLOADS, read_peak_mebibytes, run_tests
+from request_isolation_test import create_ring_puzzle
+from support import REPOSITORY, WORKLOADS, read_peak_mebibytes, run_tests, wait_until
 
 
 class BulkReplyTest(ClusterTestCase):
@@ -80,6 +81,28 @@ class SlowReaderTest(ClusterTestCase):
             readers.remove(reader)
             reader.close()
         self.assertLess(read_peak_mebibytes(self.processes[0].pid), self.MEMORY_MEBIBYTES)
+
+    def test_unread_large_job_delays_no_list_or_export(self):
+        self.start_cluster(1, "--memory=64MiB")
+        job_id = self.submit_job(create_ring_puzzle(label_length=64))["id"]
+        wait_until(
+            lambda: self.call_api("GET", "/v1/jobs", 200, state="queued,running")["jobs"] == [],
+            "the job has ended",
+        )
+        reader = self.enterContext(socket.socket())
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+        reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        reader.settimeout(60)
+        reader.connect(("127.0.0.1", self.http_ports[0]))
+        request = f"GET /v1/jobs/{job_id} HTTP/1.0\r\nAuthorization: Bearer {self.token}\r\n\r\n"
+        reader.sendall(request.encode())
+        stream = self.enterContext(reader.makefile("rb"))
+        self.assertEqual(stream.read(12), b"HTTP/1.1 200")
+        for target in ("/v1/jobs", "/v1/records"):
+            self.assertEqual(self.send_request("GET", target)[0].status, 200)
+        # Pages that wait for this response end only after the node has aborted it.
+        body = stream.read().partition(b"\r\n\r\n")[2]
+        self.assertEqual(json.loads(body)["id"], job_id)
 
 
 if __name__ == "__main__":
