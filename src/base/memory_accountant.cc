@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 #include <ranges>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -39,31 +40,40 @@ struct MemoryLedger {
   std::uint64_t capacity_bytes = 0;
   std::uint64_t headroom_bytes = 0;
   std::atomic<std::uint64_t> reserved_bytes = 0;
+  std::atomic<std::uint64_t> non_transient_bytes = 0;  // A part of reserved_bytes.
   std::mutex slots_mutex;
   std::vector<std::shared_ptr<EvictorSlot>> slots;
 };
 
-MemoryReservation::MemoryReservation(std::shared_ptr<MemoryLedger> ledger, std::uint64_t byte_count)
-    : ledger_(std::move(ledger)), byte_count_(byte_count) {}
+MemoryReservation::MemoryReservation(std::shared_ptr<MemoryLedger> ledger, std::uint64_t byte_count,
+                                     MemoryClass memory_class)
+    : ledger_(std::move(ledger)), byte_count_(byte_count), memory_class_(memory_class) {
+  if (memory_class_ != MemoryClass::kTransient) ledger_->non_transient_bytes += byte_count;
+}
 
 MemoryReservation::MemoryReservation(MemoryReservation&& other) noexcept
-    : ledger_(std::move(other.ledger_)), byte_count_(std::exchange(other.byte_count_, 0)) {}
+    : ledger_(std::move(other.ledger_)),
+      byte_count_(std::exchange(other.byte_count_, 0)),
+      memory_class_(other.memory_class_) {}
 
 MemoryReservation& MemoryReservation::operator=(MemoryReservation&& other) noexcept {
   MemoryReservation source(std::move(other));
   std::swap(ledger_, source.ledger_);
   std::swap(byte_count_, source.byte_count_);
+  std::swap(memory_class_, source.memory_class_);
   return *this;
 }
 
 MemoryReservation::~MemoryReservation() {
-  if (ledger_) ledger_->reserved_bytes -= byte_count_;
+  if (ledger_) set_byte_count(0);
 }
 
 void MemoryReservation::set_byte_count(std::uint64_t byte_count) {
   if (byte_count == byte_count_) return;
   CHECK(ledger_ != nullptr, "byte_count={} for a reservation without an accountant", byte_count);
-  ledger_->reserved_bytes += byte_count - std::exchange(byte_count_, byte_count);
+  const std::uint64_t added_bytes = byte_count - std::exchange(byte_count_, byte_count);
+  if (memory_class_ != MemoryClass::kTransient) ledger_->non_transient_bytes += added_bytes;
+  ledger_->reserved_bytes += added_bytes;
 }
 
 MemoryAccountant::MemoryAccountant(std::uint64_t capacity_bytes, std::uint64_t headroom_bytes)
@@ -92,7 +102,7 @@ std::optional<MemoryReservation> MemoryAccountant::try_reserve_bytes(
   while (byte_count <= limit_bytes && reserved_bytes <= limit_bytes - byte_count) {
     if (ledger_->reserved_bytes.compare_exchange_weak(reserved_bytes,
                                                       reserved_bytes + byte_count)) {
-      return MemoryReservation(ledger_, byte_count);
+      return MemoryReservation(ledger_, byte_count, memory_class);
     }
   }
   return std::nullopt;
@@ -105,9 +115,26 @@ std::optional<MemoryReservation> MemoryAccountant::reserve_bytes_evicting(
   if (reservation || byte_count > limit_bytes) return reservation;
 
   // The charge comes first, so that no other thread takes the evicted bytes.
-  MemoryReservation charge = charge_bytes(byte_count);
+  MemoryReservation charge(ledger_, 0, memory_class);
+  charge.set_byte_count(byte_count);
   if (ledger_->evict_down_to(limit_bytes)) return charge;
   return std::nullopt;
+}
+
+std::optional<MemoryReservation> MemoryAccountant::reserve_bytes_waiting(
+    std::uint64_t byte_count, std::chrono::milliseconds timeout,
+    const std::stop_token& stop_token) const {
+  constexpr std::chrono::milliseconds kRetryDelay(5);
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  const std::uint64_t limit_bytes = ledger_->get_limit_bytes(MemoryClass::kEvictable);
+  while (true) {
+    auto reservation = reserve_bytes_evicting(byte_count, MemoryClass::kEvictable);
+    if (reservation || byte_count > limit_bytes ||
+        ledger_->non_transient_bytes > limit_bytes - byte_count || stop_token.stop_requested() ||
+        std::chrono::steady_clock::now() >= deadline)
+      return reservation;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
 }
 
 void MemoryAccountant::restore_headroom(std::uint64_t extra_bytes) const {
@@ -117,7 +144,7 @@ void MemoryAccountant::restore_headroom(std::uint64_t extra_bytes) const {
 
 MemoryReservation MemoryAccountant::charge_bytes(std::uint64_t byte_count) const {
   ledger_->reserved_bytes += byte_count;
-  return {ledger_, byte_count};
+  return {ledger_, byte_count, MemoryClass::kEvictable};
 }
 
 MemoryAccountant::EvictorHandle MemoryAccountant::add_evictor(Evictor evictor) const {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 namespace neroli {
 
@@ -32,10 +34,12 @@ class MemoryReservation {
 
  private:
   friend class MemoryAccountant;
-  MemoryReservation(std::shared_ptr<MemoryLedger> ledger, std::uint64_t byte_count);
+  MemoryReservation(std::shared_ptr<MemoryLedger> ledger, std::uint64_t byte_count,
+                    MemoryClass memory_class);
 
   std::shared_ptr<MemoryLedger> ledger_;
   std::uint64_t byte_count_ = 0;
+  MemoryClass memory_class_ = MemoryClass::kEvictable;
 };
 
 // Grants the memory of one node. Copies share one balance. Thread-safe.
@@ -65,6 +69,11 @@ class MemoryAccountant {
   // off the event thread, and hold no lock that an evictor takes.
   [[nodiscard]] std::optional<MemoryReservation> reserve_bytes_evicting(
       std::uint64_t byte_count, MemoryClass memory_class) const;
+  // The same for MemoryClass::kEvictable. While only transient reservations prevent the grant, it
+  // blocks until their release, `timeout` in real time, or a stop request.
+  [[nodiscard]] std::optional<MemoryReservation> reserve_bytes_waiting(
+      std::uint64_t byte_count, std::chrono::milliseconds timeout,
+      const std::stop_token& stop_token) const;
   // Evicts in the same way until half of the headroom and `extra_bytes` are free.
   void restore_headroom(std::uint64_t extra_bytes = 0) const;
   // Counts memory that is already allocated, even past the capacity. The caller must bound it.

@@ -20,6 +20,27 @@ TEST(MemoryAccountantTest, GrantsHeadroomOnlyToTransientReservations) {
   EXPECT_EQ(accountant.get_reserved_bytes(), 80U);
 }
 
+TEST(MemoryAccountantTest, WaitsOnlyForTransientReservations) {
+  constexpr std::chrono::hours kLongTimeout(1);
+  const MemoryAccountant accountant(100, 20);
+  const MemoryReservation runs = accountant.charge_bytes(30);
+  MemoryReservation reply =
+      accountant.try_reserve_bytes(60, MemoryClass::kTransient).value_or(MemoryReservation());
+  ASSERT_EQ(reply.get_byte_count(), 60U);
+  EXPECT_FALSE(accountant.reserve_bytes_waiting(51, kLongTimeout, {}));
+  EXPECT_FALSE(accountant.reserve_bytes_waiting(50, std::chrono::milliseconds(10), {}));
+  std::stop_source stop_source;
+  stop_source.request_stop();
+  EXPECT_FALSE(accountant.reserve_bytes_waiting(50, kLongTimeout, stop_source.get_token()));
+
+  int eviction_count = 0;
+  const auto handle = accountant.add_evictor([&](std::uint64_t /*byte_count*/) {
+    if (++eviction_count == 3) reply = {};
+  });
+  EXPECT_TRUE(accountant.reserve_bytes_waiting(50, kLongTimeout, {}));
+  EXPECT_EQ(accountant.get_reserved_bytes(), 30U);
+}
+
 TEST(MemoryAccountantTest, CountsMovedAndResizedReservationsOnce) {
   const MemoryAccountant accountant(100);
   MemoryReservation reservation = accountant.charge_bytes(150);

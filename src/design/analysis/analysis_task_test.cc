@@ -68,6 +68,25 @@ TEST(AnalysisTaskTest, WaitsForASearchThatUsesItsMemory) {
   EXPECT_EQ(start_count, 2);
 }
 
+TEST(AnalysisTaskTest, WaitsForAReplyThatUsesItsMemory) {
+  simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
+  Environment& environment = simulator.get_environment(0);
+  environment.memory_accountant = MemoryAccountant(24 << 20);
+  auto reply = environment.memory_accountant.try_reserve_bytes(24 << 20, MemoryClass::kTransient);
+  // The reply ends after the first refusal of the analysis.
+  int eviction_count = 0;
+  const auto handle = environment.memory_accountant.add_evictor([&](std::uint64_t /*byte_count*/) {
+    if (++eviction_count == 2) reply.reset();
+  });
+  AnalysisLoad load;
+  bool is_complete = false;
+  const AnalysisTask task(environment, load, create_token_puzzle(), create_small_result(),
+                          {[&](const PuzzleAnalysis&) { is_complete = true; },
+                           [](const std::string& error) { ADD_FAILURE() << error; }});
+  EXPECT_TRUE(simulator.run_until([&] { return is_complete; }, std::chrono::hours(1)));
+  EXPECT_FALSE(reply);
+}
+
 TEST(AnalysisTaskTest, RunsAloneAgainIfLaterAnalysesUseItsMemory) {
   simulation::Simulator simulator{{.node_count = 1}, [](Environment&) { return nullptr; }};
   Environment& environment = simulator.get_environment(0);

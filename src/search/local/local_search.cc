@@ -87,8 +87,10 @@ StepOutput LocalSearch::run_step() {
 }
 
 bool LocalSearch::reserve_bytes(std::uint64_t byte_count) {
-  const std::optional<MemoryReservation> grant =
-      limits_.memory_accountant.reserve_bytes_evicting(byte_count, MemoryClass::kEvictable);
+  // A reply holds its reservation only briefly, and this search cannot spill.
+  constexpr std::chrono::seconds kReservationTimeout(5);
+  const std::optional<MemoryReservation> grant = limits_.memory_accountant.reserve_bytes_waiting(
+      byte_count, kReservationTimeout, limits_.stop_token);
   if (grant) {
     reservation_.set_byte_count(reservation_.get_byte_count() + byte_count);
   } else {
