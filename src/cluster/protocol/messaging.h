@@ -98,9 +98,9 @@ inline void encode_page_query(const PageQuery& page, wire::PageQuery& encoded) {
 
 // Throws CorruptDataError.
 inline PageQuery decode_page_query(const wire::PageQuery& encoded) {
-  return {{encoded.tag(), encoded.name_part(), encoded.states(),
-           static_cast<JobOrder>(encoded.order()), encoded.is_descending(),
-           encoded.has_snapshot() ? decode_list_snapshot(encoded.snapshot()) : nullptr},
+  return {JobQuery{encoded.tag(), encoded.name_part(), encoded.states(),
+                   static_cast<JobOrder>(encoded.order()), encoded.is_descending(),
+                   encoded.has_snapshot() ? decode_list_snapshot(encoded.snapshot()) : nullptr},
           encoded.has_previous_key() ? std::optional(decode_list_key(encoded.previous_key()))
                                      : std::nullopt,
           std::max(encoded.max_count(), 1U)};

@@ -127,7 +127,7 @@ RoundPlan ReplayTable::plan_round() {
   for (std::size_t index = 0; phase_ == Phase::kCollect && index < loaded_runs_.size(); ++index) {
     if (loaded_runs_[index] == RunTable()) continue;
     add_transfers(plan, index,
-                  {.content = {std::exchange(loaded_runs_[index], {})},
+                  {.content = EntryContent{std::exchange(loaded_runs_[index], {})},
                    .owners = build_map(index, intervals_[index])});
   }
   return plan;

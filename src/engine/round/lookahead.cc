@@ -11,8 +11,8 @@ void Lookahead::add_step(std::vector<PrefixInterval> intervals, TaskResult resul
   const auto successor = std::ranges::upper_bound(
       tasks_, intervals.front().first, {},
       [](const CompletionTask& task) { return task.step.intervals.front().first; });
-  tasks_.insert(successor,
-                {{std::move(intervals), {}}, std::make_shared<TaskResult>(std::move(result))});
+  tasks_.insert(successor, {StepTask{std::move(intervals), {}},
+                            std::make_shared<TaskResult>(std::move(result))});
 }
 
 std::vector<PrefixInterval> Lookahead::list_intervals() const {
