@@ -9,6 +9,9 @@ one, and `recoveries` is at least the generation.
 
 **Fix.** An import gives each new unfinished job generation 0 and a driver, as a submission does.
 
+**Regression.** A model that tested this found that a small first driver then failed an imported job with forced matrices: only a successor
+passed such a job to a larger node. Every driver does now (`MemberLimitTest.AFirstDriverThatCannotHoldAForcedRepresentationPassesItToALargerNode`).
+
 **Cost.** Concurrent imports of one backup through two nodes can both start a search, until their records are merged.
 
 **Tests.** `JobServiceTest.CompletesAnImportedJobWithAnyDriverAndGeneration` and `ImportsAnExportIntoASmallerCluster`.

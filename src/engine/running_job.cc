@@ -93,9 +93,7 @@ SearchProgress RunningJob::get_progress() const {
 
 void RunningJob::handle_search_end(std::variant<SearchOutcome, std::string> outcome) {
   SearchOutcome* const searched = std::get_if<SearchOutcome>(&outcome);
-  // An earlier driver with more memory can have held the representation.
-  if (driver_->is_unrepresentable() && request_.earlier_driver_count > 0)
-    return pass_to_larger_node(std::get<std::string>(outcome));
+  if (driver_->is_unrepresentable()) return pass_to_larger_node(std::get<std::string>(outcome));
   if (searched == nullptr || !request_.options.analyze) return end_job(std::move(outcome));
   request_.searched_outcome = std::make_shared<SearchOutcome>(std::move(*searched));
   start_analysis();

@@ -72,7 +72,8 @@ class NodeSearchService : public SearchService {
             [&host] { return host.list_live_nodes(); }) {
     node_.set_leave_handler([this](const std::string& job_id, NodeId node_id) {
       wire::LeaveReply reply;
-      reply.set_is_driver(jobs_.contains(job_id) || host_.is_job_ended(job_id));
+      reply.set_is_driver(jobs_.contains(job_id) || host_.is_job_ended(job_id) ||
+                          host_.is_job_oversized(job_id));
       reply.set_is_needed(handle_leave(job_id, node_id));
       return reply;
     });

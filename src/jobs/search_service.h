@@ -119,6 +119,8 @@ class SearchHost : public MemberHost {
   virtual std::vector<NodeId> list_live_nodes() = 0;
   // Returns true if `node_id` is believed to be a node that replace_driver can choose.
   virtual bool is_node_ready(NodeId node_id) = 0;
+  // Returns true if this node drives the job, and has stopped its search to wait for a larger node.
+  virtual bool is_job_oversized(const std::string& job_id) = 0;
   // Replaces the job's earlier request. `on_share` receives each new share, until release_share or
   // the end of the search.
   virtual void request_share(const std::string& job_id, ShareDemand demand,

@@ -74,6 +74,16 @@ TEST(MemberLimitTest, AForcedRepresentationWaitsForTheOnlyNodeThatCanHoldIt) {
   EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
 }
 
+TEST(MemberLimitTest, AFirstDriverThatCannotHoldAForcedRepresentationPassesItToALargerNode) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{0, 100'000}};
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+  const Job ended = job.wait_for_end(1);
+  ASSERT_TRUE(ended.outcome) << ended.error;
+  EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
+}
+
 TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) {
   const SolvedPuzzle lot = create_open_lot();
   for (const NodeId small_id : {1, 2}) {

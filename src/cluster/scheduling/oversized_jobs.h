@@ -24,6 +24,7 @@ class OversizedJobs {
   // histograms of `progress`, which the caller keeps; the next driver then searches again.
   void add_job(const JobRank& rank, Outcome outcome, SearchProgress& progress);
   void remove_job(const JobRank& rank);
+  [[nodiscard]] bool contains_job(const JobRank& rank) const { return jobs_.contains(rank); }
   // Sends the outcomes of distributed searches to other nodes, because this one stops.
   void hand_over_outcomes();
 

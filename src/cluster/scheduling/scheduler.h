@@ -54,6 +54,7 @@ class Scheduler final : public SearchHost {
   void replace_driver(const std::string& job_id, NodeId driver_id, std::uint64_t attempt_id,
                       bool is_planned) override;
   bool is_job_ended(const std::string& job_id) override;
+  bool is_job_oversized(const std::string& job_id) override;
   void report_solution(const std::string& job_id, std::vector<Move> solution) override;
   void complete_search(const std::string& job_id, SearchOutcome outcome) override;
   void fail_search(const std::string& job_id, std::string error,
