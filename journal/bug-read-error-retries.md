@@ -19,7 +19,8 @@ failed the job of a single node, and that two on each of three nodes paused it f
 A disk that returns wrong bytes without an error still loses one file per attempt: after a power loss, all nodes can have several damaged files.
 
 **Still open.** As in 0.4.0, one read error during a replay is a storage failure. If every node has one, the job pauses for 30 s, or fails on a single node.
-`RecoveryTest.ReadErrorsDuringAReplayDoNotPauseTheJob` is an expected failure.
+`RecoveryTest.ReadErrorsDuringAReplayDoNotPauseTheJob` is an expected failure. So is `known_bug_unreadable_only_node`: if only the trace of a
+single node reads its disk, lasting errors restart the search without end.
 
 **Tests.** `RecoveryTest.ReadErrorsOfOneNodeCostAtMostTwoRecoveries`, `TransientReadErrorsOnEveryNodeNeitherFailNorPauseTheJob` and
 `JobFailsWhenNoDiskIsReadable`.
