@@ -30,6 +30,7 @@ add_known_bug(size_class_delay timing "small job is queued" size_class_delay.py)
 add_known_bug(up_after_service deterministic "is_job_listed=False" up_after_service.py)
 add_known_bug(large_node_restart timing "recovery_count=" large_node_restart.py)
 add_known_bug(unknown_node_capacity timing "waits for a larger node" unknown_node_capacity.py)
+add_known_bug(small_first_driver timing "recovery_count=" small_first_driver.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 
