@@ -19,6 +19,12 @@ those paths too (`test_no_image_replaces_an_input`).
 Another found that `--booklet DIR/token` replaced the token of the cluster in `--config`. `render` and `export` now
 share one check, which includes the cluster's files (`test_no_output_replaces_a_file_of_the_cluster`).
 
+`export DIR/client_tokens` still passed while that file did not exist, and then no node started. The check now compares
+paths too (`test_no_output_creates_the_client_tokens_of_the_cluster`).
+
+**Still open.** `export` replaces a file in a node's data directory, which the configuration does not name. `hints` has no `--config`,
+so `hints -o` replaces any file of a cluster: `known_bug_output_over_cluster_file`.
+
 **Cost.** None.
 
 **Tests.** `OutputFileTest` in `tests/cli/design_output_test.py`.

@@ -218,6 +218,14 @@ class OutputFileTest(DesignTest):
             self.assertIn("is also an input", process.stderr)
             self.assertEqual(path.read_bytes(), content)
 
+    def test_no_output_creates_the_client_tokens_of_the_cluster(self):
+        self.run_neroli("cluster", "init", "--dir", "cluster", "--local", 1)
+        arguments = [self.write_design(WALLED_DESIGN), "--config", "cluster/cluster.toml"]
+        path = self.directory / "cluster" / "client_tokens"
+        process = self.run_neroli("render", *arguments, "--booklet", path, expected_status=2)
+        self.assertIn("is also an input", process.stderr)
+        self.assertFalse(path.exists())
+
     def test_no_image_replaces_an_input(self):
         design = self.write_design(WALLED_DESIGN)
         text = design.read_text()

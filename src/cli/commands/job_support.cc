@@ -118,7 +118,11 @@ void check_output_is_no_input(const Options& options, const std::filesystem::pat
   inputs.insert(inputs.end(), options.paths.begin(), options.paths.end());
   inputs.insert(inputs.end(), {options.result_path, options.pdf_options.font_file});
   for (const std::filesystem::path& input : inputs) {
-    if (!is_input_file(input, resolved_path)) continue;
+    // The comparison of paths covers a file that does not exist yet, such as client_tokens.
+    const bool has_same_path =
+        !input.empty() && !resolved_path.empty() &&
+        std::filesystem::weakly_canonical(std::filesystem::absolute(input), error) == resolved_path;
+    if (!has_same_path && !is_input_file(input, resolved_path)) continue;
     throw InputError(fmt::format("the output {} is also an input", output_path.string()));
   }
 }
