@@ -12,10 +12,26 @@
 | The titles `LOT-01`, `No.123` and `Lv-1` became rows. | A title needed a lower-case word. | Letters and then a number can be a title, unless the rows below continue or resemble them. |
 | Two lots above a `↓` were merged. | Its three bytes counted as a frame. | Characters are counted. |
 
+Another model found that these rules refused valid files, so they were narrowed:
+
+| valid form | rule now |
+| --- | --- |
+| A comment with a timestamp or a URL in the board column | A mistyped lot needs a vehicle, and half of its cells empty. |
+| A quoted note with several lines | A line is a row only with the key value in its own column, not after ", ". `--format csv` confirms the record. |
+| Car lines with an empty first row and column | Only 6×6 is tried from 1. The same size in `--board-size` or a name confirms the size line. |
+| The title `Free the target. B moves first` | Without `:` or `=`, a key counts only outside a sentence. |
+| The first row `ABB1` | Two letters, or a repeated one, are no word. |
+| A row with the value `board` | A row with joined grid rows is no header. |
+
 **Cost.** 0.4.0 accepted such files. The literal reading of a grid or of car lines now needs `--format`.
 
 **Limit.** A title of only capitals that is as wide as the grid, such as `EASY`, is a valid row, and is read as one.
 
+**Still open.** Two stray quotes still merge rows that omit their last columns: `known_bug_stray_quotes`. Counting such short rows
+refused the valid note of `CarListTest.ReadsOneSeparatorQuotedFieldsAndOtherCoordinates`.
+
 **Tests.** In `ambiguous_input_test.cc`: `RejectsQuotesThatMergeRows`, `TakesNoVehicleCountForTheSizeOfALargerBoard`,
 `TakesNoRowWithAShortBoardForAComment`, `RejectsATitleThatSetsAKeyToAnotherValue`, `RejectsASecondHeaderWithOtherColumns`,
-`TakesNoNumberedTitleForARow` and `DoesNotMergeTheGridsOfAPack`.
+`TakesNoNumberedTitleForARow` and `DoesNotMergeTheGridsOfAPack`. For the valid forms: `IgnoresACommentWithTextInTheBoardColumn`,
+`ReadsAQuotedFieldWithSeveralLines`, `RequiresTheFormatIfQuotesCanMergeRows`, `ReadsASizeThatEqualsTheVehicleCount`,
+`ReadsASentenceAsATitle` and `ReadsAFirstRowThatEndsInADigit`.

@@ -83,6 +83,7 @@ TEST(AmbiguousCsvTest, RejectsASecondHeaderWithOtherColumns) {
   EXPECT_THAT(summarize_entries(table + table), SizeIs(3));
   EXPECT_THAT(summarize_entries(std::string("name,board\n# board,name\nBoard,") + kLotLine),
               ElementsAre("Board"));
+  EXPECT_THAT(summarize_entries("name,type,board\na,board,ABC/DEF/G00"), ElementsAre("a"));
 }
 
 TEST(AmbiguousGridTest, TakesNoNumberedTitleForARow) {
@@ -109,6 +110,64 @@ TEST(AmbiguousCarLinesTest, TakesNoVehicleCountForTheSizeOfALargerBoard) {
     EXPECT_THAT(parse_error(name + small_lot), HasSubstr("the count of vehicles")) << name;
   }
   EXPECT_THAT(parse_error(small_lot, {}, "lot-3x3.txt"), HasSubstr("the count of vehicles"));
+}
+
+TEST(AmbiguousCsvTest, IgnoresACommentWithTextInTheBoardColumn) {
+  for (const std::string text :
+       {"2026-01-05T10:00:00Z", "https://docs.example/sheets/d/1", "book-2.pdf",
+        "------------------------------------", "unfinished..."}) {
+    EXPECT_THAT(summarize_entries("name,board\n# note," + text + "\na," + kLotLine),
+                ElementsAre("a"))
+        << text;
+  }
+}
+
+TEST(AmbiguousCsvTest, ReadsAQuotedFieldWithSeveralLines) {
+  for (const std::string rows : {"board,note\n%,\"Revised.\nEarlier version, %\"",
+                                 "board,note\n%,\"Nice.\nTested, Tom/Bob/Jon\"",
+                                 "name,board,note\na,%,\"History:\nv1, %, too easy\"",
+                                 "board\n\"....../...B../AA.B../\n....../....../......\""}) {
+    EXPECT_EQ(parse_error(boost::replace_all_copy(rows, "%", kLotLine)), "") << rows;
+  }
+  EXPECT_EQ(parse_puzzle("car,orientation,col,row,length,note\nX,H,1,3,2,\"Blocked by\n"
+                         "A, B, C, D, G, H\"\nB,V,4,2,2,",
+                         {.board_size = 6}),
+            make_two_car_lot('X'));
+}
+
+TEST(AmbiguousCsvTest, RequiresTheFormatIfQuotesCanMergeRows) {
+  const std::string table = boost::replace_all_copy(
+      std::string("name,board,note\na,%,\"open\nb,%,fine\nc,%,5\"\n"), "%", kLotLine);
+  EXPECT_THAT(parse_error(table), HasSubstr("--format csv"));
+  EXPECT_THAT(summarize_entries(table, {.format = PuzzleFormat::kCarCsv}), ElementsAre("a"));
+}
+
+TEST(AmbiguousCarLinesTest, ReadsASizeThatEqualsTheVehicleCount) {
+  EXPECT_EQ(parse_error("6\n1 2 h 2\n3 1 v 2\n4 1 v 3\n1 1 h 2\n1 3 v 2\n2 4 h 2"), "");
+  EXPECT_EQ(parse_error("6\n1 1 v 2\n1 3 h 2\n3 1 v 3\n4 4 v 2\n5 1 v 2\n1 5 h 3"), "");
+  const std::string lot =
+      "8\n2 3 h 2\n1 1 h 2\n6 1 v 3\n1 2 v 3\n4 2 v 3\n1 5 v 2\n5 5 h 2\n3 6 h 3";
+  EXPECT_THAT(parse_error(lot), HasSubstr("--format car-lines"));
+  EXPECT_EQ(parse_error(lot, {.board_size = 8}), "");
+  EXPECT_EQ(parse_error("Lot 8x8\n" + lot), "");
+  EXPECT_EQ(parse_error(lot, {}, "lot-8x8.txt"), "");
+}
+
+TEST(AmbiguousGridTest, ReadsASentenceAsATitle) {
+  for (const std::string title :
+       {"Last exit left", "Moving target B side", "One of a kind sliding trucks",
+        "Free the target. B moves first", "Not that kind. Sliding is hard",
+        "Block the exit, left to right"}) {
+    EXPECT_EQ(parse_error(title + "\n......\n...B..\nAA.B..\n......\n......\n......"), "") << title;
+  }
+}
+
+TEST(AmbiguousGridTest, ReadsAFirstRowThatEndsInADigit) {
+  for (const char* text :
+       {"ABB1\nCDDE\nF..G", "AB1\nCDE\nFG.", "ABBCC1\nDDEEFF\nGG..HH", "ABB.1\nCDDEE\nF...G"}) {
+    EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
+  }
+  EXPECT_THAT(parse_error("LOT1\nCDDE\nF..G"), HasSubstr("--format grid"));
 }
 
 TEST(AmbiguousGridTest, TakesNoTitleWithADashOrAHashForARow) {

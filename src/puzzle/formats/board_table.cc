@@ -69,20 +69,26 @@ bool can_be_board(std::string_view text) {
            contains("__") || contains("000")));
 }
 
-// The board column needs less evidence of a board than other fields: two adjacent empty cells.
-bool has_adjacent_empty_cells(std::string_view text) {
-  const auto is_empty_pair = [](char left, char right) {
-    return left == right && std::string_view(".o-_0").find(left) != std::string_view::npos;
+// The board column needs less evidence of a board than other fields: a horizontal vehicle, and
+// one symbol for empty cells in at least half of `text`.
+bool resembles_sparse_lot(std::string_view text) {
+  constexpr std::string_view kEmptySymbols = ".o-_";
+  const auto is_vehicle_pair = [&](char left, char right) {
+    return left == right && kEmptySymbols.find(left) == std::string_view::npos &&
+           is_piece_label(std::string_view(&left, 1));
+  };
+  const auto fills_half = [text](char symbol) {
+    return 2 * std::ranges::count(text, symbol) >= std::ssize(text);
   };
   return text.size() >= kMinBoardCellCount && !has_inner_whitespace(text) &&
-         std::ranges::adjacent_find(text, is_empty_pair) != text.end();
+         std::ranges::any_of(kEmptySymbols, fills_half) &&
+         std::ranges::adjacent_find(text, is_vehicle_pair) != text.end();
 }
 
 // A row is a comment unless a field after its "# " has a board. Rows of tokens can begin with a
 // wall.
 bool is_comment_record(const CsvRecord& record, std::size_t board_column) {
-  if (board_column < record.size() && has_adjacent_empty_cells(record[board_column].text))
-    return false;
+  if (board_column < record.size() && resembles_sparse_lot(record[board_column].text)) return false;
   const std::string& first = record[0].text;
   return is_comment_line(first) && !(has_joined_rows(first) && can_be_board(first)) &&
          std::ranges::none_of(std::span(record).subspan(1), can_be_board, &CsvField::text);
@@ -123,8 +129,8 @@ bool is_leading_board_row(std::string_view line) {
   return std::ranges::any_of(std::span(parts).subspan(is_comment ? 1 : 0), can_be_board);
 }
 
-BoardTable::BoardTable(std::span<const TextLine> lines)
-    : table_(lines, kBoardColumn, can_be_board),
+BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
+    : table_(lines, kBoardColumn, can_be_board, format),
       board_column_(table_.get_column(kBoardColumn)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),
@@ -145,6 +151,7 @@ BoardTable::BoardTable(std::span<const TextLine> lines)
   };
   for (const CsvRecord* record : list_records()) {
     if (std::ranges::none_of(*record, is_board_name) ||
+        (board_column_ < record->size() && has_joined_rows((*record)[board_column_].text)) ||
         std::ranges::any_of(*record, can_be_board, &CsvField::text) ||
         std::ranges::equal(*record, table_.get_header(), {}, &CsvField::text, &CsvField::text)) {
       continue;

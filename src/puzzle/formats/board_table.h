@@ -19,7 +19,7 @@ bool is_leading_board_row(std::string_view line);
 class BoardTable {
  public:
   // Precondition: is_board_table_header(lines.front().text).
-  explicit BoardTable(std::span<const TextLine> lines);
+  BoardTable(std::span<const TextLine> lines, PuzzleFormat format);
 
   // Returns the records that are not comments. They live as long as the table.
   [[nodiscard]] std::vector<const CsvRecord*> list_records() const;

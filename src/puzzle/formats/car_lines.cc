@@ -86,15 +86,15 @@ std::size_t count_heading_lines(std::span<const TextLine> lines) {
 }
 
 // The line that states list.board_size can also state the number of vehicles, if they also fit a
-// board of `other_size`.
+// board of `other_size` with coordinates that count from at most `max_origin`.
 void check_size_is_no_count(VehicleList list, std::optional<std::int64_t> other_size,
-                            const TextLine& size_line) {
+                            int max_origin, const TextLine& size_line) {
   if (std::ssize(list.vehicles) != list.board_size || !other_size ||
       *other_size == list.board_size || *other_size < 2 || *other_size > kMaxBoardSide) {
     return;
   }
   list.board_size = static_cast<int>(*other_size);
-  for (list.origin = 0; list.origin <= 1; ++list.origin) {
+  for (list.origin = 0; list.origin <= max_origin; ++list.origin) {
     if (!can_draw_vehicles(list)) continue;
     throw add_text_position(
         PuzzleError({.message = "the number can be the board size or the count of vehicles; delete "
@@ -103,6 +103,26 @@ void check_size_is_no_count(VehicleList list, std::optional<std::int64_t> other_
                      .candidates = {"car-lines"}}),
         {.line = size_line.number});
   }
+}
+
+// Throws if the last line of `heading` can be the number of vehicles, not list.board_size.
+void check_size_line(const VehicleList& list, std::span<const TextLine> heading,
+                     const std::string& file_stem, const ReadOptions& options) {
+  if (options.board_size == list.board_size) return;
+  const std::optional<std::int64_t> size_in_name =
+      heading.size() == 2 ? parse_size_in_name_line(heading[0]) : std::nullopt;
+  for (const std::optional<std::int64_t> stated_size :
+       std::initializer_list<std::optional<std::int64_t>>{options.board_size, size_in_name,
+                                                          find_size_in_name(file_stem)}) {
+    if (stated_size == list.board_size) return;
+    check_size_is_no_count(list, stated_size, 1, heading.back());
+  }
+  // A count that exceeds the true size leaves the last rows and columns empty. One of each is
+  // plausible in a lot whose target is in the exit row. Only the usual size is tried from 1.
+  constexpr int kUsualBoardSize = 6;
+  const int smaller_size = list.board_size - (is_standard_lot(list, 0) ? 2 : 1);
+  check_size_is_no_count(list, smaller_size, smaller_size == kUsualBoardSize ? 1 : 0,
+                         heading.back());
 }
 
 }  // namespace
@@ -143,18 +163,7 @@ PuzzleDefinition import_car_lines(std::span<const TextLine> lines, const std::st
     list.vehicles.push_back(parse_car_line(line, list.vehicles.size()));
   }
   if (options.format == PuzzleFormat::kAuto) {
-    if (heading_count == 2)
-      check_size_is_no_count(list, parse_size_in_name_line(lines[0]), lines[1]);
-    if (heading_count > 0) {
-      // A count that exceeds the true size leaves outer rows and columns empty. One of each is
-      // plausible in a lot whose target is in the exit row.
-      const int smaller_size = list.board_size - (is_standard_lot(list, 0) ? 2 : 1);
-      for (const std::optional<std::int64_t> other_size :
-           std::initializer_list<std::optional<std::int64_t>>{
-               options.board_size, find_size_in_name(file_stem), smaller_size}) {
-        check_size_is_no_count(list, other_size, lines[heading_count - 1]);
-      }
-    }
+    if (heading_count > 0) check_size_line(list, lines.first(heading_count), file_stem, options);
     infer_origin(list, PuzzleFormat::kCarLines);
     check_axis_order(list, PuzzleFormat::kCarLines);
   }

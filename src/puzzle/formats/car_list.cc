@@ -244,7 +244,8 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
                                const ReadOptions& options) {
   const auto header = std::ranges::find_if(lines, is_car_list_header, &TextLine::text);
   const std::size_t header_index = header == lines.end() ? 0 : header - lines.begin();
-  const CsvTable table(lines.subspan(header_index), kOrientationColumn, is_orientation_value);
+  const CsvTable table(lines.subspan(header_index), kOrientationColumn, is_orientation_value,
+                       options.format);
   const CarColumns columns = find_car_columns(table);
   for (const TextLine& line : lines.first(header_index)) {
     if (is_leading_car_row(line.text, lines[header_index].text)) throw make_leading_row_error(line);

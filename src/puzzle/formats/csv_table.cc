@@ -100,20 +100,30 @@ std::optional<char> find_separator(std::string_view line, ColumnNames names) {
   return best_separator;
 }
 
-// True if `line`, with its quotes taken literally, has all columns or a ditto mark, and a key
-// value. That can be after `key_index`, since a quoted separator shifts the columns.
-bool can_be_whole_row(std::string_view line, char separator, std::size_t column_count,
-                      std::size_t key_index, KeyPredicate is_key_value) {
+// True if `line`, with its quotes taken literally, has all columns or a ditto mark, and a key value
+// at `key_index`, or later if a quoted separator can have shifted the columns. A space before the
+// value indicates prose, unless the line has a ditto mark or the table `is_padded`.
+bool can_be_whole_row(std::string_view line, char separator, bool is_padded,
+                      std::size_t column_count, std::size_t key_index, KeyPredicate is_key_value) {
   std::size_t field_count = 0;
   bool has_key_value = false;
   bool has_ditto_mark = false;
+  bool has_earlier_quote = false;
+  bool is_prose = false;
   for (const auto part : std::views::split(line, separator)) {
-    const std::string_view field = trim_whitespace({part.begin(), part.end()});
+    const std::string_view raw_field(part.begin(), part.end());
+    const std::string_view field = trim_whitespace(raw_field);
     has_ditto_mark |= field == "\"";
-    if (field_count++ >= key_index)
-      has_key_value |= std::ranges::any_of(split_fields(field, "\""), is_key_value);
+    if (!has_key_value &&
+        (field_count == key_index || (field_count > key_index && has_earlier_quote))) {
+      has_key_value = std::ranges::any_of(split_fields(field, "\""), is_key_value);
+      is_prose = !is_padded && raw_field.starts_with(' ');
+    }
+    has_earlier_quote |= field.find('"') != std::string_view::npos;
+    ++field_count;
   }
-  return has_key_value && (has_ditto_mark || field_count >= column_count);
+  return has_key_value && field_count > 1 &&
+         (has_ditto_mark || (field_count >= column_count && !is_prose));
 }
 
 }  // namespace
@@ -147,7 +157,7 @@ PuzzleError make_leading_row_error(const TextLine& line) {
 }
 
 CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
-                   KeyPredicate is_key_value) {
+                   KeyPredicate is_key_value, PuzzleFormat format) {
   const std::string_view text(lines.front().text.begin(), lines.back().text.end());
   const char separator = find_separator(lines.front().text, key_column).value_or(',');
   CsvDocument document = parse_csv(text, separator, lines.front().number);
@@ -167,18 +177,25 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
         header_.back().position);
   }
   const std::vector<std::size_t> key_indices = list_matching_columns(header_, key_column);
-  if (key_indices.empty()) return;
+  if (key_indices.empty() || format != PuzzleFormat::kAuto) return;
+  const bool is_padded =
+      lines.front().text.find(std::string{separator, ' '}) != std::string_view::npos;
   const auto is_row = [&](const TextLine& line) {
-    return can_be_whole_row(line.text, separator, header_.size(), key_indices[0], is_key_value);
+    return can_be_whole_row(line.text, separator, is_padded, header_.size(), key_indices[0],
+                            is_key_value);
   };
   for (const auto& [first_line, last_line] : document.multiline_ranges) {
     const auto begin = std::ranges::lower_bound(lines, first_line, {}, &TextLine::number);
     const auto end = std::ranges::upper_bound(lines, last_line, {}, &TextLine::number);
     if (std::count_if(begin, end, is_row) < 2) continue;
     throw add_text_position(
-        {"", fmt::format("a quote merges the rows up to line {} into one; write the value in "
-                         "place of a ditto mark, and a literal quote as \"\"\"\"",
-                         last_line)},
+        PuzzleError({.message = fmt::format(
+                         "a quote merges the rows up to line {} into one; write the value in "
+                         "place of a ditto mark and a literal quote as \"\"\"\", or pass --format "
+                         "csv if they are one row",
+                         last_line),
+                     .option = "format",
+                     .candidates = {"csv"}}),
         {.line = first_line});
   }
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "puzzle/diagnostic.h"
+#include "puzzle/formats/puzzle_file.h"
 #include "puzzle/text.h"
 
 namespace neroli {
@@ -44,8 +45,9 @@ class CsvTable {
  public:
   // `lines` are consecutive results of split_lines, and the first one is the header. Rejects a
   // record of which several lines have a key value: stray quotes, such as ditto marks, have merged
-  // rows.
-  CsvTable(std::span<const TextLine> lines, ColumnNames key_column, KeyPredicate is_key_value);
+  // rows. A `format` other than kAuto confirms such a record.
+  CsvTable(std::span<const TextLine> lines, ColumnNames key_column, KeyPredicate is_key_value,
+           PuzzleFormat format);
 
   [[nodiscard]] const CsvRecord& get_header() const { return header_; }
 

@@ -141,7 +141,8 @@ class EntryParser {
     if (header_index == lines_.size() || is_car_list_header(lines_[header_index].text))
       return false;
     const BoardTable table(
-        {lines_.begin() + static_cast<std::ptrdiff_t>(header_index), lines_.end()});
+        {lines_.begin() + static_cast<std::ptrdiff_t>(header_index), lines_.end()},
+        options_.format);
     const std::vector<const CsvRecord*> records = table.list_records();
     std::vector<TextLine> leading_rows;
     std::ranges::copy_if(std::span(lines_).first(header_index), std::back_inserter(leading_rows),

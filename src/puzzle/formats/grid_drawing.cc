@@ -129,6 +129,14 @@ bool can_be_numbered_title(std::string_view line, std::span<const TextLine> rows
       !std::regex_match(line.begin(), line.end(), title_pattern)) {
     return false;
   }
+  // Unless a separator such as "-" follows, "AB" and "ABB" are labels rather than a word.
+  const std::string_view letters = line.substr(0, line.find_first_of("-_.#0123456789"));
+  const char next_character = line[letters.size()];
+  if (std::string_view("-_#").find(next_character) == std::string_view::npos &&
+      (std::ranges::adjacent_find(letters) != letters.end() ||
+       (letters.size() == 2 && next_character != '.'))) {
+    return false;
+  }
   const std::string_view next_row = trim_whitespace(rows.front().text);
   if (line.size() != next_row.size()) return false;
   for (std::size_t index = 0; index < line.size(); ++index) {
