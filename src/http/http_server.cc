@@ -27,6 +27,8 @@ constexpr std::ptrdiff_t kMaxHeaderFieldCount = 256;
 constexpr std::size_t kHeaderReadSize = 1024;
 // Also bounds chunk extensions and trailers, which Beast's own limits do not cover.
 constexpr std::size_t kMaxBufferSize = std::size_t{64} << 10;
+// Searches can overdraw the accountant. A batch must still be able to read or cancel their jobs.
+constexpr std::size_t kGuaranteedTotalBodySize = std::size_t{512} << 10;
 constexpr std::chrono::seconds kDrainTimeout{2};
 constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -161,6 +163,8 @@ class Session : public std::enable_shared_from_this<Session> {
         size == 0
             ? MemoryReservation()
             : server_.options.memory_accountant.try_reserve_bytes(size, MemoryClass::kTransient);
+    if (!reservation && server_.reserved_body_size + size <= kGuaranteedTotalBodySize)
+      reservation = server_.options.memory_accountant.charge_bytes(size);
     if (!reservation || (size > 0 && server_.reserved_body_size > 0 &&
                          server_.reserved_body_size + size > max_total_size)) {
       throw HttpError(503, "this node has no memory for another request body");

@@ -27,7 +27,7 @@ struct HttpServerOptions {
   // Requests other than those for monitoring get 503 once they occupy seven eighths of it.
   std::size_t max_connection_count = 1024;
   // Grants the request bodies, which together take at most max_total_body_size, unless there is
-  // only one. Otherwise a request gets 503.
+  // only one. Otherwise a request gets 503. A total of 512 KiB is charged even past its capacity.
   MemoryAccountant memory_accountant = MemoryAccountant();
   std::size_t max_total_body_size = std::size_t{16} << 20;
   // Limits the time for a whole header, with the idle time before it; for a body; for a response,

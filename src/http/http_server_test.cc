@@ -39,7 +39,7 @@ class HttpServerTest : public ::testing::Test, public HttpHandler {
     if (request.path == "/refused") return HttpResponse{.status = 401};
     ++admitted_count_;
     if (request.path == "/health") return RequestAdmission{.is_monitoring = true};
-    return RequestAdmission{kBodyLimit};
+    return RequestAdmission{max_body_size_};
   }
 
   [[nodiscard]] HttpResponse create_error_response(const HttpError& error) const override {
@@ -89,6 +89,7 @@ class HttpServerTest : public ::testing::Test, public HttpHandler {
   std::unique_ptr<HttpServer> server_;
   std::vector<Responder> delayed_responders_;
   int admitted_count_ = 0;
+  std::size_t max_body_size_ = kBodyLimit;
 };
 
 TEST_F(HttpServerTest, ServesPipelinedRequestsWithDecodedTargets) {
@@ -257,6 +258,25 @@ TEST_F(HttpServerTest, BoundsTheTotalSizeOfBodiesUntilTheirConnectionsClose) {
     EXPECT_THAT(exchange_bytes(request), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("memory")));
   }
   ASSERT_TRUE(wait_until([&] { return server_->get_counters().open_connection_count == 0; }));
+  EXPECT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, AcceptsABoundedTotalOfBodiesWhileTheAccountantIsFull) {
+  constexpr std::size_t kBodySize = 300'000;
+  max_body_size_ = kBodySize;
+  options_.memory_accountant = MemoryAccountant(10 * kBodySize);
+  MemoryReservation search_memory = options_.memory_accountant.charge_bytes(11 * kBodySize);
+  start_server();
+  const std::string header =
+      fmt::format("POST / HTTP/1.0\r\nContent-Length: {}\r\n\r\n", kBodySize);
+  const std::string request = header + std::string(kBodySize, 'a');
+  ASSERT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 200"));
+
+  RawClient slow_client(port_);
+  slow_client.send_bytes(header);
+  ASSERT_TRUE(wait_until([&] { return admitted_count_ == 2; }));
+  EXPECT_THAT(exchange_bytes(request), AllOf(StartsWith("HTTP/1.1 503"), HasSubstr("memory")));
+  search_memory.set_byte_count(0);
   EXPECT_THAT(exchange_bytes(request), StartsWith("HTTP/1.1 200"));
 }
 
