@@ -14,7 +14,3 @@ the old directory removed, or `"has_started": false`.
 
 **Tests.** `test_up_refuses_beside_a_running_service` in `tests/cli/service_data_test.py`, and
 `test_up_does_not_replace_a_node_with_jobs_beside_a_running_one` in `tests/cli/launch_test.py`.
-
-**Still open.** A node that has a store of `up` starts with it, although systemd has run it since: `known_bug_up_after_service`.
-The same check cannot apply to such nodes. A service's directory is unreadable for the ssh user, so it can be another cluster's, and
-`restart` would then refuse after it has stopped a node. A fix needs a readable marker with the cluster's ID beside that directory.

@@ -318,6 +318,17 @@ class ServiceTest(ServiceCase):
         self.run_unmanaged_node("jobs")
         self.assertIn("no job store", self.run_cluster("up", expected_status=2).stderr)
 
+    def test_up_refuses_a_store_that_is_older_than_the_job_marker(self):
+        self.run_cluster("up", "--local", 1, *NODE_RESOURCES)
+        self.addCleanup(self.run_cluster, "down")
+        self.run_cluster("down")
+        self.run_unmanaged_node("solve", PARKING)
+        self.assertIn("outdated", self.run_cluster("up", expected_status=3).stderr)
+        (self.directory / "main/node-0").rename(self.directory / "outdated")
+        (self.directory / "data").rename(self.directory / "main/node-0")
+        self.run_cluster("up")
+        self.assertIn("complete", self.run_neroli("jobs", "--config", "main/cluster.toml").stdout)
+
     def test_up_replaces_a_node_that_never_held_a_job(self):
         self.run_cluster("init", "--local", 1)
         self.addCleanup(self.run_cluster, "down")

@@ -22,23 +22,42 @@ NAMESPACE_VARIABLE = "NEROLI_TEST_HAS_NAMESPACE"
 
 
 class ServiceDataTest(ServiceCase):
-    def run_service(self, directory):
-        """Solves a job on node 0 of `directory`, and stops it."""
+    def start_service(self, directory):
+        """Solves a job on node 0 of `directory`, and returns its process."""
         shutil.copytree(self.directory / directory, self.directory / "etc")
         self.addCleanup(shutil.rmtree, STATE_DIRECTORY)
         process = self.start_process(
             "node", "--config", "etc/cluster.toml", "--id", 0, "--data-dir", STATE_DIRECTORY / "0"
         )
         self.run_neroli("solve", PARKING, "--config", f"{directory}/cluster.toml")
+        return process
+
+    def run_service(self, directory):
+        process = self.start_service(directory)
         process.terminate()
         process.wait()
+
+    def run_without_service_access(self, command, expected_status=0):
+        (STATE_DIRECTORY / "0").chmod(0)
+        # Only its capabilities let root search that directory.
+        arguments = ("setpriv", "--bounding-set=-all", BINARY, "cluster", command, "--dir", "main")
+        return self.run_program(*arguments, expected_status=expected_status)
+
+    def create_job_stores(self, *options):
+        self.initialize_cluster(*options)
+        self.run_cluster("up")
+        self.run_cluster("down")
+
+    def assert_up_serves_the_job(self):
+        self.run_cluster("up")
+        self.assertIn("complete", self.run_neroli("jobs", "--config", "main/cluster.toml").stdout)
 
     def initialize_cluster(self, *options):
         self.run_cluster("init", *(options or ("--local", 1)), *NODE_RESOURCES)
         self.addCleanup(self.run_cluster, "down")
 
-    def assert_up_needs_the_explicit_setting(self):
-        self.assertIn("Start the services", self.run_cluster("up", expected_status=2).stderr)
+    def assert_up_needs_the_explicit_setting(self, message="Start the services", status=2):
+        self.assertIn(message, self.run_cluster("up", expected_status=status).stderr)
         settings = json.loads((self.directory / "main/launch.json").read_text())
         self.write_file("main/launch.json", json.dumps(settings | {"has_started": False}))
         self.run_cluster("up")
@@ -57,10 +76,7 @@ class ServiceDataTest(ServiceCase):
     def test_up_refuses_if_it_may_not_read_the_data_of_a_service(self):
         self.initialize_cluster()
         self.run_service("main")
-        (STATE_DIRECTORY / "0").chmod(0)
-        # Only its capabilities let root search that directory.
-        command = ("setpriv", "--bounding-set=-all", BINARY, "cluster", "up", "--dir", "main")
-        self.assertIn("Start the services", self.run_program(*command, expected_status=2).stderr)
+        self.assertIn("Start the services", self.run_without_service_access("up", 2).stderr)
 
     def test_up_refuses_beside_a_running_service(self):
         self.initialize_cluster("--local", 3)
@@ -83,6 +99,57 @@ class ServiceDataTest(ServiceCase):
         self.run_neroli("cluster", "init", "--dir", "other", "--local", 1)
         self.run_service("other")
         self.run_cluster("up")
+
+    def test_up_refuses_an_outdated_store(self):
+        self.create_job_stores()
+        self.run_service("main")
+        self.run_cluster("restart", expected_status=3)
+        self.assert_up_needs_the_explicit_setting("outdated", 3)
+        self.run_cluster("restart")
+
+    def test_up_refuses_an_outdated_store_on_a_host(self):
+        self.install_local_ssh()
+        self.create_job_stores("--hosts", self.write_file("hosts", "127.0.0.1"))
+        self.run_service("main")
+        self.assert_up_needs_the_explicit_setting("outdated", 3)
+        self.run_cluster("restart")
+
+    def test_up_refuses_a_store_that_is_older_than_unreadable_data(self):
+        self.create_job_stores()
+        process = self.start_service("main")
+        process.kill()
+        process.wait()
+        self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
+
+    def test_up_accepts_the_copied_or_moved_data_of_a_service(self):
+        self.create_job_stores()
+        self.run_service("main")
+        for transfer_directory in (shutil.copytree, shutil.move):
+            shutil.rmtree(self.directory / "main/node-0")
+            transfer_directory(STATE_DIRECTORY / "0", self.directory / "main/node-0")
+            self.assert_up_serves_the_job()
+            self.run_cluster("down")
+
+    def test_store_starts_beside_an_unreadable_service_of_another_cluster(self):
+        self.initialize_cluster()
+        self.run_cluster("up")
+        self.run_neroli("cluster", "init", "--dir", "other", "--local", 1)
+        self.run_cluster("down")
+        process = self.start_service("other")
+        self.run_without_service_access("up")
+        process.terminate()
+        process.wait()
+        self.run_without_service_access("restart")
+
+    def test_host_does_not_start_if_its_service_listing_fails(self):
+        self.install_local_ssh()
+        self.initialize_cluster("--hosts", self.write_file("hosts", "127.0.0.1"))
+        self.run_service("main")
+        ssh = self.directory / "bin/ssh"
+        failure = f"case $1 in *{STATE_DIRECTORY}*) echo Connection reset; exit 255;; esac\n"
+        ssh.write_text(ssh.read_text().replace("exec ", failure + "exec "))
+        self.assertIn("Connection reset", self.run_cluster("up", expected_status=3).stderr)
+        self.run_cluster("status", expected_status=3)
 
 
 if __name__ == "__main__":

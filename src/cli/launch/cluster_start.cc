@@ -15,7 +15,6 @@ namespace neroli::cli {
 namespace {
 
 constexpr std::string_view kStartMarkerSuffix = ".started";
-constexpr std::string_view kJobMarkerSuffix = ".has-jobs";
 
 bool may_have_started(const ManagedCluster& cluster) {
   const LaunchSettings& settings = cluster.settings;
@@ -92,6 +91,17 @@ void require_no_other_data(const ManagedCluster& cluster, NodeLauncher& launcher
   }
 }
 
+LaunchFailure format_outdated_store_failure(const ManagedCluster& cluster,
+                                            std::span<const NodeId> node_ids) {
+  return fmt::format(
+      "node {} did not start: its job store is outdated, because systemd or `neroli node` has "
+      "since run it with another data directory. Start it that way, or move that directory ({}/ID "
+      "under systemd) in place of node-ID. If that data is obsolete or another cluster's, set "
+      "\"has_started\": false in {} to start without its jobs",
+      fmt::join(node_ids, ", "), kServiceStateDirectory,
+      (cluster.directory / kLaunchSettingsFileName).string());
+}
+
 }  // namespace
 
 std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
@@ -116,6 +126,12 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
     return failures;
   }
   record_start(cluster);
+  if (cluster.settings.has_started != false) {
+    const std::vector<NodeId> outdated_ids = launcher.find_service_nodes(survey.stored_ids);
+    for (const NodeId node_id : outdated_ids) std::erase(survey.stored_ids, node_id);
+    if (!outdated_ids.empty())
+      failures.push_back(format_outdated_store_failure(cluster, outdated_ids));
+  }
   // An empty majority founds a cluster unless it reaches a node that has records.
   start_nodes(survey.stored_ids);
   if (survey.empty_ids.empty()) return failures;

@@ -11,7 +11,7 @@ namespace neroli::cli {
 
 // Starts those of `node_ids` that are not running. If nodes of the directory have run before, one
 // without a job store starts only while another node runs, from which it can fetch the jobs.
-// Throws InputError if none does.
+// Throws InputError if none does. A node whose job store is outdated fails.
 std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
                                                NodeLauncher& launcher,
                                                std::span<const NodeId> node_ids);

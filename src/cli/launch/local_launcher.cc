@@ -80,7 +80,8 @@ class LocalLauncher final : public NodeLauncher {
   }
 
   std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) override {
-    const std::string script = format_service_listing_script(cluster_.config.cluster_id, node_ids);
+    const std::string script = format_service_listing_script(
+        cluster_, node_ids, [this](NodeId node_id) { return get_path(node_id, "").string(); });
     return parse_service_listing(run_process({"/bin/sh", "-c", script}).output);
   }
 

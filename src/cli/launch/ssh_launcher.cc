@@ -81,9 +81,13 @@ class SshLauncher final : public NodeLauncher {
   std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) override {
     std::set<NodeId> service_ids;
     visit_hosts(node_ids, [&](const HostNodes& nodes) {
-      const std::vector<NodeId> ids = parse_service_listing(run_script(
-          nodes.host, format_service_listing_script(cluster_.config.cluster_id, nodes.node_ids),
-          kListTimeout));
+      const auto get_data_directory = [&](NodeId node_id) {
+        const RemoteNode* const node = nodes.remote_nodes.find_node(node_id);
+        return fmt::format("{}/{}/node-{}", get_remote_directory(),
+                           node != nullptr ? node->host : nodes.host, node_id);
+      };
+      const std::vector<NodeId> ids = parse_service_listing(run_listing_script(
+          nodes.host, format_service_listing_script(cluster_, nodes.node_ids, get_data_directory)));
       const std::lock_guard lock(mutex_);
       service_ids.insert(ids.begin(), ids.end());
     });
@@ -267,22 +271,24 @@ class SshLauncher final : public NodeLauncher {
 
   // Throws HostError. A host that has failed is not tried again, so that the later steps of a
   // command do not wait for it while nodes are stopped.
-  RemoteNodes list_remote_nodes(const std::string& host, std::span<const NodeId> node_ids) {
+  std::string run_listing_script(const std::string& host, const std::string& script) {
     if (const std::lock_guard lock(mutex_); host_errors_.contains(host)) {
       throw HostError(host_errors_.at(host));
     }
-    const std::string directory = get_remote_directory();
     try {
-      return {
-          run_script(host,
-                     format_listing_script(directory, host, cluster_.config.cluster_id, node_ids),
-                     kListTimeout),
-          directory, host};
+      return run_script(host, script, kListTimeout);
     } catch (const HostError& error) {
       const std::lock_guard lock(mutex_);
       host_errors_[host] = error.what();
       throw;
     }
+  }
+
+  RemoteNodes list_remote_nodes(const std::string& host, std::span<const NodeId> node_ids) {
+    const std::string directory = get_remote_directory();
+    return {run_listing_script(
+                host, format_listing_script(directory, host, cluster_.config.cluster_id, node_ids)),
+            directory, host};
   }
 
   // Calls `visit` for the hosts of `node_ids` in parallel, and returns each HostError.
