@@ -22,9 +22,6 @@ share one check, which includes the cluster's files (`test_no_output_replaces_a_
 `export DIR/client_tokens` still passed while that file did not exist, and then no node started. The check now compares
 paths too (`test_no_output_creates_the_client_tokens_of_the_cluster`).
 
-**Still open.** `export` replaces a file in a node's data directory, which the configuration does not name. `hints` has no `--config`,
-so `hints -o` replaces any file of a cluster: `known_bug_output_over_cluster_file`.
-
 **Cost.** None.
 
 **Tests.** `OutputFileTest` in `tests/cli/design_output_test.py`.

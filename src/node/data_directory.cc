@@ -13,6 +13,10 @@
 namespace neroli {
 namespace {
 
+std::array<std::filesystem::path, 2> list_identity_paths(const std::filesystem::path& directory) {
+  return {directory / "identity", directory / "identity.copy"};
+}
+
 // Returns no text if the file is absent or damaged.
 std::string read_identity(const std::filesystem::path& path) {
   constexpr std::uint64_t kMaxIdentitySize = 256;
@@ -57,7 +61,7 @@ void DataDirectory::bind_directory() {
     locked_identity_ = identity;
   }
   // With two copies, damage to one does not make the directory another node's.
-  const std::array paths = {path_ / "identity", path_ / "identity.copy"};
+  const std::array paths = list_identity_paths(path_);
   const std::array identities = {read_identity(paths[0]), read_identity(paths[1])};
   const std::string& identity = identities[identities[0].empty() ? 1 : 0];
   if (!identity.empty() && std::ranges::count(identities, expected_identity_) == 0) {
@@ -72,6 +76,22 @@ void DataDirectory::bind_directory() {
       write_file_durably(paths[index], expected_identity_, 0644);
     }
   }
+}
+
+bool is_data_directory_entry(const std::filesystem::path& path) {
+  static const std::regex kEntryNames(
+      R"(identity(\.copy)?|positions|)"
+      R"(jobs\.db(\.salvaged|\.salvaging|(\.\d{1,9})?\.corrupt)?(-(wal|shm|journal|meta|origin))?)");
+  if (!std::regex_match(path.filename().string(), kEntryNames)) return false;
+  return std::ranges::any_of(
+      list_identity_paths(path.parent_path()), [](const auto& identity_path) {
+        std::error_code error;
+        try {
+          return is_regular_file(identity_path, error) && !read_identity(identity_path).empty();
+        } catch (const StorageError&) {
+          return true;  // A rename can replace a file that is unreadable.
+        }
+      });
 }
 
 }  // namespace neroli

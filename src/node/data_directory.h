@@ -36,4 +36,8 @@ class DataDirectory {
   std::optional<FileDescriptor> lock_;
 };
 
+// True if the parent of `path` is a data directory, and a node uses that name, even if it is
+// absent.
+bool is_data_directory_entry(const std::filesystem::path& path);
+
 }  // namespace neroli

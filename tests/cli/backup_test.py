@@ -50,6 +50,16 @@ class BackupTest(CommandTest):
         self.assertFalse(searched["from_stored_result"])
         self.assertEqual(self.solve_puzzle(HUARONG_DAO)["source_job_id"], searched["id"])
 
+    def test_export_replaces_no_file_of_a_node(self):
+        self.use_new_cluster("main")
+        self.solve_puzzle(PARKING)
+        data_directory = self.directory / "main/node-0"
+        for path in [*data_directory.iterdir(), data_directory / "positions/segment"]:
+            process = self.run_neroli("export", path, expected_status=2)
+            self.assertIn("is a file of the cluster or node", process.stderr)
+        for path in 2 * ["backup.json", "main/backup.json", "main/node-0/jobs.db.json"]:
+            self.run_neroli("export", path)
+
     def test_backup_of_the_previous_release_imports_whole(self):
         old_jobs = self.unpack_fixture()
         self.use_new_cluster("new", 3)

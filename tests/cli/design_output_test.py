@@ -226,6 +226,31 @@ class OutputFileTest(DesignTest):
         self.assertIn("is also an input", process.stderr)
         self.assertFalse(path.exists())
 
+    def test_no_output_replaces_a_file_of_a_cluster_without_config(self):
+        self.run_neroli("cluster", "init", "--dir", "cluster", "--local", 1)
+        cluster = self.directory / "cluster"
+        config = cluster / "cluster.toml"
+        text = re.sub(r"(?m)^http_key_file.*", "", config.read_text())
+        config.write_text('http_key_file = "tls/own.key"\n' + text)
+        self.write_file("cluster/tls/own.key", "key")
+        self.write_file("cluster/node-0.pid", "")
+        (cluster / "secret").symlink_to((cluster / "secret").rename(self.directory / "moved"))
+        (self.directory / "link").symlink_to(cluster / "token")
+        design = self.write_design(WALLED_DESIGN)
+        for command in (("hints", design, "-o"), ("render", design, "--start-only", "--booklet")):
+            for name in ("token", "secret", "cluster.toml", "tls/own.key", "node-0.pid", "../link"):
+                content = (cluster / name).read_bytes()
+                self.run_neroli(*command, cluster / name, expected_status=2)
+                self.assertEqual((cluster / name).read_bytes(), content)
+            for name in ("cluster/output", "cluster/output", "cluster/tls/token", "token"):
+                self.run_neroli(*command, name)
+        (self.directory / "design-start.svg").symlink_to(cluster / "node-0.pid")
+        self.run_neroli("render", design, "--start-only", expected_status=2)
+
+    def test_output_outside_a_data_directory_can_have_the_name_of_a_store(self):
+        for name in ("identity", "identity", "jobs.db", "jobs.db"):
+            self.run_neroli("hints", self.write_design(WALLED_DESIGN), "-o", name)
+
     def test_no_image_replaces_an_input(self):
         design = self.write_design(WALLED_DESIGN)
         text = design.read_text()

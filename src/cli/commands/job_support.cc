@@ -8,6 +8,7 @@
 #include <boost/uuid/uuid_io.hpp>
 #include <chrono>
 #include <iterator>
+#include <regex>
 #include <utility>
 
 #include "base/errors.h"
@@ -16,6 +17,7 @@
 #include "cli/puzzle_report.h"
 #include "cli/terminal.h"
 #include "node/api_tokens.h"
+#include "node/data_directory.h"
 #include "puzzle/formats/native_format.h"
 
 namespace neroli::cli {
@@ -56,6 +58,34 @@ std::vector<std::filesystem::path> list_cluster_files(const std::filesystem::pat
   } catch (const InputError&) {
     return {config_file};  // A command that needs the cluster reports the error when it connects.
   }
+}
+
+// As replace_file resolves `path`, also through a directory that does not exist yet. Returns an
+// empty path after an error.
+std::filesystem::path resolve_path(const std::filesystem::path& path) {
+  std::error_code error;
+  return path.empty() ? path : weakly_canonical(absolute(path), error);
+}
+
+// The comparison of paths covers a file that does not exist yet, such as client_tokens.
+bool includes_file(const std::vector<std::filesystem::path>& inputs,
+                   const std::filesystem::path& path) {
+  return std::ranges::any_of(inputs, [resolved_path = resolve_path(path)](const auto& input) {
+    return !resolved_path.empty() &&
+           (resolve_path(input) == resolved_path || is_input_file(input, resolved_path));
+  });
+}
+
+// True if the parent of `path` is a cluster directory or a data directory that uses `output_path`.
+// Precondition: `path` is absolute, and is `output_path` or one of its ancestors.
+bool is_cluster_entry(const std::filesystem::path& path, const std::filesystem::path& output_path) {
+  if (is_data_directory_entry(path)) return true;
+  const std::filesystem::path config_file = path.parent_path() / kClusterConfigFileName;
+  std::error_code error;
+  return is_regular_file(config_file, error) &&
+         (includes_file(list_cluster_files(config_file), output_path) ||
+          std::regex_match(path.filename().string(),
+                           std::regex(R"(node-\d{1,4}\.(pid|log|started|has-jobs))")));
 }
 
 }  // namespace
@@ -110,20 +140,20 @@ std::vector<PuzzleEntry> read_inputs(const Options& options) {
 
 void check_output_is_no_input(const Options& options, const std::filesystem::path& output_path) {
   if (output_path.empty()) return;
-  // As replace_file resolves it, also through a directory that does not exist yet.
-  std::error_code error;
-  const std::filesystem::path resolved_path =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(output_path), error);
   std::vector<std::filesystem::path> inputs = list_cluster_files(options.config_file);
   inputs.insert(inputs.end(), options.paths.begin(), options.paths.end());
   inputs.insert(inputs.end(), {options.result_path, options.pdf_options.font_file});
-  for (const std::filesystem::path& input : inputs) {
-    // The comparison of paths covers a file that does not exist yet, such as client_tokens.
-    const bool has_same_path =
-        !input.empty() && !resolved_path.empty() &&
-        std::filesystem::weakly_canonical(std::filesystem::absolute(input), error) == resolved_path;
-    if (!has_same_path && !is_input_file(input, resolved_path)) continue;
+  if (includes_file(inputs, output_path)) {
     throw InputError(fmt::format("the output {} is also an input", output_path.string()));
+  }
+  // No option names a data directory or another cluster, so the output's location must show them.
+  for (std::filesystem::path path :
+       {absolute(output_path).lexically_normal(), resolve_path(output_path)}) {
+    for (; path.has_relative_path(); path = path.parent_path()) {
+      if (!is_cluster_entry(path, output_path)) continue;
+      throw InputError(fmt::format("the output {} is a file of the cluster or node in {}",
+                                   output_path.string(), path.parent_path().string()));
+    }
   }
 }
 

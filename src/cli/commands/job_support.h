@@ -38,7 +38,7 @@ void visit_inputs(const Options& options, const EntryVisitor& on_entry);
 std::vector<PuzzleEntry> read_inputs(const Options& options);
 
 // Throws InputError if writing `output_path` would replace a file that the command reads, or one
-// of the cluster's configuration and credential files.
+// that a cluster or a node uses, also without options.config_file.
 void check_output_is_no_input(const Options& options, const std::filesystem::path& output_path);
 
 // Returns "PATH" or "PATH:LINE".

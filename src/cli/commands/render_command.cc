@@ -118,8 +118,9 @@ std::vector<ImagePaths> choose_image_paths(const std::vector<PuzzleEntry>& entri
     paths.push_back({prefix + "-start.svg", prefix + "-solution.svg", prefix + "-histogram.svg"});
     for (const std::string& path : paths.back()) {
       // The check lists each input directory, so it skips the files that cannot be inputs.
-      const std::string contents = read_existing_image(path);
-      if (!contents.empty() && !is_rendered_svg(contents)) check_output_is_no_input(options, path);
+      std::error_code error;
+      if (std::filesystem::exists(path, error) && !is_rendered_svg(read_existing_image(path)))
+        check_output_is_no_input(options, path);
     }
   }
   return paths;
