@@ -27,9 +27,6 @@ Another model found that these rules refused valid files, so they were narrowed:
 
 **Limit.** A title of only capitals that is as wide as the grid, such as `EASY`, is a valid row, and is read as one.
 
-**Still open.** Two stray quotes still merge rows that omit their last columns: `known_bug_stray_quotes`. Counting such short rows
-refused the valid note of `CarListTest.ReadsOneSeparatorQuotedFieldsAndOtherCoordinates`.
-
 **Tests.** In `ambiguous_input_test.cc`: `RejectsQuotesThatMergeRows`, `TakesNoVehicleCountForTheSizeOfALargerBoard`,
 `TakesNoRowWithAShortBoardForAComment`, `RejectsATitleThatSetsAKeyToAnotherValue`, `RejectsASecondHeaderWithOtherColumns`,
 `TakesNoNumberedTitleForARow` and `DoesNotMergeTheGridsOfAPack`. For the valid forms: `IgnoresACommentWithTextInTheBoardColumn`,

@@ -142,6 +142,39 @@ TEST(AmbiguousCsvTest, RequiresTheFormatIfQuotesCanMergeRows) {
   EXPECT_THAT(summarize_entries(table, {.format = PuzzleFormat::kCarCsv}), ElementsAre("a"));
 }
 
+TEST(AmbiguousCsvTest, RejectsQuotesThatMergeShortRows) {
+  for (const std::string rows :
+       {"name,board,note,rating\na,%,\"open\nb,%,fine\nc,%,5\"\n",
+        "name,board,note,rating\na,%,\"open\nb,%,5\",3",
+        "name,board,note,rating\na,%,x,\"open\nb,%,5\"",
+        "name,board,note,rating\na,%,\"open\nb,%\nc,%\"",
+        "board;note;rating\r\n%;\"open\r\n%;5\"\r\n",
+        "name, board, note, rating\na, %, \"open\nb, %, 5\"",
+        "name,note,board,rating\na,\"open,%\nb,fine,%\nc,5\",%",
+        "name,note,board,rating\na,\"open,%\nc,5\",%,3", "name,board,note\n\"a,%\nb\",%",
+        "name,board,note,rating\na,A A ./. . ./. . .,\"open\nb,A A ./. . ./. . .,5\"",
+        "car,orientation,col,row,length,note,color\nX,H,1,3,2,\"red\nB,V,4,2,2,5\""}) {
+    EXPECT_THAT(parse_error(boost::replace_all_copy(rows, "%", kLotLine)),
+                HasSubstr("line 2: a quote"))
+        << rows;
+  }
+}
+
+TEST(AmbiguousCsvTest, ReadsANoteThatMentionsBoards) {
+  for (const std::string rows :
+       {"name,board,note,rating\na,%,\"History:\nv1,%\nv2,%\",3",
+        "name,board,note,rating\na,%,\"History:\nv1,%,easy\nNow harder\",3",
+        "name,board,note,rating\na,%,\"History:\nv1, %, too easy\"",
+        "board,name,note,rating\n%,a,\"Like\n%, but easier\"",
+        "board,name,note,rating\n%,a,\"Revised\nLike %,easier\",3",
+        "name,note,board,rating\na,\"See,%\nand others\",%,3",
+        "name,board,note,previous,rating\na,%,\"Two\nlines\",%,3",
+        "name,note,board,rating\na,\"Two\nlines, short\",%"}) {
+    EXPECT_THAT(summarize_entries(boost::replace_all_copy(rows, "%", kLotLine)), ElementsAre("a"))
+        << rows;
+  }
+}
+
 TEST(AmbiguousCarLinesTest, ReadsASizeThatEqualsTheVehicleCount) {
   EXPECT_EQ(parse_error("6\n1 2 h 2\n3 1 v 2\n4 1 v 3\n1 1 h 2\n1 3 v 2\n2 4 h 2"), "");
   EXPECT_EQ(parse_error("6\n1 1 v 2\n1 3 h 2\n3 1 v 3\n4 4 v 2\n5 1 v 2\n1 5 h 3"), "");

@@ -130,7 +130,7 @@ bool is_leading_board_row(std::string_view line) {
 }
 
 BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
-    : table_(lines, kBoardColumn, can_be_board, format),
+    : table_(lines, kBoardColumn, can_be_board, /*required_column_count=*/1, format),
       board_column_(table_.get_column(kBoardColumn)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),

@@ -15,6 +15,7 @@ namespace neroli {
 namespace {
 
 const ColumnNames kOrientationColumn{"orientation", "direction"};
+const ColumnNames kXyPairColumn{"x,y", "x;y"};
 const ColumnNames kLengthColumn{"length", "len", "size"};
 
 int find_board_size(const std::string& file_stem, const ReadOptions& options) {
@@ -51,7 +52,7 @@ CarColumns find_car_columns(const CsvTable& table) {
                      .label = table.get_column({"car", "vehicle", "label", "id", "name"}),
                      .length = table.get_column(kLengthColumn)};
   if (!table.find_column({"row"})) {
-    if (const auto pair = table.find_column({"x,y", "x;y"})) {
+    if (const auto pair = table.find_column(kXyPairColumn)) {
       columns.coordinates = CoordinateColumns::kXyPair;
       columns.column = columns.row = *pair;
       return columns;
@@ -244,8 +245,10 @@ ImportedPuzzle import_car_list(std::span<const TextLine> lines, const std::strin
                                const ReadOptions& options) {
   const auto header = std::ranges::find_if(lines, is_car_list_header, &TextLine::text);
   const std::size_t header_index = header == lines.end() ? 0 : header - lines.begin();
+  const std::size_t required_column_count =
+      is_csv_header(lines[header_index].text, kXyPairColumn) ? 4 : 5;  // See CarColumns.
   const CsvTable table(lines.subspan(header_index), kOrientationColumn, is_orientation_value,
-                       options.format);
+                       required_column_count, options.format);
   const CarColumns columns = find_car_columns(table);
   for (const TextLine& line : lines.first(header_index)) {
     if (is_leading_car_row(line.text, lines[header_index].text)) throw make_leading_row_error(line);

@@ -11,19 +11,28 @@
 #include <ranges>
 #include <utility>
 
+#include "puzzle/cell_grid.h"
+#include "puzzle/formats/importers.h"
+
 namespace neroli {
 namespace {
 
 constexpr std::size_t kMaxCsvColumnCount = 127;
+
+struct MultilineRange {
+  int first_line = 0;
+  int last_line = 0;
+  std::size_t field_count = 0;
+};
 
 // The state of libcsv's callbacks.
 struct CsvDocument {
   std::vector<CsvRecord> records{};
   CsvRecord open_record{};
   TextPosition position{};
-  std::optional<TextPosition> field_position{};  // Set from a field's first byte to its end.
-  std::optional<int> record_first_line{};        // Set from a record's first byte to its end.
-  std::vector<std::pair<int, int>> multiline_ranges{};  // The first and last line of such records.
+  std::optional<TextPosition> field_position{};    // Set from a field's first byte to its end.
+  std::optional<int> record_first_line{};          // Set from a record's first byte to its end.
+  std::vector<MultilineRange> multiline_ranges{};  // One for each record with a line break.
   bool is_valid = true;
 };
 
@@ -42,7 +51,8 @@ void finish_csv_record(int /*terminator*/, void* context) {
   CsvRecord record = std::exchange(document.open_record, {});
   const int last_line = document.position.line;
   const int first_line = std::exchange(document.record_first_line, {}).value_or(last_line);
-  if (first_line < last_line) document.multiline_ranges.emplace_back(first_line, last_line);
+  if (first_line < last_line)
+    document.multiline_ranges.push_back({first_line, last_line, record.size()});
   if (std::ranges::all_of(record, &std::string::empty, &CsvField::text)) return;
   document.records.push_back(std::move(record));
 }
@@ -100,30 +110,88 @@ std::optional<char> find_separator(std::string_view line, ColumnNames names) {
   return best_separator;
 }
 
+struct RowLayout {
+  char separator = ',';
+  bool is_padded = false;  // The header has a space after a separator.
+  std::size_t column_count = 0;
+  std::size_t required_column_count = 0;
+  std::size_t key_index = 0;
+  KeyPredicate is_key_value = nullptr;
+};
+
 // True if `line`, with its quotes taken literally, has all columns or a ditto mark, and a key value
-// at `key_index`, or later if a quoted separator can have shifted the columns. A space before the
-// value indicates prose, unless the line has a ditto mark or the table `is_padded`.
-bool can_be_whole_row(std::string_view line, char separator, bool is_padded,
-                      std::size_t column_count, std::size_t key_index, KeyPredicate is_key_value) {
+// at key_index, or later if a quoted separator can have shifted the columns. A space before the
+// value indicates prose, unless the line has a ditto mark or the table is_padded.
+bool can_be_whole_row(std::string_view line, const RowLayout& layout) {
   std::size_t field_count = 0;
   bool has_key_value = false;
   bool has_ditto_mark = false;
   bool has_earlier_quote = false;
   bool is_prose = false;
-  for (const auto part : std::views::split(line, separator)) {
+  for (const auto part : std::views::split(line, layout.separator)) {
     const std::string_view raw_field(part.begin(), part.end());
     const std::string_view field = trim_whitespace(raw_field);
     has_ditto_mark |= field == "\"";
-    if (!has_key_value &&
-        (field_count == key_index || (field_count > key_index && has_earlier_quote))) {
-      has_key_value = std::ranges::any_of(split_fields(field, "\""), is_key_value);
-      is_prose = !is_padded && raw_field.starts_with(' ');
+    if (!has_key_value && (field_count == layout.key_index ||
+                           (field_count > layout.key_index && has_earlier_quote))) {
+      has_key_value = std::ranges::any_of(split_fields(field, "\""), layout.is_key_value);
+      is_prose = !layout.is_padded && raw_field.starts_with(' ');
     }
     has_earlier_quote |= field.find('"') != std::string_view::npos;
     ++field_count;
   }
   return has_key_value && field_count > 1 &&
-         (has_ditto_mark || (field_count >= column_count && !is_prose));
+         (has_ditto_mark || (field_count >= layout.column_count && !is_prose));
+}
+
+enum class ShortRowKind : std::uint8_t { kNone, kUnquotedKey, kQuotedKey };
+
+// Returns kNone unless `line` can be a row that omits its last columns: it has only a key value at
+// key_index, and required_column_count fields besides that of a closing quote. A space before the
+// value, or before the second field if the key is the first, indicates prose.
+ShortRowKind classify_short_row(std::string_view line, bool starts_in_quotes,
+                                const RowLayout& layout) {
+  const std::size_t prose_index = std::max<std::size_t>(layout.key_index, 1);
+  ShortRowKind kind = ShortRowKind::kNone;
+  bool is_quoted = starts_in_quotes;
+  std::size_t min_field_count = layout.required_column_count;
+  std::size_t index = 0;
+  for (const auto part : std::views::split(line, layout.separator)) {
+    const std::string_view raw_field(part.begin(), part.end());
+    const std::string_view field = trim_whitespace(raw_field);
+    const auto quote_count = std::ranges::count(field, '"');
+    if (index == layout.key_index && quote_count == 0 &&
+        (!has_inner_whitespace(field) || has_joined_rows(field)) && layout.is_key_value(field)) {
+      kind = is_quoted ? ShortRowKind::kQuotedKey : ShortRowKind::kUnquotedKey;
+    }
+    if (index == prose_index && !layout.is_padded && raw_field.starts_with(' '))
+      return ShortRowKind::kNone;
+    if (quote_count % 2 == 1) {
+      if (is_quoted) min_field_count = layout.required_column_count + 1;
+      is_quoted = !is_quoted;
+    }
+    ++index;
+  }
+  return index > prose_index && index >= min_field_count ? kind : ShortRowKind::kNone;
+}
+
+// True if stray quotes can have merged rows into the record of `lines`, which has `field_count`
+// fields. A record with all columns is valid CSV, so short rows count only if it ends with one.
+bool can_be_merged_rows(std::span<const TextLine> lines, std::size_t field_count,
+                        const RowLayout& layout) {
+  std::size_t whole_row_count = 0;
+  std::size_t short_row_count = 0;
+  bool has_quoted_key = false;
+  ShortRowKind kind = ShortRowKind::kNone;
+  for (const TextLine& line : lines) {
+    if (can_be_whole_row(line.text, layout)) ++whole_row_count;
+    kind = classify_short_row(line.text, /*starts_in_quotes=*/&line != lines.data(), layout);
+    if (kind != ShortRowKind::kNone) ++short_row_count;
+    has_quoted_key |= kind == ShortRowKind::kQuotedKey;
+  }
+  return whole_row_count > 1 ||
+         (short_row_count > 1 && has_quoted_key &&
+          (kind != ShortRowKind::kNone || field_count < layout.column_count));
 }
 
 }  // namespace
@@ -157,7 +225,8 @@ PuzzleError make_leading_row_error(const TextLine& line) {
 }
 
 CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
-                   KeyPredicate is_key_value, PuzzleFormat format) {
+                   KeyPredicate is_key_value, std::size_t required_column_count,
+                   PuzzleFormat format) {
   const std::string_view text(lines.front().text.begin(), lines.back().text.end());
   const char separator = find_separator(lines.front().text, key_column).value_or(',');
   CsvDocument document = parse_csv(text, separator, lines.front().number);
@@ -178,16 +247,17 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
   }
   const std::vector<std::size_t> key_indices = list_matching_columns(header_, key_column);
   if (key_indices.empty() || format != PuzzleFormat::kAuto) return;
-  const bool is_padded =
-      lines.front().text.find(std::string{separator, ' '}) != std::string_view::npos;
-  const auto is_row = [&](const TextLine& line) {
-    return can_be_whole_row(line.text, separator, is_padded, header_.size(), key_indices[0],
-                            is_key_value);
-  };
-  for (const auto& [first_line, last_line] : document.multiline_ranges) {
+  const RowLayout layout{
+      .separator = separator,
+      .is_padded = lines.front().text.find(std::string{separator, ' '}) != std::string_view::npos,
+      .column_count = header_.size(),
+      .required_column_count = required_column_count,
+      .key_index = key_indices[0],
+      .is_key_value = is_key_value};
+  for (const auto& [first_line, last_line, field_count] : document.multiline_ranges) {
     const auto begin = std::ranges::lower_bound(lines, first_line, {}, &TextLine::number);
     const auto end = std::ranges::upper_bound(lines, last_line, {}, &TextLine::number);
-    if (std::count_if(begin, end, is_row) < 2) continue;
+    if (!can_be_merged_rows({begin, end}, field_count, layout)) continue;
     throw add_text_position(
         PuzzleError({.message = fmt::format(
                          "a quote merges the rows up to line {} into one; write the value in "

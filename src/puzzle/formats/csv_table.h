@@ -45,9 +45,10 @@ class CsvTable {
  public:
   // `lines` are consecutive results of split_lines, and the first one is the header. Rejects a
   // record of which several lines have a key value: stray quotes, such as ditto marks, have merged
-  // rows. A `format` other than kAuto confirms such a record.
+  // rows, each with at least `required_column_count` fields. A `format` other than kAuto confirms
+  // such a record.
   CsvTable(std::span<const TextLine> lines, ColumnNames key_column, KeyPredicate is_key_value,
-           PuzzleFormat format);
+           std::size_t required_column_count, PuzzleFormat format);
 
   [[nodiscard]] const CsvRecord& get_header() const { return header_; }
 
