@@ -68,6 +68,14 @@ class ActionTest(PageTest):
         self.browser.click_element("#submit-pack")
         self.browser.wait_for_text("#table-summary", "140 of 140 complete")
 
+    def test_pack_that_exceeds_the_body_limit_is_submitted_in_parts(self):
+        cars = "".join(f"{column} 0 v 32\n" for column in range(2, 32))
+        pack = "".join(f"Lot {index}\n32\n0 15 h 2\n{cars}.\n" for index in range(1000))
+        self.browser.paste_text("#puzzle-text", pack)
+        self.browser.wait_for_text("#submit-pack", "Solve all 1")
+        self.browser.click_element("#submit-pack")
+        self.browser.wait_for_text("#table-summary", "1,000 of 1,000 complete")
+
     def check_slow_reply_leaves_another_job_alone(self, is_delivered):
         [first_id], [second_id] = map(self.submit_files, (PARKING, HUARONG_DAO))
         self.open_job(first_id)

@@ -5,6 +5,7 @@ import { formatExactJson } from "../common/exact_json.js";
 import { acquireIdempotencyKey, releaseIdempotencyKey } from "./idempotency_keys.js";
 
 const MAX_BATCH_SIZE = 1000;
+const MAX_BATCH_BYTES = 4 * 2 ** 20;
 const PACKS_KEY = "neroli-packs";
 const MAX_STORED_PACK_COUNT = 10;
 
@@ -22,15 +23,22 @@ export async function listJobs(filter, { cursor, maxCount, signal }) {
   return { jobs, cursor };
 }
 
+// Returns a body with a prefix of `items` as the list `key`: one item, or a batch within the limits.
+function formatBatchBody(key, items) {
+  for (let count = Math.min(items.length, MAX_BATCH_SIZE); ; count = Math.ceil(count / 2)) {
+    const body = formatExactJson({ [key]: items.slice(0, count) });
+    if (count === 1 || new Blob([body]).size <= MAX_BATCH_BYTES) return body;
+  }
+}
+
 // Posts `items` as the list `key` to /v1/batch/`operation`. Returns a {status, job | error} for each.
 async function requestBatch(operation, key, items, signal) {
   const replies = [];
   while (replies.length < items.length) {
-    const batch = items.slice(replies.length, replies.length + MAX_BATCH_SIZE);
     const { entries } = await requestJson(`v1/batch/${operation}`, {
       method: "POST",
       headers: { "Content-Type": "application/json" },
-      body: formatExactJson({ [key]: batch }),
+      body: formatBatchBody(key, items.slice(replies.length)),
       timeoutMs: items.length > 1 ? BULK_TIMEOUT_MS : undefined,
       signal,
     });
