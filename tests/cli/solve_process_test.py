@@ -41,6 +41,13 @@ class SolveProcessTest(CommandTest):
         process = self.run_program("sh", "-c", script, "sh", BINARY, "solve", puzzle, "--json")
         self.assertEqual(json.loads(process.stdout)["result"]["optimal_moves"], 1)
 
+    def test_closed_standard_streams_are_not_reused_for_sockets(self):
+        command = ("sh", BINARY, "solve", PARKING, "--json")
+        process = self.run_program("sh", "-c", 'exec "$@" <&- >&-', *command, expected_status=1)
+        self.assertIn("Bad file descriptor", process.stderr)
+        process = self.run_program("sh", "-c", 'exec "$@" <&- 2>&-', *command)
+        self.assertEqual(json.loads(process.stdout)["state"], "complete")
+
     def test_sigkill_right_after_the_creation_of_the_directory_leaves_no_file(self):
         for _ in range(5):
             command = [BINARY, "solve", LARGE_PUZZLE, "--max-seconds", "60", "--threads", "1"]

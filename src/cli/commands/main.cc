@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <cstdio>
 #include <exception>
 
@@ -10,8 +13,17 @@
 namespace neroli::cli {
 namespace {
 
+// Keeps sockets and files from taking the descriptor of a closed standard stream, which would then
+// write into them. Reads and writes of an O_PATH descriptor fail as those of a closed one do.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0) check_system_call(open("/dev/null", O_PATH), "/dev/null");
+  }
+}
+
 ExitStatus run_program(int argument_count, const char* const* arguments) {
   try {
+    reserve_standard_descriptors();
     const std::optional<Invocation> invocation = parse_command_line(argument_count, arguments);
     if (!invocation) return ExitStatus::kSuccess;
     raise_descriptor_limit();  // A temporary cluster holds two listening sockets per node.
