@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "http/http_stream.h"
 #include "net/openssl_support.h"
+#include "storage/file_descriptor.h"
 
 namespace neroli {
 namespace {
@@ -363,15 +364,23 @@ ssl::context load_tls_context(const HttpServerOptions& options) {
   SSL_CTX_set_session_cache_mode(context.native_handle(), SSL_SESS_CACHE_OFF);
   // OpenSSL's default callback reads the passphrase of an encrypted key from the terminal.
   context.set_password_callback([](std::size_t, ssl::context::password_purpose) { return ""; });
+  const auto create_error = [&](const std::string& cause) {
+    return InputError(fmt::format(
+        "{} is not a loopback address and needs the certificate {} and its unencrypted key {}: {}",
+        format_network_address(options.address), options.certificate_file.string(),
+        options.private_key_file.string(), cause));
+  };
   try {
-    context.use_certificate_chain_file(options.certificate_file);
-    context.use_private_key_file(options.private_key_file, ssl::context::pem);
+    // OpenSSL's own reads do not distinguish an I/O error from an invalid file.
+    constexpr std::size_t kMaxPemSize = std::size_t{8} << 20;
+    const std::string certificate = read_input_file(options.certificate_file, kMaxPemSize);
+    const std::string private_key = read_input_file(options.private_key_file, kMaxPemSize);
+    context.use_certificate_chain(boost::asio::buffer(certificate));
+    context.use_private_key(boost::asio::buffer(private_key), ssl::context::pem);
+  } catch (const InputError& error) {
+    throw create_error(error.what());
   } catch (const boost::system::system_error& error) {
-    throw InputError(
-        fmt::format("{} is not a loopback address and needs the certificate {} and "
-                    "its unencrypted key {}: {}",
-                    format_network_address(options.address), options.certificate_file.string(),
-                    options.private_key_file.string(), error.code().message()));
+    throw create_error(error.code().message());
   }
   if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
     throw InputError(fmt::format("the key {} does not match the certificate {}: {}",

@@ -20,14 +20,6 @@ namespace {
 
 constexpr std::size_t kMaxConfigSize = std::size_t{8} << 20;
 
-std::string read_input_file(const std::filesystem::path& path, std::size_t max_size) {
-  try {
-    return read_small_file(path, max_size);
-  } catch (const StorageError& error) {
-    throw InputError(error.what());
-  }
-}
-
 void reject_unknown_keys(const toml::table& table, std::initializer_list<std::string_view> keys) {
   for (const auto& [key, value] : table) {
     if (std::ranges::find(keys, key.str()) == keys.end()) {

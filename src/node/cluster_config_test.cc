@@ -3,11 +3,35 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include <boost/asio/io_context.hpp>
+
 #include "base/errors.h"
+#include "http/http_server.h"
 #include "node/cluster_directory.h"
+#include "tests/support/loopback.h"
 #include "tests/support/test_directory.h"
 
 namespace neroli {
+
+// The linker's --wrap=pread redirects the calls of this program.
+ssize_t call_real_pread(int descriptor, void* buffer, size_t size,
+                        off_t offset) asm("__real_pread");
+ssize_t call_faulty_pread(int descriptor, void* buffer, size_t size,
+                          off_t offset) asm("__wrap_pread");
+
+namespace {
+
+thread_local bool fails_next_read = false;
+
+}  // namespace
+
+ssize_t call_faulty_pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  if (!fails_next_read) return call_real_pread(descriptor, buffer, size, offset);
+  fails_next_read = false;
+  errno = EIO;
+  return -1;
+}
+
 namespace {
 
 namespace fs = std::filesystem;
@@ -60,6 +84,31 @@ TEST_F(ClusterConfigTest, CreatesACertificateForOtherHosts) {
   EXPECT_EQ(config.nodes, nodes);
   EXPECT_TRUE(uses_https(config.nodes[1]) && fs::exists(config.http_ca_file));
   EXPECT_EQ(fs::status(config.http_key_file).permissions(), fs::perms{0600});
+}
+
+// The systemd unit does not restart a node that has ended with an InputError.
+TEST_F(ClusterConfigTest, ReadErrorIsNotAnInputError) {
+  const ClusterConfig config =
+      initialize_cluster_directory(directory_.get_path(), create_host_node_configs({"a.test"}, 80));
+  fails_next_read = true;
+  EXPECT_THROW(load_cluster_config(directory_.get_path() / "cluster.toml"), StorageError);
+  fails_next_read = true;
+  EXPECT_THROW(read_api_token(config), StorageError);
+
+  const ReservedPort port;
+  boost::asio::io_context io_context;
+  HttpServerOptions options;
+  options.address = port.get_address();
+  options.certificate_file = config.http_certificate_file;
+  options.private_key_file = config.http_key_file;
+  fails_next_read = true;
+  EXPECT_THROW(create_http_server(io_context, options), StorageError);
+  fails_next_read = false;
+
+  fs::remove(config.http_key_file);
+  EXPECT_THROW(create_http_server(io_context, options), InputError);
+  fs::remove(config.token_file);
+  EXPECT_THROW(read_api_token(config), InputError);
 }
 
 TEST_F(ClusterConfigTest, NeverOverwritesACluster) {

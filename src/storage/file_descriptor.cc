@@ -14,6 +14,12 @@
 namespace neroli {
 namespace {
 
+// The same call can succeed later, without a change of the path or the file.
+class TransientFileError : public StorageError {
+ public:
+  using StorageError::StorageError;
+};
+
 void sync_parent_directory(const std::filesystem::path& path) {
   FileDescriptor(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).sync_file();
 }
@@ -103,6 +109,9 @@ void throw_storage_error(std::string_view operation, const std::filesystem::path
   if (error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG) {
     throw DiskFullError(message);
   }
+  for (const int transient_number : {EIO, ESTALE, ETIMEDOUT, ENOTCONN, ENOMEM, ENFILE, EMFILE}) {
+    if (error_number == transient_number) throw TransientFileError(message);
+  }
   throw StorageError(message);
 }
 
@@ -177,6 +186,16 @@ std::string read_small_file(const std::filesystem::path& path, std::size_t max_s
     throw StorageError(fmt::format("{} has {} bytes, limit={}", path.string(), size, max_size));
   }
   return file.read_bytes(0, size);
+}
+
+std::string read_input_file(const std::filesystem::path& path, std::size_t max_size) {
+  try {
+    return read_small_file(path, max_size);
+  } catch (const TransientFileError&) {
+    throw;
+  } catch (const StorageError& error) {
+    throw InputError(error.what());
+  }
 }
 
 }  // namespace neroli

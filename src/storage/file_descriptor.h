@@ -68,5 +68,8 @@ std::vector<std::string> list_directory_names(const std::filesystem::path& direc
 
 // Throws StorageError if the file cannot be read or has more than `max_size` bytes.
 std::string read_small_file(const std::filesystem::path& path, std::size_t max_size);
+// The same for a configured path. Throws StorageError only for a transient error, and otherwise
+// InputError.
+std::string read_input_file(const std::filesystem::path& path, std::size_t max_size);
 
 }  // namespace neroli
