@@ -404,6 +404,66 @@ TEST(AmbiguousCsvTest, TakesNoTitleOrCommentForABoard) {
   EXPECT_EQ(parse_error("board,exit\n...#/.AA#/...#/...#,left"), "");
 }
 
+TEST(AmbiguousCsvTest, FindsJoinedRowsWithAnySymbolForEmptyCells) {
+  for (const std::string pattern : {"ABBC/ABBC/DEEF/DGHF/I..J", "1123/1145/6..7", "A./B./CC",
+                                    ".BC./.BC./AA.D/.EED", "Abb/Acc/Dd."}) {
+    for (const char* symbol : {".", "0", "o", "-", "_"}) {
+      const std::string board = boost::replace_all_copy(pattern, ".", symbol);
+      SCOPED_TRACE(board);
+      const auto summarize_table = [&](const std::string& table) {
+        return summarize_entries(boost::replace_all_copy(table, "%", board),
+                                 {.kind = PuzzleKind::kSliding});
+      };
+      EXPECT_THAT(summarize_table("name,board\na,%\n# 2,%"), ElementsAre("a", "# 2"));
+      EXPECT_THAT(summarize_table("a,%\nname,board\nb,%"),
+                  ElementsAre(HasSubstr("above the header"), "b"));
+      EXPECT_THAT(summarize_table("name,tier,board\na,\",%\nb,\",%"),
+                  ElementsAre(HasSubstr("line 2: a quote")));
+    }
+  }
+}
+
+TEST(AmbiguousCsvTest, FindsAShortLotWithoutEmptyCells) {
+  EXPECT_THAT(summarize_entries("name,board\n# 1,EEAGXXAGFBBDFCCD"), ElementsAre("# 1"));
+}
+
+TEST(AmbiguousCsvTest, IgnoresNamesAddressesAndDatesInTitlesAndComments) {
+  const std::string table = std::string("By,%\nname,board,note\n# by,%\n# by,,%\na,") + kLotLine;
+  for (const char* text : {"Tom/Ann/Sue", "Tom/Bob/Jon", "JJ@example.com", "BOOK_2.v1.csv",
+                           "ALL.lots.txt", "Notebook_III", "01/02/03", "2000/2001/2002"}) {
+    EXPECT_THAT(summarize_entries(boost::replace_all_copy(table, "%", text)), ElementsAre("a"))
+        << text;
+  }
+  for (const char* mistyped_board : {"AAb.CCb.DDEE.fg", "HAAIHAAIJBBKNO@"}) {
+    EXPECT_THAT(summarize_entries(boost::replace_all_copy(table, "%", mistyped_board)), SizeIs(4))
+        << mistyped_board;
+  }
+}
+
+TEST(AmbiguousCsvTest, AcceptsOnlyFormatCsvAsConfirmation) {
+  const std::string table =
+      boost::replace_all_copy(std::string("name,tier,board\na,\",%\nb,\",%"), "%", kLotLine);
+  for (const PuzzleFormat format :
+       {PuzzleFormat::kFogleman, PuzzleFormat::kThinkFun, PuzzleFormat::kHuarongDao}) {
+    EXPECT_THAT(parse_error(table, {.format = format}), HasSubstr("line 2: a quote"));
+    for (const std::string board : {".####./#....#/#.AA../#....#/#....#/.####.", "A.A/.../.B."}) {
+      EXPECT_THAT(parse_error("board\n" + board, {.format = format}), HasSubstr("--format csv"));
+    }
+  }
+}
+
+TEST(AmbiguousCsvTest, RejectsQuotesThatMergePaddedRows) {
+  for (const std::string rows :
+       {"name,board,note\na, %, \"open\nb, %, fine\nc, %, 5\"\n",
+        "name,board,note,rating\n\"a\", %, \"open\nb, %, 5\"",
+        "name;board;note\na;%;\"open\nb; %; 5\"\nc; %; fine",
+        "car,orientation,col,row,length,note\nX, H, 1, 3, 2, \"red\nB, V, 4, 2, 2, 5\""}) {
+    EXPECT_THAT(parse_error(boost::replace_all_copy(rows, "%", kLotLine)),
+                HasSubstr("line 2: a quote"))
+        << rows;
+  }
+}
+
 TEST(AmbiguousCsvTest, FindsBoardsWhoseTokensDifferInLength) {
   const std::string tiles = "1 2 3 4/5 6 7 8/9 10 0 11";
   EXPECT_THAT(summarize_entries("a," + tiles + "\nname,board\n# 1," + tiles),

@@ -6,6 +6,8 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <regex>
+#include <set>
 
 #include "puzzle/cell_grid.h"
 #include "puzzle/formats/grid_drawing.h"
@@ -34,14 +36,23 @@ bool is_short_lot(std::string_view text) {
   try {
     CellGrid grid = parse_cell_grid("start", rows);
     translate_foreign_empty_symbols(grid);
-    return has_cell(grid, ".") && !collect_labeled_cells(grid, kDrawingSymbols).empty() &&
-           can_be_lot(grid);
+    return !collect_labeled_cells(grid, kDrawingSymbols).empty() && can_be_lot(grid);
   } catch (const PuzzleError&) {
     return false;
   }
 }
 
-// Tells a board, even a mistyped one, from prose, a number and a date.
+// True for text such as an address or a file name. A vehicle has several cells, so one typo in a
+// lot leaves at most two labels that occur once. Huarong Dao has more, but none in lower case.
+bool has_unpaired_letters(std::string_view text) {
+  const auto is_unpaired_label = [text](char character) {
+    return is_piece_label({&character, 1}) && text.find(character) == text.rfind(character);
+  };
+  return text.find_first_of("abcdefghijklmnpqrstuvwyz") != std::string_view::npos &&
+         std::ranges::count_if(std::set(text.begin(), text.end()), is_unpaired_label) > 2;
+}
+
+// True if `text` can be a board, even a mistyped one.
 bool can_be_board(std::string_view text) {
   const auto contains = [text](std::string_view part) {
     return text.find(part) != std::string_view::npos;
@@ -52,10 +63,8 @@ bool can_be_board(std::string_view text) {
     const bool is_rectangle = std::ranges::all_of(rows, [&](std::string_view row) {
       return split_row_cells(row, has_tokens).size() == split_row_cells(rows[0], has_tokens).size();
     });
-    const bool has_empty_cell =
-        text.find_first_of("._-o") != std::string_view::npos ||
-        (text.size() >= kMinBoardCellCount + 2 &&
-         (has_tokens || contains("000") || std::ranges::count(text, '0') == 1));
+    const bool has_empty_cell = text.find_first_of("._-o0") != std::string_view::npos ||
+                                (has_tokens && text.size() >= kMinBoardCellCount + 2);
     return has_only_drawing_characters(text) &&
            (contains("..") || contains("ooo") || (is_rectangle && has_empty_cell));
   }
@@ -66,7 +75,36 @@ bool can_be_board(std::string_view text) {
          (text.size() >= kMinBoardCellCount && !has_inner_whitespace(text) &&
           std::ranges::adjacent_find(text, is_vehicle_pair) != text.end() &&
           (std::ranges::count(text, '.') > 1 || contains("oo") || contains("@") || contains("--") ||
-           contains("__") || contains("000")));
+           contains("__") || contains("000")) &&
+          !has_unpaired_letters(text));
+}
+
+// True for a date, a list of years, and capitalized words of which no two share a piece. Such text
+// can be a valid grid too, with "0" or "o" as its empty cells.
+bool is_date_or_word_list(std::string_view text) {
+  static const std::regex date_pattern(R"(\d\d/\d\d/\d\d|((19|20)\d\d/)+(19|20)\d\d)");
+  static const std::regex word_list_pattern("([A-Z][a-z]+/)+[A-Z][a-z]+");
+  constexpr std::size_t kMaxListLength = 128;  // Bounds the recursion of regex_match.
+  if (text.size() > kMaxListLength) return false;
+  if (std::regex_match(text.begin(), text.end(), date_pattern)) return true;
+  if (!std::regex_match(text.begin(), text.end(), word_list_pattern)) return false;
+  const auto has_one_label = [](std::string_view row) {
+    return row.find_first_not_of("ox", 1) == std::string_view::npos;
+  };
+  const auto has_common_piece = [](std::string_view upper_row, std::string_view lower_row) {
+    for (std::size_t index = 0; index < std::min(upper_row.size(), lower_row.size()); ++index) {
+      if (upper_row[index] == lower_row[index] && upper_row[index] != 'o') return true;
+    }
+    return false;
+  };
+  const std::vector<std::string_view> rows = split_fields(text, "/");
+  return std::ranges::none_of(rows, has_one_label) &&
+         std::ranges::adjacent_find(rows, has_common_piece) == rows.end();
+}
+
+// True if `text` makes a row of a line that would otherwise be a title or a comment.
+bool is_probable_board(std::string_view text) {
+  return can_be_board(text) && !is_date_or_word_list(text);
 }
 
 // The board column needs less evidence of a board than other fields: a horizontal vehicle, and
@@ -91,7 +129,7 @@ bool is_comment_record(const CsvRecord& record, std::size_t board_column) {
   if (board_column < record.size() && resembles_sparse_lot(record[board_column].text)) return false;
   const std::string& first = record[0].text;
   return is_comment_line(first) && !(has_joined_rows(first) && can_be_board(first)) &&
-         std::ranges::none_of(std::span(record).subspan(1), can_be_board, &CsvField::text);
+         std::ranges::none_of(std::span(record).subspan(1), is_probable_board, &CsvField::text);
 }
 
 // A column of that name can also hold a category, such as "easy".
@@ -103,11 +141,12 @@ std::optional<PuzzleKind> find_stated_kind(const std::string& text) {
 }
 
 // --format applies to the whole file, so in a table only "csv" confirms the reading of a board.
-ImportedPuzzle import_board_field(const TextLine& board, const ReadOptions& options,
+ImportedPuzzle import_board_field(const TextLine& board, ReadOptions options,
                                   std::vector<TextLine>& start_rows, Edge stated_exit) {
   try {
-    return has_joined_rows(board.text) ? import_grid({&board, 1}, options, start_rows, stated_exit)
-                                       : import_board(board, options, start_rows, stated_exit);
+    if (!has_joined_rows(board.text)) return import_board(board, options, start_rows, stated_exit);
+    if (options.format != PuzzleFormat::kCarCsv) options.format = PuzzleFormat::kAuto;
+    return import_grid({&board, 1}, options, start_rows, stated_exit);
   } catch (const PuzzleError& error) {
     Diagnostic diagnostic = error.get_diagnostic();
     if (diagnostic.option != "format" || diagnostic.candidates.size() != 1) throw;
@@ -126,7 +165,7 @@ bool is_board_table_header(std::string_view line) {
 bool is_leading_board_row(std::string_view line) {
   const std::vector<std::string_view> parts = split_leading_line(line);
   const bool is_comment = !parts.empty() && is_comment_line(parts[0]);
-  return std::ranges::any_of(std::span(parts).subspan(is_comment ? 1 : 0), can_be_board);
+  return std::ranges::any_of(std::span(parts).subspan(is_comment ? 1 : 0), is_probable_board);
 }
 
 BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)

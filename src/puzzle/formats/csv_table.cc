@@ -110,9 +110,19 @@ std::optional<char> find_separator(std::string_view line, ColumnNames names) {
   return best_separator;
 }
 
+// True if a space follows any `separator` outside quotes. Precondition: `text` is valid CSV.
+bool has_padded_field(std::string_view text, char separator) {
+  bool is_quoted = false;
+  for (std::size_t index = 0; index + 1 < text.size(); ++index) {
+    if (text[index] == '"') is_quoted = !is_quoted;
+    if (!is_quoted && text[index] == separator && text[index + 1] == ' ') return true;
+  }
+  return false;
+}
+
 struct RowLayout {
   char separator = ',';
-  bool is_padded = false;  // The header has a space after a separator.
+  bool is_padded = false;  // The table has a space after a separator outside quotes.
   std::size_t column_count = 0;
   std::size_t required_column_count = 0;
   std::size_t key_index = 0;
@@ -220,7 +230,9 @@ std::vector<std::string_view> split_leading_line(std::string_view line) {
 }
 
 PuzzleError make_leading_row_error(const TextLine& line) {
-  return add_text_position({"", "the row is above the header; move the header to the top"},
+  return add_text_position({"",
+                            "the row is above the header; move the header to the top, or delete "
+                            "the line if it is a title"},
                            {.line = line.number});
 }
 
@@ -246,14 +258,13 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
         header_.back().position);
   }
   const std::vector<std::size_t> key_indices = list_matching_columns(header_, key_column);
-  if (key_indices.empty() || format != PuzzleFormat::kAuto) return;
-  const RowLayout layout{
-      .separator = separator,
-      .is_padded = lines.front().text.find(std::string{separator, ' '}) != std::string_view::npos,
-      .column_count = header_.size(),
-      .required_column_count = required_column_count,
-      .key_index = key_indices[0],
-      .is_key_value = is_key_value};
+  if (key_indices.empty() || format == PuzzleFormat::kCarCsv) return;
+  const RowLayout layout{.separator = separator,
+                         .is_padded = has_padded_field(text, separator),
+                         .column_count = header_.size(),
+                         .required_column_count = required_column_count,
+                         .key_index = key_indices[0],
+                         .is_key_value = is_key_value};
   for (const auto& [first_line, last_line, field_count] : document.multiline_ranges) {
     const auto begin = std::ranges::lower_bound(lines, first_line, {}, &TextLine::number);
     const auto end = std::ranges::upper_bound(lines, last_line, {}, &TextLine::number);

@@ -45,7 +45,7 @@ class CsvTable {
  public:
   // `lines` are consecutive results of split_lines, and the first one is the header. Rejects a
   // record of which several lines have a key value: stray quotes, such as ditto marks, have merged
-  // rows, each with at least `required_column_count` fields. A `format` other than kAuto confirms
+  // rows, each with at least `required_column_count` fields. The `format` kCarCsv confirms
   // such a record.
   CsvTable(std::span<const TextLine> lines, ColumnNames key_column, KeyPredicate is_key_value,
            std::size_t required_column_count, PuzzleFormat format);
