@@ -195,6 +195,24 @@ TEST(AmbiguousGridTest, ReadsASentenceAsATitle) {
   }
 }
 
+TEST(AmbiguousGridTest, RejectsAContradictingKeyAfterAnyWord) {
+  const std::string rows = "\n......\n...B..\n.AAB..\n......\n..CC..\n......";
+  for (const std::string title : {"Expert exit left", "Easy target C", "Easy target C in 5 moves",
+                                  "Casino exit left", "Lot A kind sliding", "Expert metric step"}) {
+    EXPECT_THAT(parse_error(title + rows), HasSubstr("the first line can be a title")) << title;
+    EXPECT_EQ(parse_error(title + rows, {.format = PuzzleFormat::kGrid}), "") << title;
+  }
+  EXPECT_EQ(parse_error("Easy target A exit right" + rows), "");
+}
+
+TEST(AmbiguousGridTest, RejectsATitleWithAShortPrefixAndSeveralDigits) {
+  const std::string rows = "\n......\n...B..\n.AAB..\n......\n..CC..\n......";
+  for (const std::string title : {"LV0001", "LV1234", "BOOK12", "P00001", "P-0100"}) {
+    EXPECT_THAT(parse_error(title + rows), HasSubstr("can be the title or a row")) << title;
+  }
+  EXPECT_EQ(parse_puzzle("LV0001" + rows, {.format = PuzzleFormat::kGrid}).row_count, 7);
+}
+
 TEST(AmbiguousGridTest, ReadsAFirstRowThatEndsInADigit) {
   for (const char* text :
        {"ABB1\nCDDE\nF..G", "AB1\nCDE\nFG.", "ABBCC1\nDDEEFF\nGG..HH", "ABB.1\nCDDEE\nF...G"}) {

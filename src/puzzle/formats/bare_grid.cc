@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
@@ -388,21 +389,15 @@ void check_no_merged_pack(LineBlock lines, std::span<const LineBlock> blocks,
       {.line = blocks[1].front().number});
 }
 
-// True if words[key_index] and the next word can be a setting, as in "Lot 3, exit left", and are
-// not part of a sentence, as in "Free the target. B moves first". `words` are views of one string.
-bool can_be_key_and_value(std::span<const std::string_view> words, std::size_t key_index) {
-  const auto get_separator_after = [words](std::size_t index) {
-    return trim_whitespace({words[index].end(), words[index + 1].begin()});
-  };
-  const std::string_view separator = get_separator_after(key_index);
-  if (words.size() == 2 || separator.find_first_of(":=") != std::string_view::npos) return true;
+// True if `key` and the next word, `value`, can be a setting: unless a clause ends between them, as
+// in "Free the target. B moves first", or `key` ends an idiom. Both are views of `title`.
+bool can_be_key_and_value(std::string_view title, std::string_view key, std::string_view value) {
+  const std::string_view separator(key.end(), value.begin());
+  if (separator.find_first_of(":=") != std::string_view::npos) return true;
   if (separator.find_first_of(".,;") != std::string_view::npos) return false;
-  if (key_index == 0 || !get_separator_after(key_index - 1).empty()) return true;
-  const std::string previous_word = boost::to_lower_copy(std::string(words[key_index - 1]));
-  return previous_word == "with" || previous_word == "and" ||
-         previous_word.find_first_not_of("abcdefghijklmnopqrstuvwxyz") != std::string::npos ||
-         (key_index > 1 && (boost::iequals(words[key_index - 2], "target") ||
-                            boost::iequals(words[key_index - 2], "exit")));
+  const std::string prefix = fmt::format(" {}", std::string_view(title.begin(), key.end()));
+  return std::ranges::none_of(std::array{" no exit", " last exit", " of a kind"},
+                              [&](const char* idiom) { return boost::iends_with(prefix, idiom); });
 }
 
 // A title such as "exit: left" can be meant as a key, which a bare grid does not have.
@@ -414,7 +409,7 @@ void check_no_key_in_title(std::string_view title, const CellGrid& grid,
   PuzzleDefinition with_all_keys = definition;
   for (std::size_t index = 1; index < words.size(); ++index) {
     const std::string key = boost::to_lower_copy(std::string(words[index - 1]));
-    if (!can_be_key_and_value(words, index - 1)) continue;
+    if (words.size() > 2 && !can_be_key_and_value(title, words[index - 1], words[index])) continue;
     const bool has_next_word =
         index + 1 < words.size() &&
         trim_whitespace({words[index].end(), words[index + 1].begin()}).empty() &&

@@ -124,15 +124,18 @@ bool can_be_title_or_row(std::string_view line, std::span<const TextLine> rows) 
 // True if `line` is as wide as the `rows` below it, but is letters and then a number, such as
 // "LOT-01". No piece continues below it, and the labels there do not mix letters and digits.
 bool can_be_numbered_title(std::string_view line, std::span<const TextLine> rows) {
-  static const std::regex title_pattern(R"(([A-Za-z])(?!\1)[A-Za-z]+[-_.#]?0*[1-9]\d*)");
+  static const std::regex title_pattern(
+      R"(([A-Za-z])(?!\1)([A-Za-z]+[-_.#]?|[-_#]?(?=\d\d))0*[1-9]\d*)");
   if (rows.size() < 2 || line.size() > kMaxBoardSide ||
       !std::regex_match(line.begin(), line.end(), title_pattern)) {
     return false;
   }
-  // Unless a separator such as "-" follows, "AB" and "ABB" are labels rather than a word.
+  // Unless several digits or a separator such as "-" follow, "AB" and "ABB" are labels rather than
+  // a word.
   const std::string_view letters = line.substr(0, line.find_first_of("-_.#0123456789"));
   const char next_character = line[letters.size()];
-  if (std::string_view("-_#").find(next_character) == std::string_view::npos &&
+  const bool has_one_digit = line.find_first_of("0123456789") == line.size() - 1;
+  if (has_one_digit && std::string_view("-_#").find(next_character) == std::string_view::npos &&
       (std::ranges::adjacent_find(letters) != letters.end() ||
        (letters.size() == 2 && next_character != '.'))) {
     return false;
