@@ -16,11 +16,8 @@ The driver decides anew in each attempt. Such errors no longer make it resign.
 failed the job of a single node, and that two on each of three nodes paused it for 30 s.
 
 **Cost.** Three fields in the wire protocol, and one more invitation per attempt while a node is left out.
-A disk that returns wrong bytes without an error still loses one file per attempt: after a power loss, all nodes can have several damaged files.
 
-**Still open.** As in 0.4.0, one read error during a replay is a storage failure. If every node has one, the job pauses for 30 s, or fails on a single node.
-`RecoveryTest.ReadErrorsDuringAReplayDoNotPauseTheJob` is an expected failure. So is `known_bug_unreadable_only_node`: if only the trace of a
-single node reads its disk, lasting errors restart the search without end.
+**Later fixes.** [Lasting errors of the only node](bug-unreadable-only-node.md), and [errors during a replay](bug-replay-read-error.md).
 
 **Tests.** `RecoveryTest.ReadErrorsOfOneNodeCostAtMostTwoRecoveries`, `TransientReadErrorsOnEveryNodeNeitherFailNorPauseTheJob` and
 `JobFailsWhenNoDiskIsReadable`.

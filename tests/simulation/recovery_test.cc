@@ -1,7 +1,6 @@
 // Durations are simulated time, so these tests do not depend on the machine's speed.
 
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <numeric>
@@ -50,15 +49,29 @@ TEST(RecoveryTest, DropsEntriesThatTheirHolderCannotRead) {
   EXPECT_LT((job.simulator.get_time() - start_time) / 1s, 25) << "the job has waited for capacity";
 }
 
+// Only the solution trace and the replays read the disks, and no entry has a copy.
+Scenario create_scenario_without_snapshots(std::size_t node_count) {
+  Scenario scenario = create_long_job_scenario(node_count, 1);
+  scenario.tuning.min_checkpoint_interval = 1h;
+  scenario.tuning.snapshot_interval = 1h;
+  return scenario;
+}
+
+void set_all_reads_failing(LargeJob& job, bool is_failing) {
+  for (NodeId node_id = 0; node_id < job.cluster.get_node_count(); ++node_id)
+    job.cluster.simulator.get_disk(node_id).set_read_failing(is_failing);
+}
+
+void expect_read_failure(const Job& job) {
+  EXPECT_THAT(job.error, testing::HasSubstr("the simulated read fails"));
+  EXPECT_THAT(job.error, testing::Not(testing::HasSubstr("disk space")));
+}
+
 TEST(RecoveryTest, ReadErrorsOfOneNodeCostAtMostTwoRecoveries) {
   for (const NodeId faulty_id : {0, 1}) {
     for (const std::size_t node_count : {2, 3, 5}) {
       SCOPED_TRACE(testing::Message() << "faulty_id=" << faulty_id << " node_count=" << node_count);
-      // Only the solution trace reads the disks, and its entries have no copies.
-      Scenario scenario = create_long_job_scenario(node_count, 1);
-      scenario.tuning.min_checkpoint_interval = 1h;
-      scenario.tuning.snapshot_interval = 1h;
-      RunningJob job(scenario);
+      RunningJob job(create_scenario_without_snapshots(node_count));
       job.simulator.get_disk(faulty_id).set_read_failing(true);
       EXPECT_LE(job.verify_result(0).recoveries, 2);
       EXPECT_EQ(job.count_probes("handover_after_resignation"), faulty_id == 0 ? 1 : 0);
@@ -69,19 +82,14 @@ TEST(RecoveryTest, ReadErrorsOfOneNodeCostAtMostTwoRecoveries) {
 
 // Fails all reads of all nodes for three recoveries. Returns how often the job then has paused.
 std::uint64_t count_pauses_after_read_errors(std::size_t node_count) {
-  // Only the solution trace and the replays read the disks.
-  Scenario scenario = create_long_job_scenario(node_count, 1);
-  scenario.tuning.min_checkpoint_interval = 1h;
-  scenario.tuning.snapshot_interval = 1h;
+  Scenario scenario = create_scenario_without_snapshots(node_count);
+  // A single node would otherwise write no file.
+  if (node_count == 1) scenario.tuning.solo_snapshot_interval = 2s;
   RunningJob job(scenario);
-  const auto set_reads_failing = [&](bool is_failing) {
-    for (NodeId node_id = 0; node_id < node_count; ++node_id)
-      job.simulator.get_disk(node_id).set_read_failing(is_failing);
-  };
-  set_reads_failing(true);
+  set_all_reads_failing(job, true);
   EXPECT_TRUE(
       job.simulator.run_until([&] { return job.count_probes("engine.recovery") >= 3; }, 30min));
-  set_reads_failing(false);
+  set_all_reads_failing(job, false);
   job.verify_result(0);
   return job.count_probes("engine.wait_for_capacity");
 }
@@ -91,9 +99,105 @@ TEST(RecoveryTest, TransientReadErrorsOnEveryNodeNeitherFailNorPauseTheJob) {
 }
 
 TEST(RecoveryTest, ReadErrorsDuringAReplayDoNotPauseTheJob) {
-  const std::uint64_t pause_count = count_pauses_after_read_errors(2);
-  // Expected failure: such an error counts as a storage failure.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pause_count, 0), "pause_count");
+  EXPECT_EQ(count_pauses_after_read_errors(2), 0);
+  EXPECT_EQ(count_pauses_after_read_errors(1), 0);
+}
+
+TEST(RecoveryTest, SingleFailedReadsCauseNoRecovery) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  RunningJob job(scenario);
+  for (NodeId node_id = 0; node_id < 3; ++node_id)
+    job.simulator.get_disk(node_id).fail_next_reads(1);
+  EXPECT_EQ(job.verify_result(0).recoveries, 0);
+}
+
+TEST(RecoveryTest, JobSurvivesRepeatedPeriodsOfReadErrors) {
+  for (const std::size_t node_count : {1, 3}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    Scenario scenario = create_large_job_scenario(node_count, 1);
+    scenario.tuning.run_memory_bytes = 1;
+    RunningJob job(scenario);
+    for (const std::size_t depth : {2 * kFaultDepth, 3 * kFaultDepth}) {
+      set_all_reads_failing(job, true);
+      job.simulator.run_for(25s);
+      set_all_reads_failing(job, false);
+      job.wait_for_depth(0, depth);
+    }
+    EXPECT_GE(job.verify_result(0).recoveries, 2);
+  }
+}
+
+TEST(RecoveryTest, JobFailsWhenNoSpilledRunIsReadable) {
+  for (const std::size_t node_count : {1, 2, 5}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    Scenario scenario = create_large_job_scenario(node_count, 1);
+    scenario.tuning.run_memory_bytes = 1;
+    RunningJob job(scenario);
+    set_all_reads_failing(job, true);
+    expect_read_failure(job.wait_for_end(0));
+  }
+}
+
+TEST(RecoveryTest, JobFailsWhenTheOnlyNodeCannotReadItsTrace) {
+  for (const auto set_fault : {&Disk::set_read_failing, &Disk::set_read_corrupting}) {
+    Scenario scenario = create_long_job_scenario(1, 1);
+    scenario.tuning.solo_snapshot_interval = 2s;
+    LargeJob job(scenario, get_large_job_puzzle());
+    Disk& disk = job.cluster.simulator.get_disk(0);
+    // Each snapshot moves the trace entries to the disk, and is then dropped.
+    disk.set_sync_failing(true);
+    (disk.*set_fault)(true);
+    job.submit_job(0);
+    EXPECT_THAT(job.wait_for_end(0).error, testing::HasSubstr("a position file is unreadable"));
+  }
+}
+
+TEST(RecoveryTest, JobFailsWhenEverySpilledRunIsCorrupt) {
+  for (const std::size_t node_count : {1, 2, 3}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    Scenario scenario = create_large_job_scenario(node_count, 1);
+    scenario.tuning.run_memory_bytes = 1;
+    RunningJob job(scenario);
+    for (NodeId node_id = 0; node_id < node_count; ++node_id)
+      job.simulator.get_disk(node_id).set_read_corrupting(true);
+    EXPECT_THAT(job.wait_for_end(0).error, testing::HasSubstr("is corrupt"));
+  }
+}
+
+TEST(RecoveryTest, JobSurvivesIfOnlyTheExistingFilesAreCorrupt) {
+  for (const std::size_t node_count : {1, 2, 3}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    Scenario scenario = create_long_job_scenario(node_count, 1);
+    scenario.tuning.solo_snapshot_interval = 1ms;
+    RunningJob job(scenario, 80);
+    for (NodeId node_id = 0; node_id < node_count; ++node_id) {
+      for (const auto& name : job.simulator.get_environment(node_id).file_system->list_files())
+        job.simulator.get_disk(node_id).zero_file(name);
+    }
+    EXPECT_GT(job.verify_result(0).recoveries, 0);
+  }
+}
+
+// Only node 0 can hold the matrices, and all its reads fail.
+Job run_with_unreadable_large_node(Scenario scenario) {
+  scenario.memory_capacities = {{1, 100'000}, {2, 100'000}};
+  LargeJob job(scenario, get_large_job_puzzle());
+  job.cluster.simulator.get_disk(0).set_read_failing(true);
+  job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+  return job.wait_for_end(0);
+}
+
+TEST(RecoveryTest, FailureNamesTheReadErrorsOfTheOnlyLargeNode) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  expect_read_failure(run_with_unreadable_large_node(scenario));
+}
+
+TEST(RecoveryTest, CopiesToAnUnreadableDiskDoNotFailEachReplay) {
+  const std::uint64_t earlier_count = get_probe_counts()["engine.recovery"];
+  run_with_unreadable_large_node(create_long_job_scenario(3, 1));
+  EXPECT_LE(get_probe_counts()["engine.recovery"] - earlier_count, 12);
 }
 
 TEST(RecoveryTest, JobFailsWhenNoDiskIsReadable) {

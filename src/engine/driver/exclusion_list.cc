@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <compare>
 
+#include "engine/resources/read_error.h"
 #include "runtime/peer_health.h"
 
 namespace neroli {
@@ -41,7 +42,7 @@ void ExclusionList::record_failure(const wire::Failure& failure) {
       }
     }
   } else if (failure.cause() != wire::FAILURE_CAUSE_DISK &&
-             failure.cause() != wire::FAILURE_CAUSE_MISMATCH &&
+             failure.cause() != wire::FAILURE_CAUSE_MISMATCH && !is_read_error(failure.detail()) &&
              failure.suspect_id() != driver_id_) {
     // A node that has restarted or has found corrupt data once can still work.
     NodeHistory& history = add_suspicion(failure.suspect_id());

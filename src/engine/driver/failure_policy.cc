@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/resources/read_error.h"
 #include "runtime/peer_health.h"
 
 namespace neroli {
@@ -50,7 +52,8 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
     record_probe("engine.rejected_step");
   }
   FailureResponse response;
-  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id) {
+  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT && failure.reporter_id() == node_.node_id &&
+      !is_read_error(failure.detail())) {
     response.resigns = std::exchange(has_read_corrupt_data_, true);
   }
   if (failure.detail() == kLostTraceEntryReason) {
@@ -73,6 +76,7 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
                                            const std::set<NodeId>& unready_ids) {
   bool is_repeated = true;
   std::size_t failed_count = 0;
+  std::optional<NodeId> unreadable_id;
   for (const auto& [node_id, reply] : replies) {
     if (node_id >= node.node_count) continue;  // A worker cannot drive.
     // The job would pass back and forth between the ready nodes.
@@ -81,17 +85,25 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
     if (reply.storage_failure().empty())
       return {.retry_delay = kResignationDelay, .hands_over = true};
     is_repeated &= reply.storage_failure_count() > 1;
+    if (is_read_error(reply.storage_failure())) unreadable_id = node_id;
   }
+  // The other nodes may have failed only because they were too small to replace that one.
+  const NodeId named_id = unreadable_id.value_or(node.node_id);
   const std::string cause = fmt::format(
-      "{} of {} nodes cannot store the positions that exceed their memory (node {}: {})",
-      failed_count, node.node_count, node.node_id, replies.at(node.node_id).storage_failure());
-  // Several disks fail one after another, and some may work again: they get one later retry.
-  if (failed_count == node.node_count && (node.node_count == 1 || is_repeated)) {
-    return {.error = cause + "; add disk space, memory or nodes"};
+      "{} of {} nodes cannot {} (node {}: {})", failed_count, node.node_count,
+      unreadable_id ? "continue the search" : "store the positions that exceed their memory",
+      named_id, replies.at(named_id).storage_failure());
+  // Several disks fail one after another, and some may work again: they get one later retry. So
+  // does an unreadable one.
+  if (failed_count == node.node_count &&
+      ((node.node_count == 1 && !unreadable_id) || is_repeated)) {
+    return {.error = cause + (unreadable_id ? "; repair or replace that disk"
+                                            : "; add disk space, memory or nodes")};
   }
   record_probe("engine.wait_for_capacity");
   return {.retry_delay = kCapacityRetryDelay,
-          .waiting_reason = cause + "; waiting for disk space or other nodes"};
+          .waiting_reason = fmt::format("{}; waiting for {} or other nodes", cause,
+                                        unreadable_id ? "that disk" : "disk space")};
 }
 
 }  // namespace neroli

@@ -5,6 +5,7 @@
 
 #include "base/crc32c.h"
 #include "engine/protocol/message_codec.h"
+#include "engine/resources/read_error.h"
 #include "search/moves/position_space.h"
 
 namespace neroli {
@@ -31,16 +32,17 @@ std::vector<LogBlock> decode_block_index(std::string_view bytes) {
 
 std::vector<SegmentFile::Footer> SegmentFile::read_footers() {
   file_ = file_system_.open_file(name_);
+  is_adopted_ = true;
   const std::uint64_t file_size = file_->get_size();
   std::vector<Footer> footers;
   for (std::uint64_t end = 0; end + sizeof(RecordHeader) <= file_size;) {
-    std::string bytes = file_->read_bytes(end, sizeof(RecordHeader));
+    std::string bytes = read_position_file(*file_, end, sizeof(RecordHeader));
     const auto record = take_trailer<RecordHeader>(bytes);
     end += sizeof(record) + record.size;
     if (record.type == kBlocksRecord) continue;
     if (record.type != kFooterRecord || end > file_size) break;
 
-    bytes = file_->read_bytes(end - record.size, record.size);
+    bytes = read_position_file(*file_, end - record.size, record.size);
     wire::EntryFooter footer;
     if (compute_crc32c(bytes) != record.crc32c || !footer.ParseFromString(bytes) ||
         footer.format_version() != kLogFormatVersion ||
@@ -113,9 +115,11 @@ void SegmentFile::remove_file() {
 }
 
 std::string SegmentFile::read_block(const LogBlock& block) const {
-  std::string bytes = file_->read_bytes(block.offset, block.size);
+  std::string bytes = read_position_file(*file_, block.offset, block.size);
   if (compute_crc32c(bytes) != block.crc32c) {
-    throw CorruptDataError(fmt::format("{} is corrupt at offset={}", name_, block.offset));
+    // A power loss can damage the files of an earlier process on a healthy disk.
+    throw CorruptDataError(fmt::format("{}{} is corrupt at offset={}",
+                                       is_adopted_ ? "" : kReadErrorPrefix, name_, block.offset));
   }
   return bytes;
 }

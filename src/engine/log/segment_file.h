@@ -72,6 +72,7 @@ class SegmentFile {
   std::string name_;
   std::shared_ptr<File> file_;
   std::uint64_t cached_bytes_ = 0;
+  bool is_adopted_ = false;  // From an earlier process.
   bool is_synced_ = true;
   bool has_failed_ = false;
   std::atomic<bool> has_sync_failed_ = false;

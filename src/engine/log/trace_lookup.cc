@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/resources/attempt_context.h"
+#include "engine/resources/read_error.h"
 
 namespace neroli {
 
@@ -30,7 +31,7 @@ EntryList find_trace_keys(const EntryList& entries, const wire::TraceLayer& laye
     const std::optional<wire::Failure> failure = capture_failure(search_entry);
     if (!failure) continue;
     unreadable_entries.push_back(entry);
-    if (failure->cause() == wire::FAILURE_CAUSE_DISK) reply.set_read_error(failure->detail());
+    if (is_read_error(failure->detail())) reply.set_read_error(failure->detail());
   }
   return unreadable_entries;
 }

@@ -6,6 +6,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/member/member_join.h"
 #include "engine/protocol/message_codec.h"
+#include "engine/resources/read_error.h"
 #include "engine/round/single_task_rounds.h"
 
 namespace neroli {
@@ -97,11 +98,17 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
     counters_.late_expansion_counts[driver_id_] +=
         get_sum(table_->get_lookahead().get_counters(), kExpandedCounter);
   }
-  if (failure.cause() == wire::FAILURE_CAUSE_DISK && failure.reporter_id() == node_.node_id) {
-    StorageFailures& storage = counters_.storage_failures;
-    storage = {failure.detail(), progress_ > storage.max_progress ? 1 : storage.count + 1,
-               std::max(progress_, storage.max_progress)};
+  if (failure.reporter_id() != node_.node_id) return;
+  if (!is_read_error(failure.detail())) {
+    if (failure.cause() == wire::FAILURE_CAUSE_DISK)
+      counters_.storage_failures.record_failure(failure.detail(), progress_);
+    return;
   }
+  // remove_failed_input keeps the error of a transfer from recurring.
+  if (replay_ && replay_->get_phase() <= ReplayTable::Phase::kCollect) return;
+  log_.remove_kept_snapshots();  // They can hold the unreadable spilled run.
+  counters_.read_errors.record_recurring_error(environment_.clock->get_time(), invite_.attempt_id(),
+                                               failure.detail(), counters_.storage_failures);
 }
 
 void AttemptMember::leave_starved_attempt() {
@@ -287,10 +294,14 @@ void AttemptMember::publish_round_end(const wire::RoundSummary& summary, Duratio
   next_round_ = state.round();
   next_step_ = state.step();
   progress_ = state.progress();
+  // The search can advance in every attempt while its trace keeps failing.
+  if (state.goal_key().empty() || !state.solution_keys().empty())
+    counters_.read_errors.record_progress(progress_);
   counters_.totals = state.counters();
   counters_.unreported.Clear();
   if (replay_) return;
 
+  counters_.read_errors.record_resumption();
   keep_snapshot();
   if (std::ranges::count(summary.retired_node_ids(), node_.node_id) > 0) {
     counters_.retired_until = environment_.clock->get_time() + node_.tuning.retirement_duration;

@@ -284,7 +284,8 @@ void SearchNode::handle_copy_part(NodeId sender, wire::CopyPart part) {
   const std::shared_ptr<MemberJob> job = get_job(part.job_id());
   // A straggler would delay the checkpoints, and the replays that read them.
   if (environment_.clock->get_time() < job->counters->retired_until ||
-      job->counters->is_disk_excluded)
+      job->counters->is_disk_excluded ||
+      job->counters->read_errors.refuses_copies(environment_.clock->get_time()))
     return refuse_copy(*environment_.network, sender, part);
   job->copy_receiver->handle_part(sender, std::move(part));
 }
@@ -410,9 +411,13 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
           *unreadable_entries = find_trace_keys(entries, query.layer(), keys, *puzzle, *answer);
         });
       },
-      [answer, unreadable_entries, reply, log = job->log] {
+      [answer, unreadable_entries, reply, log = job->log, counters = job->counters,
+       &clock = *environment_.clock, attempt_id = query.attempt_id()] {
         for (const EntryPointer& entry : *unreadable_entries) log->remove_damaged_entries(*entry);
-        if (!answer->read_error().empty()) log->record_read_error();
+        if (!answer->read_error().empty()) {
+          counters->read_errors.record_recurring_error(
+              clock.get_time(), attempt_id, answer->read_error(), counters->storage_failures);
+        }
         reply(answer->SerializeAsString());
       });
 }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <string>
 #include <utility>
 
 #include "engine/protocol/round_summary.h"
@@ -12,28 +14,62 @@
 
 namespace neroli {
 
-// A node's failures to store the runs that exceed its memory.
+// A node's failures to store the runs that exceed its memory, and its persistent read errors.
 struct StorageFailures {
+  void record_failure(const std::string& failure_detail, std::uint64_t progress) {
+    detail = failure_detail;
+    count = progress > max_progress ? 1 : count + 1;
+    max_progress = std::max(progress, max_progress);
+  }
+
   std::string detail;       // Of the last one. The node takes no work until a driver clears it.
   std::uint32_t count = 0;  // Those at no greater progress than max_progress.
   std::uint64_t max_progress = 0;
 };
 
-// A node's failures to read its log.
+// A node's failures to read its position files.
 class ReadErrors {
  public:
-  void record_error(TimePoint now) { previous_time_ = std::exchange(last_time_, now); }
+  void record_error(TimePoint now) {
+    previous_time_ = std::exchange(last_time_, now);
+    has_resumed_ = false;
+  }
+  // For an error that recurs in each attempt while the disk is unreadable. Several such attempts
+  // without progress in between become a failure in `storage`.
+  void record_recurring_error(TimePoint now, std::uint64_t attempt_id, const std::string& detail,
+                              StorageFailures& storage) {
+    record_error(now);
+    if (std::exchange(last_attempt_id_, attempt_id) == attempt_id) return;
+    if (++recurring_count_ >= kPersistentErrorCount && storage.detail.empty())
+      storage.record_failure(detail, max_progress_);
+  }
+  // `progress` is SearchState.progress after a round.
+  void record_progress(std::uint64_t progress) {
+    if (progress <= max_progress_) return;
+    max_progress_ = progress;
+    recurring_count_ = 0;
+  }
+  void record_resumption() { has_resumed_ = true; }
 
   // A single read error can be a bad sector, whose file is not read again.
   [[nodiscard]] bool is_disk_unreadable(TimePoint now) const {
     return previous_time_ > now - kErrorLifetime;
   }
+  // Until the search has resumed, each copy on an unreadable disk would fail another replay.
+  [[nodiscard]] bool refuses_copies(TimePoint now) const {
+    return !has_resumed_ && is_disk_unreadable(now);
+  }
 
  private:
   static constexpr Duration kErrorLifetime = std::chrono::minutes(10);
+  static constexpr std::uint32_t kPersistentErrorCount = 3;
 
   TimePoint last_time_ = TimePoint::min();
   TimePoint previous_time_ = TimePoint::min();
+  std::uint64_t max_progress_ = 0;
+  std::uint64_t last_attempt_id_ = 0;
+  std::uint32_t recurring_count_ = 0;
+  bool has_resumed_ = true;  // Since the last error.
 };
 
 // One node's counters for one job, across its attempts. The lists are indexed by Counter.

@@ -12,6 +12,7 @@
 #include "base/crc32c.h"
 #include "base/errors.h"
 #include "base/probe.h"
+#include "engine/resources/read_error.h"
 
 namespace neroli {
 namespace {
@@ -78,12 +79,13 @@ struct StoredRun::SpillLocation {
   [[nodiscard]] std::string read_bytes(std::size_t first, std::size_t last) const {
     const std::size_t begin = first - first % kPageSize;
     const std::size_t end = std::min(size, (last + kPageSize - 1) / kPageSize * kPageSize);
-    std::string pages = file->read_bytes(offset + begin, end - begin);
+    std::string pages = read_position_file(*file, offset + begin, end - begin);
     for (std::size_t start = begin; start < end; start += kPageSize) {
       const std::string_view page = std::string_view(pages).substr(start - begin, kPageSize);
       if (compute_crc32c(page) != page_checksums[start / kPageSize]) {
         record_probe("engine.corrupt_spill_page");
-        throw CorruptDataError(fmt::format("spill page at offset={} is corrupt", offset + start));
+        throw CorruptDataError(
+            fmt::format("{}spill page at offset={} is corrupt", kReadErrorPrefix, offset + start));
       }
     }
     // A task can hold thousands of slices that are much smaller than a page.

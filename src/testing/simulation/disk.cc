@@ -33,13 +33,18 @@ class Disk::MemoryFile final : public File {
 
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const override {
     disk_.throw_if_faulty();
-    if (disk_.is_read_failing_) throw StorageError("the simulated read fails");
+    if (disk_.is_read_failing_ || disk_.failing_read_count_ > 0) {
+      --disk_.failing_read_count_;
+      throw StorageError("the simulated read fails");
+    }
     if (offset > contents_.size() || size > contents_.size() - offset) {
       throw CorruptDataError(fmt::format("read at offset={} of size={} exceeds file_size={}",
                                          offset, size, contents_.size()));
     }
     disk_.transferred_bytes_ += static_cast<std::int64_t>(size);
-    return contents_.substr(offset, size);
+    std::string bytes = contents_.substr(offset, size);
+    if (disk_.is_read_corrupting_ && size > 0) bytes.front() ^= 1;
+    return bytes;
   }
 
   [[nodiscard]] std::uint64_t get_size() const override {

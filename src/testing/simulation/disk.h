@@ -48,6 +48,10 @@ class Disk {
   void set_sync_failing(bool is_sync_failing) { is_sync_failing_ = is_sync_failing; }
   // Only File::read_bytes throws it.
   void set_read_failing(bool is_read_failing) { is_read_failing_ = is_read_failing; }
+  // Only the next `read_count` reads fail.
+  void fail_next_reads(int read_count) { failing_read_count_ = read_count; }
+  // File::read_bytes flips a bit of what it returns.
+  void set_read_corrupting(bool is_read_corrupting) { is_read_corrupting_ = is_read_corrupting; }
 
   // Zeroes all bytes of the file `name`, if it exists.
   void zero_file(const std::string& name);
@@ -71,6 +75,8 @@ class Disk {
   bool is_faulty_ = false;
   bool is_sync_failing_ = false;
   bool is_read_failing_ = false;
+  bool is_read_corrupting_ = false;
+  int failing_read_count_ = 0;
   std::map<std::string, std::shared_ptr<MemoryFile>> files_;
   std::vector<std::weak_ptr<MemoryFile>> temporary_files_;
 };
