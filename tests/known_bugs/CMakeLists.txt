@@ -6,8 +6,6 @@ function(add_known_bug name kind symptom script)
   set_tests_properties(known_bug_${name} PROPERTIES LABELS ci_known_bugs TIMEOUT 180)
 endfunction()
 
-add_library(read_errors MODULE read_errors.cc)
-
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
 add_known_bug(slow_download timing "partial message" slow_download.py)
@@ -15,7 +13,6 @@ add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(slow_conversion timing "auto_count=" slow_conversion.py)
 add_known_bug(analysis_priority timing "analysis is queued" analysis_priority.py)
 add_known_bug(very_slow_upload timing "cluster is unavailable" very_slow_upload.py)
-add_known_bug(unreadable_only_node timing "restart_count=" unreadable_only_node.py)
 add_known_bug(queue_memory timing "peak RSS" queue_memory.py)
 add_known_bug(large_reply_memory timing "peak RSS" large_reply_memory.py)
 add_known_bug(goal_placement_memory timing "peak RSS" goal_placement_memory.py)
