@@ -29,7 +29,7 @@ std::filesystem::path get_salvaged_path(const std::filesystem::path& path) {
 }
 
 // Returns the number of jobs.
-std::size_t copy_intact_records(const std::filesystem::path& path, const StoreFiles& unlinked_files,
+std::size_t copy_intact_records(const std::filesystem::path& path, StoreFiles& unlinked_files,
                                 const std::filesystem::path& destination_path) {
   remove_existing_file(sqlite::get_log_path(destination_path));
   remove_existing_file(destination_path);
@@ -44,7 +44,9 @@ std::size_t copy_intact_records(const std::filesystem::path& path, const StoreFi
     if (version.state == RecordState::kAbsent) ++job_count;
     if (record.version > version) table.write_record(record);
   };
-  find_intact_records(open_store_files(path), copy_record);
+  // Each attempt opens these files anew, so it skips none of their read errors.
+  StoreFiles named_files = open_store_files(path);
+  find_intact_records(named_files, copy_record);
   find_intact_records(unlinked_files, copy_record);
   sqlite::execute_sql(database.get(), "COMMIT");
   return job_count;
@@ -102,7 +104,7 @@ bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& u
   return !deleted_files.empty();
 }
 
-void salvage_job_store(const std::filesystem::path& path, const StoreFiles& unlinked_files) {
+void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files) {
   const std::filesystem::path temporary_path = path.string() + ".salvaging";
   try {
     const std::size_t job_count = copy_intact_records(path, unlinked_files, temporary_path);

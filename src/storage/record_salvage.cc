@@ -31,6 +31,7 @@ constexpr std::size_t kMaxRowHeaderSize = 2 + kIntegerColumnCount + 5;
 // Indexed by type. Type 7 is a floating-point number; 8 and 9 are the constants 0 and 1.
 constexpr std::array<std::size_t, 10> kIntegerSizes = {0, 1, 2, 3, 4, 6, 8, 8, 0, 0};
 constexpr std::size_t kPageNumberSize = 4;
+constexpr int kMaxReadRetryCount = 3;
 
 struct RowLayout {
   std::size_t digest_offset = 0;
@@ -90,11 +91,12 @@ std::unique_ptr<FileDescriptor> open_existing_file(const std::filesystem::path& 
 
 class RecordSalvager {
  public:
-  RecordSalvager(const StoreFiles& files, const std::function<void(const StoredRecord&)>& on_record)
+  RecordSalvager(StoreFiles& files, const std::function<void(const StoredRecord&)>& on_record)
       : database_(files.database),
         log_(files.log),
-        database_size_(database_ ? database_->get_size() : 0),
-        log_size_(log_ ? log_->get_size() : 0),
+        read_error_count_(files.read_error_count),
+        database_size_(database_ ? read_size(*database_) : 0),
+        log_size_(log_ ? read_size(*log_) : 0),
         on_record_(on_record) {}
 
   void search_files() {
@@ -107,7 +109,10 @@ class RecordSalvager {
     std::size_t frame_index = 0;
     const std::size_t frame_count =
         (log_size_ - sqlite::kLogHeaderSize) / (sqlite::kFrameHeaderSize + kPageSize);
-    sqlite::read_log_frames(*log_, frame_count, [&](const sqlite::LogFrame& frame) {
+    const auto read_log = [this](std::uint64_t offset, std::size_t size) {
+      return read_bytes(*log_, offset, size);
+    };
+    sqlite::read_log_frames(read_log, frame_count, [&](const sqlite::LogFrame& frame) {
       frame_indexes_[frame.page_number] = frame_index++;
       page_numbers.push_back(frame.page_number);
       if (!frame.is_commit && frame_index < frame_count) return;
@@ -116,15 +121,38 @@ class RecordSalvager {
   }
 
  private:
+  // Returns 0 after a permanent error.
+  [[nodiscard]] std::uint64_t read_size(const FileDescriptor& file) const {
+    try {
+      return file.get_size();
+    } catch (const StorageError&) {
+      if (++read_error_count_ <= kMaxReadRetryCount) throw;
+      return 0;
+    }
+  }
+
+  // Returns `size` zeros after a permanent error.
+  [[nodiscard]] std::string read_bytes(const FileDescriptor& file, std::uint64_t offset,
+                                       std::size_t size) const {
+    std::string bytes;
+    try {
+      bytes = file.read_bytes(offset, size);
+    } catch (const StorageError&) {
+      if (++read_error_count_ <= kMaxReadRetryCount) throw;
+      bytes.resize(size);
+    }
+    return bytes;
+  }
+
   // Returns fewer than kPageSize bytes beyond the end of the database.
   [[nodiscard]] std::string read_page(std::uint64_t page_number) const {
     if (const auto found = frame_indexes_.find(page_number); found != frame_indexes_.end()) {
-      return log_->read_bytes(sqlite::get_frame_offset(found->second) + sqlite::kFrameHeaderSize,
-                              kPageSize);
+      return read_bytes(*log_, sqlite::get_frame_offset(found->second) + sqlite::kFrameHeaderSize,
+                        kPageSize);
     }
     if (page_number == 0 || page_number > (database_size_ + kPageSize - 1) / kPageSize) return {};
     const std::uint64_t offset = (page_number - 1) * kPageSize;
-    return database_->read_bytes(offset, std::min(kPageSize, database_size_ - offset));
+    return read_bytes(*database_, offset, std::min(kPageSize, database_size_ - offset));
   }
 
   void search_page(std::uint64_t page_number) const {
@@ -166,6 +194,7 @@ class RecordSalvager {
 
   const std::unique_ptr<FileDescriptor>& database_;
   const std::unique_ptr<FileDescriptor>& log_;
+  int& read_error_count_;
   std::uint64_t database_size_;
   std::uint64_t log_size_;
   const std::function<void(const StoredRecord&)>& on_record_;
@@ -178,7 +207,7 @@ StoreFiles open_store_files(const std::filesystem::path& path) {
   return {open_existing_file(path), open_existing_file(sqlite::get_log_path(path))};
 }
 
-void find_intact_records(const StoreFiles& files,
+void find_intact_records(StoreFiles& files,
                          const std::function<void(const StoredRecord&)>& on_record) {
   RecordSalvager(files, on_record).search_files();
 }

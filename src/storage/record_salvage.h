@@ -13,6 +13,7 @@ namespace neroli {
 struct StoreFiles {
   std::unique_ptr<FileDescriptor> database;
   std::unique_ptr<FileDescriptor> log;
+  int read_error_count = 0;  // In all calls of find_intact_records.
 };
 
 // Opens those files of the closed job store at `path` that exist. Throws StorageError.
@@ -20,8 +21,9 @@ StoreFiles open_store_files(const std::filesystem::path& path);
 
 // Passes every record in `files` that matches its digest. Searches each page by itself, so it
 // depends on no header, schema or tree. A job can occur many times, also in outdated versions.
-// Throws StorageError.
-void find_intact_records(const StoreFiles& files,
+// Throws StorageError at each of the first 3 read errors of `files`. After those, the errors count
+// as permanent, and it skips the unreadable parts.
+void find_intact_records(StoreFiles& files,
                          const std::function<void(const StoredRecord&)>& on_record);
 
 }  // namespace neroli

@@ -30,19 +30,18 @@ struct LogChecksum {
 
 }  // namespace
 
-void read_log_frames(const FileDescriptor& log, std::size_t frame_count,
+void read_log_frames(const ByteReader& read_log, std::size_t frame_count,
                      const std::function<void(const LogFrame&)>& on_frame) {
   if (frame_count == 0) return;
   // Bytes 0-3: magic number; 16-23: salt; 24-31: checksum.
-  const std::string header_bytes = log.read_bytes(0, kLogHeaderSize);
+  const std::string header_bytes = read_log(0, kLogHeaderSize);
   const std::string_view header = header_bytes;
   LogChecksum checksum{.is_big_endian = (load_log_word(header, 0) & 1U) != 0};
   checksum.add_bytes(header.substr(0, 24));
   bool is_valid = checksum.matches_bytes(header.substr(24));
   for (std::size_t index = 0; index < frame_count; ++index) {
     // Bytes 0-3: page number; 4-7: page count, or 0 unless it commits; 8-15: salt; 16-23: checksum.
-    const std::string frame_bytes =
-        log.read_bytes(get_frame_offset(index), kFrameHeaderSize + kPageSize);
+    const std::string frame_bytes = read_log(get_frame_offset(index), kFrameHeaderSize + kPageSize);
     const std::string_view frame = frame_bytes;
     const std::string_view page = frame.substr(kFrameHeaderSize);
     checksum.add_bytes(frame.substr(0, 8));

@@ -7,8 +7,6 @@
 #include <string>
 #include <string_view>
 
-#include "storage/file_descriptor.h"
-
 // Reads SQLite's write-ahead log as https://sqlite.org/fileformat.html specifies it.
 namespace neroli::sqlite {
 
@@ -34,8 +32,10 @@ struct LogFrame {
   std::string_view page;
 };
 
-// Passes the first `frame_count` frames of `log` in order. Throws CorruptDataError if it has fewer.
-void read_log_frames(const FileDescriptor& log, std::size_t frame_count,
+using ByteReader = std::function<std::string(std::uint64_t offset, std::size_t size)>;
+
+// Passes the first `frame_count` frames of a log in order. Throws CorruptDataError if it has fewer.
+void read_log_frames(const ByteReader& read_log, std::size_t frame_count,
                      const std::function<void(const LogFrame&)>& on_frame);
 
 }  // namespace neroli::sqlite

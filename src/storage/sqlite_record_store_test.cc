@@ -23,15 +23,43 @@
 
 namespace neroli {
 
-// The linker's --wrap=fsync redirects the calls of this module.
+// The linker's --wrap redirects the calls of this module.
 int call_real_fsync(int descriptor) asm("__real_fsync");
 int call_recorded_fsync(int descriptor) asm("__wrap_fsync");
+ssize_t call_real_pread(int descriptor, void* buffer, size_t size,
+                        off_t offset) asm("__real_pread");
+ssize_t call_hooked_pread(int descriptor, void* buffer, size_t size,
+                          off_t offset) asm("__wrap_pread");
+int call_real_fstat(int descriptor, struct stat* status) asm("__real_fstat");
+int call_hooked_fstat(int descriptor, struct stat* status) asm("__wrap_fstat");
 
 namespace {
 
 thread_local ino_t last_synced_inode = 0;
 
+constexpr off_t kFstatOffset = -1;
+// Runs before each pread, and with kFstatOffset before each fstat. Returns true to fail it with
+// EIO.
+thread_local std::function<bool(const struct stat& status, off_t offset)> before_file_read;
+
+bool inject_read_error(int descriptor, off_t offset) {
+  struct stat status{};
+  if (!before_file_read || call_real_fstat(descriptor, &status) != 0) return false;
+  if (!before_file_read(status, offset)) return false;
+  errno = EIO;
+  return true;
+}
+
 }  // namespace
+
+ssize_t call_hooked_pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  if (inject_read_error(descriptor, offset)) return -1;
+  return call_real_pread(descriptor, buffer, size, offset);
+}
+
+int call_hooked_fstat(int descriptor, struct stat* status) {
+  return inject_read_error(descriptor, kFstatOffset) ? -1 : call_real_fstat(descriptor, status);
+}
 
 int call_recorded_fsync(int descriptor) {
   struct stat status{};
@@ -154,7 +182,10 @@ class SqliteRecordStoreTest : public testing::Test {
     ASSERT_NE(mkdtemp(pattern.data()), nullptr);
     path_ = std::filesystem::path(pattern) / "jobs.sqlite";
   }
-  void TearDown() override { std::filesystem::remove_all(path_.parent_path()); }
+  void TearDown() override {
+    before_file_read = nullptr;
+    std::filesystem::remove_all(path_.parent_path());
+  }
 
   void execute_sql(const char* sql) {
     sqlite3* database = nullptr;
@@ -561,6 +592,41 @@ TEST_F(SqliteRecordStoreTest, KeepsDeletedFilesOpenIfReleasingThemCannotHelpTheS
     }
     store->reopen_files();
     EXPECT_EQ(list_rows(*store).size(), 201);
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, SalvageRetriesAndThenSkipsUnreadablePartsOfDeletedFiles) {
+  // The size of both files, their headers, and the first frame of the log.
+  for (const off_t failed_offset : {kFstatOffset, off_t{0}, off_t{32}}) {
+    SCOPED_TRACE(testing::Message() << "failed_offset=" << failed_offset);
+    remove_all_files();
+    open_sqlite_record_store(path_)->write_records(create_records(0, 20));
+    const auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    store->write_records(create_records(20, 20));
+    remove_all_files();
+    before_file_read = [failed_offset](const struct stat& status, off_t offset) {
+      return status.st_nlink == 0 && offset == failed_offset;
+    };
+    for (int attempt = 0; attempt < 3; ++attempt) EXPECT_THROW(store->reopen_files(), StorageError);
+    store->reopen_files();
+    EXPECT_TRUE(store->has_set_aside_files());
+    EXPECT_EQ(store->read_replica_state(), "");
+    const int expected_count = failed_offset == kFstatOffset ? 0 : 40;
+    EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, expected_count)));
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, KeepsTheRecordsOfDeletedFilesAfterEachTransientReadError) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(0, 20));
+  for (int round = 0; round < 4; ++round) {
+    remove_all_files();
+    before_file_read = [](const struct stat& status, off_t) { return status.st_nlink == 0; };
+    EXPECT_THROW(store->reopen_files(), StorageError);
+    before_file_read = nullptr;
+    store->reopen_files();
+    EXPECT_EQ(list_rows(*store).size(), 20) << "round=" << round;
   }
 }
 

@@ -140,7 +140,8 @@ void StoreFileMonitor::run_checkpoint() {
 
 std::map<std::size_t, std::uint32_t> StoreFileMonitor::verify_log() const {
   std::map<std::size_t, std::uint32_t> checksums;
-  sqlite::read_log_frames(log_file_, frame_count_, [&](const sqlite::LogFrame& frame) {
+  const auto read_log = std::bind_front(&FileDescriptor::read_bytes, &log_file_);
+  sqlite::read_log_frames(read_log, frame_count_, [&](const sqlite::LogFrame& frame) {
     if (!frame.is_valid) throw CorruptDataError(log_path_.string() + " fails its checksum");
     checksums[frame.page_number - 1] = compute_crc32c(frame.page);
   });
