@@ -131,18 +131,32 @@ void verify_last_write(sqlite3* database, const StoreMetadata& metadata) {
   }
 }
 
+// Returns 0 if `path` is absent.
+std::uintmax_t read_file_size(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::uintmax_t size = std::filesystem::file_size(path, error);
+  if (!error) return size;
+  if (error != std::errc::no_such_file_or_directory) {
+    throw_storage_error("stat", path, error.value());
+  }
+  return 0;
+}
+
+// A store never shrinks, so a log with a lower page count belongs to another database. Its
+// checkpoint would truncate this one.
+void verify_log_page_count(sqlite3* database, const std::filesystem::path& path) {
+  const std::uintmax_t page_count = std::stoull(sqlite::query_text(database, "PRAGMA page_count"));
+  if (read_file_size(sqlite::get_log_path(path)) > 0 &&
+      read_file_size(path) > page_count * sqlite::kPageSize) {
+    throw CorruptDataError(
+        fmt::format("the database exceeds page_count={} of its log", page_count));
+  }
+}
+
 // SQLite would take such a database for a new one, and delete its log.
 void verify_absent_database(const std::filesystem::path& path, bool had_records) {
-  const auto has_bytes = [](const std::filesystem::path& file_path) {
-    std::error_code error;
-    const std::uintmax_t size = std::filesystem::file_size(file_path, error);
-    if (!error) return size > 0;
-    if (error != std::errc::no_such_file_or_directory) {
-      throw_storage_error("stat", file_path, error.value());
-    }
-    return false;
-  };
-  if (!has_bytes(path) && (had_records || has_bytes(sqlite::get_log_path(path)))) {
+  if (read_file_size(path) == 0 &&
+      (had_records || read_file_size(sqlite::get_log_path(path)) > 0)) {
     throw CorruptDataError("the database is empty or missing");
   }
 }
@@ -173,6 +187,7 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path,
     throw UnknownStoreFormatError(fmt::format("page_size is not {}", sqlite::kPageSize));
   }
   if (format_version > 0) verify_structure(database);
+  verify_log_page_count(database, path);
   if (had_records) verify_last_write(database, metadata);
   if (format_version < kFormatVersion && before_migration) before_migration();
   for (std::int64_t version = format_version; version < kFormatVersion; ++version) {

@@ -17,7 +17,9 @@
 #include "storage/job_table.h"
 #include "storage/record_salvage.h"
 #include "storage/sqlite_log.h"
+#include "storage/store_file_monitor.h"
 #include "storage/store_metadata.h"
+#include "storage/store_writers.h"
 
 namespace neroli {
 namespace {
@@ -106,8 +108,16 @@ bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& u
 
 void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files) {
   const std::filesystem::path temporary_path = path.string() + ".salvaging";
+  const auto read_stamps = [&path] {
+    return std::pair(StoreFileMonitor::read_stamp(path),
+                     StoreFileMonitor::read_stamp(sqlite::get_log_path(path)));
+  };
   try {
+    const auto stamps = read_stamps();
     const std::size_t job_count = copy_intact_records(path, unlinked_files, temporary_path);
+    // Nothing reads a file again once it is set aside.
+    verify_no_store_writer(path, /*min_idle_time=*/{});
+    if (read_stamps() != stamps) throw StorageError("another program is modifying its files");
     spdlog::warn("salvaged {} job records of {}", job_count, path.string());
   } catch (const std::runtime_error& error) {
     remove_existing_file(temporary_path);

@@ -10,7 +10,8 @@ namespace neroli {
 
 // Replaces a damaged store by one with its intact records, those of `unlinked_files`, and an empty
 // replica state. The damaged database and its log are set aside as `*.corrupt` and `*.corrupt-wal`,
-// under an unused name. Throws DiskFullError if the records do not fit on the disk.
+// under an unused name. Throws DiskFullError if the records do not fit on the disk. Fails, with
+// the files unchanged, if another program writes them meanwhile.
 void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files);
 
 // Writes those of `unlinked_files` that were deleted back to their paths, and truncates them as it

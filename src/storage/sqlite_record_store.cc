@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <chrono>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -13,6 +14,7 @@
 #include "storage/job_table.h"
 #include "storage/store_file_monitor.h"
 #include "storage/store_metadata.h"
+#include "storage/store_writers.h"
 
 namespace neroli {
 namespace {
@@ -198,6 +200,8 @@ class SqliteRecordStore final : public RecordStore {
       return fmt::format("cannot open job store {}: {}", path_.string(), error.what());
     };
     try {
+      // At a start, a recent modification is usually that of the node's previous process.
+      verify_no_store_writer(path_, /*min_idle_time=*/std::chrono::seconds(was_opened ? 5 : 0));
       finish_job_store_salvage(path_);
       if (unlinked_files_.database || (was_opened && !has_file(path_)))
         throw CorruptDataError("a file was deleted or replaced");

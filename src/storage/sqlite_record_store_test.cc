@@ -792,6 +792,63 @@ TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredWhileOpenLosesItsReplicaSta
   }
 }
 
+TEST_F(SqliteRecordStoreTest, WaitsUntilAnotherProgramHasRestoredAFile) {
+  for (const char* suffix : {"", "-wal"}) {
+    for (const std::string_view method : {"replace", "overwrite", "before_start"}) {
+      SCOPED_TRACE(testing::Message() << "suffix=" << suffix << " method=" << method);
+      remove_all_files();
+      open_sqlite_record_store(path_)->write_records(create_records(0, 50));
+      auto store = open_sqlite_record_store(path_);
+      store->write_records(create_records(50, 50));
+      const std::string database = read_file(path_);
+      const std::string bytes = read_file(get_path(suffix));
+      store.reset();
+      remove_all_files();
+      if (*suffix != 0) std::ofstream(path_, std::ios::binary) << database;
+      if (method != "before_start") store = open_sqlite_record_store(path_);
+      const auto load_files = [&] {
+        if (store) return store->reopen_files();
+        store = open_sqlite_record_store(path_);
+      };
+
+      if (method == "replace") std::filesystem::remove(get_path(suffix));
+      {
+        const FileDescriptor file(get_path(suffix), O_WRONLY | O_CREAT | O_TRUNC);
+        file.write_bytes(0, bytes.substr(0, bytes.size() / 2));
+        EXPECT_THROW(load_files(), StorageError);
+        file.write_bytes(bytes.size() / 2, bytes.substr(bytes.size() / 2));
+      }
+      load_files();
+      EXPECT_EQ(list_rows(*store).size(), *suffix == 0 ? 50 : 100);
+    }
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, AbortsASalvageDuringWhichTheDatabaseIsRestored) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 50));
+  std::filesystem::rename(path_, get_path(".backup"));
+  const auto store = open_sqlite_record_store(path_);
+  std::filesystem::remove(path_);
+  before_file_read = [&](const struct stat& status, off_t /*offset*/) {
+    if (status.st_nlink == 0 && !has_file(path_)) std::filesystem::copy(get_path(".backup"), path_);
+    return false;
+  };
+  EXPECT_THROW(store->reopen_files(), StorageError);
+  store->reopen_files();
+  EXPECT_EQ(list_rows(*store).size(), 50);
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesADatabaseThatIsRestoredBesideTheLogOfASmallerOne) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 50));
+  const std::string database = read_file(path_);
+  remove_all_files();
+  auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(50, 1));
+  crash_store(std::move(store));
+  std::ofstream(path_, std::ios::binary) << database;
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
+}
+
 TEST_F(SqliteRecordStoreTest, ScrubRecreatesDeletedMetadataFiles) {
   for (const char* suffix : {"-meta", "-origin"}) {
     SCOPED_TRACE(suffix);

@@ -41,7 +41,6 @@ class StoreFileMonitor {
   // Moves the log into the database, and lets the connection delete it when it closes.
   void prepare_close();
 
- private:
   struct FileStamp {
     ino_t inode = 0;  // All are 0 for a missing file.
     off_t size = 0;
@@ -50,6 +49,8 @@ class StoreFileMonitor {
   };
 
   static FileStamp read_stamp(const std::filesystem::path& path);
+
+ private:
   // Takes the stamp of a file that this connection has written. Its inode must be unchanged.
   static void renew_stamp(const std::filesystem::path& path, FileStamp& stamp);
   void run_checkpoint();

@@ -184,8 +184,9 @@ void CatchUp::apply_rule(const CatchUpEvidence& evidence) {
       if (std::exchange(refused_boot_id_, replica.get_boot_id()) != replica.get_boot_id()) {
         spdlog::error(
             "this node has set a damaged job store aside and no node has a job, so it does not "
-            "start an empty cluster; restore a node's data directory, or move the files *.corrupt "
-            "out of every data directory, restart the nodes and import a backup");
+            "start an empty cluster; stop the nodes, and either restore a node's data directory "
+            "and start them, or move the files *.corrupt out of every data directory, start them "
+            "and import a backup");
       }
       return schedule_retry();
     case CatchUpAction::kWriteFounderMark:
