@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <chrono>
 #include <stdexcept>
 #include <string>
+#include <system_error>
 #include <utility>
 
 #include "base/errors.h"
@@ -18,6 +20,23 @@
 
 namespace neroli {
 namespace {
+
+// Follows the symbolic links of the last component of `path`, whose target may be absent. SQLite
+// keeps the log beside that target.
+std::filesystem::path resolve_database_path(std::filesystem::path path) {
+  constexpr int kMaxLinkCount = 40;  // That of Linux.
+  for (int link_count = 0; link_count <= kMaxLinkCount; ++link_count) {
+    std::error_code error;
+    const std::filesystem::path target_path = std::filesystem::read_symlink(path, error);
+    if (error == std::errc::invalid_argument || error == std::errc::no_such_file_or_directory ||
+        error == std::errc::not_a_directory) {
+      return path;
+    }
+    if (error) throw_storage_error("stat", path, error.value());
+    path = path.parent_path() / target_path;
+  }
+  throw_storage_error("stat", path, ELOOP);
+}
 
 // Records that the current files are the node's own.
 void adopt_store_files(const std::filesystem::path& path) {
@@ -63,7 +82,8 @@ class SqliteRecordStore final : public RecordStore {
  public:
   SqliteRecordStore(std::filesystem::path path, std::function<void()> restore_directory,
                     std::function<void()> on_first_record)
-      : path_(std::move(path)),
+      : configured_path_(std::move(path)),
+        path_(resolve_database_path(configured_path_)),
         restore_directory_(std::move(restore_directory)),
         on_first_record_(std::move(on_first_record)) {
     open_connection(/*was_opened=*/false);
@@ -123,6 +143,7 @@ class SqliteRecordStore final : public RecordStore {
 
   void verify_files() override {
     const StoreConnection& connection = get_connection();
+    verify_database_path();
     connection.monitor.verify_stamps();
     if (connection.is_origin_verifiable && !has_valid_store_origin(path_) &&
         has_file(get_origin_path(path_))) {
@@ -149,9 +170,10 @@ class SqliteRecordStore final : public RecordStore {
   }
 
   void reopen_files() override {
+    path_ = resolve_database_path(configured_path_);
     if (connection_) {
       database_identity_ = connection_->metadata.database_identity;
-      unlinked_files_ = connection_->monitor.take_unlinked_files();
+      unlinked_files_ = connection_->monitor.take_unlinked_files(path_);
     }
     connection_.reset();
     restore_directory_();
@@ -189,9 +211,17 @@ class SqliteRecordStore final : public RecordStore {
            (!has_file(path_) || read_file_identity(path_) != database_identity_);
   }
 
+  void verify_database_path() const {
+    if (resolve_database_path(configured_path_) != path_) {
+      throw CorruptDataError("another program has changed the symbolic link " +
+                             configured_path_.string());
+    }
+  }
+
   // The new origin invalidates every backup that lacks the transaction.
   void run_transaction(const std::function<void()>& write_rows) {
     get_connection().monitor.run_transaction(write_rows);
+    verify_database_path();
     renew_store_origin(path_);
   }
 
@@ -224,7 +254,8 @@ class SqliteRecordStore final : public RecordStore {
     return *connection_;
   }
 
-  std::filesystem::path path_;
+  std::filesystem::path configured_path_;
+  std::filesystem::path path_;  // The target of configured_path_, if that is a symbolic link.
   std::function<void()> restore_directory_;
   std::function<void()> on_first_record_;
   FileIdentity database_identity_;             // Of the last connection.

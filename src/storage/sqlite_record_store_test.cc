@@ -930,6 +930,41 @@ TEST_F(SqliteRecordStoreTest, DetectsAModifiedOriginWhileItIsOpen) {
   EXPECT_FALSE(store->has_set_aside_files());
 }
 
+TEST_F(SqliteRecordStoreTest, MigratesAndSalvagesTheTargetOfASymbolicLink) {
+  const std::filesystem::path target_path = path_.parent_path() / "target.db";
+  std::filesystem::copy(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", target_path);
+  std::filesystem::create_symlink("target.db", get_path(".link"));
+  std::filesystem::create_symlink(get_path(".link"), path_);
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_record(1)});
+  store->verify_files();
+  run_scrub_pass(*store);
+  EXPECT_EQ(store->read_replica_state(), "marked");
+
+  store->salvage_files();
+  EXPECT_TRUE(store->has_set_aside_files());
+  EXPECT_TRUE(std::filesystem::equivalent(path_, target_path));
+  EXPECT_EQ(list_rows(*store).size(), 5);
+}
+
+TEST_F(SqliteRecordStoreTest, KeepsItsRecordsIfASymbolicLinkIsCreatedOrDeletedWhileOpen) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_record(1)});
+  std::filesystem::rename(path_, path_.parent_path() / "target.db");
+  std::filesystem::create_symlink("target.db", path_);
+  EXPECT_THROW(store->verify_files(), CorruptDataError);
+  store->reopen_files();
+  store->write_records({create_record(2)});
+
+  std::filesystem::remove(path_);
+  EXPECT_THROW(store->verify_files(), CorruptDataError);
+  EXPECT_THROW(store->write_replica_state("marked"), CorruptDataError);
+  store->reopen_files();
+  EXPECT_TRUE(std::filesystem::is_regular_file(path_));
+  EXPECT_THAT(list_rows(*store), UnorderedElementsAre(create_record(1), create_record(2)));
+}
+
 // Never regenerate the fixture: every later version must open it.
 TEST_F(SqliteRecordStoreTest, OpensTheFixtureOfFormatVersion1) {
   std::filesystem::copy_file(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", path_);

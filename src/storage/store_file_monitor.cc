@@ -104,9 +104,9 @@ void StoreFileMonitor::run_transaction(const std::function<void()>& write_rows) 
   }
 }
 
-StoreFiles StoreFileMonitor::take_unlinked_files() {
-  if (read_stamp(path_).inode == database_stamp_.inode &&
-      read_stamp(log_path_).inode == log_stamp_.inode) {
+StoreFiles StoreFileMonitor::take_unlinked_files(const std::filesystem::path& path) {
+  if (read_stamp(path).inode == database_stamp_.inode &&
+      read_stamp(sqlite::get_log_path(path)).inode == log_stamp_.inode) {
     return {};
   }
   return {std::make_unique<FileDescriptor>(std::move(database_file_)),

@@ -35,9 +35,9 @@ class StoreFileMonitor {
   void verify_stamps() const;
   // Verifies the log if it has changed, and the next 4 MiB of the database.
   void scrub_files();
-  // Returns both open files if either has lost its name, and otherwise none. Ends the use of the
-  // monitor.
-  StoreFiles take_unlinked_files();
+  // Returns both open files unless they are the database at `path` and its log, and otherwise none.
+  // Ends the use of the monitor.
+  StoreFiles take_unlinked_files(const std::filesystem::path& path);
   // Moves the log into the database, and lets the connection delete it when it closes.
   void prepare_close();
 
