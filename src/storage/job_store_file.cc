@@ -6,6 +6,7 @@
 #include <array>
 #include <string>
 #include <system_error>
+#include <utility>
 #include <vector>
 
 #include <boost/container_hash/hash.hpp>
@@ -15,6 +16,7 @@
 #include "jobs/record_store.h"
 #include "storage/file_descriptor.h"
 #include "storage/job_table.h"
+#include "storage/record_salvage.h"
 #include "storage/sqlite_log.h"
 #include "storage/store_metadata.h"
 
@@ -153,6 +155,27 @@ void verify_log_page_count(sqlite3* database, const std::filesystem::path& path)
   }
 }
 
+using JobVersions = std::vector<std::pair<JobId, RecordVersion>>;
+
+// Precondition: the database is closed, because closing a descriptor releases SQLite's lock.
+JobVersions list_overwritten_versions(const std::filesystem::path& path) {
+  StoreFiles files = open_store_files(path);
+  JobVersions versions;
+  find_overwritten_records(
+      files, [&](const StoredRecord& record) { versions.emplace_back(record.id, record.version); });
+  return versions;
+}
+
+// The log of another database can replace every page, and the result is then a valid store.
+void verify_overwritten_versions(sqlite3* database, const JobVersions& versions) {
+  if (versions.empty()) return;
+  JobTable table(database);
+  for (const auto& [id, version] : versions) {
+    if (table.read_version(id) < version)
+      throw CorruptDataError("the log would discard a record of the database");
+  }
+}
+
 // SQLite would take such a database for a new one, and delete its log.
 void verify_absent_database(const std::filesystem::path& path, bool had_records) {
   if (read_file_size(path) == 0 &&
@@ -168,6 +191,7 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path,
   const StoreMetadata metadata = read_store_metadata(path).value_or(StoreMetadata{});
   const bool had_records = metadata.last_written_version.state != RecordState::kAbsent;
   verify_absent_database(path, had_records);
+  const JobVersions overwritten_versions = list_overwritten_versions(path);
   sqlite::Database connection = sqlite::open_database(path);
   sqlite3* const database = connection.get();
   // A checkpoint would destroy the evidence in damaged files.
@@ -188,6 +212,7 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path,
   }
   if (format_version > 0) verify_structure(database);
   verify_log_page_count(database, path);
+  verify_overwritten_versions(database, overwritten_versions);
   if (had_records) verify_last_write(database, metadata);
   if (format_version < kFormatVersion && before_migration) before_migration();
   for (std::int64_t version = format_version; version < kFormatVersion; ++version) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -103,16 +104,11 @@ class RecordSalvager {
     for (std::uint64_t index = 0; index * kPageSize < database_size_; ++index) {
       search_page(index + 1);
     }
-    if (log_size_ < sqlite::kLogHeaderSize) return;
     // A row's overflow pages can follow it in its transaction, and a later one can reuse them.
     std::vector<std::uint32_t> page_numbers;
     std::size_t frame_index = 0;
-    const std::size_t frame_count =
-        (log_size_ - sqlite::kLogHeaderSize) / (sqlite::kFrameHeaderSize + kPageSize);
-    const auto read_log = [this](std::uint64_t offset, std::size_t size) {
-      return read_bytes(*log_, offset, size);
-    };
-    sqlite::read_log_frames(read_log, frame_count, [&](const sqlite::LogFrame& frame) {
+    const std::size_t frame_count = count_frames();
+    read_frames([&](const sqlite::LogFrame& frame) {
       frame_indexes_[frame.page_number] = frame_index++;
       page_numbers.push_back(frame.page_number);
       if (!frame.is_commit && frame_index < frame_count) return;
@@ -120,7 +116,27 @@ class RecordSalvager {
     });
   }
 
+  void search_overwritten_pages() const {
+    std::set<std::uint32_t> page_numbers;
+    read_frames([&](const sqlite::LogFrame& frame) {
+      if (frame.is_valid) page_numbers.insert(frame.page_number);
+    });
+    for (const std::uint32_t number : page_numbers) search_page(number);
+  }
+
  private:
+  [[nodiscard]] std::size_t count_frames() const {
+    if (log_size_ < sqlite::kLogHeaderSize) return 0;
+    return (log_size_ - sqlite::kLogHeaderSize) / (sqlite::kFrameHeaderSize + kPageSize);
+  }
+
+  void read_frames(const std::function<void(const sqlite::LogFrame&)>& on_frame) const {
+    const auto read_log = [this](std::uint64_t offset, std::size_t size) {
+      return read_bytes(*log_, offset, size);
+    };
+    sqlite::read_log_frames(read_log, count_frames(), on_frame);
+  }
+
   // Returns 0 after a permanent error.
   [[nodiscard]] std::uint64_t read_size(const FileDescriptor& file) const {
     try {
@@ -210,6 +226,11 @@ StoreFiles open_store_files(const std::filesystem::path& path) {
 void find_intact_records(StoreFiles& files,
                          const std::function<void(const StoredRecord&)>& on_record) {
   RecordSalvager(files, on_record).search_files();
+}
+
+void find_overwritten_records(StoreFiles& files,
+                              const std::function<void(const StoredRecord&)>& on_record) {
+  RecordSalvager(files, on_record).search_overwritten_pages();
 }
 
 }  // namespace neroli

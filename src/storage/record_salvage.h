@@ -26,4 +26,9 @@ StoreFiles open_store_files(const std::filesystem::path& path);
 void find_intact_records(StoreFiles& files,
                          const std::function<void(const StoredRecord&)>& on_record);
 
+// The same for the records in those pages of the database that a checkpoint of the log would
+// replace.
+void find_overwritten_records(StoreFiles& files,
+                              const std::function<void(const StoredRecord&)>& on_record);
+
 }  // namespace neroli

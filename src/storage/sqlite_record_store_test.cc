@@ -849,6 +849,17 @@ TEST_F(SqliteRecordStoreTest, SalvagesADatabaseThatIsRestoredBesideTheLogOfASmal
   EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
 }
 
+TEST_F(SqliteRecordStoreTest, SalvagesADatabaseThatIsRestoredBesideTheLogOfALargerOne) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 20));
+  const auto restore_database = back_up_file(path_);
+  remove_all_files();
+  auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(20, 50));
+  crash_store(std::move(store));
+  restore_database();
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 70);
+}
+
 TEST_F(SqliteRecordStoreTest, ScrubRecreatesDeletedMetadataFiles) {
   for (const char* suffix : {"-meta", "-origin"}) {
     SCOPED_TRACE(suffix);
