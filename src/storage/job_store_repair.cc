@@ -17,7 +17,9 @@
 #include "storage/job_table.h"
 #include "storage/record_salvage.h"
 #include "storage/sqlite_log.h"
+#include "storage/store_file_monitor.h"
 #include "storage/store_metadata.h"
+#include "storage/store_writers.h"
 
 namespace neroli {
 namespace {
@@ -29,7 +31,7 @@ std::filesystem::path get_salvaged_path(const std::filesystem::path& path) {
 }
 
 // Returns the number of jobs.
-std::size_t copy_intact_records(const std::filesystem::path& path, const StoreFiles& unlinked_files,
+std::size_t copy_intact_records(const std::filesystem::path& path, StoreFiles& unlinked_files,
                                 const std::filesystem::path& destination_path) {
   remove_existing_file(sqlite::get_log_path(destination_path));
   remove_existing_file(destination_path);
@@ -44,7 +46,9 @@ std::size_t copy_intact_records(const std::filesystem::path& path, const StoreFi
     if (version.state == RecordState::kAbsent) ++job_count;
     if (record.version > version) table.write_record(record);
   };
-  find_intact_records(open_store_files(path), copy_record);
+  // Each attempt opens these files anew, so it skips none of their read errors.
+  StoreFiles named_files = open_store_files(path);
+  find_intact_records(named_files, copy_record);
   find_intact_records(unlinked_files, copy_record);
   sqlite::execute_sql(database.get(), "COMMIT");
   return job_count;
@@ -102,10 +106,18 @@ bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& u
   return !deleted_files.empty();
 }
 
-void salvage_job_store(const std::filesystem::path& path, const StoreFiles& unlinked_files) {
+void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files) {
   const std::filesystem::path temporary_path = path.string() + ".salvaging";
+  const auto read_stamps = [&path] {
+    return std::pair(StoreFileMonitor::read_stamp(path),
+                     StoreFileMonitor::read_stamp(sqlite::get_log_path(path)));
+  };
   try {
+    const auto stamps = read_stamps();
     const std::size_t job_count = copy_intact_records(path, unlinked_files, temporary_path);
+    // Nothing reads a file again once it is set aside.
+    verify_no_store_writer(path, /*min_idle_time=*/{});
+    if (read_stamps() != stamps) throw StorageError("another program is modifying its files");
     spdlog::warn("salvaged {} job records of {}", job_count, path.string());
   } catch (const std::runtime_error& error) {
     remove_existing_file(temporary_path);

@@ -23,15 +23,43 @@
 
 namespace neroli {
 
-// The linker's --wrap=fsync redirects the calls of this module.
+// The linker's --wrap redirects the calls of this module.
 int call_real_fsync(int descriptor) asm("__real_fsync");
 int call_recorded_fsync(int descriptor) asm("__wrap_fsync");
+ssize_t call_real_pread(int descriptor, void* buffer, size_t size,
+                        off_t offset) asm("__real_pread");
+ssize_t call_hooked_pread(int descriptor, void* buffer, size_t size,
+                          off_t offset) asm("__wrap_pread");
+int call_real_fstat(int descriptor, struct stat* status) asm("__real_fstat");
+int call_hooked_fstat(int descriptor, struct stat* status) asm("__wrap_fstat");
 
 namespace {
 
 thread_local ino_t last_synced_inode = 0;
 
+constexpr off_t kFstatOffset = -1;
+// Runs before each pread, and with kFstatOffset before each fstat. Returns true to fail it with
+// EIO.
+thread_local std::function<bool(const struct stat& status, off_t offset)> before_file_read;
+
+bool inject_read_error(int descriptor, off_t offset) {
+  struct stat status{};
+  if (!before_file_read || call_real_fstat(descriptor, &status) != 0) return false;
+  if (!before_file_read(status, offset)) return false;
+  errno = EIO;
+  return true;
+}
+
 }  // namespace
+
+ssize_t call_hooked_pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  if (inject_read_error(descriptor, offset)) return -1;
+  return call_real_pread(descriptor, buffer, size, offset);
+}
+
+int call_hooked_fstat(int descriptor, struct stat* status) {
+  return inject_read_error(descriptor, kFstatOffset) ? -1 : call_real_fstat(descriptor, status);
+}
 
 int call_recorded_fsync(int descriptor) {
   struct stat status{};
@@ -154,7 +182,10 @@ class SqliteRecordStoreTest : public testing::Test {
     ASSERT_NE(mkdtemp(pattern.data()), nullptr);
     path_ = std::filesystem::path(pattern) / "jobs.sqlite";
   }
-  void TearDown() override { std::filesystem::remove_all(path_.parent_path()); }
+  void TearDown() override {
+    before_file_read = nullptr;
+    std::filesystem::remove_all(path_.parent_path());
+  }
 
   void execute_sql(const char* sql) {
     sqlite3* database = nullptr;
@@ -564,6 +595,41 @@ TEST_F(SqliteRecordStoreTest, KeepsDeletedFilesOpenIfReleasingThemCannotHelpTheS
   }
 }
 
+TEST_F(SqliteRecordStoreTest, SalvageRetriesAndThenSkipsUnreadablePartsOfDeletedFiles) {
+  // The size of both files, their headers, and the first frame of the log.
+  for (const off_t failed_offset : {kFstatOffset, off_t{0}, off_t{32}}) {
+    SCOPED_TRACE(testing::Message() << "failed_offset=" << failed_offset);
+    remove_all_files();
+    open_sqlite_record_store(path_)->write_records(create_records(0, 20));
+    const auto store = open_sqlite_record_store(path_);
+    store->write_replica_state("marked");
+    store->write_records(create_records(20, 20));
+    remove_all_files();
+    before_file_read = [failed_offset](const struct stat& status, off_t offset) {
+      return status.st_nlink == 0 && offset == failed_offset;
+    };
+    for (int attempt = 0; attempt < 3; ++attempt) EXPECT_THROW(store->reopen_files(), StorageError);
+    store->reopen_files();
+    EXPECT_TRUE(store->has_set_aside_files());
+    EXPECT_EQ(store->read_replica_state(), "");
+    const int expected_count = failed_offset == kFstatOffset ? 0 : 40;
+    EXPECT_THAT(list_rows(*store), UnorderedElementsAreArray(create_records(0, expected_count)));
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, KeepsTheRecordsOfDeletedFilesAfterEachTransientReadError) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(0, 20));
+  for (int round = 0; round < 4; ++round) {
+    remove_all_files();
+    before_file_read = [](const struct stat& status, off_t) { return status.st_nlink == 0; };
+    EXPECT_THROW(store->reopen_files(), StorageError);
+    before_file_read = nullptr;
+    store->reopen_files();
+    EXPECT_EQ(list_rows(*store).size(), 20) << "round=" << round;
+  }
+}
+
 TEST_F(SqliteRecordStoreTest, NeverOverwritesAStoreThatItHasSetAside) {
   std::vector<std::string> damaged_files;
   for (int number = 0; number < 3; ++number) {
@@ -726,6 +792,74 @@ TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredWhileOpenLosesItsReplicaSta
   }
 }
 
+TEST_F(SqliteRecordStoreTest, WaitsUntilAnotherProgramHasRestoredAFile) {
+  for (const char* suffix : {"", "-wal"}) {
+    for (const std::string_view method : {"replace", "overwrite", "before_start"}) {
+      SCOPED_TRACE(testing::Message() << "suffix=" << suffix << " method=" << method);
+      remove_all_files();
+      open_sqlite_record_store(path_)->write_records(create_records(0, 50));
+      auto store = open_sqlite_record_store(path_);
+      store->write_records(create_records(50, 50));
+      const std::string database = read_file(path_);
+      const std::string bytes = read_file(get_path(suffix));
+      store.reset();
+      remove_all_files();
+      if (*suffix != 0) std::ofstream(path_, std::ios::binary) << database;
+      if (method != "before_start") store = open_sqlite_record_store(path_);
+      const auto load_files = [&] {
+        if (store) return store->reopen_files();
+        store = open_sqlite_record_store(path_);
+      };
+
+      if (method == "replace") std::filesystem::remove(get_path(suffix));
+      {
+        const FileDescriptor file(get_path(suffix), O_WRONLY | O_CREAT | O_TRUNC);
+        file.write_bytes(0, bytes.substr(0, bytes.size() / 2));
+        EXPECT_THROW(load_files(), StorageError);
+        file.write_bytes(bytes.size() / 2, bytes.substr(bytes.size() / 2));
+      }
+      load_files();
+      EXPECT_EQ(list_rows(*store).size(), *suffix == 0 ? 50 : 100);
+    }
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, AbortsASalvageDuringWhichTheDatabaseIsRestored) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 50));
+  std::filesystem::rename(path_, get_path(".backup"));
+  const auto store = open_sqlite_record_store(path_);
+  std::filesystem::remove(path_);
+  before_file_read = [&](const struct stat& status, off_t /*offset*/) {
+    if (status.st_nlink == 0 && !has_file(path_)) std::filesystem::copy(get_path(".backup"), path_);
+    return false;
+  };
+  EXPECT_THROW(store->reopen_files(), StorageError);
+  store->reopen_files();
+  EXPECT_EQ(list_rows(*store).size(), 50);
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesADatabaseThatIsRestoredBesideTheLogOfASmallerOne) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 50));
+  const std::string database = read_file(path_);
+  remove_all_files();
+  auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(50, 1));
+  crash_store(std::move(store));
+  std::ofstream(path_, std::ios::binary) << database;
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesADatabaseThatIsRestoredBesideTheLogOfALargerOne) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 20));
+  const auto restore_database = back_up_file(path_);
+  remove_all_files();
+  auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(20, 50));
+  crash_store(std::move(store));
+  restore_database();
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 70);
+}
+
 TEST_F(SqliteRecordStoreTest, ScrubRecreatesDeletedMetadataFiles) {
   for (const char* suffix : {"-meta", "-origin"}) {
     SCOPED_TRACE(suffix);
@@ -805,6 +939,41 @@ TEST_F(SqliteRecordStoreTest, DetectsAModifiedOriginWhileItIsOpen) {
   EXPECT_NO_THROW(store->verify_files());
   EXPECT_EQ(store->read_replica_state(), "");
   EXPECT_FALSE(store->has_set_aside_files());
+}
+
+TEST_F(SqliteRecordStoreTest, MigratesAndSalvagesTheTargetOfASymbolicLink) {
+  const std::filesystem::path target_path = path_.parent_path() / "target.db";
+  std::filesystem::copy(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", target_path);
+  std::filesystem::create_symlink("target.db", get_path(".link"));
+  std::filesystem::create_symlink(get_path(".link"), path_);
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_record(1)});
+  store->verify_files();
+  run_scrub_pass(*store);
+  EXPECT_EQ(store->read_replica_state(), "marked");
+
+  store->salvage_files();
+  EXPECT_TRUE(store->has_set_aside_files());
+  EXPECT_TRUE(std::filesystem::equivalent(path_, target_path));
+  EXPECT_EQ(list_rows(*store).size(), 5);
+}
+
+TEST_F(SqliteRecordStoreTest, KeepsItsRecordsIfASymbolicLinkIsCreatedOrDeletedWhileOpen) {
+  const auto store = open_sqlite_record_store(path_);
+  store->write_records({create_record(1)});
+  std::filesystem::rename(path_, path_.parent_path() / "target.db");
+  std::filesystem::create_symlink("target.db", path_);
+  EXPECT_THROW(store->verify_files(), CorruptDataError);
+  store->reopen_files();
+  store->write_records({create_record(2)});
+
+  std::filesystem::remove(path_);
+  EXPECT_THROW(store->verify_files(), CorruptDataError);
+  EXPECT_THROW(store->write_replica_state("marked"), CorruptDataError);
+  store->reopen_files();
+  EXPECT_TRUE(std::filesystem::is_regular_file(path_));
+  EXPECT_THAT(list_rows(*store), UnorderedElementsAre(create_record(1), create_record(2)));
 }
 
 // Never regenerate the fixture: every later version must open it.

@@ -104,9 +104,9 @@ void StoreFileMonitor::run_transaction(const std::function<void()>& write_rows) 
   }
 }
 
-StoreFiles StoreFileMonitor::take_unlinked_files() {
-  if (read_stamp(path_).inode == database_stamp_.inode &&
-      read_stamp(log_path_).inode == log_stamp_.inode) {
+StoreFiles StoreFileMonitor::take_unlinked_files(const std::filesystem::path& path) {
+  if (read_stamp(path).inode == database_stamp_.inode &&
+      read_stamp(sqlite::get_log_path(path)).inode == log_stamp_.inode) {
     return {};
   }
   return {std::make_unique<FileDescriptor>(std::move(database_file_)),
@@ -140,7 +140,8 @@ void StoreFileMonitor::run_checkpoint() {
 
 std::map<std::size_t, std::uint32_t> StoreFileMonitor::verify_log() const {
   std::map<std::size_t, std::uint32_t> checksums;
-  sqlite::read_log_frames(log_file_, frame_count_, [&](const sqlite::LogFrame& frame) {
+  const auto read_log = std::bind_front(&FileDescriptor::read_bytes, &log_file_);
+  sqlite::read_log_frames(read_log, frame_count_, [&](const sqlite::LogFrame& frame) {
     if (!frame.is_valid) throw CorruptDataError(log_path_.string() + " fails its checksum");
     checksums[frame.page_number - 1] = compute_crc32c(frame.page);
   });

@@ -35,13 +35,12 @@ class StoreFileMonitor {
   void verify_stamps() const;
   // Verifies the log if it has changed, and the next 4 MiB of the database.
   void scrub_files();
-  // Returns both open files if either has lost its name, and otherwise none. Ends the use of the
-  // monitor.
-  StoreFiles take_unlinked_files();
+  // Returns both open files unless they are the database at `path` and its log, and otherwise none.
+  // Ends the use of the monitor.
+  StoreFiles take_unlinked_files(const std::filesystem::path& path);
   // Moves the log into the database, and lets the connection delete it when it closes.
   void prepare_close();
 
- private:
   struct FileStamp {
     ino_t inode = 0;  // All are 0 for a missing file.
     off_t size = 0;
@@ -50,6 +49,8 @@ class StoreFileMonitor {
   };
 
   static FileStamp read_stamp(const std::filesystem::path& path);
+
+ private:
   // Takes the stamp of a file that this connection has written. Its inode must be unchanged.
   static void renew_stamp(const std::filesystem::path& path, FileStamp& stamp);
   void run_checkpoint();
