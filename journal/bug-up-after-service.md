@@ -18,8 +18,11 @@ service runs: that service is another cluster's, or holds the node's port. A sto
 **Cost.** Two more ssh sessions per host in `up` and `restart`. If an unreadable service of another cluster has stopped since the node
 with its ID last ran, `up` needs `"has_started": false` once.
 
-**Limits.** A copy of the cluster directory that resets modification times hides the service's data, as can a clock that was set back.
-So does a unit with another data directory.
+A model that tested the fix found that it refused a copy made by `tar`, missed the marker on an ssh host, and advised replacing the only
+store by the directory of a service that had failed before it created one. These are corrected.
 
-**Tests.** `test_up_refuses_an_outdated_store` and the five tests after it in `tests/cli/service_data_test.py`, and
+**Still open.** A copy of the cluster directory that resets modification times hides the service's data: `known_bug_up_after_service`.
+So can a clock that was set back, a unit with another data directory, and a service of 0.4.0 that started after a crash.
+
+**Tests.** `test_up_refuses_an_outdated_store` and the tests after it in `tests/cli/service_data_test.py`, and
 `test_up_refuses_a_store_that_is_older_than_the_job_marker` in `tests/cli/launch_test.py`.

@@ -130,6 +130,31 @@ class ServiceDataTest(ServiceCase):
             self.assert_up_serves_the_job()
             self.run_cluster("down")
 
+    def test_up_accepts_a_copy_with_times_in_whole_seconds(self):
+        self.initialize_cluster()
+        self.run_service("main")
+        script = 'mkdir main/node-0 && tar -C "$0" -c . | tar -C main/node-0 -x'
+        self.run_program("sh", "-c", script, STATE_DIRECTORY / "0")
+        self.assert_up_serves_the_job()
+
+    def test_up_ignores_a_service_that_created_no_store(self):
+        self.create_job_stores()
+        self.run_service("main")
+        for path in STATE_DIRECTORY.glob("0/jobs.db*"):
+            path.unlink()
+        self.run_cluster("up")
+
+    def test_up_refuses_a_store_that_is_older_than_a_marker_on_its_host(self):
+        self.install_local_ssh()
+        hosts = self.write_file("hosts", "127.0.0.1")
+        self.create_job_stores("--hosts", hosts, "--remote-dir", self.directory / "remote")
+        options = ("--config", "remote/127.0.0.1/cluster.toml")
+        process = self.start_process("node", *options, "--id", 0, "--data-dir", "data")
+        self.run_neroli("solve", PARKING, *options)
+        process.terminate()
+        process.wait()
+        self.assert_up_needs_the_explicit_setting("outdated", 3)
+
     def test_store_starts_beside_an_unreadable_service_of_another_cluster(self):
         self.initialize_cluster()
         self.run_cluster("up")

@@ -26,6 +26,8 @@ add_known_bug(representation_restart timing "starting again" representation_rest
 add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job_delay.py)
 add_known_bug(size_class_delay timing "small job is queued" size_class_delay.py)
 add_known_bug(skipped_csv_rows deterministic "puzzle_counts=.1, 2" skipped_csv_rows.py)
+add_known_bug(up_after_service deterministic "is_job_listed=False" up_after_service.py)
+add_known_bug(unreadable_service deterministic "may be outdated" unreadable_service.py)
 add_known_bug(large_node_restart timing "recovery_count=" large_node_restart.py)
 add_known_bug(unknown_node_capacity timing "waits for a larger node" unknown_node_capacity.py)
 add_known_bug(small_first_driver timing "recovery_count=" small_first_driver.py)

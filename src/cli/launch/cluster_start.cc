@@ -94,10 +94,10 @@ void require_no_other_data(const ManagedCluster& cluster, NodeLauncher& launcher
 LaunchFailure format_outdated_store_failure(const ManagedCluster& cluster,
                                             std::span<const NodeId> node_ids) {
   return fmt::format(
-      "node {} did not start: its job store is outdated, because systemd or `neroli node` has "
-      "since run it with another data directory. Start it that way, or move that directory ({}/ID "
-      "under systemd) in place of node-ID. If that data is obsolete or another cluster's, set "
-      "\"has_started\": false in {} to start without its jobs",
+      "node {} did not start: its job store may be outdated, because systemd or `neroli node` has "
+      "since run it with another data directory ({}/ID under systemd). If that directory has a "
+      "jobs.db, start the node that way, or exchange the directory with node-ID. If it has none, "
+      "or is obsolete or another cluster's, set \"has_started\": false in {} to ignore it",
       fmt::join(node_ids, ", "), kServiceStateDirectory,
       (cluster.directory / kLaunchSettingsFileName).string());
 }

@@ -14,8 +14,9 @@ constexpr std::string_view kServicePrefix = "neroli-service-";
 }  // namespace
 
 // Each start and stop of a node modifies its data directory, and stat() needs no access to it. Two
-// directories with equal modification times are copies. A service that runs while this cluster's
-// node is stopped is another cluster's, or else holds the port that the node needs to start.
+// directories with equal modification times are copies; tar truncates them to seconds. A service
+// that runs while this cluster's node is stopped is another cluster's, or else holds the port that
+// the node needs to start.
 std::string format_service_listing_script(
     const ManagedCluster& cluster, std::span<const NodeId> node_ids,
     const std::function<std::string(NodeId)>& get_data_directory) {
@@ -23,11 +24,14 @@ std::string format_service_listing_script(
       R"(is_newer() {{ test "$1" -nt "$store" && )"
       R"({{ test ! -s "$store-wal" || test "$1" -nt "$store-wal"; }}; }}; )"
       R"(has_other_data() {{ data={0}/$1; store=$2/jobs.db; )"
-      R"(if test -s "$store" && is_newer {1}/node-$1{2}; then return 0; fi; )"
+      R"(for marker in {1}/node-$1{2} "$2{2}"; do )"
+      R"(if test -s "$store" && is_newer "$marker"; then return 0; fi; done; )"
       R"(test -d $data || return 1; if test -x $data; then )"
       R"(grep -qs '^cluster {3} ' $data/identity $data/identity.copy || return 1; fi; )"
       R"(test -s "$store" || return 0; )"
+      R"(test ! -x $data || test -e $data/jobs.db || return 1; )"
       R"(is_newer $data && {{ test $data -nt "$2" || test $data -ot "$2"; }} || return 1; )"
+      R"(test $(date -r "$2" +%s.%N) != $(date -r $data +%s.000000000) || return 1; )"
       R"(test -x $data || ! grep -qsaw -e "[-]-data-dir.$data" /proc/[0-9]*/cmdline; }})",
       kServiceStateDirectory, quote_for_shell(cluster.directory.string()), kJobMarkerSuffix,
       format_cluster_id(cluster.config.cluster_id));
