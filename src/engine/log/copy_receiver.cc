@@ -81,9 +81,10 @@ void CopyReceiver::handle_offer(NodeId sender, const wire::CopyPart& part) {
 void CopyReceiver::handle_part(NodeId sender, wire::CopyPart part) {
   if (part.sequence() == 0) return handle_offer(sender, part);
   const auto found = transfers_.find(sender);
+  // Without a reply, the part would occupy the window that all jobs of `sender` share.
+  if (found == transfers_.end()) return refuse_copy(*environment_.network, sender, part);
   // The sender has given up on such a part's transfer, or will at its timeout.
-  if (found == transfers_.end() || found->second->id != part.transfer_id() ||
-      found->second->next_sequence != part.sequence())
+  if (found->second->id != part.transfer_id() || found->second->next_sequence != part.sequence())
     return;
   const std::shared_ptr<Transfer> transfer = found->second;
   ++transfer->next_sequence;

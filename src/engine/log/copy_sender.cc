@@ -20,24 +20,89 @@ std::size_t get_copy_part_size(const NodeResources& node) {
   return std::min<std::size_t>(kMaxPartSize, node.memory.log_queue_bytes / 2);
 }
 
-// The window grows while replies are quick, so that the parts delay no frames on a slow link.
-std::size_t adapt_copy_window(std::size_t window_size, Duration delay, const NodeResources& node) {
+std::size_t get_max_window_size(const NodeResources& node) {
   constexpr std::uint64_t kMaxWindowSize = 16;
-  if (delay > node.tuning.silence_timeout / 4) return std::max<std::size_t>(window_size / 2, 1);
   const std::uint64_t memory_limit =
       node.memory_accountant.get_headroom_bytes() / 4 / get_copy_part_size(node);
-  return std::min(window_size + 1, std::clamp<std::uint64_t>(memory_limit, 1, kMaxWindowSize));
+  return std::clamp<std::uint64_t>(memory_limit, 1, kMaxWindowSize);
+}
+
+// The window grows while replies are quick, so that the parts delay no frames on a slow link.
+std::size_t adapt_copy_window(std::size_t window_size, Duration delay, const NodeResources& node) {
+  if (delay > node.tuning.silence_timeout / 4) return std::max<std::size_t>(window_size / 2, 1);
+  return std::min(window_size + 1, get_max_window_size(node));
 }
 
 }  // namespace
 
+void CopySender::Window::add_transfer(const std::shared_ptr<Transfer>& transfer) {
+  transfers_.push_back(transfer);
+  receivers_.try_emplace(transfer->receiver, ReceiverState{.reply_time = clock_.get_time()});
+}
+
+void CopySender::Window::remove_transfer(const Transfer& transfer) {
+  transfers_.remove_if([&](const auto& other) { return other.lock().get() == &transfer; });
+  if (std::ranges::count(list_transfers(), transfer.receiver, &Transfer::receiver) == 0)
+    receivers_.erase(transfer.receiver);
+  if (!transfers_.empty() && !transfer.unanswered_parts.empty())
+    timer_ = clock_.start_timer({}, [this] { send_parts(); });
+}
+
+void CopySender::Window::record_reply(NodeId receiver, Duration delay) {
+  ReceiverState& state = receivers_.at(receiver);
+  state = {adapt_copy_window(state.window_size, delay, node_), clock_.get_time()};
+}
+
+void CopySender::Window::send_parts() {
+  while (true) {
+    std::map<NodeId, std::size_t> part_counts;
+    std::size_t total_part_count = 0;
+    for (const auto& transfer : list_transfers()) {
+      part_counts[transfer->receiver] += transfer->unanswered_parts.size();
+      total_part_count += transfer->unanswered_parts.size();
+    }
+    const auto next = std::ranges::find_if(transfers_, [&](const auto& weak_transfer) {
+      const std::shared_ptr<Transfer> transfer = weak_transfer.lock();
+      if (!transfer || transfer->unsent_fragments.empty()) return false;
+      const std::size_t part_count = part_counts[transfer->receiver];
+      return part_count == 0 || (part_count < receivers_.at(transfer->receiver).window_size &&
+                                 total_part_count < get_max_window_size(node_));
+    });
+    if (next == transfers_.end()) return;
+    const std::shared_ptr<Transfer> transfer = next->lock();
+    transfers_.splice(transfers_.end(), transfers_, next);
+    transfer->owner->send_next_part(transfer);
+  }
+}
+
+// Each waiting transfer would otherwise add a part to the send queue, and time out in sequence.
+void CopySender::Window::fail_stalled_transfers(NodeId receiver) {
+  const auto state = receivers_.find(receiver);
+  if (state == receivers_.end() ||
+      clock_.get_time() - state->second.reply_time < node_.tuning.stall_timeout)
+    return;
+  for (const auto& transfer : list_transfers()) {
+    if (transfer->receiver == receiver) transfer->owner->fail_transfer(receiver, kRefusalDelay);
+  }
+}
+
+std::vector<std::shared_ptr<CopySender::Transfer>> CopySender::Window::list_transfers() const {
+  std::vector<std::shared_ptr<Transfer>> transfers;
+  for (const auto& weak_transfer : transfers_) {
+    if (auto transfer = weak_transfer.lock()) transfers.push_back(std::move(transfer));
+  }
+  return transfers;
+}
+
 CopySender::CopySender(Environment& environment, const NodeResources& node, std::string job_id,
-                       std::shared_ptr<SearchLog> log, std::shared_ptr<JobCounters> counters)
+                       std::shared_ptr<SearchLog> log, std::shared_ptr<JobCounters> counters,
+                       std::shared_ptr<Window> window)
     : environment_(environment),
       node_(node),
       job_id_(std::move(job_id)),
       log_(std::move(log)),
-      counters_(std::move(counters)) {}
+      counters_(std::move(counters)),
+      window_(std::move(window)) {}
 
 void CopySender::add_entry(const wire::EntryHeader& header) {
   const EntryKey key = get_entry_key(header);
@@ -92,6 +157,7 @@ void CopySender::start_transfers() {
   }
   for (auto& [receiver, entries] : offers) {
     Transfer& transfer = *(transfers_[receiver] = std::make_shared<Transfer>());
+    transfer.owner = this;
     transfer.receiver = receiver;
     transfer.entries = std::move(entries);
     send_offer(transfer);
@@ -151,7 +217,9 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
   if (transfer->reply_count++ > 0) {
     const Duration delay =
         environment_.clock->get_time() - transfer->unanswered_parts.front().start_time;
-    transfer->window_size = adapt_copy_window(transfer->window_size, delay, node_);
+    window_->record_reply(sender, delay);
+  } else {
+    window_->add_transfer(transfer);
   }
   transfer->unanswered_parts.pop_front();
   for (const std::uint32_t index : reply.stored_indices()) {
@@ -164,28 +232,43 @@ void CopySender::handle_reply(NodeId sender, const wire::CopyReply& reply) {
     }
     set_holder(entry->header, sender);
   }
-  while (transfer->unanswered_parts.size() < transfer->window_size && send_next_part(transfer)) {
-  }
-  transfer->unanswered_parts.empty() ? end_transfer(sender) : restart_timeout(*transfer);
+  restart_timeout(*transfer);
+  skip_obsolete_fragments(*transfer);
+  if (transfer->unanswered_parts.empty() && transfer->unsent_fragments.empty())
+    end_transfer(sender);
+  window_->send_parts();
 }
 
-bool CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
+void CopySender::skip_obsolete_fragments(Transfer& transfer) const {
+  for (auto& unsent = transfer.unsent_fragments; !unsent.empty(); unsent.pop_front()) {
+    const EntryPointer& entry = transfer.entries[unsent.front().index];
+    if (entry && log_->find_protected_entry(get_entry_key(entry->header))) return;
+  }
+}
+
+void CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
+  if (environment_.clock->get_time() < counters_->retired_until)
+    return end_transfer(transfer->receiver);
   std::vector<Fragment> fragments;
   std::uint64_t byte_count = 0;
-  for (auto& unsent = transfer->unsent_fragments; !unsent.empty(); unsent.pop_front()) {
-    const EntryPointer& entry = transfer->entries[unsent.front().index];
-    if (!entry || !log_->find_protected_entry(get_entry_key(entry->header))) continue;
+  for (auto& unsent = transfer->unsent_fragments;; unsent.pop_front()) {
+    skip_obsolete_fragments(*transfer);
+    if (unsent.empty()) break;
     const std::uint64_t size = count_content_bytes(unsent.front().content);
     if (!fragments.empty() && byte_count + size > get_copy_part_size(node_)) break;
     byte_count += size;
     fragments.push_back(std::move(unsent.front()));
   }
-  if (fragments.empty()) return false;
+  if (fragments.empty()) {
+    if (transfer->unanswered_parts.empty()) end_transfer(transfer->receiver);
+    return;
+  }
 
   const auto part = std::make_shared<wire::CopyPart>();
   part->set_sequence(transfer->reply_count + transfer->unanswered_parts.size());
   transfer->unanswered_parts.push_back(
       {environment_.clock->get_time(), node_.memory_accountant.charge_bytes(byte_count)});
+  if (!transfer->timeout) restart_timeout(*transfer);
   const auto failure = std::make_shared<std::optional<wire::Failure>>();
   environment_.file_executor->submit_work(
       [part, failure, fragments = std::move(fragments)]() mutable {
@@ -210,19 +293,22 @@ bool CopySender::send_next_part(const std::shared_ptr<Transfer>& transfer) {
           log_->remove_damaged_entries(*entry);
         end_transfer(current->receiver);
       });
-  return true;
 }
 
 // An offer overtakes the search's frames, and its reply does not wait for a disk.
 void CopySender::restart_timeout(Transfer& transfer) {
+  transfer.timeout = nullptr;
+  if (transfer.unanswered_parts.empty()) return;
   const SearchTuning& tuning = node_.tuning;
   const Duration timeout =
       transfer.reply_count == 0
           ? 2 * tuning.silence_timeout
           : tuning.stall_timeout +
                 tuning.max_time_per_byte * static_cast<std::int64_t>(get_copy_part_size(node_));
-  transfer.timeout = environment_.clock->start_timer(
-      timeout, [this, receiver = transfer.receiver] { fail_transfer(receiver, kRefusalDelay); });
+  transfer.timeout = environment_.clock->start_timer(timeout, [this, receiver = transfer.receiver] {
+    fail_transfer(receiver, kRefusalDelay);
+    window_->fail_stalled_transfers(receiver);
+  });
 }
 
 void CopySender::send_message(const Transfer& transfer, wire::CopyPart part) {
@@ -240,13 +326,22 @@ void CopySender::send_message(const Transfer& transfer, wire::CopyPart part) {
       std::move(message));
 }
 
+void CopySender::remove_transfer(NodeId receiver) {
+  if (const auto removed = transfers_.extract(receiver))
+    window_->remove_transfer(*removed.mapped());
+}
+
+void CopySender::cancel_transfers() {
+  while (!transfers_.empty()) remove_transfer(transfers_.begin()->first);
+}
+
 void CopySender::end_transfer(NodeId receiver) {
-  transfers_.erase(receiver);
+  remove_transfer(receiver);
   start_transfers();
 }
 
 void CopySender::fail_transfer(NodeId receiver, Duration duration) {
-  transfers_.erase(receiver);
+  remove_transfer(receiver);
   retry_times_[receiver] = environment_.clock->get_time() + duration;
   invalidate_copies(receiver);
 }

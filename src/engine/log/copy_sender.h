@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -17,8 +18,11 @@ namespace neroli {
 // does not interrupt it. Must be owned by a std::shared_ptr.
 class CopySender : public std::enable_shared_from_this<CopySender> {
  public:
+  class Window;
+
   CopySender(Environment& environment, const NodeResources& node, std::string job_id,
-             std::shared_ptr<SearchLog> log, std::shared_ptr<JobCounters> counters);
+             std::shared_ptr<SearchLog> log, std::shared_ptr<JobCounters> counters,
+             std::shared_ptr<Window> window);
 
   // Copies a protected entry, unless another node is known to hold it.
   void add_entry(const wire::EntryHeader& header);
@@ -32,6 +36,8 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
 
   void handle_reply(NodeId sender, const wire::CopyReply& reply);
   void handle_disconnect(NodeId peer);
+  // Releases the job's share of the window. Precondition: the log is closed.
+  void cancel_transfers();
 
  private:
   // A part of the entry with `index` in the offer.
@@ -46,11 +52,11 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   };
   // The copying of several entries to one receiver.
   struct Transfer {
+    CopySender* owner = nullptr;
     NodeId receiver = 0;
     std::uint64_t id = 0;
     std::uint32_t reply_count = 0;
-    std::size_t window_size = 1;  // The most unanswered parts.
-    EntryList entries;            // As offered. Those that are stored become null.
+    EntryList entries;  // As offered. Those that are stored become null.
     std::deque<Fragment> unsent_fragments;
     std::deque<UnansweredPart> unanswered_parts;
     std::unique_ptr<Timer> timeout;
@@ -60,10 +66,13 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   // Returns the neighbors that have not failed recently, the best receiver first.
   [[nodiscard]] std::vector<NodeId> list_receivers() const;
   void send_offer(Transfer& transfer);
-  // Returns false if nothing is left to send.
-  bool send_next_part(const std::shared_ptr<Transfer>& transfer);
+  // Removes the leading unsent fragments of entries that are stored or no longer protected.
+  void skip_obsolete_fragments(Transfer& transfer) const;
+  // Ends `transfer` instead if it has no unsent fragment and no unanswered part.
+  void send_next_part(const std::shared_ptr<Transfer>& transfer);
   void restart_timeout(Transfer& transfer);
   void send_message(const Transfer& transfer, wire::CopyPart part);
+  void remove_transfer(NodeId receiver);
   void end_transfer(NodeId receiver);
   // The next transfers use other receivers for `duration`.
   void fail_transfer(NodeId receiver, Duration duration);
@@ -74,11 +83,45 @@ class CopySender : public std::enable_shared_from_this<CopySender> {
   std::string job_id_;
   std::shared_ptr<SearchLog> log_;
   std::shared_ptr<JobCounters> counters_;
+  std::shared_ptr<Window> window_;
 
   std::map<EntryKey, NodeId> holder_ids_;  // The last known ones.
   std::set<EntryKey> unconfirmed_keys_;
   std::map<NodeId, TimePoint> retry_times_;
   std::map<NodeId, std::shared_ptr<Transfer>> transfers_;  // By receiver.
+  std::unique_ptr<Timer> timer_;
+};
+
+// Limits the unanswered parts of all CopySenders of one node, and schedules their transfers
+// round-robin. A receiver without an unanswered part always gets one, so a stalled receiver blocks
+// no other.
+class CopySender::Window {
+ public:
+  Window(Clock& clock, const NodeResources& node) : clock_(clock), node_(node) {}
+
+  // Precondition: the receiver has accepted the offer of `transfer`.
+  void add_transfer(const std::shared_ptr<Transfer>& transfer);
+  // The other transfers get the released capacity in a later event.
+  void remove_transfer(const Transfer& transfer);
+  // Adapts the window of `receiver`, which has answered a part after `delay`.
+  void record_reply(NodeId receiver, Duration delay);
+  // Sends parts until the window is full or no transfer has an unsent fragment.
+  void send_parts();
+  // Fails all transfers to `receiver` if it has answered no part for tuning.stall_timeout.
+  void fail_stalled_transfers(NodeId receiver);
+
+ private:
+  struct ReceiverState {
+    std::size_t window_size = 1;  // The most unanswered parts.
+    TimePoint reply_time;         // Of the latest part, or else of the first offer.
+  };
+
+  [[nodiscard]] std::vector<std::shared_ptr<Transfer>> list_transfers() const;
+
+  Clock& clock_;
+  const NodeResources& node_;
+  std::list<std::weak_ptr<Transfer>> transfers_;  // The least recently served first.
+  std::map<NodeId, ReceiverState> receivers_;     // Those of transfers_.
   std::unique_ptr<Timer> timer_;
 };
 

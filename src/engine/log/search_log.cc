@@ -34,7 +34,6 @@ SearchLog::SearchLog(Environment& environment, const NodeResources& node, std::s
       node_(node),
       job_id_(std::move(job_id)),
       counters_(std::move(counters)),
-      queue_budget_(std::make_shared<std::int64_t>(node.memory.log_queue_bytes)),
       index_memory_(node.memory_accountant.charge_bytes(0)),
       maintenance_time_(environment.clock->get_time() +
                         node.tuning.snapshot_interval / kSyncsPerSnapshotInterval) {}
@@ -187,7 +186,7 @@ std::shared_ptr<SegmentFile> SearchLog::create_file() {
 
 std::shared_ptr<EntryWriter> SearchLog::create_writer(std::shared_ptr<SegmentFile> file) {
   return std::make_shared<EntryWriter>(
-      environment_, std::move(file), queue_budget_,
+      environment_, std::move(file), node_.log_queue_budget,
       std::min(
           {kMaxWriteBatchSize, 2 * node_.tuning.max_frame_size, node_.memory.log_queue_bytes / 8}));
 }

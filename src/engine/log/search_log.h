@@ -102,7 +102,6 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   const NodeResources& node_;
   std::string job_id_;
   std::shared_ptr<JobCounters> counters_;
-  EntryWriter::QueueBudget queue_budget_;
   MemoryReservation index_memory_;
 
   std::map<EntryKey, EntryPointer> entries_;

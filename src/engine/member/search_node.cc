@@ -83,7 +83,7 @@ const std::shared_ptr<MemberJob>& SearchNode::get_job(const std::string& job_id)
     const auto counters = std::make_shared<JobCounters>();
     const auto log = std::make_shared<SearchLog>(environment_, resources_, job_id, counters);
     const auto sender =
-        std::make_shared<CopySender>(environment_, resources_, job_id, log, counters);
+        std::make_shared<CopySender>(environment_, resources_, job_id, log, counters, copy_window_);
     log->set_protection_handler([weak_sender = std::weak_ptr(sender)](const auto& header) {
       if (const auto live_sender = weak_sender.lock()) live_sender->add_entry(header);
     });
@@ -200,6 +200,7 @@ void SearchNode::remove_job(const std::string& job_id) {
   for (const auto& [driver_id, invite] : job.mapped().invites) end_attempt(invite.attempt_id());
   MemberJob& shared = *job.mapped().shared;
   shared.log->close_log();
+  shared.copy_sender->cancel_transfers();
   if (shared.prepared) {
     // The callers still hold the puzzle, and the last reference must not be theirs.
     environment_.compute_executor->submit_short_work(

@@ -97,6 +97,8 @@ class SearchNode {
   Gatherer& gatherer_;
   MemberHost& host_;
   NodeResources resources_;
+  std::shared_ptr<CopySender::Window> copy_window_ =
+      std::make_shared<CopySender::Window>(*environment_.clock, resources_);
   MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
   std::uint64_t hung_check_count_ = 0;  // Since the latest hang was detected.

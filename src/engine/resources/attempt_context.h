@@ -29,6 +29,9 @@ struct NodeResources {
   MemoryAccountant memory_accountant = MemoryAccountant();
   std::shared_ptr<PuzzleCache> puzzles = std::make_shared<PuzzleCache>();
   std::stop_token shutdown_token = {};
+  // The unused part of memory.log_queue_bytes. Only the event thread accesses the value.
+  std::shared_ptr<std::int64_t> log_queue_budget =
+      std::make_shared<std::int64_t>(memory.log_queue_bytes);
 };
 
 // Ends the tasks of one attempt early, on request or when the node stops. Thread-safe.
