@@ -25,7 +25,7 @@ search memory. Each handover goes to a strictly larger node, so the job ends onc
 
 **Rejected.** Waiting for every node: on equal nodes, one lost node would keep each oversized analysis from ending.
 
-**Cost.** Two fields in the heartbeats. The job waits for as long as that node is down. So does one on equal nodes, if no
+**Cost.** Two fields in the heartbeats. The job waits for that node, up to [10 minutes](bug-lost-largest-node.md). So does one on equal nodes, if no
 running node has heard of all nodes, as after a start of the cluster with one missing. That is still open
 (`known_bug_unknown_node_capacity`): it needs the capacities on disk.
 

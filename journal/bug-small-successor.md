@@ -17,7 +17,7 @@ Forced matrices wait [as an analysis does](bug-analysis-on-small-successor.md), 
 no reason, that SIGTERM for a small node took 60 s, and that after a rolling restart with less `--memory` the job failed late or never ended.
 
 **Cost.** Two fields in the wire protocol, and one more invitation on unequal nodes. A job that forces matrices now waits
-for a lost large node until it returns or the job is cancelled.
+for a lost large node for up to [10 minutes](bug-lost-largest-node.md).
 
 **Still open.** SIGTERM for the only large node counts a few recoveries, though it repeats no work: the small nodes take its runs, and
 fail at the next step (`known_bug_large_node_restart`). Letting it stop without that replay was tried, and repeated work.

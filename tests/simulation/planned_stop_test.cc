@@ -172,6 +172,23 @@ TEST(PlannedStopTest, RollingRestartKeepsTheWorkOfAPausedJob) {
   expect_no_repeated_work(job, 0);
 }
 
+TEST(PlannedStopTest, SuccessorWithoutAFreeSlotResumesTheSearch) {
+  // The other jobs exhaust the search memory of nodes 1 and 2.
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{1, 12'000'000}, {2, 12'000'000}};
+  LargeJob job(scenario, get_large_job_puzzle());
+  const std::string moved_id = job.submit_job(0, {}, JobPriority::kLow);
+  job.wait_for_depth(0, 45);
+  std::vector<std::string> other_ids(12);
+  for (NodeId index = 0; index < other_ids.size(); ++index)
+    other_ids[index] = job.submit_job(1 + (index % 2), {.max_positions = 100'000 + index});
+  terminate_nodes(job, {0});
+  for (const std::string& job_id : other_ids)
+    job.cluster.get_service(1).cancel_job(job_id, [](const ServiceResult<Job>&) {});
+  job.select_job(moved_id);
+  expect_no_repeated_work(job, 1);
+}
+
 TEST(PlannedStopTest, NodeThatHasJustAcceptedAnInvitationCausesNoRecovery) {
   RunningJob job(create_long_job_scenario(4, 1));
   terminate_nodes(job, {3});

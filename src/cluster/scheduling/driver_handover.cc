@@ -20,11 +20,13 @@ constexpr Duration kCapacityTimeout = std::chrono::seconds(3);
 }  // namespace
 
 void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
-                   NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome) {
+                   NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome,
+                   bool awaits_invitation) {
   wire::SchedulerRequest request;
   request.mutable_handover()->set_job_id(decode_hexadecimal(job_id).value_or(""));
   request.mutable_handover()->set_driver_id(driver_id);
   request.mutable_handover()->set_is_planned(is_planned);
+  request.mutable_handover()->set_awaits_invitation(awaits_invitation);
   if (searched_outcome != nullptr)
     *request.mutable_handover()->mutable_searched_outcome() = encode_outcome(*searched_outcome);
   gatherer.gather_replies(
@@ -46,7 +48,8 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
     boost::hash_combine(hash, node);
     return std::pair(node / column_count == driver_id / column_count, hash);
   });
-  send_handover(gatherer, successor_id, job_id, driver_id, is_planned, searched_outcome);
+  send_handover(gatherer, successor_id, job_id, driver_id, is_planned, searched_outcome,
+                /*awaits_invitation=*/is_planned && searched_outcome == nullptr);
 }
 
 void find_largest_node(const Environment& environment, Gatherer& gatherer,
@@ -71,9 +74,13 @@ void find_largest_node(const Environment& environment, Gatherer& gatherer,
           max_bytes = capacity.capacity_bytes();
           successor_id = node_id;
         }
-        const bool has_missing_reply = replies.size() < environment.get_node_count();
-        completion(
-            {successor_id, has_missing_reply && membership.get_max_capacity_bytes() > max_bytes});
+        std::vector<NodeId> absent_ids;
+        for (NodeId node_id = 0; node_id < environment.get_node_count(); ++node_id) {
+          if (!replies.contains(node_id)) absent_ids.push_back(node_id);
+        }
+        const bool may_be_down =
+            !absent_ids.empty() && membership.get_max_capacity_bytes() > max_bytes;
+        completion({successor_id, may_be_down, std::move(absent_ids)});
       });
 }
 
@@ -93,6 +100,7 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
     outcome = std::make_shared<SearchOutcome>(decode_outcome(request.searched_outcome()));
   const auto pass_check = [this, id, suspect = *assignment, is_resignation, outcome,
                            is_planned = request.is_planned(),
+                           awaits_invitation = request.awaits_invitation(),
                            remaining_count = std::make_shared<int>(is_resignation ? 1 : 2)] {
     const Assignments::Assignment* current = assignments_.find_assignment(id);
     if (--*remaining_count > 0 || current == nullptr || current->record != suspect.record ||
@@ -105,7 +113,8 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
     ++context_.metrics.jobs_reassigned;
     const Environment& environment = context_.environment;
     take_over_job_(change_driver(*suspect.record, {environment.node_id, environment.boot_id}),
-                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome);
+                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome,
+                   awaits_invitation);
   };
   replicator_.read_records({id}, [pass_check](const auto& records) {
     if (records) pass_check();

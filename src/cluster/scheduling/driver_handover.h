@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <utility>
+#include <vector>
 
 #include "cluster/scheduling/assignments.h"
 #include "jobs/search_service.h"
@@ -16,12 +17,15 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
                              const SearchOutcome* searched_outcome = nullptr);
 
 // Asks `successor_id` to take the job over from `driver_id`. `searched_outcome` may be null.
+// With `awaits_invitation`, the successor resumes the search without waiting for a slot.
 void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
-                   NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome);
+                   NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome,
+                   bool awaits_invitation = false);
 
 struct LargestNode {
   std::optional<NodeId> ready_id;  // The ready node with the most memory, if this one has less.
   bool may_be_down = false;        // A node that has not answered can have more than all others.
+  std::vector<NodeId> absent_ids;  // The nodes that have not answered, ascending.
 };
 
 // `completion` runs later. The references must outlive the call.
@@ -35,9 +39,11 @@ void find_largest_node(const Environment& environment, Gatherer& gatherer,
 class DriverHandover {
  public:
   // Receives the uncommitted record that names this node, the driver that it replaces
-  // unless that one still works, and any SearchRequest::searched_outcome.
-  using TakeoverHandler = std::function<void(const Record&, std::optional<NodeId> lost_driver_id,
-                                             std::shared_ptr<const SearchOutcome>)>;
+  // unless that one still works, any SearchRequest::searched_outcome, and
+  // wire::Handover::awaits_invitation.
+  using TakeoverHandler =
+      std::function<void(const Record&, std::optional<NodeId> lost_driver_id,
+                         std::shared_ptr<const SearchOutcome>, bool awaits_invitation)>;
 
   DriverHandover(RecordContext context, Membership& membership, Replicator& replicator,
                  const Assignments& assignments, TakeoverHandler take_over_job)

@@ -1,18 +1,39 @@
 #include "cluster/scheduling/oversized_jobs.h"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <ranges>
 #include <utility>
 
 #include "jobs/outcome_codec.h"
 
 namespace neroli {
+namespace {
+
+// Long enough for a reboot of the larger node's machine.
+constexpr std::chrono::minutes kLargerNodeTimeout{10};
+
+std::string describe_timeout(const std::vector<NodeId>& absent_ids) {
+  constexpr int kMaxListedNodeCount = 8;
+  return fmt::format(
+      "the job needs more memory than any running node has, and has waited {} minutes for node "
+      "{}{}; start a larger node or raise --memory, and submit the puzzle again",
+      kLargerNodeTimeout.count(),
+      fmt::join(absent_ids | std::views::take(kMaxListedNodeCount), " or "),
+      std::ssize(absent_ids) > kMaxListedNodeCount ? " or others" : "");
+}
+
+}  // namespace
 
 OversizedJobs::OversizedJobs(Environment& environment, Gatherer& gatherer,
-                             const Membership& membership, RestartHandler restart_job)
+                             const Membership& membership, RestartHandler restart_job,
+                             FailureHandler fail_job)
     : environment_(environment),
       gatherer_(gatherer),
       membership_(membership),
-      restart_job_(std::move(restart_job)) {}
+      restart_job_(std::move(restart_job)),
+      fail_job_(std::move(fail_job)) {}
 
 void OversizedJobs::add_job(const JobRank& rank, Outcome outcome, SearchProgress& progress) {
   constexpr std::uint64_t kCapacityDivisor = 16;
@@ -28,7 +49,8 @@ void OversizedJobs::add_job(const JobRank& rank, Outcome outcome, SearchProgress
     progress.distance_histogram = std::vector<std::uint64_t>();
   }
   memory_.set_byte_count(memory_.get_byte_count() + byte_count);
-  jobs_.emplace(rank, Entry{std::move(outcome), byte_count});
+  const TimePoint deadline = environment_.clock->get_time() + kLargerNodeTimeout;
+  jobs_.emplace(rank, Entry{std::move(outcome), byte_count, deadline});
   if (!timer_) schedule_check();
 }
 
@@ -66,8 +88,22 @@ void OversizedJobs::handle_largest_node(const LargestNode& node) {
   } else if (!node.may_be_down) {
     memory_.set_byte_count(0);
     for (const auto& [rank, job] : std::exchange(jobs_, {})) restart_job_(rank, job.outcome);
+  } else {
+    fail_expired_jobs(node.absent_ids);
   }
   if (!jobs_.empty()) schedule_check();
+}
+
+void OversizedJobs::fail_expired_jobs(const std::vector<NodeId>& absent_ids) {
+  const TimePoint now = environment_.clock->get_time();
+  std::vector<JobRank> expired_ranks;
+  for (const auto& [rank, job] : jobs_) {
+    if (job.deadline <= now) expired_ranks.push_back(rank);
+  }
+  for (const JobRank& rank : expired_ranks) {
+    remove_job(rank);
+    fail_job_(rank.id, describe_timeout(absent_ids));
+  }
 }
 
 }  // namespace neroli

@@ -25,6 +25,8 @@ constexpr Duration kEstimateDelay = milliseconds(100);
 // The state and the tasks of a started search, and its tables, which grow with the puzzle.
 constexpr std::size_t kSearchBytes = std::size_t{512} << 10;
 constexpr std::size_t kSearchBytesPerRecordByte = 5;
+// Twice the budget of can_start_search, so that a full node can take the searches of an equal one.
+constexpr std::size_t kHandoverCapacityDivisor = 3;
 constexpr Duration kCommitRetryDelay = milliseconds(250);
 // A driver that cannot store an outcome for this long asks for a successor.
 constexpr Duration kResignationDelay = milliseconds(10'000);
@@ -123,12 +125,19 @@ std::optional<SearchProgress> Scheduler::get_progress(const std::string& job_id)
 }
 
 void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
-                              std::shared_ptr<const SearchOutcome> searched_outcome) {
+                              std::shared_ptr<const SearchOutcome> searched_outcome,
+                              bool awaits_invitation) {
+  const bool is_new = !jobs_.contains(record->id);
   observe_record(record, std::nullopt);
   const auto found = jobs_.find(record->id);
   if (found != jobs_.end()) {
     found->second.lost_driver_id = lost_driver_id;
     found->second.searched_outcome = std::move(searched_outcome);
+    // A stopping driver cannot wait for a slot, and its part of the search would be lost.
+    const std::size_t max_byte_count =
+        context_.environment.memory_accountant.get_capacity_bytes() / kHandoverCapacityDivisor;
+    if (is_new && awaits_invitation && search_memory_.get_byte_count() <= max_byte_count)
+      start_queued_job(found->second);
   }
   commit_record(record, {});
 }
@@ -200,25 +209,27 @@ std::optional<JobRank> Scheduler::find_startable_job() const {
 
 void Scheduler::start_searches() {
   start_timer_.reset();
-  while (const std::optional<JobRank> rank = find_startable_job()) {
-    const JobId id = rank->id;
-    DrivenJob& job = jobs_.at(id);
-    job.size_class = queue_.get_size_class(*rank);
-    queue_.remove_job(*rank);
-    const stored::JobRecord fields = parse_fields(*job.record);
-    running_ids_.insert(id);
-    record_search_count();
-    ++context_.metrics.searches_started;
-    search_->start_search({.job_id = format_job_id(id),
-                           .canonical_puzzle = fields.canonical_puzzle(),
-                           .options = decode_options(fields),
-                           .earlier_driver_count = fields.generation(),
-                           .lost_driver_id = job.lost_driver_id,
-                           .searched_outcome = std::move(job.searched_outcome),
-                           .priority = fields.priority()});
-  }
+  while (const std::optional<JobRank> rank = find_startable_job())
+    start_queued_job(jobs_.at(rank->id));
   has_backlog_ = has_backlog_ || queue_.get_size() >= kMinBacklogSize;
   estimate_queued_job();
+}
+
+void Scheduler::start_queued_job(DrivenJob& job) {
+  const JobId id = job.rank.id;
+  job.size_class = queue_.get_size_class(job.rank);
+  queue_.remove_job(job.rank);
+  const stored::JobRecord fields = parse_fields(*job.record);
+  running_ids_.insert(id);
+  record_search_count();
+  ++context_.metrics.searches_started;
+  search_->start_search({.job_id = format_job_id(id),
+                         .canonical_puzzle = fields.canonical_puzzle(),
+                         .options = decode_options(fields),
+                         .earlier_driver_count = fields.generation(),
+                         .lost_driver_id = job.lost_driver_id,
+                         .searched_outcome = std::move(job.searched_outcome),
+                         .priority = fields.priority()});
 }
 
 // An estimate takes as long as a small search, so only a queue that large jobs delay gets them.
@@ -311,7 +322,7 @@ void Scheduler::hand_over_to_largest_node(const std::string& job_id,
       });
 }
 
-// The wait has no limit, so the job must hold neither a slot nor the memory of a search.
+// The wait can take minutes, so the job must hold neither a slot nor the memory of a search.
 void Scheduler::suspend_oversized_job(const JobId& id,
                                       std::shared_ptr<const SearchOutcome> outcome) {
   const std::string job_id = format_job_id(id);
@@ -332,6 +343,13 @@ void Scheduler::requeue_oversized_job(const JobRank& rank,
   reported_progress_.erase(rank.id);
   queue_.add_job(rank);
   schedule_starts();
+}
+
+void Scheduler::fail_oversized_job(const JobId& id, std::string error) {
+  const std::string job_id = format_job_id(id);
+  const SearchProgress progress = get_progress(job_id).value_or(SearchProgress{});
+  running_ids_.insert(id);  // fail_search removes it, and ignores any other job.
+  fail_search(job_id, std::move(error), progress);
 }
 
 bool Scheduler::is_job_ended(const std::string& job_id) {

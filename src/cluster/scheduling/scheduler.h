@@ -79,7 +79,7 @@ class Scheduler final : public SearchHost {
   void handle_request(NodeId origin, const std::string& payload,
                       const std::function<void(std::string)>& reply);
   void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
-                     std::shared_ptr<const SearchOutcome> searched_outcome);
+                     std::shared_ptr<const SearchOutcome> searched_outcome, bool awaits_invitation);
   void correct_cancellation(const StoredRecord& record);
   void record_search_count();
   void schedule_starts();
@@ -87,9 +87,11 @@ class Scheduler final : public SearchHost {
   [[nodiscard]] bool is_large_job(const JobId& id) const;
   [[nodiscard]] std::optional<JobRank> find_startable_job() const;
   void start_searches();
+  void start_queued_job(DrivenJob& job);
   void estimate_queued_job();
   void suspend_oversized_job(const JobId& id, std::shared_ptr<const SearchOutcome> outcome);
   void requeue_oversized_job(const JobRank& rank, std::shared_ptr<const SearchOutcome> outcome);
+  void fail_oversized_job(const JobId& id, std::string error);
 
   // Frees the slot of the job's search, and returns the job's fields with its elapsed_seconds.
   // Returns std::nullopt if the search was stopped.
@@ -117,7 +119,8 @@ class Scheduler final : public SearchHost {
   JobQueue queue_;
   std::set<JobId> running_ids_;
   OversizedJobs oversized_jobs_{context_.environment, context_.gatherer, membership_,
-                                std::bind_front(&Scheduler::requeue_oversized_job, this)};
+                                std::bind_front(&Scheduler::requeue_oversized_job, this),
+                                std::bind_front(&Scheduler::fail_oversized_job, this)};
   std::map<JobId, SearchProgress> reported_progress_;  // The last of get_progress, for `jobs_`.
   MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.

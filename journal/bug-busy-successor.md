@@ -1,0 +1,22 @@
+# A planned stop repeated work if the successor had no free slot
+
+**Found by** a model that tested 0.4.1 before its release.
+
+**Symptom.** SIGTERM for the driver of a low-priority job, while the other nodes drove packs of large jobs, caused a recovery.
+
+**Cause.** The successor wrote its record, but queued the job. No invitation reached the stopping node, which exited after 3 s
+with its part of the search.
+
+**Fix.** The planned handover of a running search sets `awaits_invitation`, and the successor starts that job outside its
+queue. The job still competes for machines by its rank.
+
+**Rejected.** A longer wait of the stopping node: a slot can stay taken for over 60 s. Starting every job that is handed
+over: a larger node receives up to 256 oversized jobs at once.
+
+**Cost.** One field in the wire protocol. Started searches can take a third of a successor's capacity instead of a sixth.
+
+**Still open.** Beyond that third, the job is queued as before, because `--memory` must hold. A job that moves with its
+search's outcome, or after a crash, is also queued, and a planned stop during that wait can repeat work. These cases come
+from reading the code, and were not reproduced.
+
+**Test.** `PlannedStopTest.SuccessorWithoutAFreeSlotResumesTheSearch`.
