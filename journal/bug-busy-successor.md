@@ -8,10 +8,13 @@
 with its part of the search.
 
 **Fix.** The planned handover of a running search sets `awaits_invitation`, and the successor starts that job outside its
-queue. The job still competes for machines by its rank.
+queue.
 
 **Rejected.** A longer wait of the stopping node: a slot can stay taken for over 60 s. Starting every job that is handed
 over: a larger node receives up to 256 oversized jobs at once.
+
+**Failed attempt.** Starting the search inside the takeover put it ahead of the record's commit, even with a free slot. In
+`JobThatArrivesDuringTheLastHandoverRepeatsNoWork`, a request then got no answer. The start now follows the ordinary ones.
 
 **Cost.** One field in the wire protocol. Started searches can take a third of a successor's capacity instead of a sixth.
 

@@ -83,6 +83,7 @@ void Scheduler::observe_record(const Record& record, std::optional<TimePoint> su
   oversized_jobs_.remove_job(found->second.rank);
   if (found->second.solution_timer) commit_solution(found->second);
   jobs_.erase(found);
+  handed_over_ids_.erase(id);
   share_client_.release_share(id);
   if (record->version.state == RecordState::kCancelled) correct_cancellation(*record);
   reported_progress_.erase(id);
@@ -133,11 +134,7 @@ void Scheduler::take_over_job(const Record& record, std::optional<NodeId> lost_d
   if (found != jobs_.end()) {
     found->second.lost_driver_id = lost_driver_id;
     found->second.searched_outcome = std::move(searched_outcome);
-    // A stopping driver cannot wait for a slot, and its part of the search would be lost.
-    const std::size_t max_byte_count =
-        context_.environment.memory_accountant.get_capacity_bytes() / kHandoverCapacityDivisor;
-    if (is_new && awaits_invitation && search_memory_.get_byte_count() <= max_byte_count)
-      start_queued_job(found->second);
+    if (is_new && awaits_invitation) handed_over_ids_.insert(record->id);
   }
   commit_record(record, {});
 }
@@ -211,6 +208,12 @@ void Scheduler::start_searches() {
   start_timer_.reset();
   while (const std::optional<JobRank> rank = find_startable_job())
     start_queued_job(jobs_.at(rank->id));
+  // A stopping driver cannot wait for a slot, and its part of the search would be lost.
+  const std::size_t max_byte_count =
+      context_.environment.memory_accountant.get_capacity_bytes() / kHandoverCapacityDivisor;
+  for (const JobId& id : std::exchange(handed_over_ids_, {})) {
+    if (search_memory_.get_byte_count() <= max_byte_count) start_queued_job(jobs_.at(id));
+  }
   has_backlog_ = has_backlog_ || queue_.get_size() >= kMinBacklogSize;
   estimate_queued_job();
 }
@@ -219,6 +222,7 @@ void Scheduler::start_queued_job(DrivenJob& job) {
   const JobId id = job.rank.id;
   job.size_class = queue_.get_size_class(job.rank);
   queue_.remove_job(job.rank);
+  handed_over_ids_.erase(id);
   const stored::JobRecord fields = parse_fields(*job.record);
   running_ids_.insert(id);
   record_search_count();

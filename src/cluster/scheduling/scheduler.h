@@ -117,6 +117,7 @@ class Scheduler final : public SearchHost {
   DriverHandover handover_;
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, oversized, or with an unmerged outcome.
   JobQueue queue_;
+  std::set<JobId> handed_over_ids_;  // Queued jobs that need no slot at the next start_searches.
   std::set<JobId> running_ids_;
   OversizedJobs oversized_jobs_{context_.environment, context_.gatherer, membership_,
                                 std::bind_front(&Scheduler::requeue_oversized_job, this),
