@@ -1,13 +1,11 @@
-# A node did not start on a disk that its own search logs could have freed
+# A node does not start on a disk that its own search logs could free
 
-**Found by** a model that tested the operator's procedures.
+**Found by** a model that tested the operator's procedures. The bug is open.
 
 **Symptom.** A node was killed during a search, another program filled its disk, and the job was cancelled. Every start failed with `database or disk is full`, although `positions/` held 11 MB of that job.
 
 **Cause.** Opening the store runs a checkpoint, which can extend the database. Only a running node removes the files of ended jobs.
 
-**Fix.** If the store does not open for lack of space, the node removes its search logs and tries once more.
+**Failed attempt.** If the store did not open for lack of space, the node removed its search logs and tried once more. Without its store it cannot know which jobs have ended, so it removed all. A model found that one start of all nodes on a full volume then took a search from depth 101 to 0, even with `positions/` on another volume, where it freed nothing. It also missed a cleanly stopped node on XFS, where SQLite reports `SQLITE_CANTOPEN` for the log. The attempt was reverted: a refused start loses no work.
 
-**Cost.** It cannot know which jobs have ended, so running searches recompute its part, as after a lost disk. SQLite reports an exceeded quota as an I/O error, which removes nothing.
-
-**Test.** `NodeServerTest.RemovesSearchLogsOnlyIfTheStoreLacksDiskSpaceAtTheStart`.
+**Test.** `known_bug_start_on_full_disk`, an expected failure.

@@ -4,9 +4,7 @@
 
 #include <algorithm>
 
-#include "base/errors.h"
 #include "cluster/worker_service.h"
-#include "engine/log/search_log.h"
 #include "engine/resources/memory_plan.h"
 #include "engine/search_service.h"
 #include "net/openssl_support.h"
@@ -78,22 +76,9 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   if (options_.worker_address) {
     environment_.worker_address = format_network_address(*options_.worker_address);
   } else {
-    const auto open_store = [this] {
-      record_store_ = open_sqlite_record_store(
-          data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); },
-          options_.on_first_record);
-    };
-    try {
-      open_store();
-    } catch (const DiskFullError& error) {
-      // Without its store, the node cannot learn which jobs have ended. Logs can be recomputed.
-      const std::vector<std::string> log_names = list_log_files(*file_system_);
-      if (log_names.empty()) throw;
-      spdlog::error("{}; removing {} search logs to free disk space", error.what(),
-                    log_names.size());
-      for (const std::string& name : log_names) file_system_->remove_file(name);
-      open_store();
-    }
+    record_store_ = open_sqlite_record_store(
+        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); },
+        options_.on_first_record);
   }
 
   environment_.node_id = options_.node_id;

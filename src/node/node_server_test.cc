@@ -5,10 +5,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <pthread.h>
-#include <sqlite3.h>
-#include <unistd.h>
 
-#include <cerrno>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -95,34 +92,6 @@ class NodeServerTest : public ::testing::Test {
   ClusterConfig config_;
   std::array<std::optional<BackgroundNode>, kNodeCount> servers_;
 };
-
-TEST_F(NodeServerTest, RemovesSearchLogsOnlyIfTheStoreLacksDiskSpaceAtTheStart) {
-  static std::filesystem::path log_path;
-  static int error_number = 0;  // Of SQLite's writes while log_path exists.
-  for (std::optional<BackgroundNode>& server : servers_) server.reset();
-  NodeOptions options = create_options(0);
-  options.data_directory = directory_.get_path() / "full";
-  log_path = options.data_directory / "positions" / (std::string(64, 'a') + "-1");
-  const std::filesystem::path user_file_path = log_path.parent_path() / "notes";
-  create_private_directory(log_path.parent_path());
-  for (const auto& path : {log_path, user_file_path}) write_file_durably(path, "bytes", 0600);
-  const auto write_bytes =
-      +[](int descriptor, const void* buffer, size_t size, off64_t offset) -> ssize_t {
-    if (!has_file(log_path)) return pwrite64(descriptor, buffer, size, offset);
-    errno = error_number;
-    return -1;
-  };
-  sqlite3_vfs* const vfs = sqlite3_vfs_find(nullptr);
-  vfs->xSetSystemCall(vfs, "pwrite64", reinterpret_cast<sqlite3_syscall_ptr>(write_bytes));
-
-  error_number = EIO;
-  EXPECT_THROW(NodeServer{options}, StorageError);
-  EXPECT_TRUE(has_file(log_path));
-  error_number = ENOSPC;
-  EXPECT_NO_THROW(NodeServer{options});
-  EXPECT_TRUE(has_file(user_file_path));
-  vfs->xSetSystemCall(vfs, nullptr, nullptr);
-}
 
 TEST_F(NodeServerTest, SolvesAJobAndKeepsItAcrossARestartOfAllNodes) {
   const json job = wait_for_job(0, "complete", "POST /v1/jobs?wait=10",

@@ -243,8 +243,6 @@ class SqliteRecordStore final : public RecordStore {
       // The format was known when this process first opened the store.
       if (!was_opened) throw StorageError(format_failure(error));
       spdlog::error("job store {} is corrupt: {}", path_.string(), error.what());
-    } catch (const DiskFullError& error) {
-      throw DiskFullError(format_failure(error));
     } catch (const StorageError& error) {
       throw StorageError(format_failure(error));
     }
