@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "storage/record_salvage.h"
 
@@ -12,7 +13,10 @@ namespace neroli {
 // replica state. The damaged database and its log are set aside as `*.corrupt` and `*.corrupt-wal`,
 // under an unused name. Throws DiskFullError if the records do not fit on the disk. Fails, with
 // the files unchanged, if another program writes them meanwhile.
-void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files);
+//
+// `link_paths` are symbolic links to `path`. The log beside each is salvaged and set aside too.
+void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files,
+                       const std::vector<std::filesystem::path>& link_paths);
 
 // Writes those of `unlinked_files` that were deleted back to their paths, and truncates them as it
 // goes, so it needs almost no free disk. Returns false if a file was moved or replaced, if none was

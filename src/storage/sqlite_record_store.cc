@@ -9,11 +9,13 @@
 #include <string>
 #include <system_error>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "storage/job_store_file.h"
 #include "storage/job_store_repair.h"
 #include "storage/job_table.h"
+#include "storage/sqlite_log.h"
 #include "storage/store_file_monitor.h"
 #include "storage/store_metadata.h"
 #include "storage/store_writers.h"
@@ -22,8 +24,9 @@ namespace neroli {
 namespace {
 
 // Follows the symbolic links of the last component of `path`, whose target may be absent. SQLite
-// keeps the log beside that target.
-std::filesystem::path resolve_database_path(std::filesystem::path path) {
+// keeps the log beside that target. Appends each link to `link_paths`, unless that is null.
+std::filesystem::path resolve_database_path(
+    std::filesystem::path path, std::vector<std::filesystem::path>* link_paths = nullptr) {
   constexpr int kMaxLinkCount = 40;  // That of Linux.
   for (int link_count = 0; link_count <= kMaxLinkCount; ++link_count) {
     std::error_code error;
@@ -33,9 +36,24 @@ std::filesystem::path resolve_database_path(std::filesystem::path path) {
       return path;
     }
     if (error) throw_storage_error("stat", path, error.value());
+    if (link_paths != nullptr) link_paths->push_back(path);
     path = path.parent_path() / target_path;
   }
   throw_storage_error("stat", path, ELOOP);
+}
+
+// Returns the symbolic links from `path` to its database that have a nonempty log of their own,
+// which SQLite ignores. Moving a database that was not closed leaves such a log.
+std::vector<std::filesystem::path> list_links_with_logs(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> link_paths;
+  const auto target_log_path = sqlite::get_log_path(resolve_database_path(path, &link_paths));
+  std::erase_if(link_paths, [&](const std::filesystem::path& link_path) {
+    const std::filesystem::path log_path = sqlite::get_log_path(link_path);
+    std::error_code error;
+    return StoreFileMonitor::read_stamp(log_path).size == 0 ||
+           std::filesystem::equivalent(log_path, target_log_path, error);
+  });
+  return link_paths;
 }
 
 // Records that the current files are the node's own.
@@ -182,8 +200,9 @@ class SqliteRecordStore final : public RecordStore {
 
   void salvage_files() override {
     connection_.reset();
+    const std::vector<std::filesystem::path> link_paths = list_links_with_logs(configured_path_);
     try {
-      salvage_job_store(path_, unlinked_files_);
+      salvage_job_store(path_, unlinked_files_, link_paths);
     } catch (const DiskFullError& error) {
       if (relink_deleted_files(path_, unlinked_files_)) {
         spdlog::error("{}; the deleted files were written back instead", error.what());
@@ -192,7 +211,7 @@ class SqliteRecordStore final : public RecordStore {
         // An unlinked file occupies its blocks until it is closed.
         spdlog::error("{}; the deleted files are closed to free their disk space", error.what());
         unlinked_files_ = {};
-        salvage_job_store(path_, unlinked_files_);
+        salvage_job_store(path_, unlinked_files_, link_paths);
       }
     }
     unlinked_files_ = {};
@@ -235,8 +254,17 @@ class SqliteRecordStore final : public RecordStore {
       finish_job_store_salvage(path_);
       if (unlinked_files_.database || (was_opened && !has_file(path_)))
         throw CorruptDataError("a file was deleted or replaced");
-      connection_.emplace(path_);
-      return;
+      const std::vector<std::filesystem::path> link_paths = list_links_with_logs(configured_path_);
+      // The target's volume may not be mounted yet.
+      if (!link_paths.empty() && !has_file(path_)) {
+        throw StorageError(
+            fmt::format("the database of the log {} is missing; restore it, or move that log away",
+                        sqlite::get_log_path(link_paths.front()).string()));
+      }
+      connection_.emplace(path_);  // Refuses an unknown format before any salvage.
+      if (link_paths.empty()) return;
+      spdlog::error("job store {} was moved without its log {}", path_.string(),
+                    sqlite::get_log_path(link_paths.front()).string());
     } catch (const CorruptDataError& error) {
       spdlog::error("job store {} is corrupt: {}", path_.string(), error.what());
     } catch (const UnknownStoreFormatError& error) {

@@ -976,6 +976,46 @@ TEST_F(SqliteRecordStoreTest, KeepsItsRecordsIfASymbolicLinkIsCreatedOrDeletedWh
   EXPECT_THAT(list_rows(*store), UnorderedElementsAre(create_record(1), create_record(2)));
 }
 
+TEST_F(SqliteRecordStoreTest, SalvagesTheLogBesideASymbolicLinkOnce) {
+  open_sqlite_record_store(path_)->write_records(create_records(0, 50));
+  int record_count = 50;
+  // The second move leaves the log beside the second link of a chain.
+  for (const char* target_name : {"first.db", "second.db"}) {
+    auto store = open_sqlite_record_store(path_);
+    store->write_records(create_records(record_count, 50));
+    record_count += 50;
+    const std::filesystem::path source_path = std::filesystem::canonical(path_);
+    const auto restore_database = back_up_file(source_path);
+    const auto restore_log = back_up_file(source_path.string() + "-wal");
+    store.reset();
+    restore_database();
+    restore_log();
+    std::filesystem::rename(source_path, get_path(".unmounted"));
+    std::filesystem::create_symlink(target_name, source_path);
+    EXPECT_THAT([&] { open_sqlite_record_store(path_); },
+                ThrowsMessage<StorageError>(HasSubstr(source_path.filename().string() + "-wal")));
+    std::filesystem::rename(get_path(".unmounted"), path_.parent_path() / target_name);
+
+    open_sqlite_record_store(path_)->write_replica_state("marked");
+    store = open_sqlite_record_store(path_);
+    EXPECT_EQ(list_rows(*store).size(), record_count);
+    EXPECT_EQ(store->read_replica_state(), "marked");
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesNothingIfTheLogIsLinkedWithItsDatabase) {
+  auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(0, 50));
+  crash_store(std::move(store));
+  for (const std::string suffix : {"", "-wal"}) {
+    std::filesystem::rename(path_.string() + suffix, path_.parent_path() / ("target.db" + suffix));
+    std::filesystem::create_symlink("target.db" + suffix, path_.string() + suffix);
+  }
+  store = open_sqlite_record_store(path_);
+  EXPECT_EQ(list_rows(*store).size(), 50);
+  EXPECT_FALSE(store->has_set_aside_files());
+}
+
 // Never regenerate the fixture: every later version must open it.
 TEST_F(SqliteRecordStoreTest, OpensTheFixtureOfFormatVersion1) {
   std::filesystem::copy_file(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", path_);
