@@ -29,6 +29,7 @@ add_known_bug(skipped_csv_rows deterministic "puzzle_counts=.1, 2" skipped_csv_r
 add_known_bug(up_after_service deterministic "is_job_listed=False" up_after_service.py)
 add_known_bug(unreadable_service deterministic "may be outdated" unreadable_service.py)
 add_known_bug(start_on_full_disk timing "disk is full" start_on_full_disk.py)
+add_known_bug(idle_store_writer deterministic "is writing" idle_store_writer.py)
 add_known_bug(large_node_restart timing "recovery_count=" large_node_restart.py)
 add_known_bug(unknown_node_capacity timing "waits for a larger node" unknown_node_capacity.py)
 add_known_bug(small_first_driver timing "recovery_count=" small_first_driver.py)
