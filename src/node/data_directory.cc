@@ -6,12 +6,16 @@
 #include <algorithm>
 #include <array>
 #include <regex>
+#include <string_view>
 
 #include "base/errors.h"
 #include "node/cluster_config.h"
 
 namespace neroli {
 namespace {
+
+constexpr std::string_view kStoreSuffixPattern =
+    R"((\.salvaged|\.salvaging|(\.\d{1,9})?\.corrupt)?(-(wal|shm|journal|meta|origin))?)";
 
 std::array<std::filesystem::path, 2> list_identity_paths(const std::filesystem::path& directory) {
   return {directory / "identity", directory / "identity.copy"};
@@ -26,6 +30,20 @@ std::string read_identity(const std::filesystem::path& path) {
   const bool is_valid =
       std::regex_match(text, std::regex("cluster [0-9a-f]{16} (node [0-9]+|worker)"));
   return is_valid ? text : "";
+}
+
+// Recognizes a job store by its metadata, because the target of a link can have any path.
+bool is_job_store_file(const std::filesystem::path& path) {
+  static const std::regex kSuffix(fmt::format("{}$", kStoreSuffixPattern));
+  const std::filesystem::path database_path =
+      path.parent_path() / std::regex_replace(path.filename().string(), kSuffix, "");
+  std::error_code error;
+  try {
+    return is_regular_file(get_metadata_path(database_path), error) &&
+           read_store_metadata(database_path).has_value();
+  } catch (const StorageError&) {
+    return true;  // A rename can replace a file that is unreadable.
+  }
 }
 
 }  // namespace
@@ -80,8 +98,8 @@ void DataDirectory::bind_directory() {
 
 bool is_data_directory_entry(const std::filesystem::path& path) {
   static const std::regex kEntryNames(
-      R"(identity(\.copy)?|positions|)"
-      R"(jobs\.db(\.salvaged|\.salvaging|(\.\d{1,9})?\.corrupt)?(-(wal|shm|journal|meta|origin))?)");
+      fmt::format(R"(identity(\.copy)?|positions|jobs\.db{})", kStoreSuffixPattern));
+  if (is_job_store_file(path)) return true;
   if (!std::regex_match(path.filename().string(), kEntryNames)) return false;
   return std::ranges::any_of(
       list_identity_paths(path.parent_path()), [](const auto& identity_path) {

@@ -37,7 +37,7 @@ class DataDirectory {
 };
 
 // True if the parent of `path` is a data directory, and a node uses that name, even if it is
-// absent.
+// absent. Also true for the files of a job store that a data directory links to.
 bool is_data_directory_entry(const std::filesystem::path& path);
 
 }  // namespace neroli

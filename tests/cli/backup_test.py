@@ -60,6 +60,18 @@ class BackupTest(CommandTest):
         for path in 2 * ["backup.json", "main/backup.json", "main/node-0/jobs.db.json"]:
             self.run_neroli("export", path)
 
+    def test_export_replaces_no_file_of_a_linked_store(self):
+        self.use_new_cluster("main")
+        self.solve_puzzle(PARKING)
+        self.run_neroli("cluster", "down", "--dir", "main")
+        link_path = self.directory / "main/node-0/jobs.db"
+        link_path.symlink_to(link_path.rename(self.directory / "target"))
+        self.run_neroli("cluster", "up", "--dir", "main")
+        for name in ("target", "target-wal", "target-meta", "target-origin"):
+            process = self.run_neroli("export", name, expected_status=2)
+            self.assertIn("is a file of the cluster or node", process.stderr)
+        self.run_neroli("export", "target.json")
+
     def test_backup_of_the_previous_release_imports_whole(self):
         old_jobs = self.unpack_fixture()
         self.use_new_cluster("new", 3)
