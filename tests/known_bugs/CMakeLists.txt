@@ -9,6 +9,8 @@ endfunction()
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
 add_known_bug(slow_download timing "partial message" slow_download.py)
+add_known_bug(sporadic_corruption timing "job is failed.*position file is unreadable"
+              sporadic_corruption.py)
 add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(slow_conversion timing "auto_count=" slow_conversion.py)
 add_known_bug(analysis_priority timing "analysis is queued" analysis_priority.py)
@@ -30,6 +32,7 @@ add_known_bug(up_after_service deterministic "is_job_listed=False" up_after_serv
 add_known_bug(unreadable_service deterministic "may be outdated" unreadable_service.py)
 add_known_bug(start_on_full_disk timing "disk is full" start_on_full_disk.py)
 add_known_bug(idle_store_writer deterministic "is writing" idle_store_writer.py)
+add_known_bug(linked_store_directory deterministic "has_directory=False" linked_store_directory.py)
 add_known_bug(large_node_restart timing "recovery_count=" large_node_restart.py)
 add_known_bug(unknown_node_capacity timing "waits for a larger node" unknown_node_capacity.py)
 add_known_bug(small_first_driver timing "recovery_count=" small_first_driver.py)
