@@ -6,8 +6,7 @@
 
 **Cause.** The prompt has the file open for writing, and a lease cannot distinguish that from a stalled restore.
 
-**Fix.** A start skips the check if the database is the node's own file, consists of whole pages and has no log. A partial copy over such a file is damaged, and its salvage still refuses a writer.
+**Failed attempt.** A start skipped the check if the database was the node's own file, consisted of whole pages and had no log. A node then
+started during a stalled restore in place, and the resumed copy overwrote jobs that it had accepted. That is worse, so the change was undone.
 
-**What remains.** A start after a crash, and a reload, still wait for an idle writer. Their checkpoint would write into a database that may be partly restored.
-
-**Tests.** `SqliteRecordStoreTest.OpensACleanlyClosedStoreBesideAnIdleWriter` and `RefusesACleanlyClosedStoreWhileItIsOverwritten`, and the expected failure `known_bug_idle_store_writer`.
+**Test.** The expected failure `known_bug_idle_store_writer`.

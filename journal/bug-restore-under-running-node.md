@@ -10,7 +10,7 @@
 
 **Rejected.** A period without changes as the only test: a copy over a network can stall for any time. It remains the fallback where the kernel grants no lease.
 
-**Cost.** A node does not start or reload while another program has a store file open for writing, even an idle one. A [start after a clean stop](bug-idle-store-writer.md) is exempt.
+**Cost.** A node does not start or reload while another program has a store file open for writing, even an idle one.
 
 **What remains.** A partial file can still be set aside if its copy begins during the salvage's final renames or, without leases, if it stalls for 5 s or the node starts during a stall. Repeating the restore adds the missing jobs.
 

@@ -56,17 +56,6 @@ std::vector<std::filesystem::path> list_links_with_logs(const std::filesystem::p
   return link_paths;
 }
 
-// True if the database at `path` is the node's own file, has whole pages, and has no log. Opening
-// it then applies no log, and detects a partial copy over it as damage.
-bool is_cleanly_closed(const std::filesystem::path& path) {
-  const std::size_t size = StoreFileMonitor::read_stamp(path).size;
-  if (size == 0 || size % sqlite::kPageSize != 0 || has_file(sqlite::get_log_path(path)))
-    return false;
-  const std::optional<StoreMetadata> metadata = read_store_metadata(path);
-  return metadata && metadata->database_identity == read_file_identity(path) &&
-         has_valid_store_origin(path);
-}
-
 // Records that the current files are the node's own.
 void adopt_store_files(const std::filesystem::path& path) {
   renew_store_origin(path);
@@ -260,11 +249,8 @@ class SqliteRecordStore final : public RecordStore {
       return fmt::format("cannot open job store {}: {}", path_.string(), error.what());
     };
     try {
-      // An idle writer must not fail a restart. A salvage checks for writers itself.
-      if (was_opened || !is_cleanly_closed(path_)) {
-        // At a start, a recent modification is usually that of the node's previous process.
-        verify_no_store_writer(path_, /*min_idle_time=*/std::chrono::seconds(was_opened ? 5 : 0));
-      }
+      // At a start, a recent modification is usually that of the node's previous process.
+      verify_no_store_writer(path_, /*min_idle_time=*/std::chrono::seconds(was_opened ? 5 : 0));
       finish_job_store_salvage(path_);
       if (unlinked_files_.database || (was_opened && !has_file(path_)))
         throw CorruptDataError("a file was deleted or replaced");

@@ -1016,31 +1016,6 @@ TEST_F(SqliteRecordStoreTest, SalvagesNothingIfTheLogIsLinkedWithItsDatabase) {
   EXPECT_FALSE(store->has_set_aside_files());
 }
 
-TEST_F(SqliteRecordStoreTest, OpensACleanlyClosedStoreBesideAnIdleWriter) {
-  open_sqlite_record_store(path_)->write_replica_state("marked");
-  const FileDescriptor file(path_, O_RDWR);
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
-}
-
-TEST_F(SqliteRecordStoreTest, RefusesACleanlyClosedStoreWhileItIsOverwritten) {
-  open_sqlite_record_store(path_)->write_records(create_records(0, 51));
-  const std::string bytes = read_file(path_);
-  for (const std::size_t size : {0UL, 4096UL, bytes.size() - 4096, bytes.size() - 1}) {
-    SCOPED_TRACE(size);
-    remove_all_files();
-    open_sqlite_record_store(path_).reset();
-    {
-      const FileDescriptor file(path_, O_WRONLY | O_TRUNC);
-      file.write_bytes(0, bytes.substr(0, size));
-      EXPECT_THROW(open_sqlite_record_store(path_), StorageError);
-      file.write_bytes(size, bytes.substr(size));
-    }
-    const auto store = open_sqlite_record_store(path_);
-    EXPECT_EQ(list_rows(*store).size(), 51);
-    EXPECT_FALSE(store->has_set_aside_files());
-  }
-}
-
 // Never regenerate the fixture: every later version must open it.
 TEST_F(SqliteRecordStoreTest, OpensTheFixtureOfFormatVersion1) {
   std::filesystem::copy_file(NEROLI_SOURCE_DIRECTORY "/tests/fixtures/job-store-v1.sqlite", path_);
