@@ -329,6 +329,20 @@ class ServiceTest(ServiceCase):
         self.run_cluster("up")
         self.assertIn("complete", self.run_neroli("jobs", "--config", "main/cluster.toml").stdout)
 
+    def test_up_compares_the_job_marker_with_the_log_of_a_linked_store(self):
+        self.run_cluster("init", "--local", 1, *NODE_RESOURCES)
+        self.addCleanup(self.run_cluster, "down")
+        (self.directory / "data").mkdir()
+        (self.directory / "data/jobs.db").symlink_to(self.directory / "target.db")
+        options = ("--config", "main/cluster.toml")
+        process = self.start_process("node", *options, "--id", 0, "--data-dir", "data")
+        self.run_neroli("solve", PARKING, *options)
+        process.kill()
+        process.wait()
+        (self.directory / "data").rename(self.directory / "main/node-0")
+        self.run_cluster("up")
+        self.assertIn("complete", self.run_neroli("jobs", *options).stdout)
+
     def test_up_replaces_a_node_that_never_held_a_job(self):
         self.run_cluster("init", "--local", 1)
         self.addCleanup(self.run_cluster, "down")

@@ -23,7 +23,7 @@ std::string format_service_listing_script(
   std::string script = fmt::format(
       R"(is_newer() {{ test "$1" -nt "$store" && )"
       R"({{ test ! -s "$store-wal" || test "$1" -nt "$store-wal"; }}; }}; )"
-      R"(has_other_data() {{ data={0}/$1; store=$2/jobs.db; )"
+      R"(has_other_data() {{ data={0}/$1; store=$(readlink -m "$2"/jobs.db); )"
       R"(for marker in {1}/node-$1{2} "$2{2}"; do )"
       R"(if test -s "$store" && is_newer "$marker"; then return 0; fi; done; )"
       R"(test -d $data || return 1; if test -x $data; then )"
