@@ -11,3 +11,7 @@
 **Cost.** One salvage, also for an outdated log.
 
 **Tests.** `SqliteRecordStoreTest.SalvagesTheLogBesideASymbolicLinkOnce` and `SalvagesNothingIfTheLogIsLinkedWithItsDatabase`.
+
+**Still open.** A model that tested the fix found that an obsolete log is salvaged too, which needs disk space and keeps a cluster without
+jobs from being founded (`known_bug_linked_database`). A database that is moved back over its link leaves no trace of where its log is
+(`known_bug_unlinked_database`).

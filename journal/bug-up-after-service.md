@@ -22,7 +22,7 @@ A model that tested the fix found that it refused a copy made by `tar`, missed t
 store by the directory of a service that had failed before it created one. These are corrected.
 
 **Still open.** A copy of the cluster directory that resets modification times hides the service's data: `known_bug_up_after_service`.
-So can a clock that was set back, a unit with another data directory, and a service of 0.4.0 that started after a crash.
+So can a query that checkpoints the old store, a service whose `jobs.db` is a symbolic link, a clock that was set back, a unit with another data directory, and a service of 0.4.0 that started after a crash.
 
 **Tests.** `test_up_refuses_an_outdated_store` and the tests after it in `tests/cli/service_data_test.py`, and
 `test_up_refuses_a_store_that_is_older_than_the_job_marker` in `tests/cli/launch_test.py`.

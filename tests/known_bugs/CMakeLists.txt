@@ -33,6 +33,8 @@ add_known_bug(unreadable_service deterministic "may be outdated" unreadable_serv
 add_known_bug(start_on_full_disk timing "disk is full" start_on_full_disk.py)
 add_known_bug(idle_store_writer deterministic "is writing" idle_store_writer.py)
 add_known_bug(linked_store_directory deterministic "has_directory=False" linked_store_directory.py)
+add_known_bug(unlinked_database deterministic "status=404" moved_database.py --case unlink)
+add_known_bug(linked_database deterministic "has_salvaged=True" moved_database.py)
 add_known_bug(large_node_restart timing "recovery_count=" large_node_restart.py)
 add_known_bug(unknown_node_capacity timing "waits for a larger node" unknown_node_capacity.py)
 add_known_bug(small_first_driver timing "recovery_count=" small_first_driver.py)
