@@ -22,4 +22,9 @@ over: a larger node receives up to 256 oversized jobs at once.
 search's outcome, or after a crash, is also queued, and a planned stop during that wait can repeat work. These cases come
 from reading the code, and were not reproduced.
 
+A model that tested the fix stopped two of three nodes of 64 MiB in turn, with 90 large jobs (`known_bug_stop_with_many_jobs`). That
+fails with and without the fix. In three runs each on busy cores, the fix changed the peak from 78–85 MiB to 79–93 MiB, the second stop
+from 28–61 s to 67–76 s, and the restarts at depth 0 from 3–5 to 2–7. Send queues overflowed in all three runs without it, and
+in none of those with it.
+
 **Test.** `PlannedStopTest.SuccessorWithoutAFreeSlotResumesTheSearch`.

@@ -8,6 +8,7 @@ endfunction()
 
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
+add_known_bug(stop_with_many_jobs timing "peak RSS" stop_with_many_jobs.py)
 add_known_bug(slow_download timing "partial message" slow_download.py)
 add_known_bug(sporadic_corruption timing "job is failed.*position file is unreadable"
               sporadic_corruption.py)
