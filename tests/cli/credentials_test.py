@@ -1,11 +1,26 @@
 """Tokens, the secret and the certificate change while the nodes run."""
 
+import http.client
+import json
 import shutil
 import socket
 import subprocess
+import threading
 import tomllib
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from support import BINARY, NODE_RESOURCES, PARKING, CommandTest, find_processes, run_tests
+
+
+class ReconnectingNodeHandler(BaseHTTPRequestHandler):
+    """Answers /v1/cluster like a node that is unhealthy during its first five requests."""
+
+    def do_GET(self):  # noqa: N802
+        self.server.request_count += 1
+        self.send_response(200)
+        self.end_headers()
+        status = self.server.cluster_status | {"is_healthy": self.server.request_count > 5}
+        self.wfile.write(json.dumps(status).encode())
 
 
 class RotationTest(CommandTest):
@@ -39,6 +54,23 @@ class RotationTest(CommandTest):
         self.write_file("main/secret", "s" * 32)
         self.run_cluster("restart")
         self.assert_cluster_solves()
+
+    def test_restart_waits_for_a_reconnecting_node(self):
+        host, port = tomllib.loads(self.config.read_text())["nodes"][1]["http_address"].split(":")
+        connection = http.client.HTTPConnection(host, int(port))
+        token = self.config.with_name("token").read_text().strip()
+        connection.request("GET", "/v1/cluster", headers={"Authorization": f"Bearer {token}"})
+        cluster_status = json.load(connection.getresponse())
+        connection.close()
+        self.run_cluster("down", "--id", 1)
+        process = self.run_cluster("restart", "--id", 0, expected_status=3)
+        self.assertIn("not a majority", process.stderr)
+
+        node = self.enterContext(HTTPServer((host, int(port)), ReconnectingNodeHandler))
+        node.cluster_status, node.request_count = cluster_status, 0
+        threading.Thread(target=node.serve_forever).start()
+        self.addCleanup(node.shutdown)
+        self.assertEqual(self.run_cluster("restart", "--id", 0).stdout, "Restarted node 0.\n")
 
     def test_client_token_works_until_it_is_revoked(self):
         token = self.run_cluster("add-token", "contractor").stdout

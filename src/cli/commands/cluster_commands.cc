@@ -25,6 +25,7 @@ using client::Json;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kHealthTimeout{120};
+constexpr std::chrono::seconds kReconnectTimeout{15};
 
 // Throws UnavailableError after kHealthTimeout.
 void wait_until_healthy(const ClusterConfig& config, std::vector<NodeId> node_ids) {
@@ -58,6 +59,20 @@ std::size_t count_other_nodes(const ClusterConfig& config, std::span<const NodeI
   std::erase_if(node_ids, [&](NodeId id) { return std::ranges::count(excluded_ids, id) > 0; });
   return std::ranges::count_if(probe_nodes(config, node_ids),
                                [&](const NodeStatus& status) { return status.state >= state; });
+}
+
+// Returns whether the healthy nodes outside `excluded_ids` are a majority. Running nodes get
+// kReconnectTimeout, because a new secret or another node's restart makes them briefly unhealthy.
+bool wait_for_other_majority(const ClusterConfig& config, std::span<const NodeId> excluded_ids) {
+  const auto has_majority = [&](NodeState state) {
+    return 2 * count_other_nodes(config, excluded_ids, state) > config.nodes.size();
+  };
+  const Clock::time_point deadline = Clock::now() + kReconnectTimeout;
+  while (!has_majority(NodeState::kHealthy)) {
+    if (Clock::now() > deadline || !has_majority(NodeState::kUnhealthy)) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  return true;
 }
 
 // Returns false, and prints the causes, if a node does not start.
@@ -247,8 +262,7 @@ ExitStatus run_cluster_restart(const Options& options) {
     const auto batch =
         std::span(node_ids).subspan(first, std::min(batch_size, node_ids.size() - first));
     // One or two nodes cannot keep a majority through any restart.
-    if (node_count > 2 &&
-        2 * count_other_nodes(cluster.config, batch, NodeState::kHealthy) <= node_count) {
+    if (node_count > 2 && !wait_for_other_majority(cluster.config, batch)) {
       throw client::UnavailableError(
           fmt::format("the healthy nodes other than {} are not a majority: run `cluster up` first, "
                       "or `cluster restart --id` for a node that runs but is unhealthy",
