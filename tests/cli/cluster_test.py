@@ -177,6 +177,10 @@ class ChangedNodeSetTest(CommandTest):
         self.run_neroli("cluster", "init", "--dir", "larger", "--local", 9)
         tables = (self.directory / "larger/cluster.toml").read_text().split("[[nodes]]")
         config.write_text("[[nodes]]".join([config.read_text(), *tables[4:]]))
+        for node in tomllib.loads(config.read_text())["nodes"][3:]:
+            # The port refuses connections, and no other cluster can select it.
+            host, port = node["http_address"].split(":")
+            self.enterContext(socket.socket()).bind((host, int(port)))
         backup = self.write_file("backup.json", "previous")
         for command in (
             ("cluster", "up", "--dir", "main"),
