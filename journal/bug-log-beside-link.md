@@ -8,10 +8,20 @@
 
 **Fix.** A nonempty log beside any link to the database causes a salvage, which includes that log and then sets it aside. If the target is missing, as before its volume is mounted, the node refuses to start and names the log. `jobs.db-meta` beside the link stays unused, so the store counts as a copy.
 
-**Cost.** One salvage, also for an outdated log.
+**Cost.** One salvage.
 
 **Tests.** `SqliteRecordStoreTest.SalvagesTheLogBesideASymbolicLinkOnce` and `SalvagesNothingIfTheLogIsLinkedWithItsDatabase`.
 
-**Still open.** A model that tested the fix found that an obsolete log is salvaged too, which needs disk space and keeps a cluster without
-jobs from being founded (`known_bug_linked_database`). A database that is moved back over its link leaves no trace of where its log is
-(`known_bug_unlinked_database`).
+## An obsolete log was salvaged too
+
+**Found by** a model that tested that fix.
+
+**Symptom.** The salvage needed disk space, and its `*.corrupt` file kept a cluster without jobs from being founded.
+
+**Cause.** The log's size alone decided.
+
+**Fix.** The store is salvaged only if it lacks a record of the log. Otherwise it loses its mark, and only the log is set aside.
+
+**Test.** `SqliteRecordStoreTest.SalvagesNothingForAnObsoleteLogBesideASymbolicLink`.
+
+The reverse move has [its own entry](bug-unlinked-database.md).

@@ -15,7 +15,7 @@ namespace neroli {
 namespace {
 
 constexpr std::string_view kStoreSuffixPattern =
-    R"((\.salvaged|\.salvaging|(\.\d{1,9})?\.corrupt)?(-(wal|shm|journal|meta|origin))?)";
+    R"((\.salvaged|\.salvaging|(\.\d{1,9})?\.corrupt)?(-(wal|shm|journal|meta|origin|location))?)";
 
 std::array<std::filesystem::path, 2> list_identity_paths(const std::filesystem::path& directory) {
   return {directory / "identity", directory / "identity.copy"};
@@ -97,8 +97,8 @@ void DataDirectory::bind_directory() {
 }
 
 bool is_data_directory_entry(const std::filesystem::path& path) {
-  static const std::regex kEntryNames(
-      fmt::format(R"(identity(\.copy)?|positions|jobs\.db{})", kStoreSuffixPattern));
+  static const std::regex kEntryNames(fmt::format(
+      R"(identity(\.copy)?|positions|has-jobs|service-stamp|jobs\.db{})", kStoreSuffixPattern));
   if (is_job_store_file(path)) return true;
   if (!std::regex_match(path.filename().string(), kEntryNames)) return false;
   return std::ranges::any_of(

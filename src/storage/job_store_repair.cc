@@ -32,7 +32,7 @@ std::filesystem::path get_salvaged_path(const std::filesystem::path& path) {
 
 // Returns the number of jobs.
 std::size_t copy_intact_records(const std::filesystem::path& path, StoreFiles& unlinked_files,
-                                const std::vector<std::filesystem::path>& link_paths,
+                                const std::vector<std::filesystem::path>& previous_paths,
                                 const std::filesystem::path& destination_path) {
   remove_existing_file(sqlite::get_log_path(destination_path));
   remove_existing_file(destination_path);
@@ -50,9 +50,10 @@ std::size_t copy_intact_records(const std::filesystem::path& path, StoreFiles& u
   // Each attempt opens these files anew, so it skips none of their read errors.
   StoreFiles named_files = open_store_files(path);
   find_intact_records(named_files, copy_record);
-  for (const std::filesystem::path& link_path : link_paths) {
-    StoreFiles linked_files = open_store_files(link_path);
-    find_intact_records(linked_files, copy_record);
+  for (const std::filesystem::path& previous_path : previous_paths) {
+    StoreFiles previous_files =
+        open_store_files(has_file(previous_path) ? previous_path : path, previous_path);
+    find_intact_records(previous_files, copy_record);
   }
   find_intact_records(unlinked_files, copy_record);
   sqlite::execute_sql(database.get(), "COMMIT");
@@ -112,23 +113,23 @@ bool relink_deleted_files(const std::filesystem::path& path, const StoreFiles& u
 }
 
 void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files,
-                       const std::vector<std::filesystem::path>& link_paths) {
+                       const std::vector<std::filesystem::path>& previous_paths) {
   const std::filesystem::path temporary_path = path.string() + ".salvaging";
   const auto read_stamps = [&] {
     std::vector stamps{StoreFileMonitor::read_stamp(path),
                        StoreFileMonitor::read_stamp(sqlite::get_log_path(path))};
-    for (const std::filesystem::path& link_path : link_paths)
-      stamps.push_back(StoreFileMonitor::read_stamp(sqlite::get_log_path(link_path)));
+    for (const std::filesystem::path& previous_path : previous_paths)
+      stamps.push_back(StoreFileMonitor::read_stamp(sqlite::get_log_path(previous_path)));
     return stamps;
   };
   try {
     const auto stamps = read_stamps();
     const std::size_t job_count =
-        copy_intact_records(path, unlinked_files, link_paths, temporary_path);
+        copy_intact_records(path, unlinked_files, previous_paths, temporary_path);
     // Nothing reads a file again once it is set aside.
     verify_no_store_writer(path, /*min_idle_time=*/{});
-    for (const std::filesystem::path& link_path : link_paths)
-      verify_no_store_writer(link_path, /*min_idle_time=*/{});
+    for (const std::filesystem::path& previous_path : previous_paths)
+      verify_no_store_writer(previous_path, /*min_idle_time=*/{});
     if (read_stamps() != stamps) throw StorageError("another program is modifying its files");
     spdlog::warn("salvaged {} job records of {}", job_count, path.string());
   } catch (const std::runtime_error& error) {
@@ -140,11 +141,11 @@ void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_f
   }
   rename_file_durably(temporary_path, get_salvaged_path(path));
   finish_job_store_salvage(path);
-  // After a crash before these renames, the next start repeats the salvage.
-  for (const std::filesystem::path& link_path : link_paths) {
-    rename_file_durably(sqlite::get_log_path(link_path),
-                        sqlite::get_log_path(choose_set_aside_path(link_path, /*has_log=*/true)));
-  }
+}
+
+void set_aside_link_log(const std::filesystem::path& link_path) {
+  rename_file_durably(sqlite::get_log_path(link_path),
+                      sqlite::get_log_path(choose_set_aside_path(link_path, /*has_log=*/true)));
 }
 
 void finish_job_store_salvage(const std::filesystem::path& path) {

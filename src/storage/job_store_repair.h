@@ -14,9 +14,13 @@ namespace neroli {
 // under an unused name. Throws DiskFullError if the records do not fit on the disk. Fails, with
 // the files unchanged, if another program writes them meanwhile.
 //
-// `link_paths` are symbolic links to `path`. The log beside each is salvaged and set aside too.
+// The database and log at each of `previous_paths` are salvaged too, and are left unchanged.
 void salvage_job_store(const std::filesystem::path& path, StoreFiles& unlinked_files,
-                       const std::vector<std::filesystem::path>& link_paths);
+                       const std::vector<std::filesystem::path>& previous_paths);
+
+// Renames the log beside the symbolic link `link_path`, which SQLite ignores, to `*.corrupt-wal`.
+// The store may be open.
+void set_aside_link_log(const std::filesystem::path& link_path);
 
 // Writes those of `unlinked_files` that were deleted back to their paths, and truncates them as it
 // goes, so it needs almost no free disk. Returns false if a file was moved or replaced, if none was

@@ -104,6 +104,10 @@ class RecordSalvager {
     for (std::uint64_t index = 0; index * kPageSize < database_size_; ++index) {
       search_page(index + 1);
     }
+    search_log();
+  }
+
+  void search_log() {
     // A row's overflow pages can follow it in its transaction, and a later one can reuse them.
     std::vector<std::uint32_t> page_numbers;
     std::size_t frame_index = 0;
@@ -220,12 +224,22 @@ class RecordSalvager {
 }  // namespace
 
 StoreFiles open_store_files(const std::filesystem::path& path) {
-  return {open_existing_file(path), open_existing_file(sqlite::get_log_path(path))};
+  return open_store_files(path, path);
+}
+
+StoreFiles open_store_files(const std::filesystem::path& path,
+                            const std::filesystem::path& previous_path) {
+  return {open_existing_file(path), open_existing_file(sqlite::get_log_path(previous_path))};
 }
 
 void find_intact_records(StoreFiles& files,
                          const std::function<void(const StoredRecord&)>& on_record) {
   RecordSalvager(files, on_record).search_files();
+}
+
+void find_logged_records(StoreFiles& files,
+                         const std::function<void(const StoredRecord&)>& on_record) {
+  RecordSalvager(files, on_record).search_log();
 }
 
 void find_overwritten_records(StoreFiles& files,

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <chrono>
+#include <map>
 #include <stdexcept>
 #include <string>
 #include <system_error>
@@ -17,6 +19,7 @@
 #include "storage/job_table.h"
 #include "storage/sqlite_log.h"
 #include "storage/store_file_monitor.h"
+#include "storage/store_location.h"
 #include "storage/store_metadata.h"
 #include "storage/store_writers.h"
 
@@ -55,6 +58,22 @@ std::vector<std::filesystem::path> list_links_with_logs(const std::filesystem::p
   });
   return link_paths;
 }
+
+// The logs that moves of a database have left behind.
+struct OrphanedLogs {
+  // Precondition: the database at `path` is closed.
+  void add_log(const std::filesystem::path& path, const std::filesystem::path& previous_path) {
+    StoreFiles files = open_store_files(path, previous_path);
+    if (!files.log) return;
+    find_logged_records(files, [&](const StoredRecord& record) {
+      versions[record.id] = std::max(versions[record.id], record.version);
+    });
+    previous_paths.push_back(previous_path);
+  }
+
+  std::vector<std::filesystem::path> previous_paths;  // Of the database.
+  std::map<JobId, RecordVersion> versions;            // The highest of each job in the logs.
+};
 
 // Records that the current files are the node's own.
 void adopt_store_files(const std::filesystem::path& path) {
@@ -178,13 +197,14 @@ class SqliteRecordStore final : public RecordStore {
     if (metadata && metadata->database_identity != connection.metadata.database_identity) {
       throw CorruptDataError("another program has replaced " + get_metadata_path(path_).string());
     }
-    if (has_origin && metadata) return;
+    if (has_origin && metadata && has_recorded_location()) return;
     // While the database and its log are unchanged, the store is known not to be a copy.
     verify_files();
     spdlog::warn("a metadata file of job store {} was deleted or damaged, and is written again",
                  path_.string());
     if (!has_origin) renew_store_origin(path_);
     write_store_metadata(path_, connection.metadata, /*syncs_directory=*/true);
+    write_store_location(configured_path_, get_location());
   }
 
   void reopen_files() override {
@@ -195,14 +215,15 @@ class SqliteRecordStore final : public RecordStore {
     }
     connection_.reset();
     restore_directory_();
+    if (path_ != configured_path_) restore_private_directory(absolute(path_).parent_path());
     open_connection(/*was_opened=*/true);
   }
 
   void salvage_files() override {
     connection_.reset();
-    const std::vector<std::filesystem::path> link_paths = list_links_with_logs(configured_path_);
+    const std::vector<std::filesystem::path> previous_paths = read_orphaned_logs().previous_paths;
     try {
-      salvage_job_store(path_, unlinked_files_, link_paths);
+      salvage_job_store(path_, unlinked_files_, previous_paths);
     } catch (const DiskFullError& error) {
       if (relink_deleted_files(path_, unlinked_files_)) {
         spdlog::error("{}; the deleted files were written back instead", error.what());
@@ -211,11 +232,11 @@ class SqliteRecordStore final : public RecordStore {
         // An unlinked file occupies its blocks until it is closed.
         spdlog::error("{}; the deleted files are closed to free their disk space", error.what());
         unlinked_files_ = {};
-        salvage_job_store(path_, unlinked_files_, link_paths);
+        salvage_job_store(path_, unlinked_files_, previous_paths);
       }
     }
     unlinked_files_ = {};
-    connection_.emplace(path_);
+    open_database();
   }
 
   bool has_set_aside_files() override { return has_set_aside_job_store(path_); }
@@ -244,6 +265,76 @@ class SqliteRecordStore final : public RecordStore {
     renew_store_origin(path_);
   }
 
+  // Returns std::nullopt unless the store is behind a symbolic link.
+  std::optional<StoreLocation> get_location() {
+    if (path_ == configured_path_) return std::nullopt;
+    // A relative target stays relative, so that the link's directory can be renamed.
+    std::vector<std::filesystem::path> link_paths;
+    std::filesystem::path path;
+    resolve_database_path(configured_path_, &link_paths);
+    for (const std::filesystem::path& link_path : link_paths) {
+      std::error_code error;
+      path = path.parent_path() / read_symlink(link_path, error);
+    }
+    verify_database_path();
+    return StoreLocation{get_connection().metadata.database_identity, path};
+  }
+
+  bool has_recorded_location() { return read_store_location(configured_path_) == get_location(); }
+
+  // Precondition: the database is closed.
+  [[nodiscard]] OrphanedLogs read_orphaned_logs() const {
+    OrphanedLogs logs;
+    for (const std::filesystem::path& link_path : list_links_with_logs(configured_path_)) {
+      verify_no_store_writer(link_path, /*min_idle_time=*/{});
+      logs.add_log(path_, link_path);
+    }
+    const std::optional<StoreLocation> location = read_store_location(configured_path_);
+    if (!location) return logs;
+    const std::filesystem::path previous_path = configured_path_.parent_path() / location->path;
+    try {
+      std::error_code error;
+      if (previous_path != path_ &&
+          !equivalent(sqlite::get_log_path(previous_path), sqlite::get_log_path(path_), error) &&
+          !has_other_store(previous_path, location->database_identity)) {
+        logs.add_log(path_, previous_path);
+      }
+    } catch (const StorageError& error) {
+      // The database may have been moved because that disk has failed.
+      spdlog::error("job store {} may lack the records of its previous log: {}", path_.string(),
+                    error.what());
+    }
+    return logs;
+  }
+
+  // Opens the connection and records its location before any write is acknowledged. Throws like
+  // open_job_store_file, and CorruptDataError if the store lacks a record of `logs`.
+  void open_database(const OrphanedLogs& logs = {}) {
+    // The earlier formats have neither metadata nor a location.
+    const bool had_metadata = has_file(get_metadata_path(path_));
+    try {
+      JobTable& table = connection_.emplace(path_).table;
+      for (const auto& [id, version] : logs.versions) {
+        if (table.read_version(id) < version)
+          throw CorruptDataError("it was moved without its log");
+      }
+      const std::vector<std::filesystem::path> link_paths = list_links_with_logs(configured_path_);
+      const bool has_moved = !has_recorded_location();
+      // The metadata here can date from an earlier use of this path, and then shows no later write.
+      if ((!link_paths.empty() || (has_moved && had_metadata)) &&
+          table.read_replica_state() != "") {
+        spdlog::warn("job store {} was moved, so it may lack jobs until it has caught up",
+                     path_.string());
+        write_replica_state("");
+      }
+      for (const std::filesystem::path& link_path : link_paths) set_aside_link_log(link_path);
+      if (has_moved) write_store_location(configured_path_, get_location());
+    } catch (const std::runtime_error&) {
+      connection_.reset();
+      throw;
+    }
+  }
+
   void open_connection(bool was_opened) {
     const auto format_failure = [&](const std::exception& error) {
       return fmt::format("cannot open job store {}: {}", path_.string(), error.what());
@@ -261,10 +352,11 @@ class SqliteRecordStore final : public RecordStore {
             fmt::format("the database of the log {} is missing; restore it, or move that log away",
                         sqlite::get_log_path(link_paths.front()).string()));
       }
-      connection_.emplace(path_);  // Refuses an unknown format before any salvage.
-      if (link_paths.empty()) return;
-      spdlog::error("job store {} was moved without its log {}", path_.string(),
-                    sqlite::get_log_path(link_paths.front()).string());
+      if (path_ != configured_path_ && !has_file(absolute(path_).parent_path())) {
+        throw StorageError(
+            "its directory is missing; mount its volume, or create it if it is lost");
+      }
+      return open_database(read_orphaned_logs());
     } catch (const CorruptDataError& error) {
       spdlog::error("job store {} is corrupt: {}", path_.string(), error.what());
     } catch (const UnknownStoreFormatError& error) {

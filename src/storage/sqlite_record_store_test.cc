@@ -199,10 +199,26 @@ class SqliteRecordStoreTest : public testing::Test {
   // Closes `store` and leaves its files as a crash would.
   void crash_store(std::unique_ptr<RecordStore> store) const {
     const std::string database = read_file(path_);
-    const std::string log = read_file(get_path("-wal"));
+    const std::string log_path = std::filesystem::canonical(path_).string() + "-wal";
+    const std::string log = read_file(log_path);
     store.reset();
     std::ofstream(path_, std::ios::binary) << database;
-    std::ofstream(get_path("-wal"), std::ios::binary) << log;
+    std::ofstream(log_path, std::ios::binary) << log;
+  }
+
+  // Moves a marked database with 1 record behind a symbolic link, and leaves 50 further records in
+  // the log beside the target. Returns the target's path.
+  [[nodiscard]] std::filesystem::path crash_linked_store() const {
+    open_sqlite_record_store(path_)->write_records({create_record(50)});
+    const std::filesystem::path target_path = path_.parent_path() / "volume/target.db";
+    std::filesystem::create_directory(target_path.parent_path());
+    std::filesystem::rename(path_, target_path);
+    std::filesystem::create_symlink("volume/target.db", path_);
+    open_sqlite_record_store(path_)->write_replica_state("marked");
+    auto store = open_sqlite_record_store(path_);
+    store->write_records(create_records(0, 50));
+    crash_store(std::move(store));
+    return target_path;
   }
 
   void restrict_permissions() const {
@@ -1014,6 +1030,100 @@ TEST_F(SqliteRecordStoreTest, SalvagesNothingIfTheLogIsLinkedWithItsDatabase) {
   store = open_sqlite_record_store(path_);
   EXPECT_EQ(list_rows(*store).size(), 50);
   EXPECT_FALSE(store->has_set_aside_files());
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesTheLogBesideThePreviousTargetOfASymbolicLink) {
+  for (const std::string_view method : {"move", "copy", "relink", "move_with_metadata", "unlink"}) {
+    SCOPED_TRACE(testing::Message() << "method=" << method);
+    remove_all_files();
+    const std::filesystem::path target_path = crash_linked_store();
+    std::filesystem::remove(path_);
+    if (method == "copy") {
+      std::filesystem::copy_file(target_path, path_);
+    } else if (method != "unlink") {
+      std::filesystem::rename(target_path, get_path(method == "relink" ? ".moved" : ""));
+    }
+    if (method == "relink") std::filesystem::create_symlink(get_path(".moved"), path_);
+    if (method == "move_with_metadata")
+      std::filesystem::rename(get_metadata_path(target_path), get_metadata_path(path_));
+
+    auto store = open_sqlite_record_store(path_);
+    EXPECT_EQ(list_rows(*store).size(), 51);
+    EXPECT_EQ(store->read_replica_state(), "");
+    store->write_replica_state("marked");
+    store.reset();
+    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, MovedDatabaseLosesItsReplicaStateIfItsLogIsLostOrUnreadable) {
+  for (const bool is_unreadable : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_unreadable=" << is_unreadable);
+    remove_all_files();
+    const std::filesystem::path target_path = crash_linked_store();
+    std::filesystem::rename(target_path, path_);
+    std::filesystem::remove_all(target_path.parent_path());
+    if (is_unreadable) std::filesystem::create_symlink("volume", target_path.parent_path());
+    EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
+  }
+}
+
+TEST_F(SqliteRecordStoreTest, IgnoresAnotherStoreAtThePreviousTargetOfASymbolicLink) {
+  const std::filesystem::path target_path = crash_linked_store();
+  open_sqlite_record_store(path_).reset();
+  std::filesystem::rename(target_path, path_);
+  const auto other_store = open_sqlite_record_store(target_path);
+  other_store->write_records({create_record(99)});
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
+  other_store->verify_files();
+}
+
+TEST_F(SqliteRecordStoreTest, LinkedStoreKeepsItsReplicaStateIfItsDirectoryIsRenamed) {
+  std::ignore = crash_linked_store();
+  const std::filesystem::path directory = path_.parent_path().string() + "-renamed";
+  std::filesystem::rename(path_.parent_path(), directory);
+  path_ = directory / path_.filename();
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+}
+
+TEST_F(SqliteRecordStoreTest, ScrubRecreatesTheLocationOfALinkedStore) {
+  std::ignore = crash_linked_store();
+  auto store = open_sqlite_record_store(path_);
+  EXPECT_TRUE(std::filesystem::remove(get_path("-location")));
+  store->scrub_files();
+  store.reset();
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesNothingForAnObsoleteLogBesideASymbolicLink) {
+  auto store = open_sqlite_record_store(path_);
+  store->write_records(create_records(0, 50));
+  const auto restore_log = back_up_file(get_path("-wal"));
+  store.reset();
+  restore_log();
+  std::filesystem::rename(path_, get_path(".moved"));
+  std::filesystem::create_symlink(get_path(".moved"), path_);
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  store = open_sqlite_record_store(path_);
+  EXPECT_FALSE(store->has_set_aside_files());
+  EXPECT_EQ(list_rows(*store).size(), 50);
+  EXPECT_EQ(store->read_replica_state(), "marked");
+}
+
+TEST_F(SqliteRecordStoreTest, RecreatesTheDirectoryOfALinkedStoreOnlyWhileItIsOpen) {
+  const std::filesystem::path directory = crash_linked_store().parent_path();
+  auto store = open_sqlite_record_store(path_);
+  std::filesystem::rename(directory, get_path(".unmounted"));
+  store->reopen_files();
+  EXPECT_EQ(list_rows(*store).size(), 51);
+  store->write_records({create_record(99)});
+  store.reset();
+
+  std::filesystem::remove_all(directory);
+  EXPECT_THAT([&] { open_sqlite_record_store(path_); },
+              ThrowsMessage<StorageError>(HasSubstr("mount its volume")));
+  std::filesystem::rename(get_path(".unmounted"), directory);
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "") << "record 99 is missing";
 }
 
 // Never regenerate the fixture: every later version must open it.

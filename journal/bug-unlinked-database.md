@@ -1,0 +1,22 @@
+# A database that replaced its link lost the jobs in its log
+
+**Found by** a model that tested the [fix for a log beside a link](bug-log-beside-link.md).
+
+**Symptom.** All nodes were killed, and each symbolic link `jobs.db` was replaced by its target. The latest jobs got 404.
+
+**Cause.** Those jobs were only in the log beside the previous target, and nothing recorded where that was. The `jobs.db-meta` from before
+the link still matched the database, so the store even kept its mark.
+
+**Fix.** Before its first write, a linked store records its target's path and identity in `jobs.db-location`. If that differs at the next
+start, the store loses its mark. If the log at the recorded path has a record that the store lacks, a salvage includes the files there.
+They are only read, and are ignored if another store has taken the path. The file changes last, so a start after a crash repeats these steps.
+
+**Rejected.** Keeping `jobs.db-meta` beside the link: it shows the loss, but a cluster of such nodes still answers 404. A checkpoint in each
+transaction: it writes every page twice before a reply.
+
+**Cost.** A linked store that is moved with all its files also loses its mark. One more `access` per scrub, or one small read for a linked store.
+
+**What remains.** If the previous log is deleted or unreadable, or a database is put into a new data directory alone, the store is only
+unmarked, like any restored copy. 0.4.0 recorded no location, so a link that is replaced between its crash and the upgrade goes unnoticed.
+
+**Tests.** `SqliteRecordStoreTest.SalvagesTheLogBesideThePreviousTargetOfASymbolicLink` and the four tests after it.
