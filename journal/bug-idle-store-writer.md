@@ -9,4 +9,7 @@
 **Failed attempt.** A start skipped the check if the database was the node's own file, consisted of whole pages and had no log. A node then
 started during a stalled restore in place, and the resumed copy overwrote jobs that it had accepted. That is worse, so the change was undone.
 
+**Rejected without an attempt.** Telling `O_RDWR` from `O_WRONLY` in `/proc`: a service cannot see the descriptors of root, and a restore can
+use either. Continuing on a copy of the file: the rest of a stalled restore would go to the unlinked original.
+
 **Test.** The expected failure `known_bug_idle_store_writer`.

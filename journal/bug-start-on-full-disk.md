@@ -8,4 +8,8 @@
 
 **Failed attempt.** If the store did not open for lack of space, the node removed its search logs and tried once more. Without its store it cannot know which jobs have ended, so it removed all. A model found that one start of all nodes on a full volume then took a search from depth 101 to 0, even with `positions/` on another volume, where it freed nothing. It also missed a cleanly stopped node on XFS, where SQLite reports `SQLITE_CANTOPEN` for the log. The attempt was reverted: a refused start loses no work.
 
+**Rejected without an attempt.** Starting without the checkpoint: it makes the transactions of a crashed process durable, and the scrub's
+checksums require an empty log. The node would also have no space for the record that tells it that the job has ended. A reserve file: it
+takes several MiB from every node, and the program that has filled the disk can take the space as soon as it is freed.
+
 **Test.** `known_bug_start_on_full_disk`, an expected failure.
