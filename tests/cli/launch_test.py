@@ -329,6 +329,18 @@ class ServiceTest(ServiceCase):
         self.run_cluster("up")
         self.assertIn("complete", self.run_neroli("jobs", "--config", "main/cluster.toml").stdout)
 
+    def test_up_refuses_an_outdated_store_that_is_newer_than_the_job_marker(self):
+        self.run_cluster("up", "--local", 1, *NODE_RESOURCES)
+        self.addCleanup(self.run_cluster, "down")
+        self.run_cluster("down")
+        self.run_unmanaged_node("solve", PARKING)
+        (self.directory / "main/node-0/jobs.db").touch()
+        self.assertIn("outdated", self.run_cluster("up", expected_status=3).stderr)
+        settings = json.loads((self.directory / "main/launch.json").read_text())
+        self.write_file("main/launch.json", json.dumps(settings | {"has_started": False}))
+        self.run_cluster("up")
+        self.run_cluster("restart")
+
     def test_up_compares_the_job_marker_with_the_log_of_a_linked_store(self):
         self.run_cluster("init", "--local", 1, *NODE_RESOURCES)
         self.addCleanup(self.run_cluster, "down")

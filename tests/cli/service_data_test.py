@@ -107,6 +107,38 @@ class ServiceDataTest(ServiceCase):
         self.assert_up_needs_the_explicit_setting("outdated", 3)
         self.run_cluster("restart")
 
+    def test_up_refuses_an_outdated_store_with_a_later_modification_time(self):
+        self.create_job_stores()
+        self.run_service("main")
+        (self.directory / "main/node-0/jobs.db").touch()
+        self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
+        self.assert_up_needs_the_explicit_setting("outdated", 3)
+
+    def test_up_refuses_again_after_an_ignored_service_has_run_with_a_linked_store(self):
+        self.create_job_stores()
+        (STATE_DIRECTORY / "0").mkdir(parents=True)
+        (STATE_DIRECTORY / "0/jobs.db").symlink_to(self.directory / "target.db")
+        self.run_service("main")
+        self.assert_up_needs_the_explicit_setting("outdated", 3)
+        self.run_without_service_access("restart")
+        self.run_without_service_access("down")
+        options = ("--config", "etc/cluster.toml")
+        process = self.start_process(
+            "node", *options, "--id", 0, "--data-dir", STATE_DIRECTORY / "0"
+        )
+        self.run_neroli("solve", PARKING, *options)
+        process.kill()
+        process.wait()
+        self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
+
+    def test_up_ignores_an_unreadable_service_directory_that_was_never_used(self):
+        self.create_job_stores()
+        (STATE_DIRECTORY / "0").mkdir(parents=True)
+        self.addCleanup(shutil.rmtree, STATE_DIRECTORY)
+        if self.run_program("stat", "-c", "%W", STATE_DIRECTORY).stdout.strip() == "0":
+            self.skipTest("tmpfs has no birth times")
+        self.run_without_service_access("up")
+
     def test_up_refuses_an_outdated_store_on_a_host(self):
         self.install_local_ssh()
         self.create_job_stores("--hosts", self.write_file("hosts", "127.0.0.1"))

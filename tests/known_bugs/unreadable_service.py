@@ -1,4 +1,4 @@
-"""`cluster up` must start its store beside the unreadable directory of a service without jobs.
+"""`cluster up` must start its store beside the unreadable directory of another cluster.
 
 --control makes that directory readable.
 """
@@ -6,7 +6,6 @@
 import os
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 import rig
@@ -17,8 +16,10 @@ def check_promise(arguments):
     directory = Path(tempfile.mkdtemp()) / "main"
     rig.run_neroli("cluster", "up", "--dir", directory, "--local", 1, "--memory=128MiB")
     rig.run_neroli("cluster", "down", "--dir", directory)
-    time.sleep(0.1)  # Exceeds the resolution of modification times.
-    Path("/var/lib/neroli/0").mkdir(0o700 if arguments.control else 0, parents=True)
+    service_directory = Path("/var/lib/neroli/0")
+    (service_directory / "positions").mkdir(parents=True)
+    (service_directory / "identity").write_text("cluster 0000000000000001 node 0")
+    service_directory.chmod(0o700 if arguments.control else 0)
 
     # Only its capabilities let root search that directory.
     command = ["setpriv", "--bounding-set=-all", os.environ["NEROLI_BINARY"], "cluster", "up"]

@@ -9,6 +9,7 @@
 #include "cli/cluster_access.h"
 #include "cli/launch/cluster_setup.h"
 #include "cli/launch/service_nodes.h"
+#include "net/openssl_support.h"
 #include "storage/file_descriptor.h"
 
 namespace neroli::cli {
@@ -91,13 +92,21 @@ void require_no_other_data(const ManagedCluster& cluster, NodeLauncher& launcher
   }
 }
 
+void remove_job_markers(const ManagedCluster& cluster, std::span<const NodeId> node_ids) {
+  for (const NodeId node_id : node_ids) {
+    std::error_code error;
+    remove(cluster.directory / fmt::format("node-{}{}", node_id, kJobMarkerSuffix), error);
+  }
+}
+
 LaunchFailure format_outdated_store_failure(const ManagedCluster& cluster,
                                             std::span<const NodeId> node_ids) {
   return fmt::format(
       "node {} did not start: its job store may be outdated, because systemd or `neroli node` has "
-      "since run it with another data directory ({}/ID under systemd). If that directory has a "
-      "jobs.db, start the node that way, or exchange the directory with node-ID. If it has none, "
-      "or is obsolete or another cluster's, set \"has_started\": false in {} to ignore it",
+      "run it with another data directory ({}/ID under systemd). If that directory has a jobs.db, "
+      "start the node that way, or move node-ID away and move the directory in its place. If it "
+      "has none, or is copied already, obsolete or another cluster's, set \"has_started\": false "
+      "in {} to ignore it until it is used again",
       fmt::join(node_ids, ", "), kServiceStateDirectory,
       (cluster.directory / kLaunchSettingsFileName).string());
 }
@@ -113,6 +122,8 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
   StoreSurvey survey = launcher.survey_stores(stopped_ids);
   std::vector<LaunchFailure> failures = std::move(survey.failures);
   const auto start_nodes = [&](std::span<const NodeId> ids) {
+    // The operator has declared the other data obsolete.
+    if (cluster.settings.has_started == false) remove_job_markers(cluster, ids);
     std::ranges::move(launcher.start_nodes(ids), std::back_inserter(failures));
   };
   if (!cluster.settings.has_started && running_ids.empty() && survey.stored_ids.empty()) {
@@ -163,13 +174,19 @@ void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node
                            const std::filesystem::path& data_directory, bool has_jobs) {
   const std::filesystem::path path = config_file.parent_path() / fmt::format("node-{}", node_id);
   std::error_code error;
+  // Invalidates the service stamp, also if the job store is linked into another directory.
+  last_write_time(data_directory, std::chrono::file_clock::now(), error);
   if (equivalent(path, data_directory, error) ||
       !exists(config_file.parent_path() / kLaunchSettingsFileName, error)) {
     return;
   }
   // A service's copy of the directory is read-only, so an error is ignored.
-  const std::ofstream marker(
-      path.string().append(has_jobs ? kJobMarkerSuffix : kStartMarkerSuffix));
+  std::ofstream marker(path.string().append(has_jobs ? kJobMarkerSuffix : kStartMarkerSuffix));
+  if (!marker || !has_jobs) return;
+  // The random ID identifies this process's data directory, wherever that is moved or copied.
+  const std::string marker_id = generate_random_hex(16);
+  std::ofstream(data_directory / kJobMarkerCopyName) << marker_id;
+  marker << marker_id;
 }
 
 void check_remote_directory_change(const ManagedCluster& cluster,

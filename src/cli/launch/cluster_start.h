@@ -20,7 +20,8 @@ std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
 void record_running_nodes(const ManagedCluster& cluster);
 
 // Records in the directory of `config_file` that a node runs on data which `cluster up` would not
-// find. Does nothing if that is no cluster directory, or is not writable.
+// find. Skips that if it is no cluster directory, or is not writable. Always updates the
+// modification time of `data_directory`.
 void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
                            const std::filesystem::path& data_directory, bool has_jobs);
 

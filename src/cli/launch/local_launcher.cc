@@ -96,10 +96,12 @@ class LocalLauncher final : public NodeLauncher {
       }
     }
     std::ranges::move(wait_until_reachable(started_ids), std::back_inserter(failures));
+    write_service_stamps(started_ids);
     return failures;
   }
 
   std::vector<LaunchFailure> stop_nodes(std::span<const NodeId> node_ids) override {
+    write_service_stamps(node_ids);
     std::vector<NodeId> running_ids(node_ids.begin(), node_ids.end());
     for (const int signal_number : {SIGTERM, SIGKILL}) {
       // A concurrent `cluster up` can replace a node's process between two polls.
@@ -170,6 +172,16 @@ class LocalLauncher final : public NodeLauncher {
     pid_t process_id = 0;
     std::from_chars(text.begin(), text.end(), process_id);
     return process_id > 0 ? std::optional(process_id) : std::nullopt;
+  }
+
+  void write_service_stamps(std::span<const NodeId> node_ids) const {
+    for (const NodeId node_id : node_ids) {
+      std::error_code error;
+      if (std::filesystem::exists(fmt::format("{}/{}", kServiceStateDirectory, node_id), error) &&
+          find_process(node_id)) {
+        run_process({"/bin/sh", "-c", format_service_stamp_script(node_id, get_path(node_id, ""))});
+      }
+    }
   }
 
   // Returns false if the node is running already.

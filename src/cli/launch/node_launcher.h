@@ -38,7 +38,8 @@ class NodeLauncher {
   // Changes nothing. Throws InputError if it finds directories of another cluster, and no store.
   virtual StoreSurvey survey_stores(std::span<const NodeId> node_ids) = 0;
   // Returns those that have a data directory of the systemd unit and no job store, or have run with
-  // other data since their store's last write. Skips a host that fails; start_nodes then fails too.
+  // other data since they last used their store. Skips a host that fails; start_nodes then fails
+  // too.
   virtual std::vector<NodeId> find_service_nodes(std::span<const NodeId> node_ids) = 0;
   // Returns when each node answers HTTP requests or has failed. It need not be healthy yet.
   virtual std::vector<LaunchFailure> start_nodes(std::span<const NodeId> node_ids) = 0;

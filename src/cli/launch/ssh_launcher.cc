@@ -147,6 +147,12 @@ class SshLauncher final : public NodeLauncher {
       for (const RemoteNode& node : running_nodes) ids_by_directory[node.host].push_back(node.id);
       std::string script = fmt::format("cd -- {}; ", quote_for_shell(get_remote_directory()));
       for (const RemoteNode& node : running_nodes) {
+        // The `down` of a release before 0.4.1 writes no stamp.
+        script += fmt::format(
+            "if {}; then {}fi; ", format_process_test(node),
+            format_service_stamp_script(node.id, fmt::format("{}/node-{}", node.host, node.id)));
+      }
+      for (const RemoteNode& node : running_nodes) {
         // A concurrent stop can end the process, and so remove its /proc entry, after the test.
         script += fmt::format("if {0}; then (cd -- {1} && {2}) || if {0}; then exit 1; fi; fi; ",
                               format_process_test(node), quote_for_shell(node.host),
