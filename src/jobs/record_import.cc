@@ -48,14 +48,15 @@ Record merge_imported_record(const Record& imported, const Record& stored,
                       fields.solved_job_id().empty() ? "result" : "proven solution");
   }
   if (state <= stored->version.state) return nullptr;
-  // The search of this cluster's own submission can end, and be reported, at any time.
-  if (stored->version.state == RecordState::kSubmitted &&
-      stored->submitted_at_us != imported->submitted_at_us) {
-    if (state < RecordState::kComplete) return nullptr;
-    throw InputError(fmt::format(
-        "job {} was submitted again and is unfinished; wait for its result, or cancel it and "
-        "repeat the import",
-        format_job_id(imported->id)));
+  if (stored->version.state == RecordState::kSubmitted) {
+    // The job's search can end, and be reported, at any time.
+    if (state >= RecordState::kComplete) {
+      throw InputError(fmt::format(
+          "job {} is unfinished in this cluster; wait for its result, or cancel it and repeat the "
+          "import",
+          format_job_id(imported->id)));
+    }
+    if (stored->submitted_at_us != imported->submitted_at_us) return nullptr;
   }
   if (state == RecordState::kComplete &&
       get_version(stored_solution).state == RecordState::kComplete) {

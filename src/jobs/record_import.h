@@ -8,7 +8,7 @@ namespace neroli {
 // and `stored_solution` are this cluster's record and solution record of the job, or null.
 // A stored job keeps its submission time, name, tag and priority, and its whole record if it is
 // complete, or unfinished and from another submission. No imported result is reusable. Throws
-// InputError if `imported` contradicts the job, or has a result that the job cannot take.
+// InputError if `imported` contradicts the job, or has a result for an unfinished job.
 Record merge_imported_record(const Record& imported, const Record& stored,
                              const Record& stored_solution);
 
