@@ -39,6 +39,15 @@ if the driver stalls or its disk hangs (`faults_stop-during-*`).
 | eb0db73 | Faults with odd seeds, without a bound on expansions | The faults are justified, and the bound is back. |
 | c22e4a7 | Scripted tests for seven planted bugs | Justified: [the seeds do not reach them](checking-catch-up.md), and a test must still fail. |
 
+## Excuses that were too wide
+
+A reviewing model found both. `faults_scenarios` fails without either fix.
+
+| check | cause | fix |
+| --- | --- | --- |
+| A missing recovery failed a scenario only if it occurred in two runs. | The absence of recovery messages counted as a missed fault. | The job's `submitted_at` plus `elapsed_seconds` must precede the first fault, or in `kill-second-search` the loss of the driver. |
+| `wipe-periodically` would have passed with a job that never ends, or is lost after its timeout. | A timeout skipped the final reads, and their absence was excused. | The wipes stop, and the final reads follow within 600 s. |
+
 ## Remaining gaps
 
 - The probe `engine.checkpoint_failed` went with the code that noticed a failed copy.

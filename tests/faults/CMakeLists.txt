@@ -1,4 +1,5 @@
 neroli_add_python_test(faults_checker checker_test.py)
+neroli_add_python_test(faults_scenarios scenarios_test.py)
 neroli_add_python_test(
   faults_random run_faults.py random --seed 1 --nodes 5 --workload sliding-slide-30m --medium 0
   --small 5 --rounds 1 --fault-seconds 3.5 --timeout 60)
@@ -125,8 +126,9 @@ endforeach()
 # Its faults have a fixed interval, so the work between two of them depends on the idle cores.
 # Expected failure on slow cores: two wipes take both copies of a checkpoint.
 add_large_scenario(wipe-periodically sliding-step-2g positions --known-violation
-                   "starting at depth 0|were expanded again|did not end in time|no final reads")
-set_tests_properties(faults_large_wipe-periodically_positions PROPERTIES LABELS ci_wipes)
+                   "starting at depth 0|were expanded again|did not end in time")
+# The job has 600 s during the wipes, and another 600 s after them.
+set_tests_properties(faults_large_wipe-periodically_positions PROPERTIES LABELS ci_wipes TIMEOUT 1800)
 foreach(scenario IN ITEMS kill-in-turn wipe-in-turn)
   add_large_scenario(${scenario} sliding-step-2g auto --nodes 3 --memory 1024 --small 0)
   set_tests_properties(faults_large_${scenario}_auto PROPERTIES LABELS ci_wipes)

@@ -72,6 +72,7 @@ class LocalCluster:
         self.max_faulty_count = (node_count - 1) // 2
         self.peak_rss_bytes = 0
         self.max_stop_seconds = 0.0
+        self.fault_times: list[float] = []  # By the wall clock, as a job's submitted_at is.
         self._binary = binary
         self._disk_library = binary.resolve().parent / "tests/faults/libblocking_disk.so"
         self._directory = directory
@@ -374,4 +375,5 @@ class LocalCluster:
         self._record_fault(signal.Signals(signal_number).name, node_ids)
 
     def _record_fault(self, action: str, node_ids: list[int]) -> None:
+        self.fault_times.append(time.time())
         self._history.append_record("fault", time=get_time(), action=action, node_ids=node_ids)

@@ -124,11 +124,14 @@ def run_scenario(arguments: argparse.Namespace, cluster: LocalCluster) -> None:
             if arguments.max_repeated_share is not None:
                 large.check_repeated_work(arguments.max_repeated_share)
     except ScenarioError as error:
-        if not isinstance(error, MissedFaultError) or arguments.runs <= 1:
+        if isinstance(error, MissedFaultError) and arguments.runs > 1:
+            print(f"missed fault: {error}")
+            history.append_record("missed_fault")
+        else:
             cluster.report_violation(Promise.LIVENESS, str(error))
-            return
-        print(f"missed fault: {error}")
-        history.append_record("missed_fault")
+            # After a known violation, every job must still end once the faults have stopped.
+            if not (arguments.known_violation and arguments.known_violation.search(str(error))):
+                return
     finally:
         load.stop_clients()
     cluster.wait_until_healthy(cluster.get_running_ids())

@@ -6,6 +6,7 @@ import random
 import signal
 import time
 from collections.abc import Callable
+from datetime import datetime
 
 from history import Record, get_time
 from load import ENDED_STATES, Load
@@ -20,7 +21,7 @@ class ScenarioError(Exception):
 
 
 class MissedFaultError(ScenarioError):
-    """The job was complete before a fault could affect it, so the run has tested no recovery."""
+    """The search is known to have ended before a fault of the scenario was injected."""
 
 
 class LargeJob:
@@ -101,13 +102,16 @@ class LargeJob:
         node_ids.sort(key=lambda node_id: node_id not in role_ids)
         return node_ids[: self.cluster.max_faulty_count]
 
-    def require_recovery(self, minimum: int = 1) -> None:
-        """Waits for the job's end, and raises ScenarioError if it counts too few recoveries."""
+    def require_recovery(self, minimum: int = 1, fault_index: int = 0) -> None:
+        """Waits for the job's end, and raises ScenarioError if it counts too few recoveries.
+
+        That is a MissedFaultError only if the search ended before cluster.fault_times[fault_index].
+        """
         self.wait_for_end()
         recoveries = self.job.get("statistics", {}).get("recoveries", 0)
         if recoveries < minimum:
-            pattern = f"job {self.job['id']}: .*(attempt ended|resuming at|starting at depth 0)"
-            is_missed = self.job["state"] == "complete" and not self.cluster.find_log_lines(pattern)
+            fault_time = self.cluster.fault_times[fault_index]
+            is_missed = self.job["state"] == "complete" and self.get_search_end_time() < fault_time
             error_type = MissedFaultError if is_missed else ScenarioError
             raise error_type(f"the job is {self.job['state']} with {recoveries=}, {minimum=}")
 
@@ -127,6 +131,11 @@ class LargeJob:
         if (share := self.get_repeated_share()) > max_repeated_share:
             message = f"{share:.1%} of the positions were expanded again, {max_repeated_share=}"
             self.cluster.report_violation(Promise.RESUMPTION, message)
+
+    def get_search_end_time(self) -> float:
+        """Returns the Unix time at which the driver ended the search of the complete job."""
+        submission_time = datetime.fromisoformat(self.job["submitted_at"]).timestamp()
+        return submission_time + self.job["statistics"]["elapsed_seconds"]
 
     def get_repeated_share(self) -> float:
         expanded_count = self.job["statistics"]["positions_expanded"]
@@ -448,8 +457,10 @@ def interrupt_second_search(large: LargeJob) -> None:
     large.destroy_nodes(node_ids)
     half_count = large.expected["reachable_positions"] / 2
     large.wait_for_progress("unfinished_distance_histogram", half_count)
+    # The first loss needs no recovery if the search was too narrow to include that node.
+    fault_index = len(large.cluster.fault_times)
     large.destroy_nodes([large.get_role_id("driver")])
-    large.require_recovery()
+    large.require_recovery(fault_index=fault_index)
 
 
 def hang_disk_until_end(large: LargeJob, role: str) -> None:
