@@ -45,7 +45,7 @@ A reviewing model found both. `faults_scenarios` fails without either fix.
 
 | check | cause | fix |
 | --- | --- | --- |
-| A missing recovery failed a scenario only if it occurred in two runs. | The absence of recovery messages counted as a missed fault. | The job's `submitted_at` plus `elapsed_seconds` must precede the first fault, or in `kill-second-search` the loss of the driver. |
+| A missing recovery failed a scenario only if it occurred in two runs. | The absence of recovery messages counted as a missed fault. | The job's `submitted_at` plus `elapsed_seconds` must precede the first fault, or in `kill-second-search` the loss of the driver. `lose-worker` avoids a retired node, whose loss needs no recovery. |
 | `wipe-periodically` would have passed with a job that never ends, or is lost after its timeout. | A timeout skipped the final reads, and their absence was excused. | The wipes stop, and the final reads follow within 600 s. |
 
 ## Remaining gaps

@@ -148,7 +148,13 @@ class LargeJob:
 
 def lose_node(large: LargeJob, role: str) -> None:
     large.wait_for_progress("depth", large.widest_depth)
-    large.destroy_nodes([large.get_role_id(role)])
+    # On busy cores, a worker can have been retired. Its loss would need no recovery.
+    for _ in large.cluster.node_ids:
+        node_id = large.get_role_id(role)
+        pattern = f"job {large.job['id']}: node {node_id} .*leaves the search"
+        if role != "worker" or not large.cluster.find_log_lines(pattern):
+            break
+    large.destroy_nodes([node_id])
     large.require_recovery()
     # The lost node's share of the work, and three depths that were in progress.
     histogram = large.expected["depth_histogram"]
