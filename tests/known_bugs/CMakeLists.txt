@@ -39,3 +39,5 @@ add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 
 add_known_bug(unlinked_database deterministic "status=404" unlinked_database.py)
+add_known_bug(long_solution_reply timing "insufficient_memory" long_solution_reply.py)
+add_known_bug(early_restart timing "starting at depth 0" early_restart.py)
