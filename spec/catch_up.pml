@@ -19,6 +19,8 @@
  *   WIPES         A node restarts with an empty store.
  *   SALVAGES      A node sets its store aside, and salvages the record or not.
  *   TOTAL_DAMAGE  All nodes do so at once. If none salvages the record, none may become ready.
+ *   RESTORED_STORE  Only the unmarked store of node 0 has the reported record. That node is live,
+ *                 but it can miss any survey, as it does while it loads its store.
  *   COPIED_DISKS  A node restarts with an earlier copy of its files, and clears its mark.
  *   OUTRANKED_DISKS  A node restarts with an earlier, marked store, and the others know a later
  *                 boot record of it.
@@ -36,14 +38,20 @@
 #define INITIAL_NODES ALL_NODES
 #endif
 
+#ifdef RESTORED_STORE
+#define RESTORED_NODES 1
+#else
+#define RESTORED_NODES 0
+#endif
+
 /* The stores. */
-byte job_holders;
-byte boot_record_holders = INITIAL_NODES;
-byte marked_nodes = INITIAL_NODES;
+byte job_holders = RESTORED_NODES;
+byte boot_record_holders = INITIAL_NODES & ~RESTORED_NODES;
+byte marked_nodes = INITIAL_NODES & ~RESTORED_NODES;
 byte outranked_nodes;
 byte set_aside_nodes; /* They keep a damaged store beside the current one. */
 
-byte ready_nodes = INITIAL_NODES;
+byte ready_nodes = (RESTORED_NODES -> 0 : INITIAL_NODES);
 byte absent_nodes;
 
 /* Ghost variables. */
@@ -51,7 +59,7 @@ byte damaged_nodes; /* They have lost data, and have not caught up since. */
 byte once_marked_nodes = INITIAL_NODES;
 byte joined_nodes = INITIAL_NODES; /* They have been ready with their current store. */
 bool is_offered;
-bool is_reported;
+bool is_reported = RESTORED_NODES != 0;
 
 typedef CatchUp {
   byte owner; /* A set of one node; empty if no catch-up is in progress. */
@@ -200,6 +208,10 @@ inline finish_catch_up(catch_up) {
 #endif
   WHEN(catch_up.has_job, ADD(job_holders, catch_up.owner));
   WHEN(catch_up.has_boot_record, ADD(boot_record_holders, catch_up.owner));
+#if defined(RESTORED_STORE) && !defined(OMIT_WAIT_FOR_LIVE_NODES)
+  /* To stores without a job, a live node that has not shown a store without one is not absent. */
+  WHEN(!(job_holders & catch_up.owner), catch_up.waits_for_silent_nodes = false);
+#endif
   if
   :: catch_up.offers_boot_record &&
      (HAS_READY_QUORUM(catch_up) || (HAS_ALL_NODES(catch_up) && !HAS_LOST_ALL_STORES(catch_up)) ||
@@ -287,7 +299,8 @@ inline drop_corrupt_record() {
 /* Once a majority has founded the cluster, the other nodes count as lost disks. */
 #define UNDAMAGED_NODES \
   (~damaged_nodes & (SIZE(once_marked_nodes) < MAJORITY -> ALL_NODES : once_marked_nodes))
-#define MUST_RECOVER (node_set == ALL_NODES || SIZE(node_set & UNDAMAGED_NODES) >= MAJORITY)
+#define MUST_RECOVER \
+  (node_set == ALL_NODES || (!RESTORED_NODES && SIZE(node_set & UNDAMAGED_NODES) >= MAJORITY))
 
 /* The faults end, and the nodes outside node_set never return. Founding takes the most rounds. */
 inline check_recovery() {
