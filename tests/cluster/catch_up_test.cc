@@ -37,6 +37,22 @@ class CatchUpTest : public testing::Test {
 
   ReplicaState read_state(NodeId node) { return load_store(cluster_.get_store(node), 3).state; }
 
+  // Starts all nodes, node 0 on an unmarked copy of its store, whose load takes 30 s.
+  void expect_wait_for_restored_store(const std::string& job_id) {
+    cluster_.get_store(0).write_replica_state("");
+    // Only an operation after the start can be suspended, so the first load fails.
+    cluster_.get_store(0).set_unreadable(true);
+    start_nodes({0, 1, 2});
+    cluster_.simulator.run_for(500ms);
+    cluster_.set_store_hung(0, true);
+    cluster_.get_store(0).set_unreadable(false);
+    EXPECT_FALSE(wait_for_health(1, 30s));
+    EXPECT_EQ(get_error(cluster_.get_job(2, job_id)), ServiceErrorCode::kUnavailable);
+    cluster_.set_store_hung(0, false);
+    cluster_.wait_until_healthy();
+    EXPECT_EQ(cluster_.count_holders(job_id, RecordState::kComplete), 3);
+  }
+
   // Pauses node 1, and restarts the others with the boot record of a process that has replaced it.
   void supersede_paused_node_1() {
     cluster_.simulator.pause_node(1);
@@ -138,6 +154,7 @@ TEST_F(CatchUpTest, OldStoreLosesItsMarkIfAnotherNodeKnowsALaterBootOfIt) {
 
 // All nodes are live, but node 0, which holds the job, cannot be a source.
 TEST_F(CatchUpTest, OldStoreLosesItsMarkBesideALiveNodeWhoseStoreHangs) {
+  cluster_.solve_job(2, "earlier");  // Stores without a job wait for node 0 in any case.
   const MemoryRecordStore old_store = cluster_.get_store(1);
   cluster_.simulator.restart_node(1);
   cluster_.wait_until_healthy();
@@ -249,6 +266,49 @@ TEST_F(CatchUpTest, NewClusterStartsWithASilentMinority) {
   start_nodes({2});
   cluster_.wait_until_healthy();
   EXPECT_EQ(cluster_.get_stored_state(2, id), RecordState::kComplete);
+}
+
+TEST_F(CatchUpTest, EmptyStoresWaitForALiveNodeThatLoadsItsStore) {
+  const std::string id = solve_without_node_2_and_stop();
+  for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
+  expect_wait_for_restored_store(id);
+}
+
+// Nodes 1 and 2 have founded a new cluster before the restore.
+TEST_F(CatchUpTest, MarkedStoresWithoutJobsWaitForALiveNodeThatLoadsItsStore) {
+  const MemoryRecordStore store_without_jobs = cluster_.get_store(1);
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(1) = store_without_jobs;
+  expect_wait_for_restored_store(id);
+}
+
+TEST_F(CatchUpTest, NewClusterStartsOnceANodeWithAnUnreadableStoreStops) {
+  stop_all_nodes();
+  for (const NodeId node : {0, 1, 2}) cluster_.get_store(node) = {};
+  cluster_.get_store(0).set_unreadable(true);
+  start_nodes({0, 1, 2});
+  EXPECT_FALSE(wait_for_health(1, 30s));
+  cluster_.simulator.crash_node(0);
+  cluster_.wait_until_healthy();
+}
+
+TEST_F(CatchUpTest, NewClusterStartsBesideAnEmptyStoreThatFailsWrites) {
+  stop_all_nodes();
+  for (const NodeId node : {0, 1, 2}) cluster_.get_store(node) = {};
+  cluster_.get_store(0).set_faulty(true);
+  start_nodes({0, 1, 2});
+  EXPECT_TRUE(wait_for_health(1, 30s));
+}
+
+TEST_F(CatchUpTest, MajorityRestartsBesideAHungStoreWithOrWithoutJobs) {
+  for (const bool has_jobs : {false, true}) {
+    if (has_jobs) cluster_.solve_job(0, "small");
+    cluster_.set_store_hung(0, true);
+    cluster_.simulator.restart_node(1);
+    EXPECT_TRUE(wait_for_health(1, 30s)) << "has_jobs=" << has_jobs;
+    cluster_.set_store_hung(0, false);
+    cluster_.wait_until_healthy();
+  }
 }
 
 TEST_F(CatchUpTest, ClusterWithoutJobsIsNotFoundedAgain) {

@@ -126,7 +126,11 @@ void RecordServer::answer_request(wire::RecordRequest request,
   Replica& replica = context_.replica;
   // A node with a hung or damaged store still receives offers: they stop the searches that it no
   // longer drives.
-  if (!(request.has_offer() ? replica.has_index() : replica.is_readable())) return reply({});
+  const bool can_answer = request.has_offer() ? replica.has_index() : replica.is_readable();
+  // A hung store still shows that it has no job, because a cluster without jobs would wait for it.
+  const bool is_empty_summary =
+      request.has_summary() && replica.is_loaded() && replica.get_index().get_record_count() == 0;
+  if (!can_answer && !is_empty_summary) return reply({});
   // A slow store would otherwise queue without a bound. The sender offers again if it needs this
   // node, and anti-entropy fetches the rest.
   if (!request.offer().records().empty() && replica.is_write_queue_full()) return reply({});

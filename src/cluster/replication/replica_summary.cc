@@ -28,7 +28,8 @@ void merge_next_group(const std::shared_ptr<ReplicaMerge>& merge) {
   const RecordContext& context = merge->context;
   const auto& [root_digest, members] = *merge->pending_by_digest.begin();
   const auto self = members.find(context.environment.node_id);
-  if (root_digest == context.replica.get_index().get_root_digest() ||
+  if (root_digest == kEmptyRootDigest ||
+      root_digest == context.replica.get_index().get_root_digest() ||
       (self != members.end() && self->second.boot_id == context.replica.get_boot_id())) {
     return finish_group(true);
   }

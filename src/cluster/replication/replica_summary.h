@@ -9,6 +9,9 @@
 
 namespace neroli {
 
+// The root digest of a replica without job records.
+inline constexpr std::uint64_t kEmptyRootDigest = 0;
+
 // What a replica has reported about itself.
 struct ReplicaSummary {
   BootId boot_id = 0;  // Of the replica.

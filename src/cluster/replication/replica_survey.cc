@@ -1,5 +1,7 @@
 #include "cluster/replication/replica_survey.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -43,6 +45,10 @@ void ReplicaSurvey::start_first_round(bool is_repetition) {
                     .timeout = kSurveyRoundTimeout,
                     .is_sufficient = is_sufficient},
                    [this, is_repetition](SummaryResult result) {
+                     ids_without_jobs_.clear();
+                     for (const auto& [node, summary] : result.summaries) {
+                       if (summary.root_digest == kEmptyRootDigest) ids_without_jobs_.insert(node);
+                     }
                      std::erase_if(result.summaries,
                                    [](const auto& entry) { return !entry.second.is_countable; });
                      const bool is_relayed = is_relay_needed(result);
@@ -98,8 +104,27 @@ void ReplicaSurvey::start_second_round(SummaryResult first_round, bool is_relaye
         // A replica that has answered only the first round was neither merged nor a relay target.
         const bool is_complete = result.summaries.size() == first_summaries.size();
         if (!is_complete) record_probe("survey_source_dropped");
-        finish_survey(result, is_relayed && is_complete);
+        finish_survey(result,
+                      is_relayed && is_complete && !must_wait_for_live_nodes(result.summaries));
       });
+}
+
+// If no store of `summaries` has a job, all jobs can be in a restored store that a live node still
+// opens, loads or salvages. That node is not absent. Logs each change of the awaited nodes.
+bool ReplicaSurvey::must_wait_for_live_nodes(const ReplicaSummaries& summaries) {
+  const auto has_jobs = [](const auto& entry) {
+    return entry.second.root_digest != kEmptyRootDigest;
+  };
+  if (std::ranges::any_of(summaries, has_jobs)) return false;
+  std::vector<NodeId> awaited_ids = membership_.list_nodes(NodeState::kLive);
+  std::erase_if(awaited_ids, [this](NodeId node) { return ids_without_jobs_.contains(node); });
+  if (std::exchange(logged_awaited_ids_, awaited_ids) != awaited_ids && !awaited_ids.empty()) {
+    spdlog::warn(
+        "no readable job store has a job, so the cluster waits until node {} has loaded its store "
+        "or is stopped",
+        fmt::join(awaited_ids, ", "));
+  }
+  return !awaited_ids.empty();
 }
 
 void ReplicaSurvey::finish_survey(const SummaryResult& result, bool has_tried_absent_nodes) {

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,12 +44,15 @@ class ReplicaSurvey {
   [[nodiscard]] bool has_ready_quorum(const ReplicaSummaries& summaries) const;
   [[nodiscard]] bool is_relay_needed(const SummaryResult& first_round) const;
   void start_second_round(SummaryResult first_round, bool is_relayed);
+  bool must_wait_for_live_nodes(const ReplicaSummaries& summaries);
   void finish_survey(const SummaryResult& result, bool has_tried_absent_nodes);
 
   RecordContext context_;
   const Membership& membership_;
   std::vector<Request> active_requests_;  // Of the survey in progress.
   std::vector<Request> waiting_requests_;
+  std::set<NodeId> ids_without_jobs_;  // By the latest first round, whether countable or not.
+  std::vector<NodeId> logged_awaited_ids_;
 };
 
 }  // namespace neroli
