@@ -37,7 +37,14 @@ class WorkerService final : public MemberService, private MemberHost {
 
   // A worker has no records, so it asks a node, and a later call returns the answer.
   bool is_job_ended(const std::string& job_id) override {
-    if (job_end_times_.contains(job_id)) return true;
+    // A restore can make an ended job unfinished. It stops all nodes, which changes the ballot.
+    if (std::exchange(ballot_, membership_.get_ballot()) != membership_.get_ballot())
+      job_end_times_.clear();
+    const auto entry = job_end_times_.find(job_id);
+    if (entry != job_end_times_.end() &&
+        environment_.clock->get_time() - entry->second <= kEndedJobLifetime) {
+      return true;
+    }
     if (queried_ids_.empty()) {
       const std::size_t machines_per_node =
           environment_.roster->get_size() / environment_.get_node_count();
@@ -61,8 +68,8 @@ class WorkerService final : public MemberService, private MemberHost {
                                {node_ids[environment_.generate_random() % node_ids.size()]},
                                request.SerializeAsString(),
                                kEndedJobQueryTimeout},
-                              [this, now](const GatherReplies& replies) {
-                                if (replies.empty()) return;
+                              [this, now, ballot = ballot_](const GatherReplies& replies) {
+                                if (replies.empty() || ballot != ballot_) return;
                                 const auto ended =
                                     parse_message<wire::JobIds>(replies.begin()->second.payload);
                                 for (const std::string& id : ended.ids()) job_end_times_[id] = now;
@@ -75,6 +82,7 @@ class WorkerService final : public MemberService, private MemberHost {
   Membership membership_;
   std::set<std::string> queried_ids_;
   std::map<std::string, TimePoint> job_end_times_;
+  Ballot ballot_;  // Of the coordinator under which job_end_times_ was filled.
   std::unique_ptr<Timer> query_timer_;
   std::unique_ptr<MemberService> members_;
 };
