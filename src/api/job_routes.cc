@@ -11,6 +11,7 @@
 #include "api/job_json.h"
 #include "api/request_parser.h"
 #include "design/forecast/placement_count.h"
+#include "jobs/job_record.h"
 #include "jobs/record_validation.h"
 #include "puzzle/result_json.h"
 #include "render/svg.h"
@@ -168,8 +169,21 @@ void serve_boards(const ApiCallPointer& call,
       });
 }
 
-void log_cancellation(const std::string& job_id, const HttpRequest& request) {
-  spdlog::info("job {} is cancelled with the token {:?}", job_id, request.client_name);
+// Also logs the request itself, because one that fails can still take effect.
+void cancel_and_log_jobs(const ApiCallPointer& call, const std::vector<std::string>& job_ids,
+                         const std::function<void()>& on_success) {
+  using JobIds = std::vector<std::string>;
+  const std::string& token_name = call->request->client_name;
+  for (const std::string& job_id : job_ids) {
+    if (!parse_job_id(job_id)) continue;
+    spdlog::info("cancellation of job {} is requested with the token {:?}", job_id, token_name);
+  }
+  const auto log_cancellations = [=](const JobIds& cancelled_ids) {
+    for (const std::string& job_id : cancelled_ids)
+      spdlog::info("job {} is cancelled with the token {:?}", job_id, token_name);
+    on_success();
+  };
+  call->service.cancel_jobs(job_ids, require_value<JobIds>(call, log_cancellations));
 }
 
 std::vector<std::string> parse_id_list(const HttpRequest& request) {
@@ -238,12 +252,11 @@ void serve_job(const ApiCallPointer& call) {
 
 void serve_job_cancellation(const ApiCallPointer& call) {
   reserve_memory(call, estimate_job_bytes(*call, call->job_id), [](const ApiCallPointer& admitted) {
-    admitted->service.cancel_job(
-        admitted->job_id,
-        bind_response<Job>(admitted, [request = admitted->request](const Job& job) {
-          if (job.state == JobState::kCancelled) log_cancellation(job.id, *request);
-          return create_job_response(job);
-        }));
+    // cancel_job returns the ended job, but not whether this request has ended it.
+    cancel_and_log_jobs(admitted, {admitted->job_id}, [admitted] {
+      admitted->service.cancel_job(admitted->job_id,
+                                   bind_response<Job>(admitted, create_job_response));
+    });
   });
 }
 
@@ -301,12 +314,7 @@ void serve_batch_read(const ApiCallPointer& call) {
 void serve_batch_cancellation(const ApiCallPointer& call) {
   using JobIds = std::vector<std::string>;
   const auto cancel_entries = [call](const std::vector<BatchReplyEntry>& entries) {
-    call->service.cancel_jobs(list_job_ids(entries),
-                              require_value<JobIds>(call, [=](const JobIds& cancelled_ids) {
-                                for (const std::string& job_id : cancelled_ids)
-                                  log_cancellation(job_id, *call->request);
-                                read_batch(call, entries, {});
-                              }));
+    cancel_and_log_jobs(call, list_job_ids(entries), [=] { read_batch(call, entries, {}); });
   };
   parse_body(call, parse_id_list, [=](const JobIds& prefixes) {
     resolve_batch(call->service, prefixes, cancel_entries);

@@ -1,5 +1,7 @@
 """`neroli cluster` and the client commands against local node processes."""
 
+import contextlib
+import http.client
 import os
 import signal
 import socket
@@ -94,6 +96,28 @@ class RunningClusterTest(CommandTest):
         self.assertEqual(self.get_job(other_ids[0][:11])["id"], other_ids[0])
         logs = "".join(path.read_text() for path in self.directory.glob("main/*.log"))
         self.assertIn(f'job {other_ids[0]} is cancelled with the token "main"', logs)
+
+    def test_log_has_failed_cancellations_and_only_the_effective_token(self):
+        def request_cancellation(job_id):
+            config = tomllib.loads((self.directory / "main/cluster.toml").read_text())
+            address = config["nodes"][0]["http_address"]
+            with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+                headers = {"Authorization": f"Bearer {token}"}
+                connection.request("POST", f"/v1/jobs/{job_id}/cancel", headers=headers)
+                return connection.getresponse().status
+
+        token = self.run_cluster("add-token", "other").stdout.strip()
+        log_path = self.directory / "main/node-0.log"
+        ended_id = self.submit_puzzle(LARGE_PUZZLE)
+        self.run_neroli("cancel", ended_id)
+        wait_until(lambda: request_cancellation(ended_id) == 200, "node 0 has answered")
+        self.assertNotIn('is cancelled with the token "other"', log_path.read_text())
+
+        job_id = self.submit_puzzle(LARGE_PUZZLE)
+        for process_id in self.read_process_ids()[1:]:
+            os.kill(process_id, signal.SIGKILL)
+        self.assertEqual(request_cancellation(job_id), 503)
+        self.assertIn(f'job {job_id} is requested with the token "other"', log_path.read_text())
 
     def test_stored_result_is_announced_unless_forced(self):
         solve = ("solve", PARKING, "--config", "main/cluster.toml")
