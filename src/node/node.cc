@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/asio/io_context.hpp>
 
 #include "cluster/worker_service.h"
 #include "engine/resources/memory_plan.h"
@@ -19,6 +20,9 @@ namespace {
 
 // With less memory per worker, the allocator's overhead of about 10 MiB per thread does not fit.
 constexpr std::uint64_t kMinFastAllocatorBytes = std::uint64_t{64} << 20;
+// A node whose store takes longer to open starts its protocols meanwhile: empty nodes would take a
+// silent one for absent, and found a cluster. One whose store fails at once never joins.
+constexpr Duration kMaxBlockingOpenDuration = std::chrono::milliseconds(500);
 
 std::mt19937_64 create_random_generator() {
   const std::string entropy = generate_random_hex(32);
@@ -52,7 +56,8 @@ TcpNetworkOptions create_network_options(const NodeOptions& node_options,
 }  // namespace
 
 Node::Node(boost::asio::io_context& io_context, NodeOptions options)
-    : options_(resolve_node_options(std::move(options))),
+    : io_context_(io_context),
+      options_(resolve_node_options(std::move(options))),
       data_directory_(options_.data_directory, options_.config.cluster_id,
                       options_.worker_address ? std::nullopt : std::optional(options_.node_id)),
       random_generator_(create_random_generator()),
@@ -76,9 +81,7 @@ Node::Node(boost::asio::io_context& io_context, NodeOptions options)
   if (options_.worker_address) {
     environment_.worker_address = format_network_address(*options_.worker_address);
   } else {
-    record_store_ = open_sqlite_record_store(
-        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); },
-        options_.on_first_record);
+    open_record_store();
   }
 
   environment_.node_id = options_.node_id;
@@ -115,6 +118,19 @@ Node::~Node() {
   }
 }
 
+void Node::open_record_store() {
+  const auto task = std::make_shared<std::packaged_task<void()>>([this] {
+    request_low_thread_latency();  // The other threads inherit this from the event thread.
+    record_store_.set_store(open_sqlite_record_store(
+        data_directory_.get_record_store_path(), [this] { data_directory_.restore_directory(); },
+        options_.on_first_record));
+  });
+  store_open_result_ = task->get_future();
+  record_executor_.submit_work([task] { (*task)(); }, nullptr);
+  if (store_open_result_.wait_for(kMaxBlockingOpenDuration) == std::future_status::ready)
+    store_open_result_.get();
+}
+
 void Node::hand_over_searches(std::function<void()> completion) {
   worker_service_ ? worker_service_->hand_over_searches(std::move(completion))
                   : job_service_->hand_over_searches(std::move(completion));
@@ -141,11 +157,16 @@ void Node::start_protocols() {
     // No process could resume from the snapshots, and each holds its runs until it is written.
     if (options_.is_temporary && options_.config.nodes.size() == 1)
       tuning.solo_snapshot_interval = Duration::max();
-    job_service_ = create_job_service(environment_, *record_store_, [tuning](auto&... arguments) {
+    job_service_ = create_job_service(environment_, record_store_, [tuning](auto&... arguments) {
       return create_search_service(arguments..., tuning);
     });
   }
   memory_monitor_ = std::make_unique<MemoryMonitor>(environment_, compute_executor_);
+  if (!store_open_result_.valid()) return;
+  while (store_open_result_.wait_for(Duration::zero()) != std::future_status::ready) {
+    if (io_context_.run_one() == 0) break;
+  }
+  store_open_result_.get();
 }
 
 }  // namespace neroli

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <future>
 #include <memory>
 #include <random>
 
 #include "cluster/job_service.h"
 #include "net/tcp_network.h"
 #include "node/data_directory.h"
+#include "node/deferred_record_store.h"
 #include "node/memory_monitor.h"
 #include "node/node_options.h"
 #include "node/thread_pool.h"
@@ -24,8 +26,11 @@ class Node {
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
 
-  // Call this once, on the event thread, before get_job_service.
+  // Call this once, on the event thread, before get_job_service. If the job store is still being
+  // opened, it runs the event loop until that has ended, and throws like the constructor.
   void start_protocols();
+  // True if start_protocols has yet to wait for the job store.
+  [[nodiscard]] bool is_opening_store() const { return store_open_result_.valid(); }
 
   // See MemberService::hand_over_searches.
   void hand_over_searches(std::function<void()> completion);
@@ -47,6 +52,9 @@ class Node {
   }
 
  private:
+  void open_record_store();
+
+  boost::asio::io_context& io_context_;
   NodeOptions options_;
   DataDirectory data_directory_;
   std::mt19937_64 random_generator_;
@@ -56,7 +64,8 @@ class Node {
   std::unique_ptr<Clock> clock_;
   std::unique_ptr<TcpNetwork> network_;
   std::unique_ptr<FileSystem> file_system_;
-  std::unique_ptr<RecordStore> record_store_;
+  DeferredRecordStore record_store_;
+  std::future<void> store_open_result_;  // Valid until the result has been read.
   ThreadPool compute_executor_;
   ThreadPool file_executor_;
   ThreadPool record_executor_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <optional>
 
 #include "api/request_parser.h"
 #include "api/router.h"
@@ -56,6 +57,18 @@ void handle_each_signal(boost::asio::signal_set& signals, const std::function<vo
     handle_each_signal(signals, handler);
   });
 }
+
+// Receives SIGHUP, which is blocked before and after the lifetime of this object.
+struct ReloadSignal {
+  explicit ReloadSignal(boost::asio::io_context& io_context) : signals(io_context, SIGHUP) {
+    set_reload_signal_blocked(false);
+  }
+  ~ReloadSignal() { set_reload_signal_blocked(true); }
+  ReloadSignal(const ReloadSignal&) = delete;
+  ReloadSignal& operator=(const ReloadSignal&) = delete;
+
+  boost::asio::signal_set signals;
+};
 
 // Stops the event loop at SIGINT, at a second signal, or once SIGTERM's handover has ended.
 class StopSignals {
@@ -162,7 +175,7 @@ struct NodeServer::Parts final : RouterHost {
 
   boost::asio::io_context io_context{1};
   // Precedes `node`, so that SIGHUP does not end a process that is still opening its store.
-  boost::asio::signal_set reload_signal{io_context, SIGHUP};
+  ReloadSignal reload_signal{io_context};
   Node node;
   std::unique_ptr<HttpServer> http_server;
   ThreadPool api_executor;
@@ -180,13 +193,16 @@ NodeServer::NodeServer(NodeOptions options) : parts_(std::make_unique<Parts>(std
 NodeServer::~NodeServer() = default;
 
 void NodeServer::run_in_foreground() {
-  StopSignals stop_signals(parts_->io_context, parts_->node);
-  request_low_thread_latency();
   Node& node = parts_->node;
+  // An open of the store cannot be interrupted, so SIGTERM and SIGINT end the process meanwhile.
+  std::optional<StopSignals> stop_signals;
+  if (!node.is_opening_store()) stop_signals.emplace(parts_->io_context, node);
+  request_low_thread_latency();
   parts_->api_executor.start_first_thread();
   parts_->bulk_executor.start_first_thread();
   node.start_protocols();
-  handle_each_signal(parts_->reload_signal, [this] { parts_->reload_credentials(); });
+  if (!stop_signals) stop_signals.emplace(parts_->io_context, node);
+  handle_each_signal(parts_->reload_signal.signals, [this] { parts_->reload_credentials(); });
   parts_->router =
       create_router({*parts_, node.get_job_service(), node.get_clock(), parts_->api_executor,
                      parts_->bulk_executor, node.get_memory_accountant()});
@@ -199,10 +215,10 @@ void NodeServer::request_stop() { parts_->io_context.stop(); }
 
 void run_worker_in_foreground(NodeOptions options) {
   boost::asio::io_context io_context(1);
-  boost::asio::signal_set reload_signal(io_context, SIGHUP);
+  ReloadSignal reload_signal(io_context);
   Node node(io_context, std::move(options));
   StopSignals stop_signals(io_context, node);
-  handle_each_signal(reload_signal, [&node] {
+  handle_each_signal(reload_signal.signals, [&node] {
     reload_credential("secret",
                       [&node] { node.set_secret(read_peer_secret(node.get_options().config)); });
   });

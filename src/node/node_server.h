@@ -20,7 +20,8 @@ class NodeServer {
   NodeServer& operator=(const NodeServer&) = delete;
 
   // Runs the node on the calling thread until SIGTERM, SIGINT or request_stop. Call it once.
-  // SIGHUP reloads the tokens, the secret and the certificate.
+  // SIGHUP reloads the tokens, the secret and the certificate. Throws like the constructor if a
+  // slow open of the job store fails.
   void run_in_foreground();
 
   // Thread-safe; returns at once.

@@ -16,6 +16,9 @@ std::optional<std::uint64_t> get_address_space_limit();
 // Idempotent.
 void configure_process();
 
+// While SIGHUP is blocked in the calling thread, it stays pending and does not end the process.
+void set_reload_signal_blocked(bool is_blocked);
+
 // Trades speed for resident memory: unused parts of buffers get no huge pages, and freed buffers
 // return to the system at once. Call it after configure_process.
 void minimize_allocator_overhead();

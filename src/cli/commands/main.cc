@@ -3,6 +3,7 @@
 
 #include <cstdio>
 #include <exception>
+#include <string_view>
 
 #include "base/errors.h"
 #include "cli/commands/command_line.h"
@@ -12,6 +13,13 @@
 
 namespace neroli::cli {
 namespace {
+
+// SIGHUP would end a node or worker that has not installed its handler yet. glibc calls this
+// with the arguments of main, before the static initializers, which take milliseconds.
+[[gnu::constructor(101)]] void block_early_reload(int argument_count, char** arguments) {
+  const std::string_view command = argument_count > 1 ? arguments[1] : "";
+  if (command == "node" || command == "worker") set_reload_signal_blocked(true);
+}
 
 // Keeps sockets and files from taking the descriptor of a closed standard stream, which would then
 // write into them. Reads and writes of an O_PATH descriptor fail as those of a closed one do.

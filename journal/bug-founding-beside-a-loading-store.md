@@ -1,0 +1,13 @@
+# Empty nodes founded a cluster while a restored node loaded its store
+
+**Found by** a model that tested the operator's tools of the unreleased 0.4.1.
+
+**Symptom.** After the documented restore of one data directory with 600,000 jobs, `cluster up` exited with 0, all nodes were healthy, restored jobs got 404 and an export was empty. Replacing the restored node's disk 45 s later lost most jobs.
+
+**Cause.** A relay treated every node without a summary as absent. A node that loads or reloads its store has none. One that opens or salvages its store at a start did not even run its event loop. Marked stores without a job, which remain when empty nodes ran before the restore, had the same fault.
+
+**Fix.** While no store of a survey has a job, the relay counts only if every live node has shown a store without jobs (`must_wait_for_live_nodes`). A hung store without jobs still shows that. The record executor opens the store, and after 500 ms the node starts its protocols beside it; HTTP still starts after the open. `cluster up` is unchanged: a node that answers HTTP is live.
+
+**Cost.** A cluster without any job does not start beside a running node whose store cannot be loaded, until that node is stopped. After such a restore, requests get 503 until a majority has the jobs. A restored node that is down or cut off for 3 s remains absent.
+
+**Tests.** `RESTORED_STORE` in `spec/catch_up.pml`; `CatchUpTest.EmptyStoresWaitForALiveNodeThatLoadsItsStore` and the four tests after it; `test_node_is_live_while_it_opens_its_store` in `tests/cli/node_start_test.py`.

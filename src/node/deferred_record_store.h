@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "base/errors.h"
+#include "jobs/record_store.h"
+
+namespace neroli {
+
+// Forwards to a store that the record executor opens as its first task. Only that executor calls
+// these methods. They throw StorageError until set_store has run.
+class DeferredRecordStore final : public RecordStore {
+ public:
+  void set_store(std::unique_ptr<RecordStore> store) { store_ = std::move(store); }
+
+  void write_records(const std::vector<StoredRecord>& records) override {
+    get_store().write_records(records);
+  }
+  std::optional<StoredRecord> read_record(const JobId& id) override {
+    return get_store().read_record(id);
+  }
+  std::optional<StoredRecord> find_complete_record(std::uint64_t puzzle_hash) override {
+    return get_store().find_complete_record(puzzle_hash);
+  }
+  void scan_records(const std::function<void(StoredRecord)>& on_record) override {
+    get_store().scan_records(on_record);
+  }
+  void erase_record(const JobId& id) override { get_store().erase_record(id); }
+  std::optional<std::string> read_replica_state() override {
+    return get_store().read_replica_state();
+  }
+  void write_replica_state(const std::string& bytes) override {
+    get_store().write_replica_state(bytes);
+  }
+  void verify_files() override { get_store().verify_files(); }
+  void scrub_files() override { get_store().scrub_files(); }
+  void reopen_files() override { get_store().reopen_files(); }
+  void salvage_files() override { get_store().salvage_files(); }
+  bool has_set_aside_files() override { return get_store().has_set_aside_files(); }
+
+ private:
+  RecordStore& get_store() {
+    if (!store_) throw StorageError("the job store is not open");
+    return *store_;
+  }
+
+  std::unique_ptr<RecordStore> store_;
+};
+
+}  // namespace neroli
