@@ -292,8 +292,8 @@ paths:
       description: >-
         The body is at most 1,000 MiB, or 4 MiB without `Content-Length`. Importing a record twice
         changes nothing, no complete job changes, and new jobs reuse no imported result. If a
-        record is invalid, contradicts a stored job, or has the result of a job that was submitted
-        again and is unfinished, the status is 400 and none is imported.
+        record is invalid, contradicts a stored job, or has the result of an unfinished job,
+        the status is 400 and none is imported.
       requestBody:
         required: true
         content:

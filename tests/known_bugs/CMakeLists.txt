@@ -41,3 +41,4 @@ add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansi
 add_known_bug(unlinked_database deterministic "status=404" unlinked_database.py)
 add_known_bug(long_solution_reply timing "insufficient_memory" long_solution_reply.py)
 add_known_bug(early_restart timing "starting at depth 0" early_restart.py)
+add_known_bug(reload_during_exec timing "exit_status=-1" reload_during_exec.py)
