@@ -18,8 +18,8 @@ power loss can have damaged.
 - Each failed lookup counted. One damaged file can fail several lookups of an attempt, even if other entries answer them.
 - A wrong checksum also made its node a suspect, or made the driver resign. With corrupt reads on all nodes, the job then passed among them without end.
 
-**Cost.** A single node searches up to its goal four times before the job fails. [Sporadic corruption](bug-sporadic-corruption.md) can also fail
-its job, which completed before this fix.
+**Cost.** A single node searches up to its goal four times before the job fails. [Sporadic corruption](bug-sporadic-corruption.md) also failed
+its job, until a later fix.
 
 **Tests.** `RecoveryTest.JobFailsWhenTheOnlyNodeCannotReadItsTrace`, `JobFailsWhenNoSpilledRunIsReadable`, `JobFailsWhenEverySpilledRunIsCorrupt` and
 `FailureNamesTheReadErrorsOfTheOnlyLargeNode`. `JobSurvivesIfOnlyTheExistingFilesAreCorrupt` checks that damage which does not recur fails no job.

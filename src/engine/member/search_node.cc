@@ -413,11 +413,13 @@ void SearchNode::find_keys(const wire::SearchCall& call, const Reply& reply) {
         });
       },
       [answer, unreadable_entries, reply, log = job->log, counters = job->counters,
-       &clock = *environment_.clock, attempt_id = query.attempt_id()] {
+       run_store = resources_.run_store, &clock = *environment_.clock,
+       attempt_id = query.attempt_id()] {
         for (const EntryPointer& entry : *unreadable_entries) log->remove_damaged_entries(*entry);
         if (!answer->read_error().empty()) {
           counters->read_errors.record_recurring_error(
-              clock.get_time(), attempt_id, answer->read_error(), counters->storage_failures);
+              clock.get_time(), attempt_id, answer->read_error(),
+              run_store->get_verified_read_count(), counters->storage_failures);
         }
         reply(answer->SerializeAsString());
       });

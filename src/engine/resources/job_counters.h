@@ -35,19 +35,26 @@ class ReadErrors {
     has_resumed_ = false;
   }
   // For an error that recurs in each attempt while the disk is unreadable. Several such attempts
-  // without progress in between become a failure in `storage`.
+  // without progress in between become a failure in `storage`. It takes more of them while
+  // `verified_read_count`, which is that of the node's RunStore, grows between the errors.
   void record_recurring_error(TimePoint now, std::uint64_t attempt_id, const std::string& detail,
-                              StorageFailures& storage) {
+                              std::uint64_t verified_read_count, StorageFailures& storage) {
     record_error(now);
     if (std::exchange(last_attempt_id_, attempt_id) == attempt_id) return;
-    if (++recurring_count_ >= kPersistentErrorCount && storage.detail.empty())
-      storage.record_failure(detail, max_progress_);
+    if (std::exchange(verified_read_count_, verified_read_count) < verified_read_count)
+      consecutive_count_ = 0;
+    ++consecutive_count_;
+    ++recurring_count_;
+    const bool is_persistent =
+        consecutive_count_ >= kPersistentErrorCount || recurring_count_ >= kMaxSporadicErrorCount;
+    if (is_persistent && storage.detail.empty()) storage.record_failure(detail, max_progress_);
   }
   // `progress` is SearchState.progress after a round.
   void record_progress(std::uint64_t progress) {
     if (progress <= max_progress_) return;
     max_progress_ = progress;
     recurring_count_ = 0;
+    consecutive_count_ = 0;
   }
   void record_resumption() { has_resumed_ = true; }
 
@@ -63,13 +70,16 @@ class ReadErrors {
  private:
   static constexpr Duration kErrorLifetime = std::chrono::minutes(10);
   static constexpr std::uint32_t kPersistentErrorCount = 3;
+  static constexpr std::uint32_t kMaxSporadicErrorCount = 16;
 
   TimePoint last_time_ = TimePoint::min();
   TimePoint previous_time_ = TimePoint::min();
   std::uint64_t max_progress_ = 0;
   std::uint64_t last_attempt_id_ = 0;
+  std::uint64_t verified_read_count_ = 0;  // At the last recurring error.
   std::uint32_t recurring_count_ = 0;
-  bool has_resumed_ = true;  // Since the last error.
+  std::uint32_t consecutive_count_ = 0;  // The recurring errors since the last verified read.
+  bool has_resumed_ = true;              // Since the last error.
 };
 
 // One node's counters for one job, across its attempts. The lists are indexed by Counter.

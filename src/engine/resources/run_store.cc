@@ -59,8 +59,9 @@ struct RunLedger {
   std::mutex mutex;  // Guards every write.
   MemoryReservation reservation;
   std::atomic<std::uint64_t> used_bytes = 0;
-  std::atomic<std::uint64_t> index_bytes = 0;         // The part that spilled runs use.
-  std::list<std::weak_ptr<StoredRun>> resident_runs;  // The newest is first.
+  std::atomic<std::uint64_t> index_bytes = 0;          // The part that spilled runs use.
+  std::list<std::weak_ptr<StoredRun>> resident_runs;   // The newest is first.
+  std::atomic<std::uint64_t> verified_read_count = 0;  // Incremented without `mutex`.
 };
 
 // The bytes of a run in a spill file: its payload, then its chunks if the index is spilled too.
@@ -161,6 +162,7 @@ StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) con
   if (spill) {
     loaded.payload = std::make_shared<const std::string>(spill->read_bytes(begin, end));
     loaded.slice = {overlap, *loaded.payload};
+    ++ledger_->verified_read_count;
   } else {
     loaded.slice = {overlap, std::string_view(loaded.run->payload).substr(begin, end - begin)};
   }
@@ -200,6 +202,8 @@ bool RunStore::is_mostly_free() const {
          ledger_->used_bytes < std::min(limits_.spill_bytes / 2,
                                         accountant_.get_available_bytes(MemoryClass::kEvictable));
 }
+
+std::uint64_t RunStore::get_verified_read_count() const { return ledger_->verified_read_count; }
 
 std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
   if (!is_over_limit()) return 0;

@@ -80,6 +80,8 @@ class RunStore {
   [[nodiscard]] bool is_over_limit() const;
   // Returns true if no run is spilled, and the runs could grow to twice their size.
   [[nodiscard]] bool is_mostly_free() const;
+  // Counts the slices that were read from spill files with correct checksums.
+  [[nodiscard]] std::uint64_t get_verified_read_count() const;
 
   // Moves the payload of `run` to disk if the store is over its limit. Returns the bytes written.
   // Blocks, and throws StorageError, also if the indices of the spilled runs fill the memory.
