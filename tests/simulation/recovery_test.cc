@@ -165,6 +165,55 @@ TEST(RecoveryTest, JobFailsWhenEverySpilledRunIsCorrupt) {
   }
 }
 
+// Corrupts the only node's reads in up to `attempt_count` attempts, each before kFaultDepth.
+void corrupt_spill_reads(RunningJob& job, std::uint64_t attempt_count) {
+  Disk& disk = job.simulator.get_disk(0);
+  for (std::uint64_t index = 0; index < attempt_count; ++index) {
+    disk.set_read_corrupting(true);
+    const Job restarted = job.wait_for_job(0, [&](const Job& current) {
+      return current.has_ended() || job.count_probes("engine.restart_at_depth_zero") > index;
+    });
+    disk.set_read_corrupting(false);
+    if (restarted.has_ended()) return;
+    job.simulator.run_for(10ms);
+    job.wait_for_job(0, [](const Job& current) {
+      const std::size_t depth = current.progress ? current.progress->depth_histogram.size() : 0;
+      return current.has_ended() || (depth >= kFaultDepth / 2 && depth < kFaultDepth);
+    });
+  }
+}
+
+TEST(RecoveryTest, SporadicCorruptionNeitherFailsNorPausesTheJob) {
+  Scenario scenario = create_long_job_scenario(1, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  scenario.tuning.solo_snapshot_interval = 1h;
+  RunningJob job(scenario);
+  corrupt_spill_reads(job, 10);
+  EXPECT_GE(job.verify_result(0).recoveries, 10);
+  EXPECT_EQ(job.count_probes("engine.wait_for_capacity"), 0);
+}
+
+TEST(RecoveryTest, JobFailsWhenSporadicCorruptionEndsEveryAttempt) {
+  Scenario scenario = create_long_job_scenario(1, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  scenario.tuning.solo_snapshot_interval = 1h;
+  RunningJob job(scenario);
+  corrupt_spill_reads(job, 30);
+  EXPECT_THAT(job.wait_for_end(0).error, testing::HasSubstr("is corrupt"));
+}
+
+TEST(RecoveryTest, JobFailsWhenEverySpillFileIsTruncated) {
+  for (const std::size_t node_count : {1, 3}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    Scenario scenario = create_large_job_scenario(node_count, 1);
+    scenario.tuning.run_memory_bytes = 1;
+    RunningJob job(scenario);
+    for (NodeId node_id = 0; node_id < node_count; ++node_id)
+      job.simulator.get_disk(node_id).set_read_truncating(true);
+    EXPECT_THAT(job.wait_for_end(0).error, testing::HasSubstr("a position file is unreadable"));
+  }
+}
+
 TEST(RecoveryTest, JobSurvivesIfOnlyTheExistingFilesAreCorrupt) {
   for (const std::size_t node_count : {1, 2, 3}) {
     SCOPED_TRACE(testing::Message() << "node_count=" << node_count);

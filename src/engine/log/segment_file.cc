@@ -36,13 +36,13 @@ std::vector<SegmentFile::Footer> SegmentFile::read_footers() {
   const std::uint64_t file_size = file_->get_size();
   std::vector<Footer> footers;
   for (std::uint64_t end = 0; end + sizeof(RecordHeader) <= file_size;) {
-    std::string bytes = read_position_file(*file_, end, sizeof(RecordHeader));
+    std::string bytes = read_position_file(*file_, end, sizeof(RecordHeader), is_adopted_);
     const auto record = take_trailer<RecordHeader>(bytes);
     end += sizeof(record) + record.size;
     if (record.type == kBlocksRecord) continue;
     if (record.type != kFooterRecord || end > file_size) break;
 
-    bytes = read_position_file(*file_, end - record.size, record.size);
+    bytes = read_position_file(*file_, end - record.size, record.size, is_adopted_);
     wire::EntryFooter footer;
     if (compute_crc32c(bytes) != record.crc32c || !footer.ParseFromString(bytes) ||
         footer.format_version() != kLogFormatVersion ||
@@ -115,7 +115,7 @@ void SegmentFile::remove_file() {
 }
 
 std::string SegmentFile::read_block(const LogBlock& block) const {
-  std::string bytes = read_position_file(*file_, block.offset, block.size);
+  std::string bytes = read_position_file(*file_, block.offset, block.size, is_adopted_);
   if (compute_crc32c(bytes) != block.crc32c) {
     // A power loss can damage the files of an earlier process on a healthy disk.
     throw CorruptDataError(fmt::format("{}{} is corrupt at offset={}",

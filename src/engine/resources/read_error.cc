@@ -9,13 +9,17 @@ constexpr int kMaxReadAttemptCount = 3;
 
 }  // namespace
 
-std::string read_position_file(const File& file, std::uint64_t offset, std::size_t size) {
+std::string read_position_file(const File& file, std::uint64_t offset, std::size_t size,
+                               bool is_adopted) {
   for (int attempt_count = 1;; ++attempt_count) {
     try {
       return file.read_bytes(offset, size);
     } catch (const StorageError& error) {
       if (attempt_count == kMaxReadAttemptCount)
         throw StorageError(std::string(kReadErrorPrefix) + error.what());
+    } catch (const CorruptDataError& error) {
+      if (is_adopted) throw;
+      throw CorruptDataError(std::string(kReadErrorPrefix) + error.what());
     }
   }
 }

@@ -80,7 +80,8 @@ struct StoredRun::SpillLocation {
   [[nodiscard]] std::string read_bytes(std::size_t first, std::size_t last) const {
     const std::size_t begin = first - first % kPageSize;
     const std::size_t end = std::min(size, (last + kPageSize - 1) / kPageSize * kPageSize);
-    std::string pages = read_position_file(*file, offset + begin, end - begin);
+    std::string pages =
+        read_position_file(*file, offset + begin, end - begin, /*is_adopted=*/false);
     for (std::size_t start = begin; start < end; start += kPageSize) {
       const std::string_view page = std::string_view(pages).substr(start - begin, kPageSize);
       if (compute_crc32c(page) != page_checksums[start / kPageSize]) {

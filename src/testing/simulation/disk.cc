@@ -37,7 +37,8 @@ class Disk::MemoryFile final : public File {
       --disk_.failing_read_count_;
       throw StorageError("the simulated read fails");
     }
-    if (offset > contents_.size() || size > contents_.size() - offset) {
+    if (disk_.is_read_truncating_ || offset > contents_.size() ||
+        size > contents_.size() - offset) {
       throw CorruptDataError(fmt::format("read at offset={} of size={} exceeds file_size={}",
                                          offset, size, contents_.size()));
     }

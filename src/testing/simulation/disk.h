@@ -52,6 +52,8 @@ class Disk {
   void fail_next_reads(int read_count) { failing_read_count_ = read_count; }
   // File::read_bytes flips a bit of what it returns.
   void set_read_corrupting(bool is_read_corrupting) { is_read_corrupting_ = is_read_corrupting; }
+  // File::read_bytes throws CorruptDataError, as for a truncated file.
+  void set_read_truncating(bool is_read_truncating) { is_read_truncating_ = is_read_truncating; }
 
   // Zeroes all bytes of the file `name`, if it exists.
   void zero_file(const std::string& name);
@@ -76,6 +78,7 @@ class Disk {
   bool is_sync_failing_ = false;
   bool is_read_failing_ = false;
   bool is_read_corrupting_ = false;
+  bool is_read_truncating_ = false;
   int failing_read_count_ = 0;
   std::map<std::string, std::shared_ptr<MemoryFile>> files_;
   std::vector<std::weak_ptr<MemoryFile>> temporary_files_;
