@@ -17,9 +17,16 @@ HedgeBuffer::HedgeBuffer(std::size_t max_byte_count, Duration min_timeout)
     : max_byte_count_(max_byte_count), min_timeout_(min_timeout) {}
 
 void HedgeBuffer::add_frame(const std::string& message, Duration now) {
+  ++frame_count_;
+  if (message.size() > max_byte_count_) {
+    // The loop below would have the same result, but only after a copy of `message`.
+    frames_.clear();
+    byte_count_ = 0;
+    discarded_count_ = frame_count_;
+    return;
+  }
   frames_.push_back({message, now});
   byte_count_ += message.size();
-  ++frame_count_;
   while (byte_count_ > max_byte_count_) {
     remove_first_frame();
     discarded_count_ = get_first_sequence();

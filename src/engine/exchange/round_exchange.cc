@@ -46,6 +46,9 @@ RoundExchange::Peer& RoundExchange::add_peer(const wire::SearchState& state, Slo
 void RoundExchange::send_parcels(Slot destination, std::string_view parcels) {
   Peer& peer = peers_.at(grid_.get_next_hop(slot_, destination));
   const auto append_parcels = [&](std::string_view bytes) {
+    // The trailers of encode_frame would otherwise reallocate the frame.
+    peer.unsent_parcels.reserve(peer.unsent_parcels.size() + bytes.size() + sizeof(FrameTrailer) +
+                                sizeof(SearchMessageType));
     peer.unsent_parcels += bytes;
     peer.sent_parcel_bytes += bytes.size();
     if (peer.unsent_parcels.size() >= node_.memory.frame_size)

@@ -32,6 +32,14 @@ TEST(RoutedRunTest, CompressedParcelKeepsItsRunsAndRejectsADamagedFrame) {
   EXPECT_THROW(unpack_payloads(parcels), CorruptDataError);
 }
 
+TEST(RoutedRunTest, TrailerDoesNotReallocateALargeParcel) {
+  neroli::Run run;
+  run.append_chunk({7, 7}, std::string(2 << 20, 'a'), {1, 1});
+  std::string parcels;
+  append_parcel(run, kCandidateRole, 3, kNextRoundTag, parcels);
+  EXPECT_LT(parcels.capacity(), parcels.size() + 1000);
+}
+
 }  // namespace
 
 }  // namespace neroli

@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "base/probe.h"
 #include "engine/resources/read_error.h"
+#include "search/runs/run_writer.h"
 
 namespace neroli {
 namespace {
@@ -139,7 +140,7 @@ bool StoredRun::is_index_spilled() const {
 std::shared_ptr<const Run> StoredRun::load_run() const {
   LoadedSlice loaded = load_slice({});
   if (!loaded.payload) return std::move(loaded.run);
-  return std::make_shared<const Run>(Run{digest_, loaded.run->chunks, *loaded.payload});
+  return std::make_shared<const Run>(Run{digest_, loaded.run->chunks, std::move(*loaded.payload)});
 }
 
 StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) const {
@@ -161,7 +162,7 @@ StoredRun::LoadedSlice StoredRun::load_slice(const PrefixInterval& interval) con
   const std::size_t begin = overlap.front().payload_offset;
   const std::size_t end = std::size_t{overlap.back().payload_offset} + overlap.back().payload_size;
   if (spill) {
-    loaded.payload = std::make_shared<const std::string>(spill->read_bytes(begin, end));
+    loaded.payload = std::make_shared<std::string>(spill->read_bytes(begin, end));
     loaded.slice = {overlap, *loaded.payload};
     ++ledger_->verified_read_count;
   } else {
@@ -261,7 +262,9 @@ std::uint64_t RunStore::write_run(StoredRun& run) {
   auto spill = std::make_shared<StoredRun::SpillLocation>();
   std::string_view bytes = resident->payload;
   std::string bytes_with_index;
-  const bool spills_index = ledger_->index_bytes > limits_.spill_bytes / 8;
+  // Spilling such an index would free nothing, and copy the payload.
+  const bool is_large_record = resident->chunks.size() == 1 && bytes.size() > kRunPayloadSizeLimit;
+  const bool spills_index = !is_large_record && ledger_->index_bytes > limits_.spill_bytes / 8;
   if (spills_index) {
     record_probe("engine.spill_index");
     spill->chunk_count = resident->chunks.size();

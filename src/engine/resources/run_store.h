@@ -26,7 +26,7 @@ class StoredRun {
   struct LoadedSlice {
     RunSlice slice;
     std::shared_ptr<const Run> run;
-    std::shared_ptr<const std::string> payload;  // If the run is spilled.
+    std::shared_ptr<std::string> payload;  // If the run is spilled.
   };
 
   StoredRun(Run run, std::shared_ptr<RunLedger> ledger);

@@ -36,6 +36,17 @@ TEST_F(RunStoreTest, SpilledRunKeepsItsKeysAndFreesDiskWhenReleased) {
   EXPECT_EQ(test_store.disk.get_used_bytes(), 0);
 }
 
+TEST_F(RunStoreTest, SpillsALargeRecordWithoutItsIndex) {
+  RunStore full_store(*test_store.file_system, MemoryAccountant(), {.spill_bytes = 1});
+  neroli::Run record;
+  record.append_chunk({7, 7}, std::string(2 << 20, 'a'), {1, 1});
+  const RunList runs{full_store.add_run(record), full_store.add_run(record)};
+  for (const auto& stored : runs) {
+    EXPECT_EQ(full_store.spill_if_over_limit(*stored), record.payload.size());
+    EXPECT_TRUE(stored->load_run()->payload == record.payload);
+  }
+}
+
 TEST_F(RunStoreTest, IsNotMostlyFreeWhileRunIsSpilled) {
   EXPECT_FALSE(store.is_mostly_free());
   store.spill_if_over_limit(*run);

@@ -146,6 +146,9 @@ void serialize_run(const Run& run, std::string& output) {
     append_varint(chunk.payload_size, output);
     previous_prefix = chunk.last_prefix;
   }
+  // Callers append a trailer, which would otherwise reallocate the payload.
+  constexpr std::size_t kTrailerCapacity = 32;
+  output.reserve(output.size() + run.payload.size() + kTrailerCapacity);
   output += run.payload;
 }
 
