@@ -38,6 +38,23 @@ TEST(JobProgressTest, ACancellationKeepsTheProgressOfALostDriver) {
             histogram.end());
 }
 
+TEST(JobProgressTest, ACancellationKeepsTheProgressBeforeARestartAtDepthZero) {
+  Scenario scenario = create_long_job_scenario(1, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  scenario.tuning.solo_snapshot_interval = 1h;
+  RunningJob job(scenario);
+  const std::string job_id = job.wait_for_depth(0, kFaultDepth).id;
+  job.simulator.get_disk(0).set_read_failing(true);
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.count_probes("engine.restart_at_depth_zero") > 0; }, 1min));
+  job.simulator.block_executor(0, ExecutorKind::kCompute, 5s);
+  job.cluster.get_service(0).cancel_job(job_id, [](const ServiceResult<Job>&) {});
+  const Job ended = job.wait_for_end(0);
+  ASSERT_EQ(ended.state, JobState::kCancelled);
+  ASSERT_TRUE(ended.progress);
+  EXPECT_GE(ended.progress->depth_histogram.size(), kFaultDepth);
+}
+
 TEST(JobProgressTest, WaitingForTheCoordinatorIsNoSearchTime) {
   Scenario scenario = create_long_job_scenario(3, 1);
   scenario.tuning.positions_per_thread = 100;  // The first depths need no share.

@@ -140,6 +140,8 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
 
   std::shared_ptr<Attempt> attempt_;
   wire::SearchState state_;  // At the end of the last round.
+  // Reported after a restart at depth 0, until `state_` has a complete depth.
+  SearchProgress progress_before_restart_;
   std::vector<KeyWord> solution_keys_;
   std::vector<DepthTiming> timeline_;
   std::uint32_t width_ = 1;

@@ -303,6 +303,7 @@ void JobDriver::start_at_depth_zero(std::uint64_t epoch) {
   wire::MemberId& own_id = *state.add_members();
   own_id.set_node_id(environment_.node_id);
   own_id.set_boot_id(environment_.boot_id);
+  progress_before_restart_ = get_progress();
   state_ = std::move(state);
   leaving_ids_.clear();
   start_stall_detector();
