@@ -25,6 +25,6 @@ from reading the code, and were not reproduced.
 A model that tested the fix stopped two of three nodes of 64 MiB in turn, with 90 large jobs (`known_bug_stop_with_many_jobs`). That
 fails with and without the fix. In three runs each on busy cores, the fix changed the peak from 78–85 MiB to 79–93 MiB, the second stop
 from 28–61 s to 67–76 s, and the restarts at depth 0 from 3–5 to 2–7. Send queues overflowed in all three runs without it, and
-in none of those with it.
+in none of those with it. [That bug](bug-stop-with-many-jobs.md) has other causes.
 
 **Test.** `PlannedStopTest.SuccessorWithoutAFreeSlotResumesTheSearch`.

@@ -189,6 +189,29 @@ TEST(PlannedStopTest, SuccessorWithoutAFreeSlotResumesTheSearch) {
   expect_no_repeated_work(job, 1);
 }
 
+TEST(PlannedStopTest, HandoverDoesNotWidenAPausedSearch) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.share_change_delay = 1ms;
+  LargeJob job(scenario, get_large_job_puzzle());
+  const JobOptions options{.force = true, .representation = RepresentationKind::kMatrices};
+  const std::string paused_id = job.submit_job(0, options, JobPriority::kLow);
+  job.wait_for_depth(0, 10);
+  for (const NodeId node_id : {1, 2}) job.submit_job(node_id, options);
+  job.select_job(paused_id);
+  job.wait_for_job(0, [](const Job& reply) { return reply.progress.value().node_count == 1; });
+  for (NodeId index = 0; index < 20; ++index) job.submit_job(1 + (index % 2), options);
+  job.select_job(paused_id);
+  const auto is_queued = [](const Job& reply) { return reply.state == JobState::kQueued; };
+  job.wait_for_job(0, is_queued);
+  terminate_nodes(job, {0});
+  job.wait_for_job(1, is_queued);
+  // Unlike a queued job, a cancelled one shows its progress.
+  job.cluster.get_service(1).cancel_job(paused_id, [](const ServiceResult<Job>&) {});
+  const SearchProgress progress = job.wait_for_end(1).progress.value();
+  EXPECT_GT(progress.depth_histogram.size(), 10);
+  EXPECT_EQ(progress.node_count, 1);
+}
+
 TEST(PlannedStopTest, NodeThatHasJustAcceptedAnInvitationCausesNoRecovery) {
   RunningJob job(create_long_job_scenario(4, 1));
   terminate_nodes(job, {3});

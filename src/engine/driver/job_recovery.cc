@@ -235,6 +235,7 @@ void JobDriver::plan_resumption(MemberSelection selection) {
                       .job_digest = compute_job_digest(attempt_->member->get_invite()),
                       .representation_kind = static_cast<std::uint32_t>(representation_),
                       .is_solution_known = !solution_keys_.empty(),
+                      .has_machines = share_.get_share() && !share_.is_share_empty(),
                       .first_rejected_step = failure_policy_.get_first_rejected_step()};
   if (update_disk_exclusion(input) || reject_small_members(input) ||
       declines_to_drive(input, selection.unreachable_ids.size()))

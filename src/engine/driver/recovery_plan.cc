@@ -9,6 +9,7 @@
 #include "engine/algorithm/search_state.h"
 #include "engine/balance/load_profile.h"
 #include "engine/balance/round_width.h"
+#include "engine/driver/share_tracker.h"
 #include "engine/driver/snapshot_schedule.h"
 #include "engine/protocol/search_history.h"
 #include "engine/replay/replay_plan.h"
@@ -46,7 +47,7 @@ std::vector<const wire::SearchState*> list_states(const RecoveryInput& input) {
   return states;
 }
 
-void choose_widths(const wire::SearchState& state, const NodeResources& node,
+void choose_widths(const wire::SearchState& state, bool has_machines, const NodeResources& node,
                    PlannedReplay& replay) {
   wire::ReplayPlan& plan = replay.plan;
   // Widening by the ordinary rounds takes three of them, which repeated failures may not leave.
@@ -55,8 +56,9 @@ void choose_widths(const wire::SearchState& state, const NodeResources& node,
                           .member_count = plan.member_count(),
                           .thread_count = static_cast<std::uint32_t>(node.memory.worker_count)},
                          node.tuning);
-  const bool uses_all =
-      useful_width == plan.member_count() && plan.member_count() <= 2 * state.width();
+  const bool uses_all = useful_width == plan.member_count() &&
+                        plan.member_count() <= 2 * state.width() &&
+                        (has_machines || !needs_share_to_widen(state));
   plan.set_resume_width(uses_all ? plan.member_count()
                                  : std::clamp(state.width(), 1U, plan.member_count()));
   plan.set_previous_width(state.width());
@@ -201,7 +203,7 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
     const std::uint64_t attempt_count =
         get_sum(plan.counters, kRecoveryCounter) - get_sum(state->counters(), kRecoveryCounter);
     if (replay && !is_replay_diverging(*state, *replay, attempt_count)) {
-      choose_widths(*state, node, *replay);
+      choose_widths(*state, input.has_machines, node, *replay);
       complete_plan(*state, input, std::move(*replay), node, plan);
       return plan;
     }

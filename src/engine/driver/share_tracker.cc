@@ -11,6 +11,10 @@
 
 namespace neroli {
 
+bool needs_share_to_widen(const wire::SearchState& state) {
+  return state.width() <= 1 && state.share_size() <= 1;
+}
+
 std::optional<ShareDemand> ShareTracker::update_demand(const wire::SearchState& state,
                                                        bool exceeds_table_budget) {
   exceeds_table_budget_ = exceeds_table_budget;
@@ -54,7 +58,10 @@ bool ShareTracker::must_wait(const wire::SearchState& state) const {
 
 void ShareTracker::add_directives(const wire::SearchState& state, TimePoint now,
                                   wire::RoundSummary& directives) {
-  if (!share_) return;
+  if (!share_) {
+    if (state.members_size() > 1 && needs_share_to_widen(state)) directives.set_max_width(1);
+    return;
+  }
   directives.set_share_size(share_->machine_ids.size());
   std::vector<NodeId> member_ids = list_member_node_ids(state);
   for (const auto& member : directives.added_members()) member_ids.push_back(member.node_id());

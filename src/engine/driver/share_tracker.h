@@ -9,6 +9,11 @@
 
 namespace neroli {
 
+// Returns true for a search on one machine that was not granted more. A new driver must not widen
+// it without a share: if it then paused, its other members would keep their unsent frames in
+// memory.
+bool needs_share_to_widen(const wire::SearchState& state);
+
 // Fits a search to its machine share. The members that search are a prefix of the slots, so a share
 // shrinks by a limit on the width, and grows by invitations. Only a share that lies behind revoked
 // slots needs a new attempt. Performs no I/O.
