@@ -1,5 +1,6 @@
 // Planned stops at moments other than an ordinary round. Durations are simulated time.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/simulation/large_job.h"
@@ -123,6 +124,10 @@ TEST(PlannedStopTest, AutoFallsBackOnlyIfTheOnlyLargeNodeStaysDown) {
       if (is_restarted) job.simulator.start_node(0);
       EXPECT_EQ(job.verify_result(1).representation,
                 is_restarted ? RepresentationKind::kMatrices : RepresentationKind::kPositions);
+      if (is_restarted) continue;
+      // Expected failure: the small nodes start again at depth 0.
+      const auto restart_count = job.count_probes("engine.fall_back_to_positions");
+      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restart_count, 0), "restart_count");
     }
   }
 }
@@ -247,6 +252,10 @@ TEST(PlannedStopTest, AnalysisThatOutlastsTheStopMovesWithoutItsSearch) {
   EXPECT_GT(terminate_nodes(job, {0}), 30s);
   expect_no_repeated_work(job, 1);
   EXPECT_TRUE(job.wait_for_end(1).outcome.value().analysis);
+  // Expected failure: a successor repeats the analysis.
+  const auto repetition_count = job.cluster.get_service(1).get_metrics().searches_started +
+                                job.cluster.get_service(2).get_metrics().searches_started;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repetition_count, 0), "repetition_count");
 }
 
 TEST(PlannedStopTest, JobThatStartsDuringTheAnalysisIsHandedOver) {
