@@ -11,6 +11,6 @@ exited with 0.
 
 **Cost.** In such a table, a note with a line such as `v1, BOARD, easy` needs `--format csv`.
 
-**Limit.** If only the enclosed rows have spaces, they are read as a note, which has the same bytes.
+**Limit.** If only the enclosed rows have spaces, they are read as a note, which has the same bytes. See [the later fix](bug-skipped-csv-rows.md).
 
 **Test.** `RejectsQuotesThatMergePaddedRows` in `ambiguous_input_test.cc`.

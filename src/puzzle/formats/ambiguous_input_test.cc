@@ -482,6 +482,71 @@ TEST(AmbiguousCsvTest, RejectsQuotesThatMergePaddedRows) {
   }
 }
 
+TEST(AmbiguousCsvTest, RejectsQuotesAroundTheOnlyPaddedRows) {
+  for (const std::string rows : {"name,board,note\na,%,\"open\nb, %, fine\nc, %, 5\"\n",
+                                 "name,board,note,rating\na,%,\"open\nb, %, fine\nc, %, 5\"\n",
+                                 "car,orientation,col,row,length,note\nX,H,1,3,2,\"a\nB, V, 4, 2, "
+                                 "2, b\nC, V, 5, 2, 2, 5\""}) {
+    EXPECT_THAT(parse_error(boost::replace_all_copy(rows, "%", kLotLine)),
+                HasSubstr("line 2: a quote"))
+        << rows;
+  }
+}
+
+// Returns the messages of the warnings of the first entry, which must be valid.
+std::vector<std::string> list_table_warnings(const std::string& rows, PuzzleFormat format) {
+  const std::vector<PuzzleEntry> entries = parse_puzzle_entries(
+      boost::replace_all_copy(rows, "%", kLotLine), "lot-6x6.csv", {.format = format});
+  std::vector<std::string> messages;
+  std::ranges::transform(entries.at(0).parsed.value().warnings, std::back_inserter(messages),
+                         &Diagnostic::message);
+  return messages;
+}
+
+TEST(AmbiguousCsvTest, NamesALineOfANoteThatCanBeARow) {
+  for (const char* rows :
+       {"name,board,note\na,%,\"open\nb, %, 5\"", "name,board,note\r\na,%,\"open\r\nb,%\"",
+        "board;note\n%;\"\n%\"", "name,note,board\n\na,\"open, %\nb, 5\",%",
+        "car,orientation,col,row,length,note\nX,H,1,3,2,\"red\nB,V,4,2,2\""}) {
+    EXPECT_THAT(list_table_warnings(rows, PuzzleFormat::kAuto),
+                ElementsAre(HasSubstr("line 3: the line can be a row")))
+        << rows;
+    EXPECT_THAT(list_table_warnings(rows, PuzzleFormat::kCarCsv), IsEmpty()) << rows;
+  }
+  for (const char* rows :
+       {"name,board,note,previous\na,%,\"Two\nlines\",%",
+        "name,note,board\na,\"Two\nlines, short\",%", "name,note,board\na,\"Like,%\",%",
+        "board\n\"....../...B../AA.B../\n....../....../......\""}) {
+    EXPECT_THAT(list_table_warnings(rows, PuzzleFormat::kAuto), IsEmpty()) << rows;
+  }
+}
+
+TEST(AmbiguousCsvTest, FindsBoardsThatResembleDates) {
+  for (const char* board : {"12/34/50", "12/03/45", "11/00/23"}) {
+    EXPECT_THAT(summarize_entries(
+                    boost::replace_all_copy(std::string("a,%\nname,board\n# b,%"), "%", board)),
+                ElementsAre(HasSubstr("above the header"), testing::_))
+        << board;
+  }
+  EXPECT_THAT(summarize_entries("name,board\n# 1,11/02/03\n# 2,12/34/50\n# 3,to do\n# on,27/12/31",
+                                {.kind = PuzzleKind::kSliding}),
+              ElementsAre("# 1", "# 2"));
+}
+
+TEST(AmbiguousCsvTest, TakesNoGridTitleForAHeader) {
+  const std::string grid = "......\n...B..\nAA.B..\n......\n......\n......\n\n";
+  EXPECT_THAT(summarize_entries("Board\n" + grid, {}, "pack.txt"), ElementsAre("Board"));
+  EXPECT_THAT(
+      summarize_entries("One\n" + grid + "Board\n" + grid + "Three\n" + grid, {}, "pack.txt"),
+      ElementsAre("One", "Board", "Three"));
+  for (const std::string board : {kLotLine, kJoinedLot, "...AA....", "HAAIHAAIJBBKJNOKP@@Q"}) {
+    EXPECT_THAT(
+        summarize_entries(boost::replace_all_copy(std::string("Board\nAA.B..\n%\n%"), "%", board),
+                          {}, "pack.txt"),
+        ElementsAre(HasSubstr("has 6 characters"), "pack:3", "pack:4"));
+  }
+}
+
 TEST(AmbiguousCsvTest, FindsBoardsWhoseTokensDifferInLength) {
   const std::string tiles = "1 2 3 4/5 6 7 8/9 10 0 11";
   EXPECT_THAT(summarize_entries("a," + tiles + "\nname,board\n# 1," + tiles),

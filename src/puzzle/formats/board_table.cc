@@ -80,13 +80,17 @@ bool can_be_board(std::string_view text) {
 }
 
 // True for a date, a list of years, and capitalized words of which no two share a piece. Such text
-// can be a valid grid too, with "0" or "o" as its empty cells.
+// can be a valid grid too, with "0" or "o" as its empty cells, but no puzzle of numbered tiles.
 bool is_date_or_word_list(std::string_view text) {
-  static const std::regex date_pattern(R"(\d\d/\d\d/\d\d|((19|20)\d\d/)+(19|20)\d\d)");
+  static const std::regex date_pattern(
+      fmt::format(R"(({0}/{1}|{1}/{0})/\d\d|\d\d/{0}/{1}|((19|20)\d\d/)+(19|20)\d\d)",
+                  "(0[1-9]|1[0-2])", R"((0[1-9]|[12]\d|3[01]))"));
+  constexpr std::string_view kTilePuzzle = "12/34/50";
   static const std::regex word_list_pattern("([A-Z][a-z]+/)+[A-Z][a-z]+");
   constexpr std::size_t kMaxListLength = 128;  // Bounds the recursion of regex_match.
   if (text.size() > kMaxListLength) return false;
-  if (std::regex_match(text.begin(), text.end(), date_pattern)) return true;
+  if (std::regex_match(text.begin(), text.end(), date_pattern))
+    return !std::ranges::is_permutation(text, kTilePuzzle);
   if (!std::regex_match(text.begin(), text.end(), word_list_pattern)) return false;
   const auto has_one_label = [](std::string_view row) {
     return row.find_first_not_of("ox", 1) == std::string_view::npos;
@@ -128,6 +132,10 @@ bool resembles_sparse_lot(std::string_view text) {
 bool is_comment_record(const CsvRecord& record, std::size_t board_column) {
   if (board_column < record.size() && resembles_sparse_lot(record[board_column].text)) return false;
   const std::string& first = record[0].text;
+  const bool is_numbered_name =
+      first.starts_with("# ") && first.find_first_not_of("0123456789", 2) == std::string::npos;
+  if (is_numbered_name && board_column < record.size() && can_be_board(record[board_column].text))
+    return false;
   return is_comment_line(first) && !(has_joined_rows(first) && can_be_board(first)) &&
          std::ranges::none_of(std::span(record).subspan(1), is_probable_board, &CsvField::text);
 }
@@ -232,6 +240,8 @@ ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions op
                       fmt::format("a board in this form is {}; write \"/\" between its rows",
                                   get_kind_name(imported.definition.kind)));
   }
+  if (auto warning = table_.find_quoted_row_warning(record))
+    imported.warnings.push_back(std::move(*warning));
   imported.definition.name = replace_invalid_utf8(get_text(name_column_));
   imported.stated_moves = parse_stated_count(get_text(moves_column_));
   imported.stated_positions = parse_stated_count(get_text(positions_column_));

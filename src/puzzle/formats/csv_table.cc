@@ -185,10 +185,11 @@ ShortRowKind classify_short_row(std::string_view line, bool starts_in_quotes,
   return index > prose_index && index >= min_field_count ? kind : ShortRowKind::kNone;
 }
 
-// True if stray quotes can have merged rows into the record of `lines`, which has `field_count`
-// fields. A record with all columns is valid CSV, so short rows count only if it ends with one.
+// True if stray quotes can have merged `min_row_count` rows into the record of `lines`, which has
+// `field_count` fields. A record with all columns is valid CSV, so short rows count only if it ends
+// with one.
 bool can_be_merged_rows(std::span<const TextLine> lines, std::size_t field_count,
-                        const RowLayout& layout) {
+                        const RowLayout& layout, std::size_t min_row_count) {
   std::size_t whole_row_count = 0;
   std::size_t short_row_count = 0;
   bool has_quoted_key = false;
@@ -199,8 +200,8 @@ bool can_be_merged_rows(std::span<const TextLine> lines, std::size_t field_count
     if (kind != ShortRowKind::kNone) ++short_row_count;
     has_quoted_key |= kind == ShortRowKind::kQuotedKey;
   }
-  return whole_row_count > 1 ||
-         (short_row_count > 1 && has_quoted_key &&
+  return whole_row_count >= min_row_count ||
+         (short_row_count >= min_row_count && has_quoted_key &&
           (kind != ShortRowKind::kNone || field_count < layout.column_count));
 }
 
@@ -265,10 +266,18 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
                          .required_column_count = required_column_count,
                          .key_index = key_indices[0],
                          .is_key_value = is_key_value};
+  RowLayout padded_layout = layout;
+  padded_layout.is_padded = true;
+  separator_ = separator;
+  key_index_ = layout.key_index;
+  is_key_value_ = is_key_value;
   for (const auto& [first_line, last_line, field_count] : document.multiline_ranges) {
     const auto begin = std::ranges::lower_bound(lines, first_line, {}, &TextLine::number);
     const auto end = std::ranges::upper_bound(lines, last_line, {}, &TextLine::number);
-    if (!can_be_merged_rows({begin, end}, field_count, layout)) continue;
+    if (!can_be_merged_rows({begin, end}, field_count, layout, /*min_row_count=*/2) &&
+        !can_be_merged_rows({begin, end}, field_count, padded_layout, /*min_row_count=*/3)) {
+      continue;
+    }
     throw add_text_position(
         PuzzleError({.message = fmt::format(
                          "a quote merges the rows up to line {} into one; write the value in "
@@ -279,6 +288,32 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
                      .candidates = {"csv"}}),
         {.line = first_line});
   }
+}
+
+std::optional<Diagnostic> CsvTable::find_quoted_row_warning(const CsvRecord& record) const {
+  if (is_key_value_ == nullptr) return std::nullopt;
+  int line_number = record.front().position.line;
+  for (std::size_t index = 0; index < record.size(); ++index) {
+    const CsvField& field = record[index];
+    const bool starts_on_new_line = field.position.line > line_number;
+    if (!starts_on_new_line && field.text.find_first_of("\r\n") == std::string::npos) continue;
+    line_number = field.position.line;
+    for (const TextLine& line : split_lines(field.text)) {
+      line_number = field.position.line + line.number - 1;
+      if (index == key_index_) continue;
+      std::size_t column = line.number > 1 || starts_on_new_line ? 0 : index;
+      for (const auto part : std::views::split(line.text, separator_)) {
+        if (column++ != key_index_ || !is_key_value_(trim_whitespace({part.begin(), part.end()})))
+          continue;
+        return add_text_position({"",
+                                  "the line can be a row, but quotes make it part of one field; "
+                                  "remove the quotes, or pass --format csv if it is a note"},
+                                 {.line = line_number})
+            .get_diagnostic();
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<std::size_t> CsvTable::find_column(ColumnNames names) const {

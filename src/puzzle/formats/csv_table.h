@@ -63,7 +63,14 @@ class CsvTable {
   // because a separator in a value shifts the later columns.
   [[nodiscard]] CsvRecord align_record(CsvRecord record, std::size_t last_required_column) const;
 
+  // Returns a warning for the first line inside a quoted field of `record` that would have a key
+  // value in the key column if the quotes were literal. The format kCarCsv disables it.
+  [[nodiscard]] std::optional<Diagnostic> find_quoted_row_warning(const CsvRecord& record) const;
+
  private:
+  char separator_ = ',';
+  std::size_t key_index_ = 0;
+  KeyPredicate is_key_value_ = nullptr;  // Null if quoted fields are not checked for rows.
   CsvRecord header_;
   std::vector<CsvRecord> records_;
 };

@@ -35,6 +35,20 @@ bool is_short_parking_board(std::string_view line) {
   }
 }
 
+// True if the header lines.front() has one column, and is followed by a row of a grid and by no
+// line with a whole board.
+bool is_grid_title(std::span<const TextLine> lines) {
+  const auto is_whole_board = [](std::string_view line) {
+    const std::string_view text = trim_whitespace(line);
+    const bool is_square = text.size() == 9 || text.size() == 16 || text.size() == 25;
+    return has_joined_rows(text) || is_board_row(text) ||
+           (is_square && !has_inner_whitespace(text));
+  };
+  return lines.size() > 2 && lines.front().text.find_first_of(",;\t\"") == std::string_view::npos &&
+         has_only_drawing_characters(lines[1].text) &&
+         std::ranges::none_of(lines, is_whole_board, &TextLine::text);
+}
+
 }  // namespace
 
 std::size_t find_csv_header(std::span<const TextLine> lines) {
@@ -72,7 +86,9 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
     return PuzzleFormat::kJimSlide;
   if (begins_with_car_lines(lines)) return PuzzleFormat::kCarLines;
   if (has_header && is_car_list_header(lines[header_index].text)) return PuzzleFormat::kCarCsv;
-  if (has_header || has_line(is_board_row)) return PuzzleFormat::kAuto;
+  const bool is_table =
+      has_header && (has_csv_extension || !is_grid_title(lines.subspan(header_index)));
+  if (is_table || has_line(is_board_row)) return PuzzleFormat::kAuto;
   if (first_line.starts_with('[')) return PuzzleFormat::kJson;
   if (has_line(is_short_parking_board)) {
     if (lines.size() == 1 || lines.size() > kMaxBoardSide) return PuzzleFormat::kAuto;
