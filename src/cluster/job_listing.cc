@@ -178,23 +178,28 @@ void JobListing::collect_snapshot(const JobQuery& query, std::optional<ListKey> 
                                   const std::shared_ptr<std::vector<std::uint64_t>>& id_prefixes,
                                   std::size_t max_bytes,
                                   const ServiceCallback<ListSnapshotPointer>& callback) {
-  PageQuery page{{.tag = query.tag,
-                  .name_part = query.name_part,
-                  .order = JobOrder::kId,
-                  .is_descending = false},
-                 std::move(previous_key),
-                 kSnapshotKeysPerRound};
-  page.query.states.set().reset(static_cast<std::size_t>(JobState::kComplete));
-  replicator_.list_keys(page, [=, this](std::optional<ListedKeys> listed) {
-    if (!listed) return callback(create_unavailable_error(context_));
-    // A lagging node can have supplied the key of a complete job, so disputed jobs are read.
-    std::vector<ListKey>& keys = listed->keys;
-    std::vector<JobId> read_ids(listed->disputed_ids.begin(), listed->disputed_ids.end());
+  const PageQuery page{{.tag = query.tag,
+                        .name_part = query.name_part,
+                        .order = JobOrder::kId,
+                        .is_descending = false},
+                       std::move(previous_key),
+                       kSnapshotKeysPerRound};
+  const auto add_incomplete_jobs = [=, this](std::vector<ListKey> keys,
+                                             const std::optional<ListedKeys>& complete) {
+    if (!complete) return callback(create_unavailable_error(context_));
+    // A result that only some nodes hold need not be committed, so disputed jobs are read.
+    std::vector<JobId> read_ids(complete->disputed_ids.begin(), complete->disputed_ids.end());
     read_ids.resize(select_reply_part(read_ids, max_bytes).job_count);
-    const bool has_unread_ids = read_ids.size() < listed->disputed_ids.size();
-    const bool is_last_page = !has_unread_ids && keys.size() < kSnapshotKeysPerRound;
-    if (has_unread_ids)
-      std::erase_if(keys, [&](const ListKey& key) { return key.id > read_ids.back(); });
+    std::set<JobId> truncation_ids;  // This call covers the jobs up to the lowest of these.
+    if (keys.size() == kSnapshotKeysPerRound) truncation_ids.insert(keys.back().id);
+    if (complete->keys.size() == kSnapshotKeysPerRound)
+      truncation_ids.insert(complete->keys.back().id);
+    if (read_ids.size() < complete->disputed_ids.size()) truncation_ids.insert(read_ids.back());
+    std::erase_if(keys, [&](const ListKey& key) {
+      return (!truncation_ids.empty() && key.id > *truncation_ids.begin()) ||
+             (std::ranges::binary_search(complete->keys, key.id, {}, &ListKey::id) &&
+              !complete->disputed_ids.contains(key.id));
+    });
     replicator_.read_records(read_ids, [=, this, keys = std::move(keys)](const auto& records) {
       if (!records) return callback(create_unavailable_error(context_));
       std::set<JobId> complete_ids;
@@ -204,9 +209,19 @@ void JobListing::collect_snapshot(const JobQuery& query, std::optional<ListKey> 
       for (const ListKey& key : keys) {
         if (!complete_ids.contains(key.id)) id_prefixes->push_back(get_snapshot_prefix(key.id));
       }
-      if (is_last_page) return callback(create_list_snapshot(std::move(*id_prefixes)));
-      collect_snapshot(query, keys.back(), id_prefixes, max_bytes, callback);
+      if (truncation_ids.empty()) return callback(create_list_snapshot(std::move(*id_prefixes)));
+      collect_snapshot(query, ListKey{.id = *truncation_ids.begin()}, id_prefixes, max_bytes,
+                       callback);
     });
+  };
+  // A list of only the incomplete jobs would lack one whose sole holder in the majority has an
+  // uncommitted result.
+  replicator_.list_keys(page, [=, this](std::optional<ListedKeys> listed) {
+    if (!listed) return callback(create_unavailable_error(context_));
+    PageQuery complete_page = page;
+    complete_page.query.states.reset().set(static_cast<std::size_t>(JobState::kComplete));
+    replicator_.list_keys(complete_page,
+                          std::bind_front(add_incomplete_jobs, std::move(listed->keys)));
   });
 }
 

@@ -1,6 +1,7 @@
 // What lists and exports show of jobs that change meanwhile.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -144,6 +145,67 @@ TEST(StableListingTest, LaggingNodeDoesNotMoveCompleteJobsToTheEnd) {
   const JobPage page = get_value(cluster.call_service<JobPage>(0, &JobService::list_jobs, query, "",
                                                                10, std::size_t{1} << 20));
   EXPECT_EQ(list_ids_from(cluster, 0, query, page), expected_ids);
+}
+
+// Returns the ID of an accepted job that is complete on node 0, absent on node 1 and submitted on
+// node 2. Its records are no longer delivered.
+std::string create_uncommitted_result(TestCluster& cluster) {
+  auto& network = cluster.simulator.get_network();
+  network.partition_nodes({1}, LinkState::kReset);
+  const std::string id = cluster.submit_job(0, "held").id;
+  network.set_message_hook([](const simulation::Message& message) {
+    const bool is_dropped =
+        message.sender != message.receiver && message.payload.find("held") != std::string::npos;
+    return simulation::MessageAction{.copy_count = is_dropped ? 0U : 1U};
+  });
+  cluster.get_search(0).complete_search(id);
+  network.heal_links();
+  cluster.simulator.run_for(200ms);
+  EXPECT_EQ(cluster.get_stored_state(0, id), RecordState::kComplete);
+  EXPECT_EQ(cluster.get_stored_state(1, id), RecordState::kAbsent);
+  EXPECT_EQ(cluster.get_stored_state(2, id), RecordState::kSubmitted);
+  return id;
+}
+
+TEST(StableListingTest, SortedListHasAJobWhoseResultOnlyOneNodeHolds) {
+  TestCluster cluster(3);
+  import_job_records(
+      cluster, 1,
+      {create_numbered_record(0, 1'000'000'000), create_numbered_record(1, 2'000'000'000)});
+  cluster.simulator.run_for(2s);
+  const std::string id = create_uncommitted_result(cluster);
+  auto& network = cluster.simulator.get_network();
+  const JobQuery query{.order = JobOrder::kReachablePositions};
+  network.partition_nodes({2}, LinkState::kReset);
+  const auto first_page =
+      cluster.call_service<JobPage>(1, &JobService::list_jobs, query, "", 1, SIZE_MAX);
+  network.heal_links();
+  network.partition_nodes({0}, LinkState::kReset);
+  network.set_message_hook(nullptr);
+  cluster.simulator.run_for(200ms);
+  // The first page is unavailable if it needs the undelivered record.
+  const JobPage page =
+      get_error(first_page) ? read_list_page(cluster, 1, query, "", 1) : get_value(first_page);
+  EXPECT_THAT(list_ids_from(cluster, 1, query, page), testing::Contains(id).Times(1));
+}
+
+TEST(StableListingTest, ListByStateHasAJobWhoseResultOnlyOneNodeHolds) {
+  TestCluster cluster(3);
+  const std::string id = create_uncommitted_result(cluster);
+  auto& network = cluster.simulator.get_network();
+  JobQuery query;
+  query.states.set().reset(static_cast<std::size_t>(JobState::kComplete));
+  network.partition_nodes({2}, LinkState::kReset);
+  const auto page =
+      cluster.call_service<JobPage>(1, &JobService::list_jobs, query, "", 1, SIZE_MAX);
+  network.heal_links();
+  network.partition_nodes({0}, LinkState::kReset);
+  network.set_message_hook(nullptr);
+  cluster.simulator.run_for(200ms);
+  ASSERT_FALSE(get_value(cluster.get_job(1, id)).has_ended());
+  const bool is_omitted = !get_error(page) && get_value(page).jobs.empty();
+  // Expected failure: each node applies the filter to its own record, committed or not.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_omitted), "is_omitted");
 }
 
 TEST(StableListingTest, LostSnapshotEndsAListOnlyIfItsJobsHaveChanged) {
