@@ -18,6 +18,4 @@ then took all its connections.
 **Tests.** `test_reply_that_keeps_arriving_has_no_timeout` and `test_node_whose_reply_is_too_slow_is_left` in `tests/cli/failover_test.py`,
 and `test_slow_replies_are_read_if_no_node_is_faster` in `tests/cli/slow_client_test.py`.
 
-**Still open.** An upload has one deadline in the client and one in the node, so `submit` and `import` of 1,000 jobs fail at 150 kbit/s:
-`known_bug_very_slow_upload`. A node closes a connection if one part of a reply takes 30 s, so `jobs --limit 0` of 500 large jobs (2 MB)
-fails at 400 kbit/s, and their `export` at 250 kbit/s: `known_bug_slow_download`. The second failed attempt above was meant for this.
+**Later fixes.** [Slow downloads](bug-slow-download.md) and [slow uploads](bug-very-slow-upload.md).

@@ -107,6 +107,10 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
                                 queue->admit_waiters();
                               }
                             }};
+    response.has_waiters = [weak_queue = weak_from_this()] {
+      const auto queue = weak_queue.lock();
+      return queue && !queue->waiters_.empty();
+    };
   }
 
   void resize_reservation(MemoryReservation& memory, std::size_t byte_count) {

@@ -38,6 +38,15 @@ TEST_F(ReplyBudgetTest, CountsABodyUntilItsResponseIsDestroyed) {
   EXPECT_EQ(accountant_.get_reserved_bytes(), 20 * kMebibyte);
 }
 
+TEST_F(ReplyBudgetTest, TellsAResponseWhetherRequestsWaitForItsMemory) {
+  reserve_bytes(30 * kMebibyte);
+  admitted_responders_[0]({.body = std::string(kMebibyte, 'a')});
+  reserve_bytes(1);
+  EXPECT_FALSE(responses_[0].has_waiters());
+  reserve_bytes(20 * kMebibyte);
+  EXPECT_TRUE(responses_[0].has_waiters());
+}
+
 TEST_F(ReplyBudgetTest, LargeResponsesDoNotDelayPagesOrSmallResponses) {
   for (const std::size_t byte_count :
        {30 * kMebibyte, 30 * kMebibyte, budget_.get_max_part_bytes(), std::size_t{1}}) {

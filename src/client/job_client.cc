@@ -21,7 +21,7 @@ constexpr std::size_t kMaxBatchBytes = std::size_t{3} << 20;  // The server acce
 constexpr std::chrono::minutes kWaitRetryTimeout{2};
 // Added to the response timeout, so that a large request to a slow node is not abandoned.
 constexpr milliseconds kTimeoutPerItem{10};
-// The upload of an import counts toward its timeout. This allows 0.27 Mbit/s.
+// A proxy that buffers an import hides the progress of its upload. This allows 0.27 Mbit/s.
 constexpr milliseconds kTimeoutPerKibibyte{30};
 constexpr milliseconds kPageTimeout{2'000};
 constexpr milliseconds kQueuePollInterval{50};

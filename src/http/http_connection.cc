@@ -29,6 +29,10 @@ constexpr std::chrono::seconds kConnectTimeout{2};
 constexpr std::uint64_t kMaxResponseBytes = std::uint64_t{1} << 30;
 // Beast reads no more at a time than its buffer's capacity, and 512 bytes into an empty one.
 constexpr std::size_t kReadSize = std::size_t{64} << 10;
+// With little unsent data in the kernel, writes complete at the speed of the link.
+constexpr int kMaxUnsentBytes = 16 << 10;
+// The socket buffers of a stalled node fill sooner than this.
+constexpr std::chrono::seconds kMinSlowUploadDuration{1};
 
 }  // namespace
 
@@ -43,6 +47,7 @@ class HttpConnection::Implementation {
   Response send_request(const Request& request, std::chrono::milliseconds timeout,
                         std::size_t min_progress_bytes) {
     ResponseParser parser;
+    is_upload_slow_ = false;
     const bool was_open = tcp_stream_.socket().is_open();
     try {
       if (!was_open) open_connection(timeout);
@@ -58,6 +63,8 @@ class HttpConnection::Implementation {
         throw SlowResponseError(
             fmt::format("the reply timed out after {} bytes", parser.get().body().size()));
       }
+      if (is_timeout && is_upload_slow_)
+        throw SlowResponseError("the request timed out after a slow upload");
       throw ConnectionError(error.code().message());
     }
   }
@@ -117,6 +124,8 @@ class HttpConnection::Implementation {
   void open_connection(std::chrono::milliseconds handshake_timeout) {
     connect_socket();
     tcp_stream_.socket().set_option(asio::ip::tcp::no_delay(true));
+    ::setsockopt(tcp_stream_.socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+                 &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
     buffer_.clear();
     if (!tls_context_) return;
 
@@ -125,6 +134,26 @@ class HttpConnection::Implementation {
     run_operation([&](auto handler) {
       tls_stream_->async_handshake(asio::ssl::stream_base::client, handler);
     });
+  }
+
+  template <typename Stream>
+  void write_request(Stream& stream, const http::request<http::string_body>& message,
+                     std::chrono::milliseconds timeout, std::size_t min_progress_bytes) {
+    http::request_serializer<http::string_body> serializer(message);
+    const auto start_time = std::chrono::steady_clock::now();
+    for (std::size_t progress_bytes = 0; !serializer.is_done();) {
+      run_operation([&](auto handler) {
+        http::async_write_some(stream, serializer,
+                               [&, handler](beast::error_code error, std::size_t size) {
+                                 progress_bytes += size;
+                                 handler(error);
+                               });
+      });
+      is_upload_slow_ = std::chrono::steady_clock::now() - start_time > kMinSlowUploadDuration;
+      if (progress_bytes < min_progress_bytes && !serializer.is_done()) continue;
+      progress_bytes = 0;
+      tcp_stream_.expires_after(timeout);
+    }
   }
 
   template <typename Stream>
@@ -139,7 +168,7 @@ class HttpConnection::Implementation {
     message.set("Neroli-Cluster-Id", endpoint_.cluster_id);
     if (!request.json_body.empty()) message.set(http::field::content_type, "application/json");
     message.prepare_payload();
-    run_operation([&](auto handler) { http::async_write(stream, message, handler); });
+    write_request(stream, message, timeout, min_progress_bytes);
 
     parser.body_limit(kMaxResponseBytes);
     parser.eager(true);
@@ -161,6 +190,7 @@ class HttpConnection::Implementation {
   std::optional<asio::ssl::context> tls_context_;
   std::optional<beast::ssl_stream<beast::tcp_stream&>> tls_stream_;
   beast::flat_buffer buffer_;
+  bool is_upload_slow_ = false;  // A write of this request succeeded after kMinSlowUploadDuration.
 };
 
 HttpConnection::HttpConnection(Endpoint endpoint, std::string bearer_token)

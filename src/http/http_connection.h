@@ -41,7 +41,7 @@ class ConnectionError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The timeout expired after the header of the response had arrived.
+// The timeout expired after the header of the response had arrived, or after a slow upload.
 class SlowResponseError : public ConnectionError {
  public:
   using ConnectionError::ConnectionError;
@@ -56,7 +56,8 @@ class HttpConnection {
   ~HttpConnection();
 
   // Throws ConnectionError if no complete response arrives within `timeout` of sending. The timeout
-  // starts again each time that `min_progress_bytes` of the body have arrived.
+  // starts again each time that `min_progress_bytes` of the request have been sent or of the
+  // response body have arrived, and at the end of the request.
   // Precondition: `request` is idempotent. It is sent again if the server had closed the idle
   // connection.
   Response send_request(const Request& request, std::chrono::milliseconds timeout,

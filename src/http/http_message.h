@@ -38,6 +38,8 @@ struct HttpResponse {
   // headers of a further part are ignored, and a status other than 200 closes the connection.
   std::function<void(Responder)> produce_next_part{};
   std::shared_ptr<const void> reservation{};  // Held until `body` is sent or discarded.
+  // If set, returns true while another request waits for the memory of `reservation`.
+  std::function<bool()> has_waiters{};
 };
 
 // A request that the server itself refuses.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -33,6 +34,17 @@ constexpr std::size_t kGuaranteedTotalBodySize = std::size_t{512} << 10;
 constexpr std::chrono::seconds kDrainTimeout{2};
 constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
+// Returns the count of bytes that the peer has acknowledged, or 0 on an error.
+std::uint64_t read_acknowledged_byte_count(TcpSocket& socket) {
+  // Linux's tcp_info up to tcpi_bytes_acked, at offset 120. The struct of glibc lacks that field.
+  std::array<std::uint64_t, 16> words{};
+  socklen_t size = sizeof(words);
+  ::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, words.data(), &size);
+  return words.back();
+}
+
+enum class Transfer : std::uint8_t { kNone, kRequestBody, kResponsePart };
+
 class Session;
 
 struct ServerState {
@@ -41,6 +53,7 @@ struct ServerState {
   std::optional<ssl::context> tls_context{};
   HttpCounters counters{};
   std::size_t reserved_body_size = 0;
+  std::uint64_t overload_count = 0;  // Requests refused for lack of body memory or connections.
   // The open sessions that serve no authorized request, oldest first.
   std::list<Session*> evictable_sessions{};
 };
@@ -90,13 +103,30 @@ class Session : public std::enable_shared_from_this<Session> {
     if (is_evictable) eviction_position_ = sessions.insert(sessions.end(), this);
   }
 
-  void set_timeout(std::chrono::steady_clock::duration timeout) {
+  std::uint64_t count_transferred_bytes(Transfer transfer) {
+    if (transfer == Transfer::kNone) return 0;
+    return transfer == Transfer::kRequestBody ? parser_->get().body().size()
+                                              : read_acknowledged_byte_count(stream_.get_socket());
+  }
+
+  // The timeout starts again if `transfer` has advanced and blocks no other request.
+  void set_timeout(std::chrono::steady_clock::duration timeout,
+                   Transfer transfer = Transfer::kNone) {
     timer_.expires_after(timeout);
-    timer_.async_wait([self = shared_from_this()](error_code error) {
-      // An expired timer can await its turn while the next timeout is set.
-      if (!error && self->timer_.expiry() <= std::chrono::steady_clock::now())
-        self->close_session();
-    });
+    timer_.async_wait(
+        [this, self = shared_from_this(), timeout, transfer,
+         min_byte_count = count_transferred_bytes(transfer) + server_.options.min_progress_bytes,
+         overload_count = server_.overload_count](error_code error) {
+          // An expired timer can await its turn while the next timeout is set.
+          if (error || timer_.expiry() > std::chrono::steady_clock::now() ||
+              !stream_.get_socket().is_open())
+            return;
+          const bool blocks_requests = server_.overload_count != overload_count ||
+                                       (response_.has_waiters && response_.has_waiters());
+          if (blocks_requests || count_transferred_bytes(transfer) < min_byte_count)
+            return close_session();
+          set_timeout(timeout, transfer);
+        });
   }
 
   // Precondition: reserve_body has succeeded, or `size` is 0.
@@ -196,6 +226,7 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void send_error(const HttpError& error) {
+    if (error.get_status() == 503) ++server_.overload_count;
     send_response(server_.handler->create_error_response(error));
   }
 
@@ -220,7 +251,7 @@ class Session : public std::enable_shared_from_this<Session> {
       dispatch_request();
       return;
     }
-    set_timeout(server_.options.transfer_timeout);
+    set_timeout(server_.options.transfer_timeout, Transfer::kRequestBody);
     if (boost::iequals(parser_->get()[http::field::expect], "100-continue")) {
       async_write(stream_, boost::asio::buffer(kContinueResponse), bind_step(&Session::read_body));
     } else {
@@ -299,7 +330,7 @@ class Session : public std::enable_shared_from_this<Session> {
         parser_->get().method() == http::verb::head ? std::string_view() : get_body(response_);
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the serializer only reads the buffer.
     message_.body() = {const_cast<char*>(body.data()), body.size(), !is_last};
-    set_timeout(server_.options.transfer_timeout);
+    set_timeout(server_.options.transfer_timeout, Transfer::kResponsePart);
     http::async_write(stream_, *serializer_,
                       [step = bind_step(&Session::finish_part)](error_code error, std::size_t) {
                         step(error == http::error::need_buffer ? error_code() : error);

@@ -33,6 +33,9 @@ struct HttpServerOptions {
   // Limits the time for a whole header, with the idle time before it; for a body; for a response,
   // or for each of its parts.
   std::chrono::milliseconds transfer_timeout = std::chrono::seconds(30);
+  // The timeout of a body or a part starts again if this many of its bytes were transferred during
+  // it, unless the server refused a request for lack of capacity meanwhile or the part has_waiters.
+  std::size_t min_progress_bytes = std::size_t{256} << 10;  // Must be positive.
 };
 
 struct HttpCounters {

@@ -232,6 +232,80 @@ TEST_F(HttpServerTest, ClosesRequestsThatTrickleIn) {
   }
 }
 
+// The tests transfer bytes before each handler, so no delay of the thread looks like a stall.
+class SlowTransferTest : public HttpServerTest {
+ protected:
+  SlowTransferTest() {
+    options_.transfer_timeout = std::chrono::milliseconds(300);  // Exceeds a delayed TCP ACK.
+    options_.min_progress_bytes = 1;
+    options_.max_total_body_size = kBodyLimit;
+    start_server();
+  }
+
+  void run_one_handler_after(std::chrono::milliseconds delay) {
+    std::this_thread::sleep_for(delay);
+    io_context_.restart();
+    io_context_.poll_one();
+  }
+
+  // Sends kBodyLimit bytes one at a time, calls `on_admission` once, and returns the response.
+  std::string upload_body(std::function<void()> on_admission) {
+    RawClient client(port_);
+    client.send_bytes("POST / HTTP/1.0\r\nContent-Length: 1000\r\n\r\n");
+    const auto send_byte = [&] {
+      if (admitted_count_ == 1) std::exchange(on_admission, [] {})();
+      client.send_bytes("a");
+      run_one_handler_after(std::chrono::milliseconds(1));
+    };
+    EXPECT_TRUE(run_until(send_byte, [&] { return client.is_closed(); }));
+    return client.receive_bytes();
+  }
+
+  // Returns true if a body that far exceeds the socket buffers arrives whole.
+  bool download_body(bool has_waiters) {
+    constexpr std::size_t kBodySize = std::size_t{64} << 20;
+    HttpResponse response{.body = std::string(kBodySize, 'a'),
+                          .has_waiters = [has_waiters] { return has_waiters; }};
+    RawClient client(port_);
+    client.send_bytes("GET /delayed HTTP/1.0\r\n\r\n");
+    EXPECT_TRUE(wait_until([&] { return !delayed_responders_.empty(); }));
+    delayed_responders_.at(0)(std::move(response));
+    EXPECT_TRUE(run_until([this] { run_one_handler_after(std::chrono::milliseconds(60)); },
+                          [&] { return client.is_closed(); }));
+    return client.receive_bytes().size() > kBodySize;
+  }
+};
+
+TEST_F(SlowTransferTest, BodyThatKeepsArrivingHasNoTimeout) {
+  EXPECT_THAT(upload_body([] {}), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(SlowTransferTest, BodyTimesOutIfItsMemoryIsNeeded) {
+  std::optional<RawClient> other_client;
+  const auto send_other_request = [&] {
+    other_client.emplace(port_).send_bytes("POST / HTTP/1.0\r\nContent-Length: 1\r\n\r\na");
+  };
+  EXPECT_EQ(upload_body(send_other_request), "");
+}
+
+TEST_F(SlowTransferTest, ResponseThatIsBeingReadHasNoTimeout) {
+  EXPECT_TRUE(download_body(/*has_waiters=*/false));
+}
+
+TEST_F(SlowTransferTest, ResponseTimesOutIfItsMemoryIsNeeded) {
+  EXPECT_FALSE(download_body(/*has_waiters=*/true));
+}
+
+TEST_F(SlowTransferTest, StalledTransfersTimeOut) {
+  RawClient sender(port_);
+  sender.send_bytes("POST / HTTP/1.0\r\nContent-Length: 1000\r\n\r\nabc");
+  RawClient receiver(port_);
+  receiver.send_bytes("GET /delayed HTTP/1.0\r\n\r\n");
+  ASSERT_TRUE(wait_until([&] { return admitted_count_ == 2 && !delayed_responders_.empty(); }));
+  delayed_responders_[0]({.body = std::string(std::size_t{64} << 20, 'a')});
+  EXPECT_TRUE(wait_until([&] { return server_->get_counters().open_connection_count == 0; }));
+}
+
 TEST_F(HttpServerTest, EvictsIdleConnectionsButNotRequestsInProgress) {
   options_.max_connection_count = 4;
   start_server();

@@ -31,9 +31,17 @@ def create_record_line(index):
 class MockNodeHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
+    def read_body(self):
+        test, size = self.server.test, int(self.headers.get("Content-Length", 0))
+        chunks = []
+        for offset in range(0, size, test.chunk_size):
+            time.sleep(test.read_delay_seconds)
+            chunks.append(self.rfile.read(min(test.chunk_size, size - offset)))
+        return b"".join(chunks)
+
     def do_POST(self):  # noqa: N802
         test = self.server.test
-        body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
+        body = json.loads(self.read_body() or "null")
         test.requests.append((self.server.server_port, self.client_address, body))
         status, reply = test.replies.pop(0) if test.replies else (503, ERROR)
         time.sleep(test.delay_seconds)
@@ -60,7 +68,7 @@ class MockClusterCase(CommandTest):
         super().setUp()
         self.requests = []
         self.replies = []
-        self.delay_seconds = self.chunk_delay_seconds = 0
+        self.delay_seconds = self.chunk_delay_seconds = self.read_delay_seconds = 0
         self.chunk_size = CHUNK_SIZE
         self.run_neroli("cluster", "init", "--dir", "mock", "--local", 3)
         config = self.directory / "mock" / "cluster.toml"

@@ -29,6 +29,12 @@ class SlowLinkTest(MockClusterCase):
         self.run_neroli("submit", PARKING, "--timeout", 1)
         self.assertEqual(len(self.requests), 5, "only the first pass abandons replies")
 
+    def test_upload_that_keeps_advancing_has_no_timeout(self):
+        self.chunk_size, self.read_delay_seconds = 4096, 0.06  # The request takes over 16 s.
+        self.replies = [create_batch_reply(*[202] * 1000)] * 100
+        row = json.dumps({"name": "n" * 1000, "start": ["A.", ".."]})
+        self.run_neroli("submit", self.write_file("pack.jsonl", "\n".join([row] * 1000)))
+
     def test_replies_that_stall_are_an_outage(self):
         self.chunk_delay_seconds = 10
         self.replies = [create_batch_reply(202)] * 100

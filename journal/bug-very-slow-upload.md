@@ -1,0 +1,16 @@
+# An upload timed out although it was advancing
+
+**Found by** a model that tested 0.4.1 before its release.
+
+**Symptom.** At 150 kbit/s, `submit` and `import` of 1,000 jobs exited with 3.
+
+**Cause.** The whole request had one deadline in the client, and its body one in the node.
+
+**Fix.** The client renews its deadline during a request [as during a reply](bug-client-slow-reply.md). `TCP_NOTSENT_LOWAT` makes its
+writes complete at the speed of the link. The node extends the time for a body [as for a reply](bug-slow-download.md).
+
+**Cost.** If a slow upload times out, the client makes one more pass over the nodes before it reports an outage.
+
+**Limit.** Below 70 kbit/s, or while the node refuses other requests, a body still has 30 s. A proxy that buffers the request hides its progress from the client.
+
+**Tests.** `test_upload_that_keeps_advancing_has_no_timeout` in `tests/cli/slow_client_test.py`, and `SlowTransferTest` in `http_server_test.cc`.
