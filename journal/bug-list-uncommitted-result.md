@@ -8,9 +8,12 @@
 **Cause.** The snapshot had the jobs that some node reported as not complete, and neither node 0 nor node 1 did. Later pages omit
 unfinished jobs that are not in the snapshot.
 
-**Fix.** The snapshot has all matching jobs, except those that the whole majority, or a read, shows as complete.
+**Fix.** Each node adds a digest of its job IDs to its reply. Unless all are equal, the snapshot has all matching jobs, except those that
+the whole majority, or a read, shows as complete.
 
-**Cost.** The first page takes two rounds per 1,500 matching jobs, instead of one per 1,500 that are not complete.
+**Cost.** While the digests differ, as during submissions, the first page takes three rounds per 1,500 matching jobs.
+
+**Rejected.** Always listing all jobs: the first page of 50,000 took 0.7 s instead of 0.03 s.
 
 **Test.** `StableListingTest.SortedListHasAJobWhoseResultOnlyOneNodeHolds`.
 

@@ -214,14 +214,22 @@ void JobListing::collect_snapshot(const JobQuery& query, std::optional<ListKey> 
                        callback);
     });
   };
-  // A list of only the incomplete jobs would lack one whose sole holder in the majority has an
-  // uncommitted result.
-  replicator_.list_keys(page, [=, this](std::optional<ListedKeys> listed) {
-    if (!listed) return callback(create_unavailable_error(context_));
-    PageQuery complete_page = page;
-    complete_page.query.states.reset().set(static_cast<std::size_t>(JobState::kComplete));
-    replicator_.list_keys(complete_page,
-                          std::bind_front(add_incomplete_jobs, std::move(listed->keys)));
+  PageQuery complete_page = page;
+  complete_page.query.states.set(static_cast<std::size_t>(JobState::kComplete));
+  PageQuery incomplete_page = complete_page;
+  incomplete_page.query.states.flip();
+  replicator_.list_keys(incomplete_page, [=, this](std::optional<ListedKeys> incomplete) {
+    if (!incomplete) return callback(create_unavailable_error(context_));
+    if (incomplete->has_equal_job_ids) {
+      return add_incomplete_jobs(std::move(incomplete->keys),
+                                 ListedKeys{{}, std::move(incomplete->disputed_ids)});
+    }
+    // `incomplete` omits a job that some nodes lack while the others have an uncommitted result.
+    replicator_.list_keys(page, [=, this](std::optional<ListedKeys> listed) {
+      if (!listed) return callback(create_unavailable_error(context_));
+      replicator_.list_keys(complete_page,
+                            std::bind_front(add_incomplete_jobs, std::move(listed->keys)));
+    });
   });
 }
 

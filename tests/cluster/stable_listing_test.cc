@@ -189,6 +189,27 @@ TEST(StableListingTest, SortedListHasAJobWhoseResultOnlyOneNodeHolds) {
   EXPECT_THAT(list_ids_from(cluster, 1, query, page), testing::Contains(id).Times(1));
 }
 
+TEST(StableListingTest, SortedListIsWholeWhileANodeLacksThousandsOfJobs) {
+  TestCluster cluster(3);
+  std::vector<Record> records;
+  std::vector<std::string> expected_ids;
+  for (int index = 4000; index > 0; --index) {
+    records.push_back(create_numbered_record(2 * index, std::max(index - 1000, 0)));
+    expected_ids.push_back(format_job_id(records.back()->id));
+  }
+  import_job_records(cluster, 0, {records.begin() + 1500, records.begin() + 3500});
+  cluster.simulator.run_for(2s);
+  cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
+  import_job_records(cluster, 0, records);
+  cluster.simulator.get_network().heal_links();
+  cluster.simulator.get_network().partition_nodes({1}, LinkState::kReset);
+  cluster.simulator.run_for(50ms);
+  ASSERT_EQ(cluster.get_stored_state(2, expected_ids[0]), RecordState::kAbsent);
+  const JobQuery query{.order = JobOrder::kReachablePositions};
+  EXPECT_EQ(list_ids_from(cluster, 0, query, read_list_page(cluster, 0, query, "", 10)),
+            expected_ids);
+}
+
 TEST(StableListingTest, ListByStateHasAJobWhoseResultOnlyOneNodeHolds) {
   TestCluster cluster(3);
   const std::string id = create_uncommitted_result(cluster);

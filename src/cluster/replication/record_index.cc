@@ -77,6 +77,8 @@ const RecordIndex::Entry* RecordIndex::find_entry(const JobId& id) const {
 }
 
 void RecordIndex::insert_record(const StoredRecord& record) {
+  if (!record.summary.is_solution_record && find_entry(record.id) == nullptr)
+    job_id_digest_ ^= compute_record_digest(encode_job_id(record.id));
   Bucket& bucket = buckets_[get_bucket(record.id)];
   byte_count_ -= bucket.count_allocated_bytes();
   Entry& entry = bucket.find_or_add_entry(record.id);

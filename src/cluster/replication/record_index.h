@@ -47,6 +47,8 @@ class RecordIndex {
   [[nodiscard]] bool is_committed(const JobId& id, const RecordVersion& version) const;
 
   [[nodiscard]] std::uint64_t get_root_digest() const { return root_digest_; }
+  // Returns a digest of the IDs of the jobs, whatever their versions.
+  [[nodiscard]] std::uint64_t get_job_id_digest() const { return job_id_digest_; }
   [[nodiscard]] const std::array<std::uint64_t, kBucketCount>& get_bucket_digests() const {
     return bucket_digests_;
   }
@@ -103,6 +105,7 @@ class RecordIndex {
   std::size_t free_name_suffix_bytes_;
   std::array<std::uint64_t, kBucketCount> bucket_digests_{};  // XOR of the records' digests.
   std::uint64_t root_digest_ = 0;
+  std::uint64_t job_id_digest_ = 0;
   std::size_t quarantined_count_ = 0;
 };
 

@@ -153,8 +153,15 @@ void RecordServer::answer_request(wire::RecordRequest request,
     if (request.has_fetch()) answer_fetch(replica, request.fetch(), send_reply);
     if (request.has_inventory()) send_reply(list_inventory(index, request.inventory()));
     if (request.has_list_keys()) {
-      answer_list(context_, std::make_shared<PageSelector>(decode_page_query(request.list_keys())),
-                  0, send_reply);
+      const auto selector = std::make_shared<PageSelector>(decode_page_query(request.list_keys()));
+      const JobQuery& query = selector->get_query();
+      // The reply to a snapshot's query has, as its root_digest, that of the IDs before the scan.
+      const bool needs_digest = query.order == JobOrder::kId && query.states.any();
+      answer_list(context_, selector, 0,
+                  [=, digest = index.get_job_id_digest()](wire::RecordReply message) {
+                    if (needs_digest) message.mutable_summary()->set_root_digest(digest);
+                    send_reply(std::move(message));
+                  });
     }
     if (request.has_summary()) answer_summary(request.summary(), send_reply);
   } catch (const CorruptDataError&) {

@@ -26,6 +26,16 @@ std::set<JobId> find_disputed_ids(const std::vector<ListKey>& keys,
   return disputed_ids;
 }
 
+bool has_equal_job_ids(const std::map<std::string, wire::RecordReply>& replies) {
+  std::set<std::uint64_t> digests;
+  for (const auto& [payload, reply] : replies) {
+    if (!reply.is_ready()) continue;
+    if (!reply.has_summary()) return false;
+    digests.insert(reply.summary().root_digest());
+  }
+  return digests.size() == 1;
+}
+
 }  // namespace
 
 void Replicator::commit_proposals(std::vector<Proposal> proposals, Duration max_delay,
@@ -222,7 +232,8 @@ void Replicator::list_keys(const PageQuery& page,
       [listing, has_majority, callback = std::move(callback)](const GatherReplies& replies) {
         if (!has_majority(replies)) return callback(std::nullopt);
         const std::vector<ListKey>& keys = listing->selector.sort_keys();
-        callback(ListedKeys{keys, find_disputed_ids(keys, listing->replies_by_payload)});
+        callback(ListedKeys{keys, find_disputed_ids(keys, listing->replies_by_payload),
+                            has_equal_job_ids(listing->replies_by_payload)});
       });
 }
 

@@ -23,6 +23,8 @@ struct Proposal {
 struct ListedKeys {
   std::vector<ListKey> keys;
   std::set<JobId> disputed_ids;  // Of the keys that only some nodes of the majority have supplied.
+  // True if these nodes are known to hold the same jobs. Only a list by ID and state reports it.
+  bool has_equal_job_ids = false;
 };
 
 // Reads and writes job records on a majority, in batches that concurrent callers share.
