@@ -11,6 +11,8 @@ writes complete at the speed of the link. The node extends the time for a body [
 
 **Cost.** If a slow upload times out, the client makes one more pass over the nodes before it reports an outage.
 
-**Limit.** Below 70 kbit/s, or while the node refuses other requests, a body still has 30 s. A proxy that buffers the request hides its progress from the client.
+**Failed attempt.** Requiring 256 KiB in 30 s, as for a reply: the parallel requests of an `import` share the link. A body needs 32 KiB.
+
+**Limit.** Below 9 kbit/s per request, or while the node refuses other requests, a body still has 30 s. A proxy that buffers the request hides its progress from the client.
 
 **Tests.** `test_upload_that_keeps_advancing_has_no_timeout` in `tests/cli/slow_client_test.py`, and `SlowTransferTest` in `http_server_test.cc`.

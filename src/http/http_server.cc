@@ -112,21 +112,23 @@ class Session : public std::enable_shared_from_this<Session> {
   // The timeout starts again if `transfer` has advanced and blocks no other request.
   void set_timeout(std::chrono::steady_clock::duration timeout,
                    Transfer transfer = Transfer::kNone) {
+    const std::size_t progress_bytes = transfer == Transfer::kRequestBody
+                                           ? server_.options.min_body_progress_bytes
+                                           : server_.options.min_progress_bytes;
     timer_.expires_after(timeout);
-    timer_.async_wait(
-        [this, self = shared_from_this(), timeout, transfer,
-         min_byte_count = count_transferred_bytes(transfer) + server_.options.min_progress_bytes,
-         overload_count = server_.overload_count](error_code error) {
-          // An expired timer can await its turn while the next timeout is set.
-          if (error || timer_.expiry() > std::chrono::steady_clock::now() ||
-              !stream_.get_socket().is_open())
-            return;
-          const bool blocks_requests = server_.overload_count != overload_count ||
-                                       (response_.has_waiters && response_.has_waiters());
-          if (blocks_requests || count_transferred_bytes(transfer) < min_byte_count)
-            return close_session();
-          set_timeout(timeout, transfer);
-        });
+    timer_.async_wait([this, self = shared_from_this(), timeout, transfer,
+                       min_byte_count = count_transferred_bytes(transfer) + progress_bytes,
+                       overload_count = server_.overload_count](error_code error) {
+      // An expired timer can await its turn while the next timeout is set.
+      if (error || timer_.expiry() > std::chrono::steady_clock::now() ||
+          !stream_.get_socket().is_open())
+        return;
+      const bool blocks_requests = server_.overload_count != overload_count ||
+                                   (response_.has_waiters && response_.has_waiters());
+      if (blocks_requests || count_transferred_bytes(transfer) < min_byte_count)
+        return close_session();
+      set_timeout(timeout, transfer);
+    });
   }
 
   // Precondition: reserve_body has succeeded, or `size` is 0.

@@ -36,6 +36,8 @@ struct HttpServerOptions {
   // The timeout of a body or a part starts again if this many of its bytes were transferred during
   // it, unless the server refused a request for lack of capacity meanwhile or the part has_waiters.
   std::size_t min_progress_bytes = std::size_t{256} << 10;  // Must be positive.
+  // Replaces it for a body, because the parallel requests of an import share one uplink.
+  std::size_t min_body_progress_bytes = std::size_t{32} << 10;
 };
 
 struct HttpCounters {

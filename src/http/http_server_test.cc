@@ -238,6 +238,7 @@ class SlowTransferTest : public HttpServerTest {
   SlowTransferTest() {
     options_.transfer_timeout = std::chrono::milliseconds(300);  // Exceeds a delayed TCP ACK.
     options_.min_progress_bytes = 1;
+    options_.min_body_progress_bytes = 1;
     options_.max_total_body_size = kBodyLimit;
     start_server();
   }
