@@ -15,4 +15,6 @@ writes complete at the speed of the link. The node extends the time for a body [
 
 **Limit.** Below 9 kbit/s per request, or while the node refuses other requests, a body still has 30 s. A proxy that buffers the request hides its progress from the client.
 
+With heavy packet loss, the client can abandon and repeat the parallel requests of an `import` before it accepts their speed.
+
 **Tests.** `test_upload_that_keeps_advancing_has_no_timeout` in `tests/cli/slow_client_test.py`, and `SlowTransferTest` in `http_server_test.cc`.
