@@ -1,15 +1,13 @@
-# The directory of a linked store was not created again
+# The directory of a linked store is not created again
 
-**Found by** a model that tested [linked stores](bug-symlinked-store.md).
+**Found by** a model that tested [linked stores](bug-symlinked-store.md). The bug is open.
 
 **Symptom.** `jobs.db` linked into a subdirectory of a disk that was then replaced by an empty one. The node stayed unready.
 
-**Cause.** A node created only its data directory again, not the directory of the link's target.
+**Cause.** A node creates only its data directory again, not the directory of the link's target. It recovers once the operator creates that.
 
-**Fix.** A running node creates that directory too, if its parent exists. If the previous volume returns later,
-[`jobs.db-location`](bug-unlinked-database.md) unmarks its outdated store.
+**Failed attempt.** A running node created that directory too, if its parent existed. A model that tested this unmounted the volume, or
+renamed the directory, under running nodes. They confirmed jobs in the new directories, and those got 404 once the original stores were back.
+A node cannot tell a lost directory from one that will return, so the change is undone. Its error says to mount the volume or create the directory.
 
-**Rejected.** Creating it at a start, when its volume may not be mounted yet and all nodes would start empty. The node exits, and its error
-now says to mount the volume or create the directory.
-
-**Test.** `SqliteRecordStoreTest.RecreatesTheDirectoryOfALinkedStoreOnlyWhileItIsOpen`.
+**Tests.** `known_bug_linked_store_directory`, an expected failure, and `SqliteRecordStoreTest.DoesNotRecreateTheDirectoryOfALinkedStore`.

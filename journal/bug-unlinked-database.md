@@ -20,3 +20,11 @@ transaction: it writes every page twice before a reply.
 unmarked, like any restored copy. 0.4.0 recorded no location, so a link that is replaced between its crash and the upgrade goes unnoticed.
 
 **Tests.** `SqliteRecordStoreTest.SalvagesTheLogBesideThePreviousTargetOfASymbolicLink` and the four tests after it.
+
+## Bugs that a model found by testing the fix
+
+| Symptom | Cause | Fix | Test in `SqliteRecordStoreTest` |
+| --- | --- | --- | --- |
+| After a change of the link, the node exited if the link's volume was full. | The start required the write of `jobs.db-location`. | The node removes the outdated file, and each scrub retries. Until that succeeds, a start unmarks the store and a further move finds no log. | `OpensWhileItsLocationCannotBeWritten` |
+| After the link to a failing disk was removed, the node never started. | The readable log caused a salvage, which failed on the unreadable database. | The check reads both files, and skips both after an error. Without a `jobs.db`, the store is recorded as lost, so it founds no empty cluster. | `RecordsALostStoreIfThePreviousTargetIsUnreadable` |
+| The link was changed to an older copy just before a restart, and later jobs got 404. | The stop had moved the log into the previous database, which was not compared. | It is compared too. The first start after a change of the link reads it in full, and holds one version per job in memory. | `SalvagesThePreviousTargetIfTheLinkLeadsToAnOlderCopy` |

@@ -65,14 +65,24 @@ struct OrphanedLogs {
   void add_log(const std::filesystem::path& path, const std::filesystem::path& previous_path) {
     StoreFiles files = open_store_files(path, previous_path);
     if (!files.log) return;
-    find_logged_records(files, [&](const StoredRecord& record) {
-      versions[record.id] = std::max(versions[record.id], record.version);
-    });
+    find_logged_records(files, [&](const StoredRecord& record) { add_record(record); });
     previous_paths.push_back(previous_path);
+  }
+
+  // Adds the database at `previous_path` with its log. It reads all that a salvage would.
+  void add_store(const std::filesystem::path& previous_path) {
+    StoreFiles files = open_store_files(previous_path);
+    find_intact_records(files, [&](const StoredRecord& record) { add_record(record); });
+    previous_paths.push_back(previous_path);
+  }
+
+  void add_record(const StoredRecord& record) {
+    versions[record.id] = std::max(versions[record.id], record.version);
   }
 
   std::vector<std::filesystem::path> previous_paths;  // Of the database.
   std::map<JobId, RecordVersion> versions;            // The highest of each job in the logs.
+  bool has_unreadable_target = false;                 // The link's previous target is omitted.
 };
 
 // Records that the current files are the node's own.
@@ -197,14 +207,14 @@ class SqliteRecordStore final : public RecordStore {
     if (metadata && metadata->database_identity != connection.metadata.database_identity) {
       throw CorruptDataError("another program has replaced " + get_metadata_path(path_).string());
     }
-    if (has_origin && metadata && has_recorded_location()) return;
+    if (!has_recorded_location()) try_record_location();
+    if (has_origin && metadata) return;
     // While the database and its log are unchanged, the store is known not to be a copy.
     verify_files();
     spdlog::warn("a metadata file of job store {} was deleted or damaged, and is written again",
                  path_.string());
     if (!has_origin) renew_store_origin(path_);
     write_store_metadata(path_, connection.metadata, /*syncs_directory=*/true);
-    write_store_location(configured_path_, get_location());
   }
 
   void reopen_files() override {
@@ -215,7 +225,6 @@ class SqliteRecordStore final : public RecordStore {
     }
     connection_.reset();
     restore_directory_();
-    if (path_ != configured_path_) restore_private_directory(absolute(path_).parent_path());
     open_connection(/*was_opened=*/true);
   }
 
@@ -282,6 +291,19 @@ class SqliteRecordStore final : public RecordStore {
 
   bool has_recorded_location() { return read_store_location(configured_path_) == get_location(); }
 
+  // The link's volume can be full while the target's is not. scrub_files retries a failed write.
+  void try_record_location() {
+    try {
+      write_store_location(configured_path_, get_location());
+      has_location_error_ = false;
+    } catch (const StorageError& error) {
+      // An outdated location would let the previous target keep its mark.
+      write_store_location(configured_path_, std::nullopt);
+      if (std::exchange(has_location_error_, true)) return;
+      spdlog::warn("cannot record the location of job store {}: {}", path_.string(), error.what());
+    }
+  }
+
   // Precondition: the database is closed.
   [[nodiscard]] OrphanedLogs read_orphaned_logs() const {
     OrphanedLogs logs;
@@ -297,12 +319,19 @@ class SqliteRecordStore final : public RecordStore {
       if (previous_path != path_ &&
           !equivalent(sqlite::get_log_path(previous_path), sqlite::get_log_path(path_), error) &&
           !has_other_store(previous_path, location->database_identity)) {
-        logs.add_log(path_, previous_path);
+        OrphanedLogs extended_logs = logs;  // A read error leaves `logs` unchanged.
+        if (has_file(previous_path)) {
+          extended_logs.add_store(previous_path);
+        } else {
+          extended_logs.add_log(path_, previous_path);
+        }
+        return extended_logs;
       }
     } catch (const StorageError& error) {
       // The database may have been moved because that disk has failed.
-      spdlog::error("job store {} may lack the records of its previous log: {}", path_.string(),
+      spdlog::error("job store {} may lack the records of its previous target: {}", path_.string(),
                     error.what());
+      logs.has_unreadable_target = true;
     }
     return logs;
   }
@@ -316,7 +345,7 @@ class SqliteRecordStore final : public RecordStore {
       JobTable& table = connection_.emplace(path_).table;
       for (const auto& [id, version] : logs.versions) {
         if (table.read_version(id) < version)
-          throw CorruptDataError("it was moved without its log");
+          throw CorruptDataError("it lacks a record of the files at its previous path");
       }
       const std::vector<std::filesystem::path> link_paths = list_links_with_logs(configured_path_);
       const bool has_moved = !has_recorded_location();
@@ -328,7 +357,7 @@ class SqliteRecordStore final : public RecordStore {
         write_replica_state("");
       }
       for (const std::filesystem::path& link_path : link_paths) set_aside_link_log(link_path);
-      if (has_moved) write_store_location(configured_path_, get_location());
+      if (has_moved) try_record_location();
     } catch (const std::runtime_error&) {
       connection_.reset();
       throw;
@@ -356,7 +385,11 @@ class SqliteRecordStore final : public RecordStore {
         throw StorageError(
             "its directory is missing; mount its volume, or create it if it is lost");
       }
-      return open_database(read_orphaned_logs());
+      const OrphanedLogs logs = read_orphaned_logs();
+      // The salvage records the loss, so that this node founds no empty cluster.
+      if (logs.has_unreadable_target && !has_file(path_))
+        throw CorruptDataError("the database is missing");
+      return open_database(logs);
     } catch (const CorruptDataError& error) {
       spdlog::error("job store {} is corrupt: {}", path_.string(), error.what());
     } catch (const UnknownStoreFormatError& error) {
@@ -381,6 +414,7 @@ class SqliteRecordStore final : public RecordStore {
   FileIdentity database_identity_;             // Of the last connection.
   StoreFiles unlinked_files_;                  // Of the last connection, until they are salvaged.
   std::optional<StoreConnection> connection_;  // Absent after a failure to reopen the files.
+  bool has_location_error_ = false;
 };
 
 }  // namespace

@@ -1110,20 +1110,57 @@ TEST_F(SqliteRecordStoreTest, SalvagesNothingForAnObsoleteLogBesideASymbolicLink
   EXPECT_EQ(store->read_replica_state(), "marked");
 }
 
-TEST_F(SqliteRecordStoreTest, RecreatesTheDirectoryOfALinkedStoreOnlyWhileItIsOpen) {
+TEST_F(SqliteRecordStoreTest, DoesNotRecreateTheDirectoryOfALinkedStore) {
   const std::filesystem::path directory = crash_linked_store().parent_path();
   auto store = open_sqlite_record_store(path_);
   std::filesystem::rename(directory, get_path(".unmounted"));
-  store->reopen_files();
-  EXPECT_EQ(list_rows(*store).size(), 51);
-  store->write_records({create_record(99)});
+  EXPECT_THROW(store->reopen_files(), StorageError);
   store.reset();
+  ASSERT_FALSE(std::filesystem::exists(directory));
 
-  std::filesystem::remove_all(directory);
   EXPECT_THAT([&] { open_sqlite_record_store(path_); },
               ThrowsMessage<StorageError>(HasSubstr("mount its volume")));
   std::filesystem::rename(get_path(".unmounted"), directory);
-  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "") << "record 99 is missing";
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
+}
+
+TEST_F(SqliteRecordStoreTest, OpensWhileItsLocationCannotBeWritten) {
+  std::filesystem::rename(crash_linked_store().parent_path(), get_path(".volume"));
+  std::filesystem::remove(path_);
+  std::filesystem::create_symlink(get_path(".volume/target.db"), path_);
+  // A directory at the temporary path of write_file_durably makes that function fail.
+  const auto temporary_path = get_path("-location.") + std::to_string(getpid()) + ".tmp";
+  std::filesystem::create_directory(temporary_path);
+  auto store = open_sqlite_record_store(path_);
+  store->write_replica_state("marked");
+  store->scrub_files();
+  EXPECT_FALSE(std::filesystem::exists(get_path("-location")));
+
+  std::filesystem::remove(temporary_path);
+  store->scrub_files();
+  store.reset();
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+}
+
+TEST_F(SqliteRecordStoreTest, RecordsALostStoreIfThePreviousTargetIsUnreadable) {
+  const auto inode = read_file_identity(crash_linked_store()).inode;
+  std::filesystem::remove(path_);
+  before_file_read = [inode](const struct stat& status, off_t) { return status.st_ino == inode; };
+  std::unique_ptr<RecordStore> store;
+  EXPECT_NO_THROW(store = open_sqlite_record_store(path_));
+  before_file_read = nullptr;
+  ASSERT_NE(store, nullptr);
+  EXPECT_EQ(list_rows(*store).size(), 0);
+  EXPECT_EQ(store->read_replica_state(), "");
+  EXPECT_TRUE(store->has_set_aside_files());
+}
+
+TEST_F(SqliteRecordStoreTest, SalvagesThePreviousTargetIfTheLinkLeadsToAnOlderCopy) {
+  std::filesystem::copy_file(crash_linked_store(), get_path(".copy"));
+  open_sqlite_record_store(path_).reset();  // Checkpoints and removes the log.
+  std::filesystem::remove(path_);
+  std::filesystem::create_symlink(get_path(".copy"), path_);
+  EXPECT_EQ(list_rows(*open_sqlite_record_store(path_)).size(), 51);
 }
 
 // Never regenerate the fixture: every later version must open it.
