@@ -25,3 +25,16 @@
 **Test.** `SqliteRecordStoreTest.SalvagesNothingForAnObsoleteLogBesideASymbolicLink`.
 
 The reverse move has [its own entry](bug-unlinked-database.md).
+
+## An obsolete log unmarks the store
+
+**Found by** a model that tested the upgrade from 0.4.0. The bug is open.
+
+**Symptom.** Two of three upgraded nodes answered 503 until the third started.
+
+**Cause.** Any log beside a link unmarks the store.
+
+**Rejected.** Keeping the mark if the store has every job record of the log. The comparison sees only intact job records, so the log may
+still hold a later replica state or a damaged record. A wrong mark can cause a 404, which is worse than this wait.
+
+**Test.** `known_bug_obsolete_link_log`, an expected failure.
