@@ -54,3 +54,22 @@ starts after a crash and crashes again may not change an unreadable directory th
 
 **Tests.** `test_up_refuses_an_outdated_store_with_a_later_modification_time` and the two tests after it in `tests/cli/service_data_test.py`,
 and `test_up_refuses_an_outdated_store_that_is_newer_than_the_job_marker` in `tests/cli/launch_test.py`.
+
+## Bugs that a model found by testing the stamps
+
+The tests are in `tests/cli/service_data_test.py`.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `down` of 125 nodes on one ssh host failed with "Argument list too long". | The script repeated its functions and the `--id` list for each node. | It loops over the nodes, as does the search for services. | `test_down_fits_1000_nodes_of_a_host_into_one_argument` |
+| `up` refused after a change of the locale. | `stat` prints the locale's decimal separator. | It runs with `LC_ALL=C`. | `test_service_stamp_does_not_depend_on_the_locale` |
+| `up` refused after a reboot if an unreadable service directory had changed while the node ran. | Only `up` and `down` write the stamp. | A change after the node's launch and before its last job record is ignored. | `test_up_accepts_a_store_that_was_written_after_a_service_ran_beside_its_node` |
+| `up` refused a copy of an unreadable service directory. | It could not compare the stores. | Equal modification times of the two directories suffice if the store has `jobs.db-origin`, which each transaction replaces. | `test_up_accepts_a_copy_of_unreadable_data_with_its_modification_time` |
+| `up` started a copy taken while `neroli node` ran, and later jobs got 404. | The copy had the marker's ID. | The marker also names its directory, which must have no later record. | `test_up_refuses_a_copy_that_lacks_a_later_job_of_its_source` |
+| Over ssh, a node without a store started beside its host's `node-ID.has-jobs`, and removed it. | For such a node, only the local marker was checked. | The host's marker is checked too. | `test_up_refuses_a_node_without_a_store_beside_a_marker_on_its_host` |
+
+**What remains.** Beside an unreadable service directory, `up` still refuses after such a reboot if the node wrote no later record, and after
+the restore of a `node-ID` without the current stamp. An outdated store that was queried or copied looks the same, so the refusal stays.
+A service goes unnoticed if the node stopped without `down` and the clock was then set back into its last run. An outdated copy goes
+unnoticed if its source is moved or unreadable, or if its `jobs.db-meta` has since got a later modification time. So does a
+`tar` copy of a running service that is killed, if its last transaction was in the same second as the last one in the copy.

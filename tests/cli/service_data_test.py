@@ -1,11 +1,14 @@
 """`cluster up` finds the data of nodes that systemd has run from a copy of the directory.
 
-The tests run in a mount namespace with an empty /var/lib.
+The tests run in a mount namespace with an empty /var/lib, and in a PID namespace, because `up`
+searches /proc for running services.
 """
 
+import fcntl
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -15,8 +18,9 @@ from support import BINARY, NODE_RESOURCES, PARKING, SKIPPED_EXIT_STATUS, run_te
 
 STATE_DIRECTORY = Path("/var/lib/neroli")
 NAMESPACE_PREFIX = [
-    *("unshare", "--user", "--map-root-user", "--mount", "--net", "sh", "-ec"),
-    *('ip link set lo up; mount -t tmpfs tmpfs /var/lib; exec "$@"', "sh"),
+    *("unshare", "--user", "--map-root-user", "--mount", "--net"),
+    *("--pid", "--mount-proc", "--kill-child", "sh", "-ec"),
+    *('ip link set lo up; mount -t tmpfs tmpfs /var/lib; "$@"; exit', "sh"),
 ]
 NAMESPACE_VARIABLE = "NEROLI_TEST_HAS_NAMESPACE"
 
@@ -169,6 +173,17 @@ class ServiceDataTest(ServiceCase):
         self.run_program("sh", "-c", script, STATE_DIRECTORY / "0")
         self.assert_up_serves_the_job()
 
+    def test_up_accepts_a_copy_of_unreadable_data_with_its_modification_time(self):
+        self.initialize_cluster()
+        self.run_service("main")
+        for script in ('cp -aT "$0" main/node-0', 'tar -C "$0" -c . | tar -C main/node-0 -x'):
+            (self.directory / "main/node-0").mkdir()
+            (STATE_DIRECTORY / "0").chmod(0o700)
+            self.run_program("sh", "-c", script, STATE_DIRECTORY / "0")
+            self.run_without_service_access("up")
+            self.run_cluster("down")
+            shutil.rmtree(self.directory / "main/node-0")
+
     def test_up_ignores_a_service_that_created_no_store(self):
         self.create_job_stores()
         self.run_service("main")
@@ -197,6 +212,79 @@ class ServiceDataTest(ServiceCase):
         process.terminate()
         process.wait()
         self.run_without_service_access("restart")
+
+    def test_up_refuses_a_node_without_a_store_beside_a_marker_on_its_host(self):
+        self.install_local_ssh()
+        hosts = self.write_file("hosts", "127.0.0.1\n" * 2)
+        self.create_job_stores("--hosts", hosts, "--remote-dir", self.directory / "remote")
+        (self.directory / "remote/127.0.0.1/node-1").rename(self.directory / "data")
+        self.write_file("remote/127.0.0.1/node-1.has-jobs", "")
+        self.assert_up_needs_the_explicit_setting("has-jobs")
+
+    def test_up_accepts_a_store_that_was_written_after_a_service_ran_beside_its_node(self):
+        self.initialize_cluster()
+        self.run_cluster("up")
+        (STATE_DIRECTORY / "0/positions").mkdir(parents=True)
+        self.addCleanup(shutil.rmtree, STATE_DIRECTORY)
+        self.run_neroli("solve", PARKING, "--config", "main/cluster.toml")
+        data_directory = self.directory / "main/node-0"
+        pid_path = data_directory.with_suffix(".pid")
+        with pid_path.open() as pid_file:
+            os.kill(int(pid_file.read()), signal.SIGKILL)
+            fcntl.flock(pid_file, fcntl.LOCK_SH)
+        os.utime(STATE_DIRECTORY / "0", (2, 2))
+        times = {pid_path: 1, data_directory / "identity": 1, data_directory / "jobs.db-meta": 3}
+        for path, seconds in times.items():
+            os.utime(path, (seconds, seconds))
+        for path, seconds in times.items():
+            os.utime(path, (4 - seconds, 4 - seconds))
+            self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
+            os.utime(path, (seconds, seconds))
+        self.run_without_service_access("up")
+
+    def test_up_refuses_a_copy_that_lacks_a_later_job_of_its_source(self):
+        self.initialize_cluster()
+        options = ("--config", "main/cluster.toml")
+        process = self.start_process("node", *options, "--id", 0, "--data-dir", "data")
+        self.run_neroli("solve", PARKING, *options)
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+        copy_directory = shutil.copytree(self.directory / "data", self.directory / "main/node-0")
+        os.utime(copy_directory / "jobs.db-meta", (1, 1))
+        process.send_signal(signal.SIGCONT)
+        self.run_neroli("solve", PARKING, *options)
+        process.kill()
+        process.wait()
+        self.assertIn("outdated", self.run_cluster("up", expected_status=3).stderr)
+        shutil.rmtree(copy_directory)
+        shutil.copytree(self.directory / "data", copy_directory)
+        self.assert_up_serves_the_job()
+
+    def test_service_stamp_does_not_depend_on_the_locale(self):
+        self.initialize_cluster()
+        self.run_service("main")
+        # Like the real program's, this output depends on LC_ALL; it needs no installed locale.
+        script = f'#!/bin/sh\necho "$LC_ALL"\nexec {shutil.which("stat")} "$@"\n'
+        program = self.write_file("bin/stat", script)
+        program.chmod(0o755)
+        self.environment["PATH"] = f"{program.parent}:{self.environment['PATH']}"
+        self.environment["LC_ALL"] = "POSIX"
+        self.assert_up_needs_the_explicit_setting()
+        self.run_cluster("down")
+        self.environment["LC_ALL"] = "C"
+        self.run_cluster("up")
+
+    def test_down_fits_1000_nodes_of_a_host_into_one_argument(self):
+        self.install_local_ssh()
+        hosts = self.write_file("hosts", "127.0.0.1\n" * 1000)
+        self.run_cluster("init", "--hosts", hosts, "--remote-dir", self.directory)
+        # The process ID exceeds the limit of Linux, so no process is signalled.
+        lines = (f"neroli-node/127.0.0.1/node-{i}/9999999/1/own\n" for i in range(1000))
+        listing = self.write_file("listing", "".join(lines))
+        ssh = self.directory / "bin/ssh"
+        script = f'case $1 in *neroli-node/*) exec cat "{listing}";; esac\n'
+        ssh.write_text(ssh.read_text().replace("exec ", script + "exec "))
+        self.run_cluster("down")
 
     def test_host_does_not_start_if_its_service_listing_fails(self):
         self.install_local_ssh()

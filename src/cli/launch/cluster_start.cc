@@ -69,10 +69,13 @@ void require_no_service_data(const ManagedCluster& cluster, NodeLauncher& launch
   const std::vector<NodeId> service_ids = launcher.find_service_nodes(node_ids);
   if (service_ids.empty()) return;
   throw InputError(fmt::format(
-      "node {} has a data directory of systemd in {}, which `cluster up` does not use, so it would "
+      "node {} has a data directory of systemd in {}{}, which `cluster up` does not use, so it "
+      "would "
       "start without its jobs. Start the services instead. If that data is obsolete or another "
       "cluster's, {}",
-      fmt::join(service_ids, ", "), kServiceStateDirectory, format_empty_start_advice(cluster)));
+      fmt::join(service_ids, ", "), kServiceStateDirectory,
+      cluster.settings.uses_ssh ? " or of `neroli node` (see node-ID.has-jobs on its host)" : "",
+      format_empty_start_advice(cluster)));
 }
 
 // Throws InputError if one of `empty_ids` has run with another data directory. An empty store in
@@ -184,7 +187,9 @@ void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node
   std::ofstream marker(path.string().append(has_jobs ? kJobMarkerSuffix : kStartMarkerSuffix));
   if (!marker || !has_jobs) return;
   // The random ID identifies this process's data directory, wherever that is moved or copied.
-  const std::string marker_id = generate_random_hex(16);
+  // The path lets `cluster up` compare a copy with its source.
+  const std::string marker_id =
+      fmt::format("{} {}", generate_random_hex(16), absolute(data_directory, error).string());
   std::ofstream(data_directory / kJobMarkerCopyName) << marker_id;
   marker << marker_id;
 }

@@ -179,7 +179,9 @@ class LocalLauncher final : public NodeLauncher {
       std::error_code error;
       if (std::filesystem::exists(fmt::format("{}/{}", kServiceStateDirectory, node_id), error) &&
           find_process(node_id)) {
-        run_process({"/bin/sh", "-c", format_service_stamp_script(node_id, get_path(node_id, ""))});
+        run_process(
+            {"/bin/sh", "-c",
+             fmt::format("id={}; {}", node_id, format_service_stamp_script(cluster_.directory))});
       }
     }
   }

@@ -46,9 +46,8 @@ std::string format_listing_script(const std::string& remote_directory, const std
       format_cluster_id(cluster_id));
 }
 
-std::string format_process_test(const RemoteNode& node) {
-  return format_pid_file_test(std::to_string(node.process_id),
-                              quote_for_shell(fmt::format("{}/node-{}.pid", node.host, node.id)));
+std::string format_process_test(const std::string& host) {
+  return format_pid_file_test("$pid", quote_for_shell(host) + "/node-$id.pid");
 }
 
 RemoteNodes::RemoteNodes(std::string_view listing, std::string remote_directory, std::string host)

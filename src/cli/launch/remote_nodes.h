@@ -33,8 +33,9 @@ struct RemoteNode {
 std::string format_listing_script(const std::string& remote_directory, const std::string& host,
                                   std::uint64_t cluster_id, std::span<const NodeId> node_ids);
 
-// Returns a shell condition, for the remote directory, that holds while `node` has its process_id.
-std::string format_process_test(const RemoteNode& node);
+// Returns a shell condition, for the remote directory, that holds while node $id of `host` has the
+// process ID $pid. Both are shell variables.
+std::string format_process_test(const std::string& host);
 
 // The nodes of one cluster that a host finds in the remote directory, also under other host names.
 class RemoteNodes {

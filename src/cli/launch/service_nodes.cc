@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "cli/process.h"
 #include "node/cluster_config.h"
 #include "puzzle/text.h"
@@ -14,9 +16,30 @@ constexpr std::string_view kServicePrefix = "neroli-service-";
 // Each start of a node modifies its data directory, and stat() needs no access to it. Stamps are
 // compared only for equality: copies, queries and clocks change the order of modification times.
 constexpr std::string_view kStampFunctions =
-    R"sh(print_stamp() { stat -Lc '%s %.9Y' $1 $1/jobs.db "$(readlink -m $1/jobs.db)-wal" )sh"
-    R"sh(2>/dev/null || :; }; )sh"
+    R"sh(print_stamp() { LC_ALL=C stat -Lc '%s %.9Y' $1 $1/jobs.db )sh"
+    R"sh("$(readlink -m $1/jobs.db)-wal" 2>/dev/null || :; }; )sh"
     R"sh(has_stamp() { test "$(print_stamp $1)" = "$(cat -- "$2/service-stamp" 2>&1)"; }; )sh";
+
+// Only a node writes jobs.db-meta, and it does so for each record.
+//
+// has_outlived_service: the launched node started before the last change of $data and wrote a
+// record after it, so it held its port. A copy that resets modification times fails the first
+// condition.
+//
+// has_newer_source: the directory that $marker names has stored a record since it was copied.
+//
+// is_service_copy: the two directories have equal modification times, which tar truncates to
+// seconds. Each transaction changes that of $data, because it replaces jobs.db-origin.
+constexpr std::string_view kOrderFunctions =
+    R"sh(is_service_copy() { test -e "$store-origin" && case $(date -r "$1" +%s.%N) in )sh"
+    R"sh("$(date -r $data +%s.%N)" | "$(date -r $data +%s.000000000)") ;; *) false;; esac; }; )sh"
+    R"sh(has_outlived_service() { for file in "$1.pid" "$1/identity"; do )sh"
+    R"sh(test -e "$file" && test $data -nt "$file" || return 1; done; )sh"
+    R"sh(test "$store-meta" -nt $data; }; )sh"
+    R"sh(has_newer_source() { origin=$(cat -- "$marker"); origin=${origin#* }; )sh"
+    R"sh(meta=$(readlink -m -- "$origin/jobs.db")-meta; )sh"
+    R"sh(cmp -s -- "$marker" "$origin/has-jobs" && test "$meta" -nt "$store-meta" && )sh"
+    R"sh(! cmp -s "$meta" "$store-meta"; }; )sh";
 
 }  // namespace
 
@@ -27,33 +50,44 @@ std::string format_service_listing_script(
     const ManagedCluster& cluster, std::span<const NodeId> node_ids,
     const std::function<std::string(NodeId)>& get_data_directory) {
   std::string script = fmt::format(
-      R"sh({5}has_other_data() {{ data={0}/$1; store=$(readlink -m -- "$2"/jobs.db); )sh"
+      R"sh({5}{6}has_other_data() {{ data={0}/$1; store=$(readlink -m -- "$2"/jobs.db); )sh"
+      R"sh(if {7} && test ! -s "$store" && test -e "$2{2}"; then return 0; fi; )sh"
       R"sh(for marker in {1}/node-$1{2} "$2{2}"; do )sh"
       R"sh(test -s "$store" && test -e "$marker" || continue; )sh"
-      R"sh(test -s "$marker" && cmp -s -- "$marker" "$2/{4}" || return 0; done; )sh"
+      R"sh(test -s "$marker" && cmp -s -- "$marker" "$2/{4}" || return 0; )sh"
+      R"sh(if has_newer_source; then return 0; fi; done; )sh"
       R"sh(test -d $data || return 1; if test -x $data; then )sh"
       R"sh(grep -qs '^cluster {3} ' $data/identity $data/identity.copy || return 1; )sh"
       R"sh(elif stat -Lc '%h %.9W %.9Y' $data | grep -qx '2 \(.*\) \1'; then return 1; fi; )sh"
       R"sh(test -s "$store" || return 0; if has_stamp $data "$2"; then return 1; fi; )sh"
       R"sh(if test ! -x $data; then )sh"
+      R"sh(if has_outlived_service "$2" || is_service_copy "$2"; then return 1; fi; )sh"
       R"sh(! grep -qsaw -e "[-]-data-dir.$data" /proc/[0-9]*/cmdline; return; fi; )sh"
       R"sh(test -e $data/jobs.db || test -L $data/jobs.db || return 1; )sh"
       R"sh(cmp -s $data/jobs.db "$store" || return 0; log=$(readlink -m $data/jobs.db)-wal; )sh"
       R"sh(test -s "$log" && ! cmp -s "$log" "$store-wal"; }})sh",
       kServiceStateDirectory, quote_for_shell(cluster.directory.string()), kJobMarkerSuffix,
-      format_cluster_id(cluster.config.cluster_id), kJobMarkerCopyName, kStampFunctions);
+      format_cluster_id(cluster.config.cluster_id), kJobMarkerCopyName, kStampFunctions,
+      kOrderFunctions, cluster.settings.uses_ssh);
+  // The script is one argument, which Linux limits to 128 KiB.
+  std::map<std::string, std::vector<NodeId>> ids_by_directory;
   for (const NodeId node_id : node_ids) {
-    script += fmt::format(R"(; if has_other_data {0} {1}; then printf '\n{2}{0}\n'; fi)", node_id,
-                          quote_for_shell(get_data_directory(node_id)), kServicePrefix);
+    const std::filesystem::path data_directory = get_data_directory(node_id);
+    ids_by_directory[data_directory.parent_path()].push_back(node_id);
+  }
+  for (const auto& [directory, ids] : ids_by_directory) {
+    script += fmt::format(
+        R"(; for id in {}; do if has_other_data $id {}/node-$id; then printf '\n{}%s\n' $id; fi; done)",
+        fmt::join(ids, " "), quote_for_shell(directory), kServicePrefix);
   }
   return script;
 }
 
-std::string format_service_stamp_script(NodeId node_id, const std::string& data_directory) {
+std::string format_service_stamp_script(const std::string& directory) {
   return fmt::format(
-      "{0}test ! -d {1}/{2} || has_stamp {1}/{2} {3} || "
-      "(print_stamp {1}/{2} >{3}/service-stamp) || :; ",
-      kStampFunctions, kServiceStateDirectory, node_id, quote_for_shell(data_directory));
+      "{0}test ! -d {1}/$id || has_stamp {1}/$id {2}/node-$id || "
+      "(print_stamp {1}/$id >{2}/node-$id/service-stamp) || :; ",
+      kStampFunctions, kServiceStateDirectory, quote_for_shell(directory));
 }
 
 std::vector<NodeId> parse_service_listing(std::string_view listing) {

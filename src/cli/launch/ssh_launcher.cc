@@ -146,18 +146,22 @@ class SshLauncher final : public NodeLauncher {
       std::map<std::string, std::vector<NodeId>> ids_by_directory;
       for (const RemoteNode& node : running_nodes) ids_by_directory[node.host].push_back(node.id);
       std::string script = fmt::format("cd -- {}; ", quote_for_shell(get_remote_directory()));
-      for (const RemoteNode& node : running_nodes) {
+      // The script is one argument, which Linux limits to 128 KiB.
+      for (const auto& [directory, ids] : ids_by_directory) {
+        std::string loop = "for node in";
+        for (const RemoteNode& node : running_nodes) {
+          if (node.host == directory) loop += fmt::format(" {}:{}", node.id, node.process_id);
+        }
+        loop += "; do id=${node%:*}; pid=${node#*:}; ";
+        const std::string process_test = format_process_test(directory);
         // The `down` of a release before 0.4.1 writes no stamp.
-        script += fmt::format(
-            "if {}; then {}fi; ", format_process_test(node),
-            format_service_stamp_script(node.id, fmt::format("{}/node-{}", node.host, node.id)));
-      }
-      for (const RemoteNode& node : running_nodes) {
+        script += fmt::format("{}if {}; then {}fi; done; ", loop, process_test,
+                              format_service_stamp_script(directory));
         // A concurrent stop can end the process, and so remove its /proc entry, after the test.
-        script += fmt::format("if {0}; then (cd -- {1} && {2}) || if {0}; then exit 1; fi; fi; ",
-                              format_process_test(node), quote_for_shell(node.host),
-                              format_cluster_command(fmt::format("/proc/{}/exe", node.process_id),
-                                                     {"down"}, ids_by_directory[node.host]));
+        script +=
+            fmt::format("{0}if {1}; then (cd -- {2} && {3}) || if {1}; then exit 1; fi; fi; done; ",
+                        loop, process_test, quote_for_shell(directory),
+                        format_cluster_command("/proc/$pid/exe", {"down"}, ids));
       }
       run_script(nodes.host, script, kRemoteStopTimeout);
     });
