@@ -160,7 +160,7 @@ paths:
   /v1/jobs/{id}/{image}.svg:
     get:
       summary: Draw a job
-      description: "`solution` and `histogram` need a complete job, and `solution` a solvable one."
+      description: "`histogram` needs a complete job, and `solution` a solvable one or a `proven_solution`."
       parameters:
         - $ref: "#/components/parameters/id"
         - name: image
