@@ -151,7 +151,8 @@ void check_delimiter_count(std::string_view text) {
 
 bool is_native_text(std::string_view text, PuzzleFormat format) {
   if (format == PuzzleFormat::kAuto) {
-    const std::vector<TextLine> lines = split_lines(remove_byte_order_mark(text));
+    std::string buffer;
+    const std::vector<TextLine> lines = split_normalized_lines(text, buffer);
     if (!lines.empty()) format = recognize_format(lines, /*path=*/"");
   }
   return format == PuzzleFormat::kToml || format == PuzzleFormat::kJson;
@@ -164,7 +165,8 @@ void check_csv_field_count(std::string_view text, PuzzleFormat format) {
       is_native_text(text, format)) {
     return;
   }
-  const std::vector<TextLine> lines = split_lines(remove_byte_order_mark(text));
+  std::string buffer;
+  const std::vector<TextLine> lines = split_normalized_lines(text, buffer);
   if (format != PuzzleFormat::kCarCsv && find_csv_header(lines) == lines.size()) return;
   throw ApiError(ErrorCode::kTooLarge,
                  fmt::format("the table has more than {} lines and {} separators; split it",

@@ -1,5 +1,7 @@
 // No line that can be a car or a puzzle is ignored, and no file with two readings gets one of them.
 
+#include <fmt/core.h>
+
 #include <boost/algorithm/string/replace.hpp>
 
 #include "puzzle/formats/test_helpers.h"
@@ -789,6 +791,59 @@ TEST(AmbiguousJimSlideTest, RejectsASecondCommandOnALine) {
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ! put: 1 (1,0)"), IsEmpty());
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' ; the red piece: target"), IsEmpty());
   EXPECT_THAT(parse_error(prefix + "put: 1 (0,0) 'A' red (target, left)"), IsEmpty());
+}
+
+TEST(InvisibleCharacterTest, HidesNoColumnName) {
+  for (const std::string character :
+       {"\u00A0", "\xA0", "\uFEFF", "\u200B", "\u200E", "\u2060", "\u3000", "\u200B\u00A0"}) {
+    for (const std::string& name :
+         {"metric" + character, character + "metric", character + "\"metric\""}) {
+      const std::string text =
+          fmt::format("Title\n{},board{}\nstep,{}\n", name, character, kLotLine);
+      EXPECT_EQ(parse_puzzle(text).metric, Metric::kStep) << text;
+    }
+  }
+}
+
+TEST(InvisibleCharacterTest, ReadsConcatenatedFilesAsWithoutByteOrderMarks) {
+  for (const std::string& file :
+       {fmt::format("--- RH-input ---\n{}\n--- end RH-input ---\n", kLotLine),
+        fmt::format("name,board\na,{}\n", kLotLine), fmt::format("№,board\n1,{}\n", kLotLine),
+        fmt::format("{}\n", kLotLine)}) {
+    EXPECT_EQ(summarize_entries(fmt::format("\uFEFF{0}\uFEFF{0}", file), {}, "pack.txt"),
+              summarize_entries(file + file, {}, "pack.txt"));
+  }
+}
+
+TEST(InvisibleCharacterTest, KeepsJoinersOfOtherScriptsAndNativeStrings) {
+  for (const std::string name : {"\U0001F469\u200D\U0001F692", "\u0647\u200C\u0647", "voilà"}) {
+    EXPECT_THAT(summarize_entries(fmt::format("name,board\n{},{}", name, kLotLine)),
+                ElementsAre(name));
+  }
+  const std::string name = "a\u00A0b\u200Bc";
+  const std::string line = fmt::format("{{\"name\": \"{}\", \"start\": \"A.\"}}\n", name);
+  EXPECT_THAT(summarize_entries(line + line, {}, "pack"), ElementsAre(name, name));
+  EXPECT_THAT(summarize_entries(fmt::format("name = '{}'\nstart = 'A.'", name), {}, "pack"),
+              ElementsAre(name));
+}
+
+TEST(AmbiguousCsvTest, ReadsALineBreakInTheHeaderBeforeTheKeyColumn) {
+  EXPECT_THAT(
+      summarize_entries(fmt::format(
+          "Cards of 3\"\n\"Optimal\nmoves\",\"A\r\n\r\nnote\",board\n2,,{0}\n2,,{0}\n", kLotLine)),
+      ElementsAre("pack:6", "pack:7"));
+  EXPECT_EQ(parse_puzzle("car,\"Paint\ncode\",orientation,col,row,length\nX,r,H,1,3,2\nB,g,V,4,2,2",
+                         {}, "lot-6x6.csv"),
+            make_two_car_lot('X'));
+}
+
+TEST(AmbiguousLineTest, ReadsAShortDatabaseRowWithAWall) {
+  EXPECT_EQ(parse_puzzle("1 ..#.AA.........."), parse_puzzle("1 ..x.AA.........."));
+}
+
+TEST(AmbiguousGridTest, ReadsATitleOfTwoWordsAboveASpacedExitMarker) {
+  const std::string grid = "CCC--\n-BB--\n--AA- >\n-----\n-----\n";
+  EXPECT_EQ(parse_puzzle("Card 7\n" + grid), parse_puzzle(grid));
 }
 
 TEST(AmbiguousJimSlideTest, TakesNoCommentForACsvHeader) {

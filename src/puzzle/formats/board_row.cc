@@ -200,6 +200,13 @@ PuzzleDefinition import_huarong_dao_board(const TextLine& line, std::vector<Text
 
 bool is_board_row(std::string_view line) {
   const BoardRow row = split_row(line);
+  // Beside a count, "#" is a wall of a short lot and not of a row of a grid.
+  if ((row.board.size() == 16 || row.board.size() == 25) && !row.other_fields.empty() &&
+      std::ranges::all_of(row.other_fields, is_count) &&
+      row.board.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ.ox#") == std::string_view::npos &&
+      row.board.find_first_of(".o") != std::string_view::npos) {
+    return true;
+  }
   if (!has_only_board_characters(row.board) || row.board.size() < 16) return false;
   const auto side = static_cast<std::size_t>(std::sqrt(row.board.size()));
   return row.board.find('@') != std::string_view::npos || row.board.size() > kMaxBoardSide ||

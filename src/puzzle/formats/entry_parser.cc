@@ -38,10 +38,14 @@ class EntryParser {
     if (text_.find('\0') != std::string_view::npos) {
       throw PuzzleError("", "the file is not UTF-8 text; save it as plain text in UTF-8");
     }
-    lines_ = split_lines(text_);
+    lines_ = split_normalized_lines(text_, normalized_text_);
     if (lines_.empty()) throw PuzzleError("", "the file is empty");
     file_entry_.format =
         options.format == PuzzleFormat::kAuto ? recognize_format(lines_, path) : options.format;
+    if (file_entry_.format == PuzzleFormat::kJson) {
+      lines_ = std::vector<TextLine>();  // Frees the memory first.
+      lines_ = split_lines(text_);
+    }
   }
 
   void parse_entries() && {
@@ -249,6 +253,7 @@ class EntryParser {
   const ReadOptions& options_;
   const EntryVisitor& on_entry_;
   PuzzleEntry file_entry_;
+  std::string normalized_text_;  // lines_ can point into it.
   std::vector<TextLine> lines_;
   std::vector<TextLine> start_rows_;  // Of the puzzle that is being imported.
   std::size_t entry_count_ = 0;

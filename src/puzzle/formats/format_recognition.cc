@@ -49,7 +49,77 @@ bool is_grid_title(std::span<const TextLine> lines) {
          std::ranges::none_of(lines, is_whole_board, &TextLine::text);
 }
 
+// Returns the length of the character at the beginning of `text` if `characters` has it, or else 0.
+// Precondition: each of `characters` has 2 or 3 bytes.
+std::size_t match_first_character(std::string_view text, std::string_view characters) {
+  if (text.empty() || static_cast<unsigned char>(text[0]) < 0xC0) return 0;
+  const std::size_t length = static_cast<unsigned char>(text[0]) < 0xE0 ? 2 : 3;
+  const bool is_listed = characters.find(text.substr(0, length)) != std::string_view::npos;
+  return length <= text.size() && is_listed ? length : 0;
+}
+
+bool is_ascii_byte(char byte) { return static_cast<unsigned char>(byte) < 0x80; }
+
+// Keeps a joiner or a directional mark after a non-ASCII character, whose shape it can affect.
+std::string replace_invisible_characters(std::string_view text) {
+  constexpr std::string_view kSpaces =
+      "\u00A0\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200A\u202F\u205F\u3000";
+  constexpr std::string_view kZeroWidthCharacters =
+      "\u00AD\u200B\u200C\u200D\u200E\u200F\u2060"
+      "\u202A\u202C\u202B\u202C\u202D\u202C\u202E\u202C\u2066\u2069\u2067\u2069\u2068\u2069\uFEFF";
+  constexpr char kLatin1NoBreakSpace = '\xA0';
+  std::string result;
+  result.reserve(text.size());
+  while (!text.empty()) {
+    const bool follows_ascii = result.empty() || is_ascii_byte(result.back());
+    if (const std::size_t space_length = match_first_character(text, kSpaces)) {
+      result += ' ';
+      text.remove_prefix(space_length);
+    } else if (const std::size_t length =
+                   match_first_character(text, follows_ascii ? kZeroWidthCharacters : "\uFEFF")) {
+      text.remove_prefix(length);
+    } else {
+      result += follows_ascii && text[0] == kLatin1NoBreakSpace ? ' ' : text[0];
+      text.remove_prefix(1);
+    }
+  }
+  return result;
+}
+
+// The first and the last line of a record with line breaks have an odd number of quotes.
+void join_multiline_header(std::vector<TextLine>& lines) {
+  const auto has_unpaired_quote = [](const TextLine& line) {
+    return std::ranges::count(line.text, '"') % 2 == 1;
+  };
+  auto first = std::ranges::find_if(lines, has_unpaired_quote);
+  if (first == lines.end() || find_csv_header(lines) < lines.size()) return;
+  for (auto last = first + 1; last != lines.end(); ++last) {
+    if (!has_unpaired_quote(*last)) continue;
+    const TextLine record{.number = first->number, .text = {first->text.begin(), last->text.end()}};
+    if (find_csv_header({&record, 1}) == 0) {
+      *first = record;
+      lines.erase(first + 1, last + 1);
+      return;
+    }
+    first = last;
+  }
+}
+
 }  // namespace
+
+std::vector<TextLine> split_normalized_lines(std::string_view text, std::string& buffer) {
+  text = remove_byte_order_mark(text);
+  if (!std::ranges::all_of(text, is_ascii_byte)) {
+    std::string normalized = replace_invisible_characters(text);
+    if (normalized != text) {
+      buffer = std::move(normalized);
+      text = buffer;
+    }
+  }
+  std::vector<TextLine> lines = split_lines(text);
+  join_multiline_header(lines);
+  return lines;
+}
 
 std::size_t find_csv_header(std::span<const TextLine> lines) {
   const auto is_header = [](std::string_view line) {

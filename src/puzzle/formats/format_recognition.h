@@ -2,11 +2,18 @@
 
 #include <filesystem>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "puzzle/formats/puzzle_file.h"
 #include "puzzle/text.h"
 
 namespace neroli {
+
+// Like split_lines, for recognize_format and for every format except TOML and JSON. Replaces
+// Unicode spaces with " ", removes zero-width characters, and returns a CSV header as one line if
+// it has a quoted line break before its key column. The result points into `text` or into `buffer`.
+std::vector<TextLine> split_normalized_lines(std::string_view text, std::string& buffer);
 
 // Returns the format of a file with the nonempty `lines`. kAuto means one board per line, each of
 // which import_board_row recognizes. Throws PuzzleError if the format is ambiguous or unknown.

@@ -95,11 +95,18 @@ bool has_lower_case_label(std::string_view row) {
          row.find_first_of("abcdefghijklmnpqrstuvwyz") != std::string_view::npos;
 }
 
+// True for a row such as "..AA. >", whose only space does not separate cells.
+bool has_only_space_at_arrow(std::string_view row) {
+  const RowCells fields = split_fields(row);
+  return fields.size() == 2 && (is_in_set(fields[0], "<←") || is_in_set(fields[1], ">→"));
+}
+
 // True if `line` is as wide as the `rows` below it, but is made of words that share no cell with
 // them.
 bool can_be_title_or_row(std::string_view line, std::span<const TextLine> rows) {
   if (rows.size() < 2 || !has_word(line)) return false;
   const std::string_view last_row = find_last_cell_row(rows);
+  if (has_only_space_at_arrow(last_row)) return false;
   const bool has_tokens = has_inner_whitespace(last_row);
   const RowCells cells = split_row_cells(line, has_tokens);
   const auto is_title_cell = [](std::string_view cell) {
@@ -162,7 +169,8 @@ bool is_title(std::string_view line, std::span<const TextLine> rows) {
   if (begins_with_frame_side(last_row)) return !begins_with_frame_side(line);
   if (has_inner_whitespace(last_row)) {
     const RowCells fields = split_fields(line);
-    return fields.size() != split_fields(last_row).size() && std::ranges::count(fields, ".") == 0 &&
+    return (fields.size() != split_fields(last_row).size() || has_only_space_at_arrow(last_row)) &&
+           std::ranges::count(fields, ".") == 0 &&
            std::ranges::none_of(rows, has_word, &TextLine::text);
   }
   const bool has_other_width = line.size() != last_row.size();
