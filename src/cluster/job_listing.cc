@@ -151,9 +151,10 @@ void JobListing::list_jobs(const PageQuery& page, std::optional<std::uint64_t> s
     snapshot_page.query.snapshot = std::move(snapshot);
     find_jobs(snapshot_page, page.max_count, max_bytes, on_page);
   };
-  const auto use_new_snapshot = [=, this](const ListSnapshotPointer& snapshot) {
+  const auto use_new_snapshot = [=, this](bool is_lost, const ListSnapshotPointer& snapshot) {
     // A lost snapshot is equal to a new one unless a job has been submitted or has completed.
     if (snapshot_digest && snapshot_digest != snapshot->digest) {
+      if (!is_lost) return callback(create_unavailable_error(context_));
       return callback(ServiceError{ServiceErrorCode::kInvalidArgument,
                                    "cursor has expired; read the list again from its first page"});
     }
@@ -165,13 +166,14 @@ void JobListing::list_jobs(const PageQuery& page, std::optional<std::uint64_t> s
                     });
               }));
   };
-  const auto use_snapshot = [=, this](ListSnapshotPointer snapshot) {
+  const auto use_snapshot = [=, this](ListSnapshotPointer snapshot, bool is_lost) {
     if (snapshot) return find_page(std::move(snapshot), callback);
-    collect_snapshot(page.query, std::nullopt, std::make_shared<std::vector<std::uint64_t>>(),
-                     max_bytes, forward_errors<ListSnapshotPointer>(callback, use_new_snapshot));
+    collect_snapshot(
+        page.query, std::nullopt, std::make_shared<std::vector<std::uint64_t>>(), max_bytes,
+        forward_errors<ListSnapshotPointer>(callback, std::bind_front(use_new_snapshot, is_lost)));
   };
   snapshot_digest ? snapshots_.fetch_snapshot(*snapshot_digest, use_snapshot)
-                  : use_snapshot(nullptr);
+                  : use_snapshot(nullptr, /*is_lost=*/false);
 }
 
 void JobListing::collect_snapshot(const JobQuery& query, std::optional<ListKey> previous_key,

@@ -36,9 +36,10 @@ void ListSnapshots::store_snapshot(const ListSnapshotPointer& snapshot,
       [completion = std::move(completion)](const GatherReplies&) { completion(); });
 }
 
-void ListSnapshots::fetch_snapshot(std::uint64_t digest,
-                                   std::function<void(ListSnapshotPointer)> callback) {
-  if (ListSnapshotPointer snapshot = find_snapshot(digest)) return callback(std::move(snapshot));
+void ListSnapshots::fetch_snapshot(
+    std::uint64_t digest, std::function<void(ListSnapshotPointer, bool is_lost)> callback) {
+  if (ListSnapshotPointer snapshot = find_snapshot(digest))
+    return callback(std::move(snapshot), /*is_lost=*/false);
   wire::ListSnapshotRequest request;
   request.set_fetch_digest(digest);
   const auto snapshot = std::make_shared<ListSnapshotPointer>();
@@ -50,9 +51,10 @@ void ListSnapshots::fetch_snapshot(std::uint64_t digest,
          auto candidate = decode_list_snapshot(parse_message<wire::ListSnapshot>(reply.payload));
          if (candidate->digest == digest) *snapshot = std::move(candidate);
        }},
-      [this, snapshot, callback = std::move(callback)](const GatherReplies&) {
+      [this, snapshot, callback = std::move(callback)](const GatherReplies& replies) {
         if (*snapshot) insert_snapshot(*snapshot);
-        callback(*snapshot);
+        callback(*snapshot,
+                 !*snapshot && replies.size() >= get_majority_size(context_.environment));
       });
 }
 

@@ -20,8 +20,10 @@ class ListSnapshots {
 
   // Calls `completion` once a majority holds `snapshot`, or after a timeout.
   void store_snapshot(const ListSnapshotPointer& snapshot, std::function<void()> completion);
-  // Passes null if no node that answers has it. The callback may run inside the call.
-  void fetch_snapshot(std::uint64_t digest, std::function<void(ListSnapshotPointer)> callback);
+  // Passes null if no node that answers has it, and `is_lost` if those nodes are a majority. The
+  // callback may run inside the call.
+  void fetch_snapshot(std::uint64_t digest,
+                      std::function<void(ListSnapshotPointer, bool is_lost)> callback);
 
  private:
   // Returns null if this node lacks it.

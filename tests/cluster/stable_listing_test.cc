@@ -248,6 +248,25 @@ TEST(StableListingTest, LostSnapshotEndsAListOnlyIfItsJobsHaveChanged) {
             ServiceErrorCode::kInvalidArgument);
 }
 
+TEST(StableListingTest, PartitionedNodeDoesNotReportAValidCursorAsExpired) {
+  TestCluster cluster(3);
+  import_job_records(cluster, 0, {create_numbered_record(0, 0), create_numbered_record(1, 1)});
+  const JobQuery query{.order = JobOrder::kReachablePositions};
+  const JobPage page = read_list_page(cluster, 0, query, "", 1);
+  import_job_records(cluster, 0, {create_numbered_record(0, 2)});
+  cluster.simulator.restart_node(2);
+  cluster.wait_until_healthy();
+  cluster.simulator.get_network().partition_nodes({2});
+  std::optional<ServiceErrorCode> error;
+  cluster.get_service(2).list_jobs(query, page.next_cursor, 1, SIZE_MAX,
+                                   [&](const auto& result) { error = get_error(result); });
+  cluster.simulator.run_for(1100ms);
+  cluster.simulator.get_network().heal_links();
+  cluster.simulator.run_for(10s);
+  EXPECT_EQ(error, ServiceErrorCode::kUnavailable);
+  EXPECT_EQ(list_ids_from(cluster, 2, query, page).size(), 2);
+}
+
 TEST(StableListingTest, ListByNameComparesWholeNames) {
   TestCluster cluster(3);
   std::vector<JobSubmission> submissions;
