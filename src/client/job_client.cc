@@ -17,6 +17,8 @@ using std::chrono::milliseconds;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kMaxBatchItemCount = 1000;
+// A node schedules the entries of a smaller submission as single jobs, not as a pack.
+constexpr std::size_t kMinPackItemCount = 9;
 constexpr std::size_t kMaxBatchBytes = std::size_t{3} << 20;  // The server accepts 4 MiB.
 constexpr std::chrono::minutes kWaitRetryTimeout{2};
 // Added to the response timeout, so that a large request to a slow node is not abandoned.
@@ -159,7 +161,12 @@ void JobClient::resolve_entries(const std::string& path, const std::string& list
         indices.push_back(index);
         items.push_back(entries[index]);
       }
-      const std::span<const Json> batch_items = select_batch(items);
+      std::span<const Json> batch_items = select_batch(items);
+      const std::size_t unresolved_count = entries.size() - resolved_count;
+      if (batch_items.size() < unresolved_count && unresolved_count >= 2 * kMinPackItemCount) {
+        batch_items =
+            batch_items.first(std::min(batch_items.size(), unresolved_count - kMinPackItemCount));
+      }
       std::vector<JobReply> batch;
       try {
         batch =

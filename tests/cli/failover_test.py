@@ -43,6 +43,7 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         test = self.server.test
         body = json.loads(self.read_body() or "null")
         test.requests.append((self.server.server_port, self.client_address, body))
+        test.paths.append(self.path)
         status, reply = test.replies.pop(0) if test.replies else (503, ERROR)
         time.sleep(test.delay_seconds)
         if status is None:
@@ -67,6 +68,7 @@ class MockClusterCase(CommandTest):
     def setUp(self):
         super().setUp()
         self.requests = []
+        self.paths = []
         self.replies = []
         self.delay_seconds = self.chunk_delay_seconds = self.read_delay_seconds = 0
         self.chunk_size = CHUNK_SIZE
@@ -107,6 +109,19 @@ class FailoverTest(MockClusterCase):
         self.replies = [create_batch_reply(202, 503)]
         rows = self.run_json("submit", PARKING, PARKING, "--timeout", 1, expected_status=3)
         self.assertEqual([row["state"] for row in rows], ["queued", "unknown"])
+
+    def test_last_batch_of_a_pack_has_more_than_eight_entries(self):
+        (self.directory / "pack.json").write_text(json.dumps([{"start": "A."}] * 1005))
+        self.replies = [create_batch_reply(*[202] * count) for count in (996, 9)]
+        self.run_neroli("submit", "pack.json", "--idempotency-key", "key")
+        keys = [entry["idempotency_key"] for *_, body in self.requests for entry in body["entries"]]
+        self.assertEqual(keys, [f"key:{index}" for index in range(1005)])
+
+    def test_result_resolves_a_prefix_only_once(self):
+        job = {"id": JOB_ID, "name": "mock", "state": "complete", "result": {}}
+        self.replies = [(200, job), (405, ERROR)]
+        self.run_neroli("result", "ab", expected_status=2)
+        self.assertEqual(self.paths, ["/v1/jobs/ab", f"/v1/jobs/{JOB_ID}/puzzle"])
 
     def test_refusal_is_not_retried(self):
         self.replies = [(405, ERROR)]

@@ -85,8 +85,8 @@ ExitStatus run_result(const Options& options) {
     return ExitStatus::kFailure;
   }
   if (options.output_format == OutputFormat::kText) {
-    Puzzle puzzle = deserialize_puzzle(
-        client.get_puzzle(options.job_id).at("canonical_form").get<std::string>());
+    Puzzle puzzle =
+        deserialize_puzzle(client.get_puzzle(job.at("id")).at("canonical_form").get<std::string>());
     puzzle.name = job.at("name");
     fmt::print("{}{}", format_puzzle(puzzle), format_job(puzzle, job));
   }

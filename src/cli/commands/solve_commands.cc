@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <deque>
+#include <iterator>
 #include <memory>
 #include <utility>
 
@@ -106,7 +107,12 @@ class PackPipeline {
   ExitStatus process_inputs() {
     std::vector<PuzzleEntry> entries;
     visit_inputs(options_, [&](PuzzleEntry entry) {
-      if (entries.size() == kChunkSize) submit_chunk(std::exchange(entries, {}));
+      if (entries.size() == kChunkSize + kLookaheadCount) {
+        std::vector<PuzzleEntry> next_entries(std::make_move_iterator(entries.begin() + kChunkSize),
+                                              std::make_move_iterator(entries.end()));
+        entries.resize(kChunkSize);
+        submit_chunk(std::exchange(entries, std::move(next_entries)));
+      }
       entries.push_back(std::move(entry));
     });
     if (submitted_count_ == 0 && !has_valid_entry(entries)) {
@@ -120,6 +126,8 @@ class PackPipeline {
 
  private:
   static constexpr std::size_t kChunkSize = 1000;
+  // A node would schedule the jobs of a very small last chunk as single jobs, not as a pack.
+  static constexpr std::size_t kLookaheadCount = 100;
   // These keep the cluster busy while the first chunk's last jobs end.
   static constexpr std::size_t kMaxUnprintedChunkCount = 8;
 
