@@ -18,6 +18,11 @@ LOTS = REPOSITORY / "examples" / "lots.txt"
 
 
 class ImageTest(CommandTest):
+    def test_images_of_a_json_array_are_named_by_index(self):
+        (self.directory / "pack.json").write_text('[{"start": "A."}, {"start": "A.."}]')
+        output = self.run_neroli("render", "pack.json", "--start-only").stdout
+        self.assertEqual(output.split(), ["pack-1-start.svg", "pack-2-start.svg"])
+
     def test_render_writes_three_images(self):
         result = self.write_file("r.json", self.run_neroli("reference", PARKING, "--json").stdout)
         paths = self.run_neroli("render", PARKING, result, "-o", "images").stdout.split()

@@ -75,11 +75,19 @@ void write_output_file(const std::filesystem::path& path, std::string_view conte
   fmt::print("{}\n", escape_for_terminal(path.string()));
 }
 
-// Returns "STEM", or "STEM-LINE" for a row of a pack, with a suffix if it is in `used_stems`.
+// Returns "STEM", "STEM-LINE" for a row of a pack, or "STEM-INDEX" for an element of a JSON array,
+// with a suffix if it is in `used_stems`.
 std::string choose_image_stem(const PuzzleEntry& entry, bool is_only_entry,
                               std::set<std::string>& used_stems) {
   std::string base = std::filesystem::path(entry.path).stem();
   if (entry.line_number && !is_only_entry) base += fmt::format("-{}", *entry.line_number);
+  if (const std::size_t bracket = entry.path.rfind('[');
+      !entry.line_number && !is_only_entry && entry.format == PuzzleFormat::kJson &&
+      bracket != std::string::npos && entry.path.ends_with(']')) {
+    base =
+        fmt::format("{}-{}", std::filesystem::path(entry.path.substr(0, bracket)).stem().string(),
+                    entry.path.substr(bracket + 1, entry.path.size() - bracket - 2));
+  }
   std::string stem = base;
   for (int number = 2; !used_stems.insert(stem).second; ++number) {
     stem = fmt::format("{}.{}", base, number);
