@@ -310,6 +310,24 @@ TEST(PlannedStopTest, RecoveriesAreCountedAcrossAStopOfAllNodes) {
   EXPECT_GE(job.verify_result(0).recoveries, 2);
 }
 
+TEST(PlannedStopTest, LaterFaultDoesNotCountEarlierHandoversAsRecoveries) {
+  for (const bool crashes_driver : {false, true}) {
+    RunningJob job(create_long_job_scenario(3, 1));
+    const auto wait_for_driver = [&] {
+      const Job running = job.wait_for_job(
+          0, [](const Job& reply) { return reply.progress && reply.progress->node_count == 3; });
+      return job.wait_for_depth(0, running.progress.value().depth_histogram.size() + 3)
+          .driver_id.value();
+    };
+    for (int restart_count = 0; restart_count < 3; ++restart_count)
+      restart_node_gracefully(job, wait_for_driver());
+    const NodeId driver_id = wait_for_driver();
+    job.simulator.crash_node(crashes_driver ? driver_id : (driver_id + 1) % 3);
+    EXPECT_EQ(job.verify_result((driver_id + 2) % 3).recoveries, 1)
+        << "crashes_driver=" << crashes_driver;
+  }
+}
+
 TEST(RetirementTest, SearchContinuesWhenAllNodesAreFarFromTheWorkers) {
   Scenario scenario = create_large_job_scenario(16, 1);
   scenario.options.worker_count = 13;
