@@ -245,8 +245,10 @@ TEST(ReplayTest, RestartOfAllNodesCopiesNoStoredEntryAgain) {
     }
     // A power loss can also corrupt an unsynced entry.
     const std::uint64_t recovery_count = job.verify_result(0).recoveries;
-    EXPECT_GE(recovery_count, restart_depths.size());
-    EXPECT_LE(recovery_count, 2 * restart_depths.size());
+    const std::uint64_t corruption_count = job.count_probes("engine.recover_from_corruption");
+    EXPECT_EQ(recovery_count, restart_depths.size() + corruption_count);
+    EXPECT_LE(corruption_count, job.count_probes("engine.damaged_log_entry"));
+    EXPECT_LE(corruption_count, restart_depths.size());
     return job.count_probes("engine.copy_trace_entry");
   };
   // The last seconds before each power loss are repeated.

@@ -31,6 +31,8 @@ void JobDriver::recover_from_failure(const wire::Failure& failure) {
   if (attempt_->has_failed) return;
   spdlog::warn("job {}: attempt ended at depth {}: node {} reports on node {}: {}", request_.job_id,
                state_.depth(), failure.reporter_id(), failure.suspect_id(), failure.detail());
+  if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT)
+    record_probe("engine.recover_from_corruption");
   exclusions_.record_failure(failure);
   const FailureResponse response = failure_policy_.handle_failure(failure, state_.step());
   apply_response(response);
