@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "runtime/gather/gather.pb.h"
 #include "runtime/gather/gatherer.h"
@@ -137,6 +139,51 @@ TEST(SharingTest, PausesADistributedSearchForLongWithoutLosingWork) {
       job.wait_for_job(0, [](const Job& reply) { return reply.state != JobState::kRunning; });
   EXPECT_THAT(paused.waiting_reason, testing::ContainsRegex("such as [0-9a-f]{64}"));
   verify_single_expansion(job);
+}
+
+TEST(SharingTest, EveryMemberOfAPausedSearchCanEvictItsPlan) {
+  Scenario scenario = create_slow_scenario(0);
+  constexpr std::uint64_t kCapacityBytes = 64 << 20;
+  for (NodeId id = 0; id < 3; ++id) scenario.memory_capacities[id] = kCapacityBytes;
+  SolvedPuzzle puzzle = get_large_job_puzzle();
+  LargeJob job(scenario, puzzle);
+  Simulator& simulator = job.cluster.simulator;
+  const std::string first_id =
+      job.submit_job(0, {.representation = RepresentationKind::kMatrices}, JobPriority::kLow);
+  ASSERT_EQ(job.wait_for_depth(0, kFaultDepth).progress.value().node_count, 3);
+  puzzle = get_workload("small-huarong-dao-step");
+  for (NodeId id = 0; id < 3; ++id) job.submit_job(id, {.force = true});
+  job.select_job(first_id);
+  const auto is_queued = [](const Job& reply) { return reply.state == JobState::kQueued; };
+  job.wait_for_job(0, is_queued);
+  simulator.run_for(5s);
+  job.wait_for_job(0, is_queued);
+  for (NodeId id = 0; id < 3; ++id) {
+    const std::uint64_t eviction_count = get_probe_counts()["search.evict_representations"];
+    std::ignore = simulator.get_environment(id).memory_accountant.reserve_bytes_evicting(
+        kCapacityBytes, MemoryClass::kTransient);
+    EXPECT_EQ(get_probe_counts()["search.evict_representations"], eviction_count + 1)
+        << "node_id=" << id;
+  }
+  verify_single_expansion(job);
+}
+
+TEST(SharingTest, WorkersThatCannotHoldThePlanOfOneJobGoToAnother) {
+  Scenario scenario = create_slow_scenario(5);
+  for (NodeId id = 3; id < 8; ++id) scenario.memory_capacities[id] = 100'000;
+  LargeJob job(scenario, get_large_job_puzzle());
+  const std::string first_id =
+      job.submit_job(0, {.representation = RepresentationKind::kMatrices}, JobPriority::kHigh);
+  job.submit_job(1, {.force = true, .representation = RepresentationKind::kPositions},
+                 JobPriority::kLow);
+  const std::uint32_t low_priority_width =
+      job.wait_for_depth(0, kFaultDepth).progress.value().node_count;
+  job.select_job(first_id);
+  const Job first = job.wait_for_depth(0, 0);
+  ASSERT_FALSE(first.has_ended());
+  ASSERT_LE(first.progress.value().node_count, 3);
+  // Expected failure: the workers stay in the share of the first job.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(low_priority_width, 5), "low_priority_width");
 }
 
 TEST(SharingTest, DriverThatCannotReachTheCoordinatorPassesItsJobOn) {

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t kMaxTimelineSize = 1000;
 constexpr Duration kPlanRetryDelay = std::chrono::seconds(1);
+constexpr Duration kPauseNotificationDelay = std::chrono::milliseconds(100);
 
 std::string describe_position_limit(const SearchRequest& request) {
   const std::uint64_t max_positions = request.options.max_positions;
@@ -184,6 +185,7 @@ bool JobDriver::handle_round_end(const wire::SearchState& state, const wire::Rou
   invite_missing_nodes();
   if (!share_.must_wait(state) || !leaving_ids_.empty()) return true;
   wait_for_share([this] { attempt_->member->resume(); });
+  if (state.members_size() > 1) schedule_pause_notification(kPauseNotificationDelay);
   return false;
 }
 

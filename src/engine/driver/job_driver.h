@@ -68,6 +68,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
     bool is_driver_irreplaceable = false;  // It is leaving, but so are all other nodes.
     bool may_need_leavers = false;         // Until the round after the replay has ended.
     std::function<void()> continue_on_share;
+    std::unique_ptr<Timer> pause_notification_timer;
     std::size_t roster_size = 1;
     bool has_failed = false;
   };
@@ -108,6 +109,7 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   void handle_share(MachineShare share);
   void release_share();
   void wait_for_share(std::function<void()> action);
+  void schedule_pause_notification(Duration delay);
   void update_memory_requirements();
   void invite_first_members();
   void invite_missing_nodes();

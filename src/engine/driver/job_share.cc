@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "engine/algorithm/search_state.h"
 #include "engine/driver/job_driver.h"
 #include "runtime/roster.h"
 
@@ -67,6 +68,22 @@ void JobDriver::wait_for_share(std::function<void()> action) {
   if (!share || !share->machine_ids.empty()) return;
   record_probe("engine.wait_for_share");
   waiting_reason_ = "other large jobs are using every machine, such as " + share->blocking_job_id;
+}
+
+// The other members wait within the next round, where their pins could keep a job with a share from
+// building its plan. The call is repeated, because it can be lost or find a task running.
+void JobDriver::schedule_pause_notification(Duration delay) {
+  const auto notify_members = [this, delay] {
+    if (!attempt_->continue_on_share) return;
+    wire::SearchCall call;
+    call.set_job_id(request_.job_id);
+    call.mutable_query_activity()->set_attempt_id(attempt_->id);
+    call.mutable_query_activity()->set_is_driver_paused(true);
+    node_.call_nodes(call, list_member_node_ids(state_), [](const GatherReplies&) {});
+    schedule_pause_notification(std::min(2 * delay, tuning_.stall_timeout));
+  };
+  attempt_->pause_notification_timer =
+      environment_.clock->start_timer(delay, bind_to_attempt(notify_members));
 }
 
 // A node that cannot hold the search's tables stays out, and no later choice exceeds a member.

@@ -63,6 +63,12 @@ void AttemptMember::resume() {
   run_and_advance([&] { phase_ = Phase::kReady; });
 }
 
+void AttemptMember::unpin_representations() {
+  if (!table_ || running_work_count_ > 0) return;
+  table_->clear_steppers();
+  representation_pin_ = nullptr;
+}
+
 void AttemptMember::fail_attempt(const wire::Failure& failure) {
   if (phase_ == Phase::kFailed) return;
   record_aborted_work(failure);

@@ -70,6 +70,8 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // Ignores a repeated `join`.
   void accept_join(wire::Join join);
   void resume();
+  // Makes the representations evictable until the next task. Has no effect while a task runs.
+  void unpin_representations();
 
   // Stops the tasks and tells the other members. Only the first call has an effect.
   void fail_attempt(const wire::Failure& failure);

@@ -326,6 +326,9 @@ void SearchNode::handle_call(NodeId origin, const wire::SearchCall& call, const 
   } else if (call.has_find_keys()) {
     find_keys(call, reply);
   } else if (call.has_query_activity()) {
+    if (const auto member = members_.find(call.query_activity().attempt_id());
+        member != members_.end() && call.query_activity().is_driver_paused())
+      member->second->unpin_representations();
     wire::ActivityReply answer;
     answer.set_is_active(is_member_active(call.query_activity().attempt_id()));
     reply(answer.SerializeAsString());

@@ -30,10 +30,13 @@ StepperPool::StepperPool(std::shared_ptr<StepperInventory> inventory,
       representation_id_(representation_id),
       memory_(memory) {}
 
-StepperPool::~StepperPool() {
+StepperPool::~StepperPool() { clear_steppers(); }
+
+void StepperPool::clear_steppers() {
   const std::scoped_lock lock(inventory_->mutex);
   std::erase_if(inventory_->idle_entries, [this](const auto& entry) { return entry.pool == this; });
   charge_surplus_steppers();
+  pin_ = nullptr;
 }
 
 void StepperPool::charge_surplus_steppers() {

@@ -60,6 +60,8 @@ class StepperPool {
   void record_input_excess(std::uint64_t byte_count);
 
   StepOutput run_step(const StepInput& input);
+  // Destroys the steppers and releases their pin. Precondition: no run_step is in progress.
+  void clear_steppers();
 
  private:
   // Counts a running stepper. Returns nullptr if the caller must create it.

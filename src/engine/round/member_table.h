@@ -55,6 +55,8 @@ class MemberTable final : public RoundTable {
 
   // Frees the scratch memory of the workers.
   void release_steppers();
+  // The same within a round, whose input shares the pool. Precondition: no task is running.
+  void clear_steppers() { steppers_->clear_steppers(); }
 
  private:
   [[nodiscard]] std::uint64_t get_task_key_count() const;
