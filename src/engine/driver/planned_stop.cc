@@ -33,6 +33,17 @@ void PlannedStop::add_late_jobs(const std::map<std::string, NodeId>& driver_ids)
   }
 }
 
+// Each new attempt of a job invites this node again to hand over the entries that it lists.
+void PlannedStop::add_released_jobs(const std::map<std::string, NodeId>& driver_ids) {
+  for (const auto& [job_id, driver_id] : driver_ids) {
+    if (driver_id == node_.get_environment().node_id || driverless_poll_counts_.contains(job_id) ||
+        lost_drivers_.contains({job_id, driver_id}) || node_.list_entries(job_id).empty())
+      continue;
+    driverless_poll_counts_[job_id] = 0;
+    initial_job_ids_.erase(job_id);
+  }
+}
+
 void PlannedStop::schedule_poll(Duration delay) {
   timer_ = node_.get_environment().clock->start_timer(delay, [this] {
     const std::map<std::string, NodeId> driver_ids = node_.list_drivers();
@@ -44,6 +55,9 @@ void PlannedStop::schedule_poll(Duration delay) {
         has_analysis || std::ranges::any_of(initial_job_ids_, [&](const auto& job_id) {
           return driverless_poll_counts_.contains(job_id);
         });
+    if (!is_released_ || has_analysis || !driverless_poll_counts_.empty())
+      add_released_jobs(driver_ids);
+    is_released_ = !has_analysis;
     if (driverless_poll_counts_.empty())
       return has_analysis ? schedule_poll(kLeavePollInterval) : completion_();
     for (const auto& [job_id, count] : driverless_poll_counts_)
@@ -56,17 +70,19 @@ void PlannedStop::poll_driver(const std::string& job_id, NodeId driver_id) {
   call.set_job_id(job_id);
   call.mutable_leave();
   ++running_poll_count_;
-  node_.call_nodes(call, {driver_id}, [this, job_id](const GatherReplies& replies) {
+  node_.call_nodes(call, {driver_id}, [this, job_id, driver_id](const GatherReplies& replies) {
     wire::LeaveReply reply;
     const bool has_reply =
         !replies.empty() && reply.ParseFromString(replies.begin()->second.payload);
     int& driverless_count = driverless_poll_counts_[job_id];
     driverless_count = reply.is_driver() ? 0 : driverless_count + 1;
-    if (!has_reply || (reply.is_driver() && !reply.is_needed()) ||
-        driverless_count > kMaxDriverlessPollCount) {
-      driverless_poll_counts_.erase(job_id);
-    }
-    if (--running_poll_count_ == 0) schedule_poll(kLeavePollInterval);
+    const bool is_driver_lost = !has_reply || driverless_count > kMaxDriverlessPollCount;
+    const bool has_released = reply.is_driver() && !reply.is_needed();
+    if (is_driver_lost) lost_drivers_.emplace(job_id, driver_id);
+    if (is_driver_lost || has_released) driverless_poll_counts_.erase(job_id);
+    if (!has_released) is_released_ = false;
+    // A new attempt could invite this node during kLeavePollInterval.
+    if (--running_poll_count_ == 0) schedule_poll(is_released_ ? Duration{} : kLeavePollInterval);
   });
 }
 

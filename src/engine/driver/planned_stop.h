@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "engine/member/search_node.h"
 
@@ -33,6 +34,7 @@ class PlannedStop {
 
  private:
   void add_late_jobs(const std::map<std::string, NodeId>& driver_ids);
+  void add_released_jobs(const std::map<std::string, NodeId>& driver_ids);
   void schedule_poll(Duration delay);
   void poll_driver(const std::string& job_id, NodeId driver_id);
 
@@ -43,6 +45,10 @@ class PlannedStop {
   bool admits_new_jobs_ = true;
   // By unfinished job: how often in a row its last driver has answered that it no longer drives.
   std::map<std::string, int> driverless_poll_counts_;
+  // The (job ID, driver ID) pairs that have not replied, or have exceeded kMaxDriverlessPollCount.
+  std::set<std::pair<std::string, NodeId>> lost_drivers_;
+  // True if every driver of the latest poll has released this node, and no analysis was pending.
+  bool is_released_ = false;
   std::size_t running_poll_count_ = 0;
   std::unique_ptr<Timer> timer_;
 };
