@@ -1,0 +1,34 @@
+"""SIGTERM of a node must add no recovery to the jobs that it has not started.
+
+--control omits the restart.
+"""
+
+import signal
+import tomllib
+
+import rig
+
+# An upper bound on the jobs that start after their state is read, and are running at the signal.
+MAX_RUNNING_JOB_COUNT = 8
+
+
+def check_promise(arguments):
+    cluster = rig.Cluster(["512MiB"] * 3)
+    puzzle = tomllib.loads(rig.read_workload("sliding-deep"))
+    entries = cluster.submit_batch(0, [{"puzzle": puzzle, "force": True}] * 90)
+    jobs = [cluster.get_job(0, entry["job"]["id"]) for entry in entries]
+    queued_ids = [job["id"] for job in jobs if job["state"] == "queued"]
+    rig.require_condition(queued_ids, "no job is queued")
+    if not arguments.control:
+        cluster.kill_nodes([0], signal.SIGTERM)
+        cluster.start_nodes([0])
+    recovered_count = 0
+    for job_id in queued_ids:
+        statistics = cluster.get_job(1, job_id, wait=50).get("statistics")
+        rig.require_condition(statistics, f"{job_id=} is not complete")
+        recovered_count += statistics["recoveries"] > 0
+    summary = f"{recovered_count=} of {len(queued_ids)} queued jobs"
+    return recovered_count > MAX_RUNNING_JOB_COUNT, summary
+
+
+rig.run_case(check_promise)
