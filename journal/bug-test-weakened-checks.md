@@ -64,3 +64,21 @@ A second model reviewed these changes, and measured the tests' margins on busy c
 | Seed 2963 | Work that a fault had slowed outlived it, so a later fault of the job store ended unnoticed. | The work speeds up when the fault ends (`SlowdownTest`). Seeds 1 to 7,000 pass. |
 | `simulation_seeds` | Two required probes occur 1.6 times per 1,000 seeds. | It adds seeds while a probe is missing. |
 | `faults_lose-minority_sliding-gate-step` | In 1 of 40 runs, the job was complete before the kill. | Such a run is checked, and the scenario starts again. |
+
+## Review of the fixes' own test changes
+
+The sections above describe the state before the fixes. Both `ReplayTest` cases have since become regular tests, and the excuses for
+`submitted_at` are gone. A model that had written none of it then compared the fault tests at ee5ff42 with those of 0.4.0, by reading.
+It found most of them stricter, and these weaker:
+
+| change | outcome |
+| --- | --- |
+| `RestartOfAllNodesCopiesNoStoredEntryAgain` allowed 2 to 4 recoveries instead of 2. | A power loss also corrupts an unsynced entry there. A probe must now account for each further recovery. |
+| A scenario ran again if its logs showed no recovery. | It now needs evidence that the search ended before the fault. |
+| The expected failure `wipe-periodically` skipped the final reads. | It needs them. It still runs on idle cores, so TEST-2 is open. |
+| `PowerLossAfterADepthOfMinutesCostsOneRecovery` has a deeper puzzle. | Kept: the shallow search can end before the invited nodes join, and so before the fault. |
+| A unit test, not the seeds, detects `missing_trace_entry_counts_as_empty`, `trace_ignores_history` and `handover_omits_trace_entries`. | Still weaker. The first makes a seed loop instead of fail. |
+| The required probe `engine.checkpoint_failed` had no successor. | `engine.copy_refused` is required. |
+| Required probes may take 6,000 seeds. | Kept: no failing seed is hidden, but a probe can become six times rarer unnoticed. |
+
+It also found four limits in `docs/guarantees.md` that break a promise. They are now known issues with expected failures.
