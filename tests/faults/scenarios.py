@@ -89,11 +89,26 @@ class LargeJob:
         if role == "driver":
             return self._driver_id
         if role == "worker":
-            excluded_ids = {self._driver_id, self.get_role_id("coordinator")}
-            return self.generator.choice(sorted({*self.cluster.get_running_ids()} - excluded_ids))
+            return self.generator.choice(self.list_worker_ids())
         while (coordinator_id := self.cluster.get_coordinator_id()) is None:
             self.has_ended()
         return coordinator_id
+
+    def list_worker_ids(self) -> list[int]:
+        excluded_ids = {self._driver_id, self.get_role_id("coordinator")}
+        return sorted({*self.cluster.get_running_ids()} - excluded_ids)
+
+    def choose_unretired_worker(self) -> int:
+        """On busy cores, a worker can have been retired. Its loss would need no recovery."""
+        worker_ids = self.list_worker_ids()
+        pattern = f"job {self.job['id']}: node {{}} .*leaves the search"
+        unretired_ids = [
+            node_id
+            for node_id in worker_ids
+            if not self.cluster.find_log_lines(pattern.format(node_id))
+        ]
+        # If all were retired, one can have rejoined the search.
+        return self.generator.choice(unretired_ids or worker_ids)
 
     def choose_largest_minority(self) -> list[int]:
         """Returns nodes that include the driver and the coordinator."""
@@ -148,12 +163,7 @@ class LargeJob:
 
 def lose_node(large: LargeJob, role: str) -> None:
     large.wait_for_progress("depth", large.widest_depth)
-    # On busy cores, a worker can have been retired. Its loss would need no recovery.
-    for _ in large.cluster.node_ids:
-        node_id = large.get_role_id(role)
-        pattern = f"job {large.job['id']}: node {node_id} .*leaves the search"
-        if role != "worker" or not large.cluster.find_log_lines(pattern):
-            break
+    node_id = large.choose_unretired_worker() if role == "worker" else large.get_role_id(role)
     large.destroy_nodes([node_id])
     large.require_recovery()
     # The lost node's share of the work, and three depths that were in progress.
