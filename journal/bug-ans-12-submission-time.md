@@ -19,4 +19,4 @@ The first fix left two cases, which the simulator then reproduced:
 
 **Cost.** A new job with a key takes three rounds in place of one round trip to the coordinator, on a grid too. Each start of a node sends one message to each neighbor.
 
-**Tests.** `StableListingTest.ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordinatorIsPaused`, `SubmissionTimeSurvivesARollingRestartWhileItsProposerIsCutOff`, `GridShowsOneSubmissionTimeIfOnlyOneSubmitterReachesTheCoordinator` and `ResultReuseTest.ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinishedJob`.
+**Tests.** `StableListingTest.ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordinatorIsPaused`, `SubmissionTimeSurvivesARollingRestartWhileItsProposerIsCutOff`, `GridShowsOneSubmissionTimeIfOnlyOneSubmitterReachesTheCoordinator` and `ResultReuseTest.ImportKeepsTheSubmissionAndTheProvenSolutionOfACancelledJob`.

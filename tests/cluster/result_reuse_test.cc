@@ -149,6 +149,29 @@ TEST(ResultReuseTest, FalseResultThatIsImportedAsTheSearchEndsIsNeverShown) {
   }
 }
 
+TEST(ResultReuseTest, ImportIntoACancelledJobFailsIfItsWriteFindsTheSearchedResult) {
+  TestCluster cluster(3);
+  const Job job = cluster.submit_job(0, "held");
+  cluster.simulator.run_for(100ms);
+  stored::JobRecord fields = read_job_fields(cluster, job);
+  fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
+  cluster.simulator.get_network().partition_nodes({0}, LinkState::kReset);
+  cluster.get_search(0).complete_search(job.id);
+  ASSERT_EQ(get_value(cluster.cancel_job(1, job.id)).state, JobState::kCancelled);
+
+  // The import's read finds the cancellation. Its write needs node 0, which has the result.
+  cluster.get_store(2).set_faulty(true);
+  cluster.simulator.schedule_action(100ms, [&] {
+    EXPECT_EQ(cluster.get_stored_state(1, job.id), RecordState::kComplete) << "the write has begun";
+    cluster.simulator.get_network().heal_links();
+  });
+  const auto result = import_fields(cluster, 1, fields, RecordState::kComplete);
+  ASSERT_EQ(get_error(result), ServiceErrorCode::kInvalidArgument);
+  EXPECT_THAT(std::get<ServiceError>(result).message, HasSubstr("another result"));
+  EXPECT_EQ(get_value(cluster.get_job(1, job.id)).outcome.value().result,
+            compute_scripted_result("held"));
+}
+
 // An expected failure: the import cannot see a result that only the cut-off driver has stored.
 TEST(ResultReuseTest, ResultThatIsImportedIntoACancelledJobNeverChanges) {
   TestCluster cluster(3);
@@ -294,7 +317,7 @@ TEST(ResultReuseTest, RefusedResultIsImportedAfterTheRepeatedSubmissionIsCancell
   EXPECT_EQ(complete.priority, job.priority);
 }
 
-TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfAnUnfinishedJob) {
+TEST(ResultReuseTest, ImportKeepsTheSubmissionAndTheProvenSolutionOfACancelledJob) {
   TestCluster cluster(3);
   const Job job = cluster.submit_job(0, "held");
   publish_scripted_solution(cluster, job);
