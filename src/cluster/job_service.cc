@@ -49,7 +49,8 @@ std::vector<Record> plan_import(const std::vector<Record>& records,
 class ReplicatedJobService final : public JobService {
  public:
   ReplicatedJobService(Environment& environment, RecordStore& store,
-                       const SearchServiceFactory& create_search, RecordValidator validator)
+                       const SearchServiceFactory& create_search, RecordValidator validator,
+                       std::function<bool()> is_opening_store)
       : environment_(environment),
         gatherer_(create_gatherer(environment)),
         timers_(*environment.clock),
@@ -60,7 +61,8 @@ class ReplicatedJobService final : public JobService {
                   [this] { handle_readiness_change(); }}),
         context_{environment, *gatherer_, timers_, replica_, metrics_},
         membership_(environment, *gatherer_, metrics_,
-                    {[this] { return replica_.is_ready(); }, [this] { handle_view_update(); }}),
+                    {[this] { return replica_.is_ready(); }, [this] { handle_view_update(); },
+                     std::move(is_opening_store)}),
         record_server_(context_, membership_),
         catch_up_(context_, membership_),
         anti_entropy_(context_, membership_),
@@ -392,8 +394,10 @@ class ReplicatedJobService final : public JobService {
 
 std::unique_ptr<JobService> create_job_service(Environment& environment, RecordStore& store,
                                                const SearchServiceFactory& create_search,
-                                               RecordValidator validator) {
-  return std::make_unique<ReplicatedJobService>(environment, store, create_search, validator);
+                                               RecordValidator validator,
+                                               std::function<bool()> is_opening_store) {
+  return std::make_unique<ReplicatedJobService>(environment, store, create_search, validator,
+                                                std::move(is_opening_store));
 }
 
 }  // namespace neroli

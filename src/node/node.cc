@@ -157,9 +157,10 @@ void Node::start_protocols() {
     // No process could resume from the snapshots, and each holds its runs until it is written.
     if (options_.is_temporary && options_.config.nodes.size() == 1)
       tuning.solo_snapshot_interval = Duration::max();
-    job_service_ = create_job_service(environment_, record_store_, [tuning](auto&... arguments) {
-      return create_search_service(arguments..., tuning);
-    });
+    job_service_ = create_job_service(
+        environment_, record_store_,
+        [tuning](auto&... arguments) { return create_search_service(arguments..., tuning); },
+        validate_record, [this] { return is_opening_store(); });
   }
   memory_monitor_ = std::make_unique<MemoryMonitor>(environment_, compute_executor_);
   if (!store_open_result_.valid()) return;

@@ -1,5 +1,6 @@
 // One test per rule of the catch-up protocol (docs/job-records.md).
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -309,6 +310,25 @@ TEST_F(CatchUpTest, MajorityRestartsBesideAHungStoreWithOrWithoutJobs) {
     cluster_.set_store_hung(0, false);
     cluster_.wait_until_healthy();
   }
+}
+
+TEST_F(CatchUpTest, SearchesOmitANodeUntilItsStoreIsOpen) {
+  const std::string id = cluster_.submit_job(0, "held").id;
+  cluster_.wait_for_search_count(1);
+  cluster_.opening_node_ids = {2};
+  cluster_.get_store(2).set_unreadable(true);
+  cluster_.simulator.restart_node(2);
+  const auto share = std::make_shared<MachineShare>();
+  cluster_.get_host(0).request_share(
+      id, {3, {}}, [share](MachineShare granted) { *share = std::move(granted); });
+  cluster_.simulator.run_for(5s);
+  EXPECT_EQ(cluster_.get_host(0).list_live_nodes(), (std::vector<NodeId>{0, 1}));
+  EXPECT_EQ(share->machine_ids, (std::vector<NodeId>{0, 1}));
+
+  cluster_.opening_node_ids.clear();
+  cluster_.simulator.run_for(2s);
+  EXPECT_EQ(cluster_.get_host(0).list_live_nodes(), (std::vector<NodeId>{0, 1, 2}));
+  EXPECT_EQ(share->machine_ids, (std::vector<NodeId>{0, 1, 2}));
 }
 
 TEST_F(CatchUpTest, ClusterWithoutJobsIsNotFoundedAgain) {

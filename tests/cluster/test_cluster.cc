@@ -65,7 +65,8 @@ std::shared_ptr<JobService> TestCluster::start_service(Environment& environment)
       [](const StoredRecord& record) {
         if (parse_fields(record).canonical_puzzle().ends_with("invalid"))
           throw InputError("scripted");
-      });
+      },
+      [this, node = environment.node_id] { return opening_node_ids.contains(node); });
 }
 
 ServiceResult<std::vector<Job>> TestCluster::submit_jobs(NodeId node,

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -141,6 +142,7 @@ class TestCluster {
   std::vector<ScriptedSearch*> search_services_;
 
  public:
+  std::set<NodeId> opening_node_ids;    // These report that they still open their store.
   std::vector<StartedSearch> searches;  // Of all nodes, in the order of their starts.
   simulation::Simulator simulator;      // Last, because its nodes use the other members.
 };

@@ -133,6 +133,7 @@ wire::MembershipRequest Coordinator::create_heartbeat() {
   states.assign(environment_.roster->get_size(), static_cast<char>(NodeState::kDead));
   for (const auto& [id, observation] : observations_) {
     states[environment_.roster->find_position(id).value()] = static_cast<char>(observation.state);
+    if (observation.is_opening_store) heartbeat.add_opening_node_ids(id);
   }
   return request;
 }
@@ -188,7 +189,7 @@ void Coordinator::handle_reply(Round& round, NodeId node, const GatherReply& rep
     contact.flapping_until = contact.time + kFlappingPeriod;
   }
   const NodeState state = message.is_ready() ? NodeState::kReady : NodeState::kLive;
-  observe_node(node, {state, reply.boot_id, round.sequence});
+  observe_node(node, {state, reply.boot_id, round.sequence, message.is_opening_store()});
 }
 
 bool Coordinator::has_silent_machine(std::uint64_t sequence) const {

@@ -75,6 +75,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
     NodeState state = NodeState::kDead;
     BootId boot_id = 0;
     std::uint64_t sequence = 0;  // Of the heartbeat that showed it.
+    bool is_opening_store = false;
   };
   // The last reply of a node.
   struct Contact {

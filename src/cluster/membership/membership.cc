@@ -98,6 +98,12 @@ std::vector<NodeId> Membership::list_live_machines() const {
   return ids;
 }
 
+std::vector<NodeId> Membership::list_search_machines() const {
+  std::vector<NodeId> ids = list_live_machines();
+  std::erase_if(ids, [this](NodeId id) { return opening_node_ids_.contains(id); });
+  return ids;
+}
+
 std::vector<NodeId> Membership::list_nodes(NodeState min_state) const {
   std::vector<NodeId> nodes = list_all_nodes(environment_);
   std::erase_if(nodes, [&](NodeId node) { return view_[node] < min_state; });
@@ -135,6 +141,7 @@ wire::MembershipReply Membership::handle_request(NodeId origin,
   }
   reply.set_roster_id(roster_id_);
   reply.set_is_ready(listener_.is_ready());
+  reply.set_is_opening_store(listener_.is_opening_store && listener_.is_opening_store());
   reply.set_is_coordinator(coordinator_ != nullptr);
   reply.set_term(max_term_);
   reply.set_max_queued_bytes(compute_queue_limit(environment_));
@@ -176,6 +183,8 @@ bool Membership::accept_heartbeat(NodeId origin, const wire::Heartbeat& heartbea
       heartbeat.roster_id() == roster_id_ ? view.size() : environment_.get_node_count();
   std::ranges::transform(std::string_view(heartbeat.node_states()).substr(0, known_count),
                          view.begin(), [](char state) { return static_cast<NodeState>(state); });
+  if (!heartbeat.node_states().empty())
+    opening_node_ids_ = {heartbeat.opening_node_ids().begin(), heartbeat.opening_node_ids().end()};
   set_view(std::move(view));
   return true;
 }
@@ -341,6 +350,7 @@ void Membership::finish_campaign(const GatherReplies& replies, bool is_won) {
   for (const auto& [node, reply] : replies) {
     const wire::MembershipReply message = parse_reply(reply);
     states[node] = message.is_ready() ? NodeState::kReady : NodeState::kLive;
+    if (message.is_opening_store()) opening_node_ids_.insert(node);
     max_term_ = std::max(max_term_, message.term());
   }
   if (!is_won) {

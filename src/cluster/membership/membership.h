@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ class Membership {
     std::function<bool()> is_ready;
     // Runs after a change of the view or the coordinator, and at every heartbeat.
     std::function<void()> on_view_updated;
+    std::function<bool()> is_opening_store = nullptr;  // Null means false.
   };
 
   Membership(Environment& environment, Gatherer& gatherer, JobMetrics& metrics, Listener listener);
@@ -44,6 +46,8 @@ class Membership {
   [[nodiscard]] std::vector<NodeId> list_nodes(NodeState min_state) const;
   // Returns the live nodes and workers, by their positions in the roster.
   [[nodiscard]] std::vector<NodeId> list_live_machines() const;
+  // The same without the nodes that still open their job store, which can exit without a handover.
+  [[nodiscard]] std::vector<NodeId> list_search_machines() const;
   // Returns true if this node coordinates and `node` last replied as ready under `boot_id`.
   [[nodiscard]] bool is_process_ready(NodeId node, BootId boot_id) const;
 
@@ -90,6 +94,7 @@ class Membership {
   Listener listener_;
 
   std::vector<NodeState> view_;  // Indexed by the positions of Environment::roster.
+  std::set<NodeId> opening_node_ids_;
   std::uint64_t roster_id_ = 0;
   std::uint32_t useful_machine_count_ = 0;
   std::uint64_t max_queued_bytes_ = kMaxQueuedBytes;  // From the heartbeats.

@@ -258,7 +258,7 @@ void Scheduler::estimate_queued_job() {
 }
 
 std::vector<NodeId> Scheduler::list_live_nodes() {
-  std::vector<NodeId> nodes = membership_.list_live_machines();
+  std::vector<NodeId> nodes = membership_.list_search_machines();
   const NodeId self = context_.environment.node_id;
   if (membership_.get_state(self) == NodeState::kDead) {
     nodes.insert(std::ranges::lower_bound(nodes, self), self);

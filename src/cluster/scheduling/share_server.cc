@@ -89,7 +89,7 @@ void ShareServer::send_changed_shares() {
     useful_count += entry.claim.demand.useful_machine_count;
   }
   membership_.set_useful_machine_count(useful_count);
-  allocate_shares(claims, membership_.list_live_machines());
+  allocate_shares(claims, membership_.list_search_machines());
 
   std::map<NodeId, wire::SchedulerRequest> messages;
   for (const ShareClaim* claim : claims) {
