@@ -312,6 +312,22 @@ TEST_F(CatchUpTest, MajorityRestartsBesideAHungStoreWithOrWithoutJobs) {
   }
 }
 
+// An expected failure: the other nodes cannot distinguish the store from a restored one that loads.
+TEST_F(CatchUpTest, NewClusterStartsBesideAStoreThatNeverLoads) {
+  stop_all_nodes();
+  for (const NodeId node : {0, 1, 2}) cluster_.get_store(node) = {};
+  // Only an operation after the start can be suspended, so the first load fails.
+  cluster_.get_store(0).set_unreadable(true);
+  start_nodes({0, 1, 2});
+  cluster_.simulator.run_for(500ms);
+  cluster_.set_store_hung(0, true);
+  cluster_.get_store(0).set_unreadable(false);
+  const bool is_majority_healthy = wait_for_health(1, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_majority_healthy), "is_majority_healthy");
+  cluster_.set_store_hung(0, false);
+  cluster_.wait_until_healthy();
+}
+
 TEST_F(CatchUpTest, SearchesOmitANodeUntilItsStoreIsOpen) {
   const std::string id = cluster_.submit_job(0, "held").id;
   cluster_.wait_for_search_count(1);
