@@ -8,6 +8,20 @@
 
 **Fix.** While no store of a survey has a job, the relay counts only if every live node has shown a store without jobs (`must_wait_for_live_nodes`). A hung store without jobs still shows that. The record executor opens the store, and after 500 ms the node starts its protocols beside it; HTTP still starts after the open. `cluster up` is unchanged: a node that answers HTTP is live.
 
-**Cost.** A cluster without any job does not start beside a running node whose store cannot be loaded, until that node is stopped. After such a restore, requests get 503 until a majority has the jobs. A restored node that is down or cut off for 3 s remains absent.
+**Cost.** A cluster without any job does not start beside a running node whose store cannot be loaded, until 10 s after that node is stopped (the expected failure `CatchUpTest.NewClusterStartsBesideAStoreThatNeverLoads`). After such a restore, requests get 503 until a majority has the jobs. A restored node is absent if the others have not seen it within 3 s, or have then lost it for 10 s.
 
 **Tests.** `RESTORED_STORE` in `spec/catch_up.pml`; `CatchUpTest.EmptyStoresWaitForALiveNodeThatLoadsItsStore` and the four tests after it; `test_node_is_live_while_it_opens_its_store` in `tests/cli/node_start_test.py`.
+
+## The restored node crashed during its load
+
+**Found by** a model that tested the fix above.
+
+**Symptom.** The empty nodes founded a cluster 0.4 s after the crash and answered 404, although the node was back within 2 s.
+
+**Cause.** Only live nodes were awaited, and the 3 s for absent nodes had passed during the load.
+
+**Fix.** A node that dies before it is ready is awaited for `kUnreadyNodeRestartTimeout`, 10 s. Every node tracks that deadline, because the restored node can be the coordinator.
+
+**Cost.** A cluster without jobs that loses an unready node starts up to 10 s later. The deadline is not stored, so a coordinator that started after the crash does not know it.
+
+**Test.** `CatchUpTest.EmptyStoresWaitForALoadingNodeThatRestartsOrPauses`.

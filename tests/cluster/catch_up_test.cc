@@ -312,6 +312,41 @@ TEST_F(CatchUpTest, MajorityRestartsBesideAHungStoreWithOrWithoutJobs) {
   }
 }
 
+TEST_F(CatchUpTest, EmptyStoresWaitForALoadingNodeThatRestartsOrPauses) {
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(0).write_replica_state("");
+  for (const bool is_coordinator : {false, true}) {
+    for (const bool is_paused : {false, true}) {
+      for (const Duration outage : {2s, 8s}) {
+        SCOPED_TRACE(testing::Message() << "is_coordinator=" << is_coordinator << " is_paused="
+                                        << is_paused << " seconds=" << outage / 1s);
+        TestCluster cluster(3);
+        // No store loads before the election, so either role can get the restored one.
+        for (const NodeId node : {0, 1, 2}) cluster.simulator.crash_node(node);
+        for (const NodeId node : {0, 1, 2}) {
+          cluster.get_store(node).set_unreadable(true);
+          cluster.simulator.start_node(node);
+        }
+        cluster.simulator.run_for(3s);
+        const NodeId restored = (cluster.get_coordinator_id() + (is_coordinator ? 0 : 1)) % 3;
+        const NodeId other = (restored + 1) % 3;
+        for (const NodeId node : {other, (other + 1) % 3}) cluster.get_store(node) = {};
+        const auto is_founded = [&] { return cluster.get_service(other).is_healthy(); };
+        ASSERT_FALSE(cluster.wait_until(is_founded, 15s));
+
+        is_paused ? cluster.simulator.pause_node(restored) : cluster.simulator.crash_node(restored);
+        cluster.simulator.run_for(outage);
+        is_paused ? cluster.simulator.resume_node(restored)
+                  : cluster.simulator.start_node(restored);
+        EXPECT_FALSE(cluster.wait_until(is_founded, 15s));
+        cluster.get_store(restored) = cluster_.get_store(0);
+        cluster.wait_until_healthy();
+        EXPECT_FALSE(get_error(cluster.get_job(other, id)));
+      }
+    }
+  }
+}
+
 // An expected failure: the other nodes cannot distinguish the store from a restored one that loads.
 TEST_F(CatchUpTest, NewClusterStartsBesideAStoreThatNeverLoads) {
   stop_all_nodes();

@@ -13,6 +13,8 @@ class RecordServer {
   // Registers the handler of GatherService::kRecords.
   RecordServer(RecordContext context, const Membership& membership);
 
+  void handle_view_update() { survey_.handle_view_update(); }
+
  private:
   void answer_request(wire::RecordRequest request, const std::function<void(std::string)>& reply);
   void answer_summary(const wire::SummaryRequest& request,

@@ -23,6 +23,19 @@ void ReplicaSurvey::request_survey(NodeId requester_id, const wire::SurveyReques
   if (active_requests_.empty()) start_first_round(/*is_repetition=*/false);
 }
 
+void ReplicaSurvey::handle_view_update() {
+  const TimePoint now = context_.environment.clock->get_time();
+  for (auto& [node, deadline] : restart_deadlines_)
+    deadline = std::min(deadline, now + kUnreadyNodeRestartTimeout);
+  for (const NodeId node : membership_.list_nodes(NodeState::kLive)) {
+    if (membership_.get_state(node) == NodeState::kReady) {
+      restart_deadlines_.erase(node);
+    } else {
+      restart_deadlines_[node] = TimePoint::max();
+    }
+  }
+}
+
 void ReplicaSurvey::start_first_round(bool is_repetition) {
   std::ranges::move(std::exchange(waiting_requests_, {}), std::back_inserter(active_requests_));
   BootTable boot_table = context_.replica.get_boot_table();
@@ -110,14 +123,20 @@ void ReplicaSurvey::start_second_round(SummaryResult first_round, bool is_relaye
 }
 
 // If no store of `summaries` has a job, all jobs can be in a restored store that a live node still
-// opens, loads or salvages. That node is not absent. Logs each change of the awaited nodes.
+// opens, loads or salvages. That node is not absent, even during a restart or a short pause.
+// Logs each change of the awaited nodes.
 bool ReplicaSurvey::must_wait_for_live_nodes(const ReplicaSummaries& summaries) {
   const auto has_jobs = [](const auto& entry) {
     return entry.second.root_digest != kEmptyRootDigest;
   };
   if (std::ranges::any_of(summaries, has_jobs)) return false;
-  std::vector<NodeId> awaited_ids = membership_.list_nodes(NodeState::kLive);
-  std::erase_if(awaited_ids, [this](NodeId node) { return ids_without_jobs_.contains(node); });
+  std::vector<NodeId> awaited_ids = list_all_nodes(context_.environment);
+  const TimePoint now = context_.environment.clock->get_time();
+  std::erase_if(awaited_ids, [&](NodeId node) {
+    const bool may_restart = restart_deadlines_.contains(node) && now < restart_deadlines_.at(node);
+    return ids_without_jobs_.contains(node) ||
+           (membership_.get_state(node) == NodeState::kDead && !may_restart);
+  });
   if (std::exchange(logged_awaited_ids_, awaited_ids) != awaited_ids && !awaited_ids.empty()) {
     spdlog::warn(
         "no readable job store has a job, so the cluster waits until node {} has loaded its store "

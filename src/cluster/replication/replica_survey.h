@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -16,6 +17,9 @@ namespace neroli {
 inline constexpr Duration kSurveyRoundTimeout = std::chrono::seconds(2);
 // How long absent nodes are tried before a node catches up from marked stores or founds a cluster.
 inline constexpr Duration kAbsentNodeTimeout = std::chrono::seconds(3);
+// How long stores without jobs wait for a node that has died before it was ready. This is well
+// above the RestartSec of packaging/neroli@.service.
+inline constexpr Duration kUnreadyNodeRestartTimeout = std::chrono::seconds(10);
 
 // Collects the summaries of all replicas for the nodes that catch up. If each asked for itself, the
 // start of a cluster would cost a number of messages that is quadratic in its size.
@@ -32,6 +36,8 @@ class ReplicaSurvey {
   // could miss a record that the requester acknowledged before it lost its disk.
   void request_survey(NodeId requester_id, const wire::SurveyRequest& request,
                       std::function<void(std::string)> reply);
+  // Call it on every node, because any of them can be the next coordinator.
+  void handle_view_update();
 
  private:
   struct Request {
@@ -52,6 +58,8 @@ class ReplicaSurvey {
   std::vector<Request> active_requests_;  // Of the survey in progress.
   std::vector<Request> waiting_requests_;
   std::set<NodeId> ids_without_jobs_;  // By the latest first round, whether countable or not.
+  // Of each node that was not ready when it was last live. TimePoint::max() while it is live.
+  std::map<NodeId, TimePoint> restart_deadlines_;
   std::vector<NodeId> logged_awaited_ids_;
 };
 
