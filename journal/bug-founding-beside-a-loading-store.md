@@ -8,7 +8,7 @@
 
 **Fix.** While no store of a survey has a job, the relay counts only if every live node has shown a store without jobs (`must_wait_for_live_nodes`). A hung store without jobs still shows that. The record executor opens the store, and after 500 ms the node starts its protocols beside it; HTTP still starts after the open. `cluster up` is unchanged: a node that answers HTTP is live.
 
-**Cost.** A cluster without any job does not start beside a running node whose store cannot be loaded, until 10 s after that node is stopped (the expected failure `CatchUpTest.NewClusterStartsBesideAStoreThatNeverLoads`). After such a restore, requests get 503 until a majority has the jobs. A restored node is absent if the others have not seen it within 3 s, or have then lost it for 10 s.
+**Cost.** A cluster without any job does not start beside a running node whose store cannot be loaded, until about 20 s after that node is stopped (the expected failure `CatchUpTest.NewClusterStartsBesideAStoreThatNeverLoads`). After such a restore, requests get 503 until a majority has the jobs. A restored node is absent if the others have not seen it within 3 s, or have then lost it for 10 s.
 
 **Tests.** `RESTORED_STORE` in `spec/catch_up.pml`; `CatchUpTest.EmptyStoresWaitForALiveNodeThatLoadsItsStore` and the four tests after it; `test_node_is_live_while_it_opens_its_store` in `tests/cli/node_start_test.py`.
 
