@@ -168,7 +168,15 @@ class HttpConnection::Implementation {
     message.set("Neroli-Cluster-Id", endpoint_.cluster_id);
     if (!request.json_body.empty()) message.set(http::field::content_type, "application/json");
     message.prepare_payload();
-    write_request(stream, message, timeout, min_progress_bytes);
+    bool has_write_error = false;
+    try {
+      write_request(stream, message, timeout, min_progress_bytes);
+    } catch (const system_error& error) {
+      // A server can answer and close before the end of the body. Its response stays readable.
+      if (error.code() != asio::error::broken_pipe && error.code() != asio::error::connection_reset)
+        throw;
+      has_write_error = true;
+    }
 
     parser.body_limit(kMaxResponseBytes);
     parser.eager(true);
@@ -178,7 +186,7 @@ class HttpConnection::Implementation {
       renewed_size = parser.get().body().size();
       tcp_stream_.expires_after(timeout);
     }
-    if (!parser.keep_alive()) tcp_stream_.close();
+    if (has_write_error || !parser.keep_alive()) tcp_stream_.close();
     return {.status = static_cast<int>(parser.get().result_int()),
             .body = std::move(parser.get().body())};
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/ssl.hpp>
@@ -10,6 +11,7 @@
 #include <future>
 
 #include "base/errors.h"
+#include "http/http_connection.h"
 #include "net/certificate.h"
 #include "net/openssl_support.h"
 #include "tests/support/loopback.h"
@@ -420,6 +422,53 @@ TEST_F(HttpServerTest, ServesTlsWithTheGeneratedCertificate) {
   EXPECT_THAT(fetch_response("127.0.0.1"), EndsWith("</last|||>"));
   EXPECT_THAT(fetch_response("node.test"), EndsWith("</last|||>"));
   EXPECT_THAT(fetch_response("other.test"), HasSubstr("verify failed"));
+}
+
+// Answers 401 after the first byte of a request, and waits for the TCP acknowledgement.
+void send_early_response(auto& stream) {
+  char first_byte = 0;
+  read(stream, boost::asio::buffer(&first_byte, 1));
+  constexpr std::string_view kResponse = "HTTP/1.1 401 Unauthorized\r\nContent-Length: 2\r\n\r\n{}";
+  write(stream, boost::asio::buffer(kResponse));
+  int unacknowledged_size = 1;
+  EXPECT_TRUE(run_until(
+      [&] { ::ioctl(stream.lowest_layer().native_handle(), TIOCOUTQ, &unacknowledged_size); },
+      [&] { return unacknowledged_size == 0; }));
+}
+
+TEST(HttpConnectionTest, ReadsAnEarlyResponseAfterAWriteError) {
+  namespace ssl = boost::asio::ssl;
+  using boost::asio::ip::tcp;
+  const TestDirectory directory;
+  const CertificateFiles files = create_self_signed_certificate({"127.0.0.1"});
+  directory.write_file("certificate", files.certificate_pem);
+  ssl::context context(ssl::context::tls_server);
+  context.use_certificate_chain(boost::asio::buffer(files.certificate_pem));
+  context.use_private_key(boost::asio::buffer(files.private_key_pem), ssl::context::pem);
+  // The body exceeds the socket buffers, so the server's reset fails a write.
+  const client::Request request{client::Method::kPost, "/", std::string(std::size_t{8} << 20, 'a')};
+  for (const bool uses_tls : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "uses_tls=" << uses_tls);
+    const ReservedPort port;
+    boost::asio::io_context io_context;
+    tcp::acceptor acceptor(io_context, port.get_endpoint());
+    auto server = std::async(std::launch::async, [&] {
+      tcp::socket socket = acceptor.accept();
+      if (!uses_tls) return send_early_response(socket);
+      ssl::stream<tcp::socket> stream(std::move(socket), context);
+      stream.handshake(ssl::stream_base::server);
+      send_early_response(stream);
+    });
+    client::Endpoint endpoint;
+    endpoint.address = port.get_address();
+    if (uses_tls) endpoint.trusted_certificate_path = directory.get_path() / "certificate";
+    client::HttpConnection connection(endpoint, "token");
+    client::Response response;
+    EXPECT_NO_THROW(response = connection.send_request(request, std::chrono::minutes(1)));
+    EXPECT_EQ(response.status, 401);
+    EXPECT_EQ(response.body, "{}");
+    server.get();
+  }
 }
 
 }  // namespace
