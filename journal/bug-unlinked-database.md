@@ -28,3 +28,4 @@ unmarked, like any restored copy. 0.4.0 recorded no location, so a link that is 
 | After a change of the link, the node exited if the link's volume was full. | The start required the write of `jobs.db-location`. | The node removes the outdated file, and each scrub retries. Until that succeeds, a start unmarks the store and a further move finds no log. | `OpensWhileItsLocationCannotBeWritten` |
 | After the link to a failing disk was removed, the node never started. | The readable log caused a salvage, which failed on the unreadable database. | The check reads both files, and skips both after an error. Without a `jobs.db`, the store is recorded as lost, so it founds no empty cluster. | `RecordsALostStoreIfThePreviousTargetIsUnreadable` |
 | The link was changed to an older copy just before a restart, and later jobs got 404. | The stop had moved the log into the previous database, which was not compared. | It is compared too. The first start after a change of the link reads it in full, and holds one version per job in memory. | `SalvagesThePreviousTargetIfTheLinkLeadsToAnOlderCopy` |
+| A node exited with "cannot salvage" on a copy of the `jobs.db*` files of a linked node that was running. | The copied `jobs.db-location` named that node's database. | A previous target with SQLite's exclusive lock is skipped like an unreadable one. A writer without that lock, such as `cp`, still fails the salvage. | `CopyOfALinkedStoreIgnoresItsOpenSource` |

@@ -319,6 +319,9 @@ class SqliteRecordStore final : public RecordStore {
       if (previous_path != path_ &&
           !equivalent(sqlite::get_log_path(previous_path), sqlite::get_log_path(path_), error) &&
           !has_other_store(previous_path, location->database_identity)) {
+        // A location that was copied with another node's store names that node's database.
+        if (is_store_locked(previous_path))
+          throw StorageError("another node or program has locked " + previous_path.string());
         OrphanedLogs extended_logs = logs;  // A read error leaves `logs` unchanged.
         if (has_file(previous_path)) {
           extended_logs.add_store(previous_path);

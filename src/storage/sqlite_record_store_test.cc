@@ -1078,6 +1078,23 @@ TEST_F(SqliteRecordStoreTest, IgnoresAnotherStoreAtThePreviousTargetOfASymbolicL
   other_store->verify_files();
 }
 
+TEST_F(SqliteRecordStoreTest, CopyOfALinkedStoreIgnoresItsOpenSource) {
+  const std::filesystem::path target_path = absolute(crash_linked_store());
+  std::filesystem::remove(path_);
+  std::filesystem::create_symlink(target_path, path_);
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  std::filesystem::copy_file(path_, get_path(".copy"));
+  std::filesystem::copy_file(get_path("-location"), get_path(".copy-location"));
+  const auto source_store = open_sqlite_record_store(path_);
+  source_store->write_records({create_record(99)});
+
+  const auto store = open_sqlite_record_store(get_path(".copy"));
+  EXPECT_EQ(list_rows(*store).size(), 51);
+  EXPECT_EQ(store->read_replica_state(), "");
+  EXPECT_FALSE(store->has_set_aside_files());
+  source_store->verify_files();
+}
+
 TEST_F(SqliteRecordStoreTest, LinkedStoreKeepsItsReplicaStateIfItsDirectoryIsRenamed) {
   std::ignore = crash_linked_store();
   const std::filesystem::path directory = path_.parent_path().string() + "-renamed";
