@@ -73,3 +73,15 @@ the restore of a `node-ID` without the current stamp. An outdated store that was
 A service goes unnoticed if the node stopped without `down` and the clock was then set back into its last run. An outdated copy goes
 unnoticed if its source is moved or unreadable, or if its `jobs.db-meta` has since got a later modification time. So does a
 `tar` copy of a running service that is killed, if its last transaction was in the same second as the last one in the copy.
+
+## Two outdated stores that `up` still starts
+
+**Found by** a model that tested these fixes. Both bugs are open, and 0.4.0 has them too. In each, a confirmed job gets 404.
+
+| Trigger | Cause | Expected failure |
+| --- | --- | --- |
+| A data directory is copied to `node-ID` while `neroli node` runs. The source gets another job, and is renamed after the stop. | The copy has the marker's ID, and the directory that the marker names is absent. A moved directory looks the same. | `known_bug_up_after_service` |
+| A node stops without `down`, and a service with an unreadable directory runs. The node's old `jobs.db*` files are then moved with plain `cp`, and linked. | `has_outlived_service` takes the copy's modification time for a job record written after the service ran. | `known_bug_outdated_store_moved` |
+
+**Rejected.** Refusing if the marker's directory is absent, which also refuses a directory that was moved to `node-ID`. Removing
+`has_outlived_service`, which restores the refusal of a current store after a reboot.
