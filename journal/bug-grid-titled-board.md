@@ -13,4 +13,7 @@
 **Limit.** The file still needs `--format grid` if the title has a separator (`Board, easy`), or a later line has `/` between rows, or 9,
 16 or 25 characters without a space. Without the option, grids above that title are ignored, like other text above a header.
 
-**Test.** `TakesNoGridTitleForAHeader` in `ambiguous_input_test.cc`.
+**Regression.** A model that tested the fix found that `board` became a row of a grid of width 5. That is an error now, as is the word
+directly below another line.
+
+**Tests.** `TakesNoGridTitleForAHeader` and `DoesNotReadTheTitleBoardAsARow` in `ambiguous_input_test.cc`.

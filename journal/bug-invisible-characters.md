@@ -13,4 +13,7 @@ and JSON.
 **Cost.** Names in such files are normalized too, the text is copied once, and the column of an error does not count removed
 characters.
 
+**Regression.** A model that tested the fix found that a tab-separated grid lost cells with only a no-break space. Outside CSV, a
+Unicode space beside a tab is kept now, so it is an error again.
+
 **Tests.** `InvisibleCharacterTest` in `ambiguous_input_test.cc`.

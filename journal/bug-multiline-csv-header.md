@@ -8,4 +8,8 @@
 
 **Fix.** If no single line is a header, the first record of several lines that is one becomes one line.
 
-**Tests.** `ReadsALineBreakInTheHeaderBeforeTheKeyColumn` in `ambiguous_input_test.cc`.
+**Regressions.** A model that tested the fix found that stray quotes could merge a row into the header, and that a column name with a
+line break was unknown. Such a row is an error now, and names are compared without line breaks.
+
+**Tests.** `ReadsALineBreakInTheHeaderBeforeTheKeyColumn`, `RejectsARowInsideQuotesOfTheHeader` and
+`MatchesAColumnNameWithALineBreak` in `ambiguous_input_test.cc`.

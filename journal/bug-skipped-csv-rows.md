@@ -8,15 +8,18 @@ board `12/34/50` was above the header, or had the name `# 1`.
 **Cause.** A space before a board indicated a note, and any three pairs of digits counted as a date.
 
 **Fix.** Three lines of one record with a board are an error whatever their spaces. Any other line inside quotes that has a board or an
-orientation in that column gets a warning with its number. A date needs a valid day and month, and must not be a puzzle of the tiles 1 to 5.
-Beside a name such as `# 1`, the board column has no exception for dates and words.
+orientation in that column gets a warning with its number. A puzzle of the tiles 1 to 5 without a valid day and month is no date.
 
 **Rejected.** An error for one enclosed line: a spreadsheet saves the note `History:`, `v1, BOARD, too easy` with the same bytes, and
 `ReadsAQuotedFieldWithSeveralLines` requires that reading.
 
-**Cost.** A note with two such lines needs `--format csv`. A date with each digit from 0 to 5, such as `14/03/25`, is an error in a title,
-and makes a row of a comment.
+**Cost.** A note with two such lines needs `--format csv`.
 
-**Limit.** A board without a goal that is a valid date, such as `11/02/03`, is still a title above the header, as the manual says.
+**Undone.** A model that tested the fix found that notes with dates were refused, that `# updated,14/03/25` and `# tiers,20/40/60` were
+solved, and that `# 2024,01/02/24` was an error. Outside ordinary rows, such values are no boards now, also when quotes are checked.
 
-**Tests.** `RejectsQuotesAroundTheOnlyPaddedRows`, `NamesALineOfANoteThatCanBeARow` and `FindsBoardsThatResembleDates` in `ambiguous_input_test.cc`.
+**Open.** A row whose board counts as a date, such as `12/03/45`, is skipped above the header, beside a name such as `# 1`, and inside
+stray quotes. `known_bug_skipped_csv_rows` shows it.
+
+**Tests.** `RejectsQuotesAroundTheOnlyPaddedRows`, `NamesALineOfANoteThatCanBeARow`, `FindsBoardsThatResembleDates`,
+`ReadsDatesInAMultilineNote` and `IgnoresDatesAndNumberListsInTitlesAndComments` in `ambiguous_input_test.cc`.

@@ -524,13 +524,13 @@ TEST(AmbiguousCsvTest, NamesALineOfANoteThatCanBeARow) {
 }
 
 TEST(AmbiguousCsvTest, FindsBoardsThatResembleDates) {
-  for (const char* board : {"12/34/50", "12/03/45", "11/00/23"}) {
+  for (const char* board : {"12/34/50", "12/34/05", "41/20/53"}) {
     EXPECT_THAT(summarize_entries(
                     boost::replace_all_copy(std::string("a,%\nname,board\n# b,%"), "%", board)),
                 ElementsAre(HasSubstr("above the header"), testing::_))
         << board;
   }
-  EXPECT_THAT(summarize_entries("name,board\n# 1,11/02/03\n# 2,12/34/50\n# 3,to do\n# on,27/12/31",
+  EXPECT_THAT(summarize_entries("name,board\n# 1,12/34/05\n# 2,12/34/50\n# 3,to do\n# on,27/12/31",
                                 {.kind = PuzzleKind::kSliding}),
               ElementsAre("# 1", "# 2"));
 }
@@ -844,6 +844,71 @@ TEST(AmbiguousLineTest, ReadsAShortDatabaseRowWithAWall) {
 TEST(AmbiguousGridTest, ReadsATitleOfTwoWordsAboveASpacedExitMarker) {
   const std::string grid = "CCC--\n-BB--\n--AA- >\n-----\n-----\n";
   EXPECT_EQ(parse_puzzle("Card 7\n" + grid), parse_puzzle(grid));
+}
+
+TEST(AmbiguousGridTest, KeepsAFirstRowOfVehiclesWithAnyExitMarker) {
+  for (const std::string rows :
+       {"aabb--\n---c--\nXX-c--%\n------\n------\n------",
+        "aabboo\noooooo\nooDDoo\noooooo\noooEoo\nXXoEoo%",
+        "aabb00\n000c00\n000c00\n000000\n00d000\nXXd000%", "Abbcc\nA----\nXX---%\n-----\n-----",
+        "aabc-%\n--bc-\nDD---", "red red - -\n- - B -\n- - B -\nX X - - %"}) {
+    for (const char* marker : {">", " >", " →", " K"}) {
+      const std::string text = boost::replace_all_copy(rows, "%", marker);
+      EXPECT_THAT(summarize_entries(text, {}, "lot.txt"), ElementsAre("lot")) << text;
+    }
+  }
+  const std::string lot = "aabb--\n---c--\nXX-c-- >\n------\n------\n------";
+  EXPECT_EQ(parse_puzzle(lot), make_lot("aabb..\n...c..\nXX.c..\n......\n......\n......", "X"));
+  EXPECT_THAT(parse_error("aabbd-\n---c--\nXX-c-- >"), HasSubstr("has one cell"));
+  EXPECT_THAT(summarize_entries("Puzzle\n......\n...c..\nXX.c.. >", {}, "lot.txt"),
+              ElementsAre("Puzzle"));
+}
+
+TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {
+  for (const std::string title : {"board\n", "Board\n", "BOARD\n", "board\n\n", "Card 7\nboard\n"})
+    EXPECT_NE(parse_error(title + "TTLef\nTTLLg\nhii.."), "") << title;
+  EXPECT_THAT(parse_error("Board\nBBLef\nBBLLg\nhii.."), HasSubstr("can be the title"));
+  EXPECT_EQ(parse_error("board\nTTLef\nTTLLg\nhii..", {.format = PuzzleFormat::kGrid}), "");
+}
+
+TEST(AmbiguousCsvTest, ReadsDatesInAMultilineNote) {
+  for (const char* rows : {"name,board,note\na,%,\"Tests\nAnn, 01/02/24, ok\nBob, 14/03/25, hard\"",
+                           "board,name,note\n%,a,\"Tested on\n01/02/24\"",
+                           "board,name,note\n%,a,\"Tested\n01/02/24, Bob, fine\""}) {
+    EXPECT_THAT(list_table_warnings(rows, PuzzleFormat::kAuto), IsEmpty()) << rows;
+  }
+}
+
+TEST(AmbiguousCsvTest, IgnoresDatesAndNumberListsInTitlesAndComments) {
+  for (const char* value : {"14/03/25", "03/14/25", "01/02/24", "20/40/60", "00/00/00"}) {
+    EXPECT_THAT(summarize_entries(fmt::format(
+                    "Pack,{0}\nname,board\n# updated,{0}\n# 2024,{0}\na,{1}", value, kLotLine)),
+                ElementsAre("a"))
+        << value;
+  }
+}
+
+TEST(AmbiguousCsvTest, RejectsARowInsideQuotesOfTheHeader) {
+  for (const std::string rows :
+       {"name,board,\"notes\nb, %, 5\"\nd,%,", "\"My pack\na,%\nname\",board\nb,%",
+        "car,orientation,col,row,length,\"note\nB,V,4,2,2,5\"\nX,H,1,3,2,"}) {
+    const std::string text = boost::replace_all_copy(rows, "%", kLotLine);
+    EXPECT_THAT(parse_error(text, {}, "lot-6x6.csv"), HasSubstr("into the header")) << rows;
+    EXPECT_EQ(parse_error(text, {.format = PuzzleFormat::kCarCsv}, "lot-6x6.csv"), "") << rows;
+  }
+}
+
+TEST(AmbiguousCsvTest, MatchesAColumnNameWithALineBreak) {
+  const std::string text = fmt::format("\"Optimal\r\nmoves\",board\n3,{}", kLotLine);
+  EXPECT_EQ(parse_puzzle_entries(text, "pack.csv", {}).at(0).stated_moves, 3);
+}
+
+TEST(InvisibleCharacterTest, RejectsAGridCellWithOnlyANoBreakSpace) {
+  for (const char* space : {"\u00A0", "\xA0", "\u3000"}) {
+    for (const std::string rows : {"A\tA\t%\tB\nC\t%\t.\tB", "%\tA\t.\nB\tC\t%"})
+      EXPECT_NE(parse_error(boost::replace_all_copy(rows, "%", space)), "") << rows;
+    EXPECT_EQ(parse_error(fmt::format("board\tmetric\n{}\t{}", kLotLine, space)), "");
+  }
 }
 
 TEST(AmbiguousJimSlideTest, TakesNoCommentForACsvHeader) {

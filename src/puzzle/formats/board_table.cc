@@ -80,16 +80,19 @@ bool can_be_board(std::string_view text) {
 }
 
 // True for a date, a list of years, and capitalized words of which no two share a piece. Such text
-// can be a valid grid too, with "0" or "o" as its empty cells, but no puzzle of numbered tiles.
+// can be a valid grid too, with "0" or "o" as its empty cells. Any three pairs of digits count as
+// a date, except for a puzzle of the tiles 1 to 5 that has no valid day and month.
 bool is_date_or_word_list(std::string_view text) {
   static const std::regex date_pattern(
       fmt::format(R"(({0}/{1}|{1}/{0})/\d\d|\d\d/{0}/{1}|((19|20)\d\d/)+(19|20)\d\d)",
                   "(0[1-9]|1[0-2])", R"((0[1-9]|[12]\d|3[01]))"));
+  static const std::regex number_list_pattern(R"(\d\d/\d\d/\d\d)");
   constexpr std::string_view kTilePuzzle = "12/34/50";
   static const std::regex word_list_pattern("([A-Z][a-z]+/)+[A-Z][a-z]+");
   constexpr std::size_t kMaxListLength = 128;  // Bounds the recursion of regex_match.
   if (text.size() > kMaxListLength) return false;
-  if (std::regex_match(text.begin(), text.end(), date_pattern))
+  if (std::regex_match(text.begin(), text.end(), date_pattern)) return true;
+  if (std::regex_match(text.begin(), text.end(), number_list_pattern))
     return !std::ranges::is_permutation(text, kTilePuzzle);
   if (!std::regex_match(text.begin(), text.end(), word_list_pattern)) return false;
   const auto has_one_label = [](std::string_view row) {
@@ -106,7 +109,7 @@ bool is_date_or_word_list(std::string_view text) {
          std::ranges::adjacent_find(rows, has_common_piece) == rows.end();
 }
 
-// True if `text` makes a row of a line that would otherwise be a title or a comment.
+// True if `text` makes a row of a line that would otherwise be a title, a comment or a note.
 bool is_probable_board(std::string_view text) {
   return can_be_board(text) && !is_date_or_word_list(text);
 }
@@ -132,10 +135,6 @@ bool resembles_sparse_lot(std::string_view text) {
 bool is_comment_record(const CsvRecord& record, std::size_t board_column) {
   if (board_column < record.size() && resembles_sparse_lot(record[board_column].text)) return false;
   const std::string& first = record[0].text;
-  const bool is_numbered_name =
-      first.starts_with("# ") && first.find_first_not_of("0123456789", 2) == std::string::npos;
-  if (is_numbered_name && board_column < record.size() && can_be_board(record[board_column].text))
-    return false;
   return is_comment_line(first) && !(has_joined_rows(first) && can_be_board(first)) &&
          std::ranges::none_of(std::span(record).subspan(1), is_probable_board, &CsvField::text);
 }
@@ -177,7 +176,7 @@ bool is_leading_board_row(std::string_view line) {
 }
 
 BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
-    : table_(lines, kBoardColumn, can_be_board, /*required_column_count=*/1, format),
+    : table_(lines, kBoardColumn, is_probable_board, /*required_column_count=*/1, format),
       board_column_(table_.get_column(kBoardColumn)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),

@@ -85,7 +85,9 @@ std::vector<std::size_t> list_matching_columns(const CsvRecord& header, ColumnNa
   std::vector<std::size_t> indices;
   for (std::size_t index = 0; index < header.size(); ++index) {
     std::string name = boost::to_lower_copy(header[index].text);
-    std::erase_if(name, [](char byte) { return byte == ' ' || byte == '_' || byte == '-'; });
+    std::erase_if(name, [](char byte) {
+      return byte == ' ' || byte == '_' || byte == '-' || byte == '\r' || byte == '\n';
+    });
     if (std::ranges::find(names, name) != names.end()) indices.push_back(index);
   }
   return indices;
@@ -205,6 +207,26 @@ bool can_be_merged_rows(std::span<const TextLine> lines, std::size_t field_count
           (kind != ShortRowKind::kNone || field_count < layout.column_count));
 }
 
+// Throws if a field of `header` has several lines, of which one can be a row.
+void check_no_row_in_header(const CsvRecord& header, const RowLayout& layout) {
+  for (const CsvField& field : header) {
+    if (field.text.find_first_of("\r\n") == std::string::npos) continue;
+    for (const TextLine& line : split_lines(field.text)) {
+      const std::vector<std::string_view> parts = split_leading_line(line.text);
+      if (parts.size() < layout.required_column_count ||
+          std::ranges::none_of(parts, layout.is_key_value)) {
+        continue;
+      }
+      throw add_text_position(
+          PuzzleError({.message = "a quote merges the row into the header; remove the quote, or "
+                                  "pass --format csv if the line is part of a column name",
+                       .option = "format",
+                       .candidates = {"csv"}}),
+          {.line = field.position.line + line.number - 1});
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<std::int64_t> parse_csv_integer(std::string_view text) {
@@ -266,6 +288,7 @@ CsvTable::CsvTable(std::span<const TextLine> lines, ColumnNames key_column,
                          .required_column_count = required_column_count,
                          .key_index = key_indices[0],
                          .is_key_value = is_key_value};
+  check_no_row_in_header(header_, layout);
   RowLayout padded_layout = layout;
   padded_layout.is_padded = true;
   separator_ = separator;

@@ -61,7 +61,8 @@ std::size_t match_first_character(std::string_view text, std::string_view charac
 bool is_ascii_byte(char byte) { return static_cast<unsigned char>(byte) < 0x80; }
 
 // Keeps a joiner or a directional mark after a non-ASCII character, whose shape it can affect.
-std::string replace_invisible_characters(std::string_view text) {
+// With `keeps_blank_cells`, also keeps a Unicode space beside a tab, which can be a cell of a grid.
+std::string replace_invisible_characters(std::string_view text, bool keeps_blank_cells) {
   constexpr std::string_view kSpaces =
       "\u00A0\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200A\u202F\u205F\u3000";
   constexpr std::string_view kZeroWidthCharacters =
@@ -72,14 +73,18 @@ std::string replace_invisible_characters(std::string_view text) {
   result.reserve(text.size());
   while (!text.empty()) {
     const bool follows_ascii = result.empty() || is_ascii_byte(result.back());
-    if (const std::size_t space_length = match_first_character(text, kSpaces)) {
-      result += ' ';
+    const std::size_t space_length =
+        follows_ascii && text[0] == kLatin1NoBreakSpace ? 1 : match_first_character(text, kSpaces);
+    if (space_length > 0) {
+      const bool is_beside_tab =
+          result.ends_with('\t') || text.substr(space_length).starts_with('\t');
+      result += keeps_blank_cells && is_beside_tab ? text.substr(0, space_length) : " ";
       text.remove_prefix(space_length);
     } else if (const std::size_t length =
                    match_first_character(text, follows_ascii ? kZeroWidthCharacters : "\uFEFF")) {
       text.remove_prefix(length);
     } else {
-      result += follows_ascii && text[0] == kLatin1NoBreakSpace ? ' ' : text[0];
+      result += text[0];
       text.remove_prefix(1);
     }
   }
@@ -105,12 +110,11 @@ void join_multiline_header(std::vector<TextLine>& lines) {
   }
 }
 
-}  // namespace
-
-std::vector<TextLine> split_normalized_lines(std::string_view text, std::string& buffer) {
+std::vector<TextLine> normalize_lines(std::string_view text, std::string& buffer,
+                                      bool keeps_blank_cells) {
   text = remove_byte_order_mark(text);
   if (!std::ranges::all_of(text, is_ascii_byte)) {
-    std::string normalized = replace_invisible_characters(text);
+    std::string normalized = replace_invisible_characters(text, keeps_blank_cells);
     if (normalized != text) {
       buffer = std::move(normalized);
       text = buffer;
@@ -119,6 +123,17 @@ std::vector<TextLine> split_normalized_lines(std::string_view text, std::string&
   std::vector<TextLine> lines = split_lines(text);
   join_multiline_header(lines);
   return lines;
+}
+
+}  // namespace
+
+std::vector<TextLine> split_normalized_lines(std::string_view text, std::string& buffer) {
+  // A CSV table keeps its blank fields, but a grid would lose a cell that becomes " ".
+  if (std::vector<TextLine> lines = normalize_lines(text, buffer, /*keeps_blank_cells=*/false);
+      buffer.find('\t') == std::string::npos || find_csv_header(lines) < lines.size()) {
+    return lines;
+  }
+  return normalize_lines(text, buffer, /*keeps_blank_cells=*/true);
 }
 
 std::size_t find_csv_header(std::span<const TextLine> lines) {
@@ -156,8 +171,10 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
     return PuzzleFormat::kJimSlide;
   if (begins_with_car_lines(lines)) return PuzzleFormat::kCarLines;
   if (has_header && is_car_list_header(lines[header_index].text)) return PuzzleFormat::kCarCsv;
-  const bool is_table =
-      has_header && (has_csv_extension || !is_grid_title(lines.subspan(header_index)));
+  const bool is_inside_block = has_header && header_index > 0 &&
+                               lines[header_index - 1].number + 1 == lines[header_index].number;
+  const bool is_table = has_header && (has_csv_extension || is_inside_block ||
+                                       !is_grid_title(lines.subspan(header_index)));
   if (is_table || has_line(is_board_row)) return PuzzleFormat::kAuto;
   if (first_line.starts_with('[')) return PuzzleFormat::kJson;
   if (has_line(is_short_parking_board)) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 #include <regex>
 #include <utility>
 
@@ -162,11 +163,41 @@ bool can_be_numbered_title(std::string_view line, std::span<const TextLine> rows
            std::ranges::any_of(rows, has_lower_case_label, &TextLine::text));
 }
 
+// Returns the cells of the nonblank `row` without an arrow or a spaced "K" at either end.
+RowCells split_unmarked_cells(std::string_view row) {
+  row = trim_whitespace(row);
+  for (const std::string_view marker : {"<", "←", "K "}) {
+    if (row.starts_with(marker)) row.remove_prefix(marker.size());
+  }
+  for (const std::string_view marker : {">", "→", " K"}) {
+    if (row.ends_with(marker)) row.remove_suffix(marker.size());
+  }
+  return split_row_cells(row, has_inner_whitespace(row));
+}
+
+// True if `line` has as many cells as `next_row`, and each of its labels continues beside or below.
+// If `line` begins in lower case, one label can be mistyped.
+bool is_vehicle_row(std::string_view line, std::string_view next_row) {
+  const RowCells cells = split_unmarked_cells(line);
+  const RowCells next_cells = split_unmarked_cells(next_row);
+  if (cells.size() != next_cells.size()) return false;
+  int isolated_count = 0;
+  for (std::size_t index = 0; index < cells.size(); ++index) {
+    const std::string_view cell = cells[index];
+    const bool has_neighbor = cell == next_cells[index] ||
+                              (index > 0 && cell == cells[index - 1]) ||
+                              (index + 1 < cells.size() && cell == cells[index + 1]);
+    if (!has_neighbor && !is_in_set(cell, ".-_0ox#")) ++isolated_count;
+  }
+  return isolated_count == 0 || (isolated_count == 1 && line[0] >= 'a' && line[0] <= 'z');
+}
+
 // A title has a word, and cannot be a row like the `rows` below it, or a mistyped one.
 bool is_title(std::string_view line, std::span<const TextLine> rows) {
   if (rows.size() < 2 || !has_word(line)) return false;
   const std::string_view last_row = find_last_cell_row(rows);
   if (begins_with_frame_side(last_row)) return !begins_with_frame_side(line);
+  if (is_vehicle_row(line, rows.front().text)) return false;
   if (has_inner_whitespace(last_row)) {
     const RowCells fields = split_fields(line);
     return (fields.size() != split_fields(last_row).size() || has_only_space_at_arrow(last_row)) &&
@@ -194,7 +225,8 @@ void remove_title(GridDrawing& drawing, const ReadOptions& options) {
   const std::span<const TextLine> rows = std::span(drawing.rows).subspan(1);
   if (!is_title(line, rows)) {
     if (options.format == PuzzleFormat::kGrid ||
-        !(can_be_title_or_row(line, rows) || can_be_numbered_title(line, rows))) {
+        !(can_be_title_or_row(line, rows) || can_be_numbered_title(line, rows) ||
+          boost::iequals(line, "board"))) {
       return;
     }
     throw make_first_line_error("title");
