@@ -214,6 +214,24 @@ TEST(RecoveryTest, JobFailsWhenEverySpillFileIsTruncated) {
   }
 }
 
+TEST(RecoveryTest, UnwrittenCheckpointWithAnUnreadableSpilledRunIsRemoved) {
+  for (const NodeId faulty_id : {0, 1}) {
+    SCOPED_TRACE(testing::Message() << "faulty_id=" << faulty_id);
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.tuning.run_memory_bytes = 1;
+    RunningJob job(scenario);
+    Disk& disk = job.simulator.get_disk(faulty_id);
+    disk.set_sync_failing(true);
+    job.wait_for_depth(0, 3 * kFaultDepth);
+    disk.delete_temporary_files();
+    disk.set_sync_failing(false);
+    ASSERT_FALSE(
+        job.simulator.run_until([&] { return job.count_probes("engine.recovery") > 10; }, 2min));
+    EXPECT_LE(job.verify_result(0).recoveries, 2) << "only one append and one read may fail";
+    EXPECT_EQ(job.count_probes("engine.restart_at_depth_zero"), 0);
+  }
+}
+
 TEST(RecoveryTest, JobSurvivesIfOnlyTheExistingFilesAreCorrupt) {
   for (const std::size_t node_count : {1, 2, 3}) {
     SCOPED_TRACE(testing::Message() << "node_count=" << node_count);

@@ -65,6 +65,14 @@ void SearchLog::keep_snapshot(LogEntry snapshot) {
 
 void SearchLog::remove_kept_snapshots() { release_entries(std::exchange(kept_snapshots_, {})); }
 
+void SearchLog::remove_spilled_snapshots() {
+  remove_entries([](const LogEntry& entry) {
+    return is_snapshot(entry) && std::ranges::any_of(entry.content.runs, [](const RunList& runs) {
+             return std::ranges::any_of(runs, &StoredRun::is_spilled);
+           });
+  });
+}
+
 void SearchLog::remove_deferred_entries() {
   std::set<const LogEntry*> deferred;
   for (const EntryPointer& entry : deferred_entries_) deferred.insert(entry.get());

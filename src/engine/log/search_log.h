@@ -66,6 +66,8 @@ class SearchLog : public std::enable_shared_from_this<SearchLog> {
   void record_read_error();
   void remove_written_entries();
   void remove_kept_snapshots();
+  // Removes the saved snapshots that hold a spilled run because their write is pending or failed.
+  void remove_spilled_snapshots();
   void remove_deferred_entries();
   void remove_all_entries();
   // Removes all entries and files, including those of unfinished writes.

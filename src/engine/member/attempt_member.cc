@@ -113,6 +113,7 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
   // remove_failed_input keeps the error of a transfer from recurring.
   if (replay_ && replay_->get_phase() <= ReplayTable::Phase::kCollect) return;
   log_.remove_kept_snapshots();  // They can hold the unreadable spilled run.
+  log_.remove_spilled_snapshots();
   counters_.read_errors.record_recurring_error(
       environment_.clock->get_time(), invite_.attempt_id(), failure.detail(),
       node_.run_store->get_verified_read_count(), counters_.storage_failures);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "engine/member/attempt_member.h"
+#include "engine/resources/read_error.h"
 
 namespace neroli {
 
@@ -152,6 +153,7 @@ void AttemptMember::remove_failed_input(const RoundTask& task, const wire::Failu
   const EntryPointer entry = transfer != nullptr ? transfer->transfers.back().entry : nullptr;
   if (entry) log_.remove_damaged_entries(*entry);
   if (!entry || !entry->content.file) log_.remove_kept_snapshots();
+  if (!entry && is_read_error(failure.detail())) log_.remove_spilled_snapshots();
 }
 
 void AttemptMember::send_parcels(TaskResult& result) {

@@ -132,6 +132,11 @@ std::shared_ptr<const Run> StoredRun::get_index() const {
   return run_;
 }
 
+bool StoredRun::is_spilled() const {
+  const std::scoped_lock lock(mutex_);
+  return spill_ != nullptr;
+}
+
 bool StoredRun::is_index_spilled() const {
   const std::scoped_lock lock(mutex_);
   return spill_ && spill_->chunk_count > 0;
@@ -237,6 +242,8 @@ void RunStore::evict_runs(std::uint64_t byte_count) {
     }
   } catch (const StorageError& error) {
     spdlog::debug("cannot evict runs: {}", error.what());
+  } catch (const CorruptDataError& error) {
+    spdlog::debug("cannot evict runs to a deleted spill file: {}", error.what());
   }
 }
 
@@ -247,12 +254,21 @@ std::uint64_t RunStore::spill_run(StoredRun& run) {
   if (!entry) return 0;
   claimed_entries.splice(claimed_entries.end(), ledger_->resident_runs, *entry);
   lock.unlock();
+  const auto restore_entry = [&] {
+    const std::scoped_lock ledger_lock(ledger_->mutex);
+    ledger_->resident_runs.splice(ledger_->resident_runs.begin(), claimed_entries);
+    run.resident_entry_ = entry;
+  };
   try {
     return write_run(run);
   } catch (const StorageError&) {
-    lock.lock();
-    ledger_->resident_runs.splice(ledger_->resident_runs.begin(), claimed_entries);
-    run.resident_entry_ = entry;
+    restore_entry();
+    throw;
+  } catch (const CorruptDataError&) {
+    restore_entry();
+    // Another program has deleted the spill file, so the next spill needs a new one.
+    const std::scoped_lock file_lock(mutex_);
+    spill_file_.reset();
     throw;
   }
 }

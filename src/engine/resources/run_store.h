@@ -39,6 +39,7 @@ class StoredRun {
   [[nodiscard]] const PrefixInterval& get_bounds() const { return bounds_; }
   // The returned run can lack its payload, and each of its chunks can then stand for several.
   [[nodiscard]] std::shared_ptr<const Run> get_index() const;
+  [[nodiscard]] bool is_spilled() const;
   [[nodiscard]] bool is_index_spilled() const;
 
   // Both can block, and throw CorruptDataError or StorageError.

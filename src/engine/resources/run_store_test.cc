@@ -75,6 +75,24 @@ TEST_F(RunStoreTest, SpillsResidentRunsForAnotherReservation) {
   EXPECT_EQ(accountant.get_reserved_bytes(), 0);
 }
 
+TEST_F(RunStoreTest, EvictionSurvivesADeletedSpillFile) {
+  const MemoryAccountant accountant(1'000'000);
+  RunStore shared_store(*test_store.file_system, accountant, {});
+  RunList runs;
+  while (!shared_store.is_over_limit()) runs.push_back(shared_store.add_run(*run->load_run()));
+  ASSERT_GT(shared_store.spill_if_over_limit(*runs.front()), 0);
+  RunList resident_runs = runs;
+  std::erase_if(resident_runs, [](const auto& stored) { return stored->is_spilled(); });
+
+  test_store.disk.delete_temporary_files();
+  EXPECT_NO_THROW(std::ignore =
+                      accountant.reserve_bytes_evicting(800'000, MemoryClass::kEvictable));
+  EXPECT_TRUE(accountant.reserve_bytes_evicting(800'000, MemoryClass::kEvictable));
+  EXPECT_TRUE(resident_runs.back()->is_spilled());
+  for (const auto& stored : resident_runs)
+    EXPECT_EQ(decode_keys(stored->load_slice({}).slice), keys);
+}
+
 TEST_F(RunStoreTest, SpillsIndicesThatWouldExceedTheHardLimit) {
   const auto source = encode_run(create_keys(5, 100'000, 1000), 1);
   const std::uint64_t index_bytes = source.chunks.size() * sizeof(Chunk);

@@ -19,6 +19,7 @@ class Disk::MemoryFile final : public File {
 
   std::uint64_t append_bytes(std::string_view bytes) override {
     disk_.throw_if_faulty();
+    throw_if_deleted();
     const std::uint64_t offset = contents_.size();
     const std::uint64_t free_bytes = disk_.get_free_bytes();
     contents_.append(bytes.substr(0, free_bytes));
@@ -33,6 +34,7 @@ class Disk::MemoryFile final : public File {
 
   [[nodiscard]] std::string read_bytes(std::uint64_t offset, std::size_t size) const override {
     disk_.throw_if_faulty();
+    throw_if_deleted();
     if (disk_.is_read_failing_ || disk_.failing_read_count_ > 0) {
       --disk_.failing_read_count_;
       throw StorageError("the simulated read fails");
@@ -70,6 +72,7 @@ class Disk::MemoryFile final : public File {
   }
 
   void zero_contents() { std::ranges::fill(contents_, 0); }
+  void mark_deleted() { is_deleted_ = true; }
 
   void damage_contents(Random& random, std::size_t intact_size = 0) {
     if (contents_.size() <= intact_size) return;
@@ -85,9 +88,14 @@ class Disk::MemoryFile final : public File {
   }
 
  private:
+  void throw_if_deleted() const {
+    if (is_deleted_) throw CorruptDataError("the simulated file no longer exists");
+  }
+
   Disk& disk_;
   std::string contents_;
   std::size_t synced_size_ = 0;
+  bool is_deleted_ = false;
 };
 
 class Disk::Mount final : public FileSystem {
@@ -156,6 +164,12 @@ void Disk::restore_snapshot(const DiskSnapshot& snapshot) {
 
 void Disk::zero_file(const std::string& name) {
   if (const auto file = files_.find(name); file != files_.end()) file->second->zero_contents();
+}
+
+void Disk::delete_temporary_files() {
+  for (const std::weak_ptr<MemoryFile>& entry : temporary_files_) {
+    if (const std::shared_ptr<MemoryFile> file = entry.lock()) file->mark_deleted();
+  }
 }
 
 void Disk::damage_random_file(Random& random) {

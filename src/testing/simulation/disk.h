@@ -57,6 +57,8 @@ class Disk {
 
   // Zeroes all bytes of the file `name`, if it exists.
   void zero_file(const std::string& name);
+  // Makes every read of, and append to, an existing temporary file throw CorruptDataError.
+  void delete_temporary_files();
   // Flips one bit of, truncates, zeroes a suffix of, or removes one random named file, if any.
   // Does the same, short of removal, to one random temporary file.
   void damage_random_file(Random& random);
