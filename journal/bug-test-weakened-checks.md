@@ -64,6 +64,7 @@ A second model reviewed these changes, and measured the tests' margins on busy c
 | Seed 2963 | Work that a fault had slowed outlived it, so a later fault of the job store ended unnoticed. | The work speeds up when the fault ends (`SlowdownTest`). Seeds 1 to 7,000 pass. |
 | `simulation_seeds` | Two required probes occur 1.6 times per 1,000 seeds. | It adds seeds while a probe is missing. |
 | `faults_lose-minority_sliding-gate-step` | In 1 of 40 runs, the job was complete before the kill. | Such a run is checked, and the scenario starts again. |
+| `page_phone` | Once, on overloaded cores, no job appeared after the click on Solve. Probably the new preview moved the button; that was not reproduced. | The test waits for the preview. |
 
 ## Review of the fixes' own test changes
 
@@ -73,7 +74,7 @@ It found most of them stricter, and these weaker:
 
 | change | outcome |
 | --- | --- |
-| `RestartOfAllNodesCopiesNoStoredEntryAgain` allowed 2 to 4 recoveries instead of 2. | A power loss also corrupts an unsynced entry there. A probe must now account for each further recovery. |
+| `RestartOfAllNodesCopiesNoStoredEntryAgain` allowed 2 to 4 recoveries instead of 2. | A power loss also corrupts an unsynced entry there. A probe must now account for one further recovery. |
 | A scenario ran again if its logs showed no recovery. | It now needs evidence that the search ended before the fault. |
 | The expected failure `wipe-periodically` skipped the final reads. | It needs them. It still runs on idle cores, so TEST-2 is open. |
 | `PowerLossAfterADepthOfMinutesCostsOneRecovery` has a deeper puzzle. | Kept: the shallow search can end before the invited nodes join, and so before the fault. |

@@ -42,7 +42,10 @@ class PhoneTest(PageTest):
         self.assert_on_screen("#preview-error")
         browser.save_screenshot("phone-error")
         browser.click_element("#find-hardest-start")
-        self.submit_text(HUARONG_DAO.read_text())
+        browser.paste_text("#puzzle-text", HUARONG_DAO.read_text())
+        # The new preview changes the layout, so it must not arrive during the click.
+        browser.wait_for_text("#preview-summary", "sliding puzzle")
+        self.solve_design()
         self.assert_on_screen("#job-figures")
         browser.save_screenshot("phone-job")
         browser.click_element("#job-list a")

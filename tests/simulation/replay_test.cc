@@ -248,7 +248,7 @@ TEST(ReplayTest, RestartOfAllNodesCopiesNoStoredEntryAgain) {
     const std::uint64_t corruption_count = job.count_probes("engine.recover_from_corruption");
     EXPECT_EQ(recovery_count, restart_depths.size() + corruption_count);
     EXPECT_LE(corruption_count, job.count_probes("engine.damaged_log_entry"));
-    EXPECT_LE(corruption_count, restart_depths.size());
+    EXPECT_LE(corruption_count, restart_depths.size() / 2);
     return job.count_probes("engine.copy_trace_entry");
   };
   // The last seconds before each power loss are repeated.
