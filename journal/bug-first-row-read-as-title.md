@@ -11,5 +11,6 @@ row another number of tokens or characters.
 below it.
 
 **Limit.** In that layout, an invalid first row is still a title if it has two one-cell labels, or has one and does not begin in lower case.
+0.4.0 refused such lots (`known_bug_invalid_first_row`).
 
 **Test.** `KeepsAFirstRowOfVehiclesWithAnyExitMarker` in `ambiguous_input_test.cc`.

@@ -22,6 +22,6 @@
 
 **Fix.** A node that dies before it is ready is awaited for `kUnreadyNodeRestartTimeout`, 10 s. Every node tracks that deadline, because the restored node can be the coordinator.
 
-**Cost.** A cluster without jobs that loses an unready node starts up to 10 s later. The deadline is not stored, so a coordinator that started after the crash does not know it.
+**Cost.** A cluster without jobs that loses an unready node starts up to 10 s later. The deadline is not stored, so a coordinator that started after the crash does not know it (`known_bug_founding_after_restart`).
 
 **Test.** `CatchUpTest.EmptyStoresWaitForALoadingNodeThatRestartsOrPauses`.

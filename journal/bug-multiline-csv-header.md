@@ -13,3 +13,6 @@ line break was unknown. Such a row is an error now, and names are compared witho
 
 **Tests.** `ReadsALineBreakInTheHeaderBeforeTheKeyColumn`, `RejectsARowInsideQuotesOfTheHeader` and
 `MatchesAColumnNameWithALineBreak` in `ambiguous_input_test.cc`.
+
+**Regression.** The check for a row inside the header refused a column name whose second line is `DD.MM.YYYY`, which is a valid grid.
+In a table of several columns, a line of one value is now part of the name.

@@ -9,6 +9,7 @@ endfunction()
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
 add_known_bug(stop_with_many_jobs timing "peak RSS" stop_with_many_jobs.py)
+add_known_bug(founding_after_restart timing "job got 404 after" founding_after_restart.py)
 add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(slow_conversion timing "auto_count=" slow_conversion.py)
 add_known_bug(analysis_priority timing "analysis is queued" analysis_priority.py)
@@ -45,3 +46,5 @@ add_known_bug(queued_job_recovery timing "recovered_count=" queued_job_recovery.
 add_known_bug(up_after_service timing "job gets status=404" up_after_service.py)
 add_known_bug(outdated_store_moved timing "no job has this ID" outdated_store_moved.py)
 add_known_bug(skipped_csv_rows deterministic "puzzle_counts=.1, 2" skipped_csv_rows.py)
+add_known_bug(invalid_first_row deterministic "expected an error" invalid_first_row.py)
+add_known_bug(padded_blank_cell deterministic "exits with 0" padded_blank_cell.py)

@@ -898,6 +898,11 @@ TEST(AmbiguousCsvTest, RejectsARowInsideQuotesOfTheHeader) {
   }
 }
 
+TEST(AmbiguousCsvTest, AcceptsAColumnNameWhoseSecondLineCanBeABoard) {
+  EXPECT_THAT(summarize_entries(fmt::format("name,board,\"Date\nDD.MM.YYYY\"\na,{},", kLotLine)),
+              ElementsAre("a"));
+}
+
 TEST(AmbiguousCsvTest, MatchesAColumnNameWithALineBreak) {
   const std::string text = fmt::format("\"Optimal\r\nmoves\",board\n3,{}", kLotLine);
   EXPECT_EQ(parse_puzzle_entries(text, "pack.csv", {}).at(0).stated_moves, 3);

@@ -213,7 +213,8 @@ void check_no_row_in_header(const CsvRecord& header, const RowLayout& layout) {
     if (field.text.find_first_of("\r\n") == std::string::npos) continue;
     for (const TextLine& line : split_lines(field.text)) {
       const std::vector<std::string_view> parts = split_leading_line(line.text);
-      if (parts.size() < layout.required_column_count ||
+      // One value alone, such as "DD.MM.YYYY", continues a column's name.
+      if (parts.size() < layout.required_column_count || (parts.size() == 1 && header.size() > 1) ||
           std::ranges::none_of(parts, layout.is_key_value)) {
         continue;
       }
