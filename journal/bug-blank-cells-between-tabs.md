@@ -6,4 +6,4 @@
 
 **Cause.** A run of whitespace counts as one separator.
 
-**Test.** `known_bug_padded_blank_cell`, an expected failure. No fix has been tried.
+**Test.** `known_bug_blank_grid_cells`, an expected failure. No fix has been tried.

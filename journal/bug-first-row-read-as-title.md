@@ -13,4 +13,6 @@ below it.
 **Limit.** In that layout, an invalid first row is still a title if it has two one-cell labels, or has one and does not begin in lower case.
 0.4.0 refused such lots (`known_bug_invalid_first_row`).
 
+**Failed attempt.** Taking every single word of the lot's width for a row there also refused lots with a title such as `Level`.
+
 **Test.** `KeepsAFirstRowOfVehiclesWithAnyExitMarker` in `ambiguous_input_test.cc`.

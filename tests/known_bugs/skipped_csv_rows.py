@@ -8,6 +8,7 @@ import rig
 TABLES = (
     'name,board,note\na,12/34/50,"open\nb,12/03/45,fine\nc,12/04/35,5"\n',
     "name,board\n# 1,12/03/45\nb,12/34/05\nc,12/04/35\n",
+    "a,12/03/45\nname,board\nb,12/34/05\nc,12/04/35\n",
 )
 
 
@@ -15,7 +16,9 @@ def check_promise(arguments):
     puzzle_counts = []
     path = Path(tempfile.mkdtemp()) / "pack.csv"
     for text in TABLES:
-        path.write_text(text.replace('"', "").replace("# ", "") if arguments.control else text)
+        lines = text.replace('"', "").replace("# ", "").splitlines(keepends=True)
+        lines.sort(key=lambda line: not line.startswith("name,"))
+        path.write_text("".join(lines) if arguments.control else text)
         process = rig.run_neroli("check", path, "--json", check=arguments.control)
         if process.returncode == 0:
             puzzle_counts.append(len(process.stdout.splitlines()))
