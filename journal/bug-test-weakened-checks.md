@@ -65,6 +65,7 @@ A second model reviewed these changes, and measured the tests' margins on busy c
 | `simulation_seeds` | Two required probes occur 1.6 times per 1,000 seeds. | It adds seeds while a probe is missing. |
 | `faults_lose-minority_sliding-gate-step` | In 1 of 40 runs, the job was complete before the kill. | Such a run is checked, and the scenario starts again. |
 | `page_phone` | Once, on overloaded cores, no job appeared after the click on Solve. Probably the new preview moved the button; that was not reproduced. | The test waits for the preview. |
+| `faults_lose-driver_sliding-step-2g` | Its search was still advancing at its timeout. CI ran eight scenarios of five nodes and 32 sanitizer tests at once, on 32 cores. | A scenario declares its five cores, and the sanitizer tests have a lower priority. Its limits are unchanged, but it meets less contention. |
 
 ## Review of the fixes' own test changes
 

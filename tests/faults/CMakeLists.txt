@@ -13,7 +13,8 @@ function(add_fault_scenario scenario workload)
   neroli_add_python_test(
     ${name} run_faults.py ${scenario} --seed 1 --nodes 5 --workload ${workload} --small 2
     --timeout 120 ${ARGN})
-  set_tests_properties(${name} PROPERTIES PROCESSORS 2)
+  # Each node keeps a core busy.
+  set_tests_properties(${name} PROPERTIES PROCESSORS 5)
 endfunction()
 
 add_fault_scenario(no-fault sliding-slide-30m)
