@@ -864,6 +864,31 @@ TEST(AmbiguousGridTest, KeepsAFirstRowOfVehiclesWithAnyExitMarker) {
               ElementsAre("Puzzle"));
 }
 
+TEST(AmbiguousGridTest, TakesNoInvalidFirstRowForATitle) {
+  for (const std::string rows :
+       {"aabbde\n---c--\nXX-c-- >\n------\n------\n------",
+        "Dbbaa-\n---c--\nXX-c-- >\n------\n------\n------",
+        "Abcdde\n---f--\nXX-f-- >\n------\n------\n------",
+        "Dbbaa-\n---C--\nXX-C-->\n------\n------\n------", "aabbde\n...c..\nXX.c.. >"}) {
+    EXPECT_THAT(parse_error(rows), HasSubstr("the first line can be the title")) << rows;
+    EXPECT_THAT(parse_error(rows, {.format = PuzzleFormat::kGrid}), HasSubstr("has one cell"));
+  }
+  for (const std::string title : {"Level", "Card 7", "Beginner"}) {
+    EXPECT_THAT(summarize_entries(title + "\n---c--\nXX-c-- >\n------", {}, "lot.txt"),
+                ElementsAre(title));
+  }
+}
+
+TEST(AmbiguousGridTest, TakesNoWordAboveASquareLotForARow) {
+  for (const char* text : {"Book\nB.c.\nB.c.\nAA..\n....", "Book\n..b.\nAAb.\n....\n....",
+                           "book\n..C.\nAAC.\n....\n...."}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("can be the title or a row")) << text;
+    EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).row_count, 5) << text;
+  }
+  EXPECT_THAT(parse_error("Hello\n\n..b.\nXXb.>\n....\n...."), HasSubstr("can be the title"));
+  EXPECT_EQ(parse_puzzle("abbc\nabbc\ndeef\ndghf\ni..j").row_count, 5);
+}
+
 TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {
   for (const std::string title : {"board\n", "Board\n", "BOARD\n", "board\n\n", "Card 7\nboard\n"})
     EXPECT_NE(parse_error(title + "TTLef\nTTLLg\nhii.."), "") << title;

@@ -473,6 +473,7 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   start_rows = drawing.rows;
   const CellGrid grid = read_drawing_cells(drawing);
   check_plausible_grid(grid, options);
+  check_no_lone_title(lines, options);
   if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
   std::optional<ImportedPuzzle> imported;
   if (options.kind != PuzzleKind::kSliding)

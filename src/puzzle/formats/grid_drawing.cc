@@ -163,8 +163,8 @@ bool can_be_numbered_title(std::string_view line, std::span<const TextLine> rows
            std::ranges::any_of(rows, has_lower_case_label, &TextLine::text));
 }
 
-// Returns the cells of the nonblank `row` without an arrow or a spaced "K" at either end.
-RowCells split_unmarked_cells(std::string_view row) {
+// Returns the nonblank `row` without an arrow or a spaced "K" at either end.
+std::string_view remove_exit_markers(std::string_view row) {
   row = trim_whitespace(row);
   for (const std::string_view marker : {"<", "←", "K "}) {
     if (row.starts_with(marker)) row.remove_prefix(marker.size());
@@ -172,15 +172,20 @@ RowCells split_unmarked_cells(std::string_view row) {
   for (const std::string_view marker : {">", "→", " K"}) {
     if (row.ends_with(marker)) row.remove_suffix(marker.size());
   }
+  return row;
+}
+
+RowCells split_unmarked_cells(std::string_view row) {
+  row = remove_exit_markers(row);
   return split_row_cells(row, has_inner_whitespace(row));
 }
 
-// True if `line` has as many cells as `next_row`, and each of its labels continues beside or below.
-// If `line` begins in lower case, one label can be mistyped.
-bool is_vehicle_row(std::string_view line, std::string_view next_row) {
+// Returns the number of labels of `line` that continue neither beside it nor in `next_row`, or
+// nullopt if the two have different numbers of cells.
+std::optional<int> count_isolated_labels(std::string_view line, std::string_view next_row) {
   const RowCells cells = split_unmarked_cells(line);
   const RowCells next_cells = split_unmarked_cells(next_row);
-  if (cells.size() != next_cells.size()) return false;
+  if (cells.size() != next_cells.size()) return std::nullopt;
   int isolated_count = 0;
   for (std::size_t index = 0; index < cells.size(); ++index) {
     const std::string_view cell = cells[index];
@@ -189,7 +194,53 @@ bool is_vehicle_row(std::string_view line, std::string_view next_row) {
                               (index + 1 < cells.size() && cell == cells[index + 1]);
     if (!has_neighbor && !is_in_set(cell, ".-_0ox#")) ++isolated_count;
   }
+  return isolated_count;
+}
+
+// True if `line` has as many cells as `next_row`, and each of its labels continues beside or below.
+// If `line` begins in lower case, one label can be mistyped.
+bool is_vehicle_row(std::string_view line, std::string_view next_row) {
+  const std::optional<int> isolated_count = count_isolated_labels(line, next_row);
   return isolated_count == 0 || (isolated_count == 1 && line[0] >= 'a' && line[0] <= 'z');
+}
+
+// True if `line`, which is_title accepts, has the width of the `rows` without their exit marker and
+// can be an invalid row. If the last row has the marker, a word of mostly isolated labels cannot.
+bool can_be_invalid_row(std::string_view line, std::span<const TextLine> rows) {
+  const std::string_view last_row = find_last_cell_row(rows);
+  const std::optional<int> isolated_count = count_isolated_labels(line, rows.front().text);
+  const RowCells cells = split_unmarked_cells(line);
+  const auto is_cell = [](std::string_view cell) {
+    return is_piece_label(cell) || is_in_set(cell, ".-_#");
+  };
+  const bool has_marker = remove_exit_markers(last_row) != last_row;
+  if (!isolated_count || !has_marker || begins_with_frame_side(last_row) ||
+      has_inner_whitespace(line) != has_inner_whitespace(remove_exit_markers(last_row)) ||
+      !std::ranges::all_of(cells, is_cell)) {
+    return false;
+  }
+  const std::string_view last_line = trim_whitespace(rows.back().text);
+  if (last_line != last_row && split_unmarked_cells(last_line).size() == cells.size()) return true;
+  const bool is_capitalized = line[0] >= 'A' && line[0] <= 'Z';
+  return *isolated_count <= std::ssize(cells) / (is_capitalized ? 3 : 2);
+}
+
+// True if `line` is one word such as "Book", which cannot be a row of the square lot in `rows`.
+bool is_word_above_lot(std::string_view line, std::span<const TextLine> rows) {
+  const int min_isolated_count = line[0] >= 'A' && line[0] <= 'Z' ? 1 : 2;
+  if (rows.size() != line.size() || !has_word(line) ||
+      line.find_first_not_of("abcdefghijklmnopqrstuvwxyz", 1) != std::string_view::npos ||
+      !is_piece_label(line) ||
+      count_isolated_labels(line, rows.front().text).value_or(0) < min_isolated_count) {
+    return false;
+  }
+  try {
+    CellGrid grid = parse_cell_grid("start", rows);
+    translate_foreign_empty_symbols(grid);
+    return can_be_lot(grid);
+  } catch (const PuzzleError&) {
+    return false;
+  }
 }
 
 // A title has a word, and cannot be a row like the `rows` below it, or a mistyped one.
@@ -226,9 +277,13 @@ void remove_title(GridDrawing& drawing, const ReadOptions& options) {
   if (!is_title(line, rows)) {
     if (options.format == PuzzleFormat::kGrid ||
         !(can_be_title_or_row(line, rows) || can_be_numbered_title(line, rows) ||
-          boost::iequals(line, "board"))) {
+          is_word_above_lot(line, rows) || boost::iequals(line, "board"))) {
       return;
     }
+    throw make_first_line_error("title");
+  }
+  if (can_be_invalid_row(line, rows)) {
+    if (options.format == PuzzleFormat::kGrid) return;
     throw make_first_line_error("title");
   }
   const RowCells words = split_fields(line, " \t#/:");
@@ -453,6 +508,14 @@ bool has_only_drawing_characters(std::string_view line) {
 void check_unambiguous_title(std::span<const TextLine> lines, const ReadOptions& options) {
   GridDrawing drawing{.rows = {lines.begin(), lines.end()}};
   remove_title(drawing, options);
+}
+
+void check_no_lone_title(std::span<const TextLine> lines, const ReadOptions& options) {
+  const std::string_view line = trim_whitespace(lines.front().text);
+  if (options.format != PuzzleFormat::kGrid && lines.size() == 1 && line[0] >= 'A' &&
+      line[0] <= 'Z' && has_word(line) && line.find_first_of("./") == std::string_view::npos) {
+    throw make_first_line_error("title");
+  }
 }
 
 GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& options) {

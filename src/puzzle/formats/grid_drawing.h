@@ -27,6 +27,9 @@ bool has_only_drawing_characters(std::string_view line);
 // Throws PuzzleError if the first of `lines` can be either a title or a row.
 void check_unambiguous_title(std::span<const TextLine> lines, const ReadOptions& options);
 
+// Throws PuzzleError if `lines` is only a title such as "Book", whose "o" would be empty cells.
+void check_no_lone_title(std::span<const TextLine> lines, const ReadOptions& options);
+
 // Precondition: `lines` is not empty. Throws PuzzleError for several exits, and for a first line
 // that can be a row, or a size or title. Leaves the validation of the rows to parse_cell_grid.
 GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& options);
