@@ -46,4 +46,3 @@ add_known_bug(queued_job_recovery timing "recovered_count=" queued_job_recovery.
 add_known_bug(up_after_service timing "job gets status=404" up_after_service.py)
 add_known_bug(outdated_store_moved timing "no job has this ID" outdated_store_moved.py)
 add_known_bug(skipped_csv_rows deterministic "puzzle_counts=.1, 2, 2" skipped_csv_rows.py)
-add_known_bug(blank_grid_cells deterministic "column_count=3" blank_grid_cells.py)

@@ -889,6 +889,27 @@ TEST(AmbiguousGridTest, TakesNoWordAboveASquareLotForARow) {
   EXPECT_EQ(parse_puzzle("abbc\nabbc\ndeef\ndghf\ni..j").row_count, 5);
 }
 
+TEST(AmbiguousGridTest, RejectsBlankCellsBetweenTabs) {
+  for (const auto& [text, line_number] :
+       std::map<std::string, int>{{"A\tA\t\tB\nC\t\t.\tB", 1},
+                                  {"A\tA\t.\t\r\n\tB\t.\tC\r\n", 2},
+                                  {"Level\nA\t \tB\nC\t \t.", 2},
+                                  {"B\tB\t.\n\tX\tX\t.\t>\n.\t.\t.", 2},
+                                  {"|\tB\tB\t.\t\t|\n|\tX\tX\t.\t\t>\n|\t.\t.\t.\t\t|", 1},
+                                  {"start = \"\"\"\nA\tA\t.\t\n\tB\t.\tC\"\"\"", 3}}) {
+    const Diagnostic error = parse_diagnostic(text);
+    EXPECT_THAT(error.message, HasSubstr("can be a blank cell")) << text;
+    EXPECT_EQ(error.position.value_or(TextPosition{.line = 0}).line, line_number) << text;
+  }
+  EXPECT_THAT(parse_error("A\tA\t\tB\nC\t\t.\tB", {.kind = PuzzleKind::kSliding}),
+              HasSubstr("can be a blank cell"));
+  for (const char* text :
+       {"\tB\tB\t.\t\n\tX\tX\t.\t\t>\n\t.\t.\t.\t", "\tB\tB\t.\n<\tX\tX\t.\n\t.\t.\t.",
+        "B\tB\t.\n<\tX\tX\t.\n.\t.\t.", "\tA A .\n\t\tB . C"}) {
+    EXPECT_EQ(parse_error(text), "") << text;
+  }
+}
+
 TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {
   for (const std::string title : {"board\n", "Board\n", "BOARD\n", "board\n\n", "Card 7\nboard\n"})
     EXPECT_NE(parse_error(title + "TTLef\nTTLLg\nhii.."), "") << title;

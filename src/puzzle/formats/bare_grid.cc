@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <ranges>
+#include <utility>
 
 #include "puzzle/formats/grid_drawing.h"
 #include "puzzle/formats/importers.h"
@@ -250,6 +251,27 @@ void check_no_rule_row(const GridDrawing& drawing) {
   }
 }
 
+// Checks the whole `lines` of the drawing's rows, since a blank cell can be beside the frame.
+void check_no_blank_cell(LineBlock lines, const GridDrawing& drawing) {
+  std::vector<TextLine> rows;
+  for (std::size_t index = 0; index < drawing.rows.size(); ++index) {
+    const TextLine& row = drawing.rows[index];
+    TextLine line = *std::ranges::find(lines, row.number, &TextLine::number);
+    // An exit marker can be at any distance from its row, and a left one can shift that row.
+    const bool is_exit_lane = drawing.exit && std::cmp_equal(drawing.exit->lane, index);
+    if (is_exit_lane && drawing.exit->edge == Edge::kLeft) continue;
+    if (is_exit_lane && drawing.exit->edge == Edge::kRight)
+      line.text = {line.text.begin(), row.text.end()};
+    rows.push_back(line);
+  }
+  const auto check_rows = [](LineBlock block) {
+    if (const std::optional<std::size_t> index = find_row_with_blank_cell(block))
+      throw add_text_position({"", kBlankCellMessage}, {.line = block[*index].number});
+  };
+  check_rows(rows);
+  for (const TextLine& row : drawing.rows) check_rows({&row, 1});
+}
+
 // Rejects a grid that is valid only if a symbol or the layout is taken for something it is not.
 void check_plausible_grid(const CellGrid& grid, const ReadOptions& options) {
   if (collect_labeled_cells(grid, kDrawingSymbols).empty()) {
@@ -472,6 +494,7 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   const GridDrawing drawing = parse_drawing(lines, options);
   start_rows = drawing.rows;
   const CellGrid grid = read_drawing_cells(drawing);
+  check_no_blank_cell(lines, drawing);
   check_plausible_grid(grid, options);
   check_no_lone_title(lines, options);
   if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
