@@ -18,8 +18,12 @@ orientation in that column gets a warning with its number. A puzzle of the tiles
 **Undone.** A model that tested the fix found that notes with dates were refused, that `# updated,14/03/25` and `# tiers,20/40/60` were
 solved, and that `# 2024,01/02/24` was an error. Outside ordinary rows, such values are no boards now, also when quotes are checked.
 
-**Open.** A row whose board counts as a date, such as `12/03/45`, is skipped above the header, beside a name such as `# 1`, and inside
-stray quotes. `known_bug_skipped_csv_rows` shows it.
+**Second fix.** A row whose board counts as a date, such as `12/03/45`, was still skipped above the header, beside a name such as `# 1`,
+and inside stray quotes. Such a value is now a possible board, and each of these cases an error, if it has each digit from 0 to 5 and
+the table has another board of only digits. Other tables and other dates are read as before.
 
-**Tests.** `RejectsQuotesAroundTheOnlyPaddedRows`, `NamesALineOfANoteThatCanBeARow`, `FindsBoardsThatResembleDates`,
+**Limit.** Among tile puzzles, a title, comment or note with a date such as `14/03/25` in the board's position is refused. In a table
+without another tile puzzle, the value is a date, as documented.
+
+**Tests.** `RejectsQuotesAroundTheOnlyPaddedRows`, `NamesALineOfANoteThatCanBeARow`, `FindsBoardsThatResembleDates`, `SkipsNoDateAmongTilePuzzles`,
 `ReadsDatesInAMultilineNote` and `IgnoresDatesAndNumberListsInTitlesAndComments` in `ambiguous_input_test.cc`.

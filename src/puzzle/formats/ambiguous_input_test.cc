@@ -910,6 +910,21 @@ TEST(AmbiguousGridTest, RejectsBlankCellsBetweenTabs) {
   }
 }
 
+TEST(AmbiguousCsvTest, SkipsNoDateAmongTilePuzzles) {
+  EXPECT_THAT(
+      summarize_entries("name,board,note\na,12/34/50,\"open\nb,12/03/45,fine\nc,12/04/35,5\""),
+      ElementsAre(HasSubstr("line 2: a quote merges")));
+  const std::string table = "name,board\n# 1,12/03/45\nb,12/34/05\nc,12/04/35\n";
+  EXPECT_THAT(summarize_entries(table), ElementsAre(HasSubstr("a comment with a date"), "b", "c"));
+  EXPECT_THAT(summarize_entries(table, {.format = PuzzleFormat::kCarCsv}),
+              ElementsAre("# 1", "b", "c"));
+  EXPECT_THAT(summarize_entries("a,12/03/45\nname,board\nb,12/34/05\nc,12/04/35\n"),
+              ElementsAre(HasSubstr("above the header"), "b", "c"));
+  EXPECT_THAT(summarize_entries("14/03/25\nPack,01/02/24\nname,board,date\n# on,01/02/24,14/03/25\n"
+                                "b,12/34/05,14/03/25\n"),
+              ElementsAre("b"));
+}
+
 TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {
   for (const std::string title : {"board\n", "Board\n", "BOARD\n", "board\n\n", "Card 7\nboard\n"})
     EXPECT_NE(parse_error(title + "TTLef\nTTLLg\nhii.."), "") << title;

@@ -8,6 +8,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <regex>
 #include <set>
+#include <utility>
 
 #include "puzzle/cell_grid.h"
 #include "puzzle/formats/grid_drawing.h"
@@ -24,6 +25,7 @@ std::optional<std::uint64_t> parse_stated_count(std::string_view text) {
 }
 
 constexpr std::size_t kMinBoardCellCount = 9;
+constexpr std::string_view kTilePuzzle = "12/34/50";
 
 // True if `text` has the cells of a lot from 3x3 to 5x5, with any labels.
 bool is_short_lot(std::string_view text) {
@@ -87,7 +89,6 @@ bool is_date_or_word_list(std::string_view text) {
       fmt::format(R"(({0}/{1}|{1}/{0})/\d\d|\d\d/{0}/{1}|((19|20)\d\d/)+(19|20)\d\d)",
                   "(0[1-9]|1[0-2])", R"((0[1-9]|[12]\d|3[01]))"));
   static const std::regex number_list_pattern(R"(\d\d/\d\d/\d\d)");
-  constexpr std::string_view kTilePuzzle = "12/34/50";
   static const std::regex word_list_pattern("([A-Z][a-z]+/)+[A-Z][a-z]+");
   constexpr std::size_t kMaxListLength = 128;  // Bounds the recursion of regex_match.
   if (text.size() > kMaxListLength) return false;
@@ -112,6 +113,38 @@ bool is_date_or_word_list(std::string_view text) {
 // True if `text` makes a row of a line that would otherwise be a title, a comment or a note.
 bool is_probable_board(std::string_view text) {
   return can_be_board(text) && !is_date_or_word_list(text);
+}
+
+// True for a puzzle of the tiles 1 to 5 that is also a valid date, such as "12/03/45".
+bool is_tile_date(std::string_view text) {
+  return std::ranges::is_permutation(text, kTilePuzzle) && is_date_or_word_list(text);
+}
+
+bool is_probable_board_or_tile_date(std::string_view text) {
+  return is_probable_board(text) || is_tile_date(text);
+}
+
+// True if a row of `table` that is certainly no comment has a board of only digits.
+bool has_tile_board(const CsvTable& table) {
+  const std::size_t column = table.get_column(kBoardColumn);
+  return std::ranges::any_of(table.get_records(), [column](const CsvRecord& record) {
+    if (column >= record.size()) return false;
+    const std::string& board = record[column].text;
+    return board.find_first_not_of("0123456789/._- ") == std::string::npos && can_be_board(board) &&
+           has_joined_rows(board) && (!is_comment_line(record[0].text) || is_probable_board(board));
+  });
+}
+
+// Returns the predicate for a board inside quotes. Among tile puzzles, a date can be one too.
+KeyPredicate select_board_predicate(std::span<const TextLine> lines) {
+  const auto has_tile_date = [](const TextLine& line) {
+    return std::ranges::any_of(split_leading_line(line.text), is_tile_date);
+  };
+  const bool can_hide_tile_date =
+      std::ranges::any_of(lines, has_tile_date) &&
+      has_tile_board(CsvTable(lines, kBoardColumn, is_probable_board,
+                              /*required_column_count=*/1, PuzzleFormat::kCarCsv));
+  return can_hide_tile_date ? is_probable_board_or_tile_date : is_probable_board;
 }
 
 // The board column needs less evidence of a board than other fields: a horizontal vehicle, and
@@ -169,15 +202,29 @@ bool is_board_table_header(std::string_view line) {
   return !trim_whitespace(line).starts_with("# ") && is_csv_header(line, kBoardColumn);
 }
 
-bool is_leading_board_row(std::string_view line) {
+bool BoardTable::is_leading_row(std::string_view line) const {
   const std::vector<std::string_view> parts = split_leading_line(line);
   const bool is_comment = !parts.empty() && is_comment_line(parts[0]);
-  return std::ranges::any_of(std::span(parts).subspan(is_comment ? 1 : 0), is_probable_board);
+  const auto is_separator = [](char byte) { return byte == ',' || byte == ';' || byte == '\t'; };
+  const auto is_board = [&](std::string_view part) {
+    return is_probable_board(part) ||
+           (has_tile_board_ && is_tile_date(part) &&
+            std::cmp_greater_equal(std::count_if(line.begin(), part.begin(), is_separator),
+                                   board_column_));
+  };
+  return std::ranges::any_of(std::span(parts).subspan(is_comment ? 1 : 0), is_board);
+}
+
+bool BoardTable::can_be_dated_comment(const CsvRecord& record) const {
+  return has_tile_board_ && board_column_ < record.size() &&
+         is_tile_date(record[board_column_].text) && is_comment_record(record, board_column_);
 }
 
 BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
-    : table_(lines, kBoardColumn, is_probable_board, /*required_column_count=*/1, format),
+    : table_(lines, kBoardColumn, select_board_predicate(lines), /*required_column_count=*/1,
+             format),
       board_column_(table_.get_column(kBoardColumn)),
+      has_tile_board_(has_tile_board(table_)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),
       positions_column_(
@@ -213,13 +260,21 @@ BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
 std::vector<const CsvRecord*> BoardTable::list_records() const {
   std::vector<const CsvRecord*> records;
   for (const CsvRecord& record : table_.get_records()) {
-    if (!is_comment_record(record, board_column_)) records.push_back(&record);
+    if (!is_comment_record(record, board_column_) || can_be_dated_comment(record))
+      records.push_back(&record);
   }
   return records;
 }
 
 ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions options,
                                          std::vector<TextLine>& start_rows) const {
+  if (options.format != PuzzleFormat::kCarCsv && can_be_dated_comment(record)) {
+    throw PuzzleError({.message =
+                           "the row can be a puzzle or a comment with a date; delete it if it "
+                           "is a comment, or pass --format csv",
+                       .option = "format",
+                       .candidates = {"csv"}});
+  }
   const CsvRecord fields = table_.align_record(record, board_column_);
   if (fields[board_column_].text.empty()) throw PuzzleError("", "the row has no board");
   const auto get_text = [&](std::optional<std::size_t> column) {

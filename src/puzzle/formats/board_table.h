@@ -12,14 +12,14 @@ namespace neroli {
 
 bool is_board_table_header(std::string_view line);
 
-// True if a line above the header has a board, unlike a title or a comment.
-bool is_leading_board_row(std::string_view line);
-
 // A CSV pack with a header, in which one column has the board. All members throw PuzzleError.
 class BoardTable {
  public:
   // Precondition: is_board_table_header(lines.front().text).
   BoardTable(std::span<const TextLine> lines, PuzzleFormat format);
+
+  // True if `line`, which is above the header, has a board, unlike a title or a comment.
+  [[nodiscard]] bool is_leading_row(std::string_view line) const;
 
   // Returns the records that are not comments. They live as long as the table.
   [[nodiscard]] std::vector<const CsvRecord*> list_records() const;
@@ -28,8 +28,12 @@ class BoardTable {
                                std::vector<TextLine>& start_rows) const;
 
  private:
+  // True for a record such as "# 1,12/03/45" among tile puzzles.
+  [[nodiscard]] bool can_be_dated_comment(const CsvRecord& record) const;
+
   CsvTable table_;
   std::size_t board_column_;
+  bool has_tile_board_;
   std::optional<std::size_t> name_column_;
   std::optional<std::size_t> moves_column_;
   std::optional<std::size_t> positions_column_;

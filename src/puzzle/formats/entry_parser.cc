@@ -150,7 +150,7 @@ class EntryParser {
     const std::vector<const CsvRecord*> records = table.list_records();
     std::vector<TextLine> leading_rows;
     std::ranges::copy_if(std::span(lines_).first(header_index), std::back_inserter(leading_rows),
-                         is_leading_board_row, &TextLine::text);
+                         [&](const TextLine& line) { return table.is_leading_row(line.text); });
     const std::size_t row_count = leading_rows.size() + records.size();
     for (const TextLine& row : leading_rows) {
       add_entry(make_pack_entry(row.number, row_count),
