@@ -435,6 +435,8 @@ components:
           schema: {$ref: "#/components/schemas/NativePuzzle"}
         application/toml:
           schema: {type: string}
+        text/csv:
+          schema: {type: string}
         text/plain:
           schema: {type: string}
   responses:

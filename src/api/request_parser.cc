@@ -127,6 +127,7 @@ ReadOptions parse_query_options(const HttpRequest& request) {
   if (get_query_value(request, "format").empty()) {
     if (request.media_type == "application/json") options.format = PuzzleFormat::kJson;
     if (request.media_type == "application/toml") options.format = PuzzleFormat::kToml;
+    options.has_csv_media_type = request.media_type == "text/csv";
   }
   return options;
 }
@@ -149,25 +150,26 @@ void check_delimiter_count(std::string_view text) {
   }
 }
 
-bool is_native_text(std::string_view text, PuzzleFormat format) {
+bool is_native_text(std::string_view text, const ReadOptions& options) {
+  PuzzleFormat format = options.format;
   if (format == PuzzleFormat::kAuto) {
     std::string buffer;
     const std::vector<TextLine> lines = split_normalized_lines(text, buffer);
-    if (!lines.empty()) format = recognize_format(lines, /*path=*/"");
+    if (!lines.empty()) format = recognize_format(lines, /*path=*/"", options);
   }
   return format == PuzzleFormat::kToml || format == PuzzleFormat::kJson;
 }
 
 // Up to kMaxTextEntryCount lines, the limit on columns bounds the fields of a CSV table.
-void check_csv_field_count(std::string_view text, PuzzleFormat format) {
+void check_csv_field_count(std::string_view text, const ReadOptions& options) {
   if (count_other_separators(text) <= kMaxDelimiterCount ||
       std::cmp_less_equal(std::ranges::count(text, '\n'), kMaxTextEntryCount) ||
-      is_native_text(text, format)) {
+      is_native_text(text, options)) {
     return;
   }
   std::string buffer;
   const std::vector<TextLine> lines = split_normalized_lines(text, buffer);
-  if (format != PuzzleFormat::kCarCsv && find_csv_header(lines) == lines.size()) return;
+  if (options.format != PuzzleFormat::kCarCsv && find_csv_header(lines) == lines.size()) return;
   throw ApiError(ErrorCode::kTooLarge,
                  fmt::format("the table has more than {} lines and {} separators; split it",
                              kMaxTextEntryCount, kMaxDelimiterCount));
@@ -175,12 +177,11 @@ void check_csv_field_count(std::string_view text, PuzzleFormat format) {
 
 std::vector<PuzzleEntry> parse_text(std::string_view text, const ReadOptions& options) {
   check_delimiter_count(text);
-  if (std::ranges::count(text, '\n') > kMaxForeignLineCount &&
-      !is_native_text(text, options.format)) {
+  if (std::ranges::count(text, '\n') > kMaxForeignLineCount && !is_native_text(text, options)) {
     throw ApiError(ErrorCode::kTooLarge,
                    fmt::format("the text has more than {} lines; split it", kMaxForeignLineCount));
   }
-  check_csv_field_count(text, options.format);
+  check_csv_field_count(text, options);
   std::vector<PuzzleEntry> entries;
   visit_text_entries(text, /*path=*/"", options, [&](PuzzleEntry entry) {
     if (entries.size() == kMaxTextEntryCount) {

@@ -13,6 +13,23 @@ class TextTest(PageTest):
         self.solve_design()
         self.assertEqual(self.get_figures()["Reachable positions"], "4")
 
+    def test_extension_of_an_opened_file_selects_its_format(self):
+        directory = self.config_path.parent
+        files = {
+            "quoted.toml": ('"start" = "A..."\n', "1 × 4"),
+            "pack.CSV": ("name = Spring\nname,board\na,.../AA./...\n", "3 × 3"),
+            "walls.tsv": ("Wall: part 1\nname\tboard\na\t..../AA../..../....\n", "4 × 4"),
+            "grid.tsv": ("A\tB\n.\tC\n", "2 × 2"),
+        }
+        for name, (text, expected_size) in files.items():
+            (directory / name).write_text(text)
+            self.open_file(directory / name)
+            self.browser.wait_for_text("#preview-summary", expected_size)
+        self.open_file(directory / "quoted.toml")
+        self.browser.wait_for_text("#preview-summary", "1 × 4")
+        self.browser.paste_text("#puzzle-text", "AB.\nCC.")
+        self.browser.wait_for_text("#preview-summary", "2 × 3")
+
     def test_error_is_marked_in_the_text(self):
         browser = self.browser
         texts_with_locations = [

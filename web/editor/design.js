@@ -28,6 +28,7 @@ const DEFAULT_DESIGN = {
   text: "",
   textName: "",
   fileStem: "", // Of the opened file: the default name.
+  fileExtension: "", // Of the opened file, in lower case: it can select the format.
   selectedOffset: null, // In `text`, within the selected puzzle of a pack. Null selects the first.
   ...DEFAULT_READ_OPTIONS,
   ...DEFAULT_JOB_OPTIONS,

@@ -7,15 +7,23 @@ import { exportDrawing, findDrawingProblem, getGrids, listLabels } from "./drawi
 import { locateEntries } from "./pack_selection.js";
 
 const CHECK_DELAY_MS = 150;
+// The extensions from which the command line recognizes a format.
+const MEDIA_TYPES = {
+  ".toml": "application/toml",
+  ".json": "application/json",
+  ".csv": "text/csv",
+  ".tsv": "text/csv",
+};
 
-// Returns {body, query, name} for /v1/check, or {problem} if the drawing is not ready for it.
+// Returns {body, query, name, mediaType} for /v1/check, or {problem} if the drawing is not ready.
 export function createCheckRequest(design) {
   const { metric } = design;
   if (design.mode === "paste") {
     const options = Object.keys(DEFAULT_READ_OPTIONS).map((key) => [key, design[key].trim()]);
     // The node reads a car list's board size from `name`, so that must not be the typed one.
     const query = { ...Object.fromEntries(options), metric, name: design.fileStem };
-    return { body: design.text, query, name: design.textName.trim() };
+    const mediaType = MEDIA_TYPES[design.fileExtension];
+    return { body: design.text, query, name: design.textName.trim(), mediaType };
   }
   const problem = findDrawingProblem(design);
   if (problem) return { problem };
@@ -34,7 +42,7 @@ function renamePuzzles(entries, stem, name) {
 }
 
 // Returns the entries of `request`, after a delay in which the next keystroke can abort `signal`.
-export async function fetchEntries({ problem, body, query, name }, signal) {
+export async function fetchEntries({ problem, body, query, name, mediaType }, signal) {
   if (problem) return [{ error: { message: problem } }];
   if (body.trim() === "") return [];
   await sleep(CHECK_DELAY_MS);
@@ -42,7 +50,7 @@ export async function fetchEntries({ problem, body, query, name }, signal) {
   const { entries } = await requestJson("v1/check", {
     method: "POST",
     query: { ...query, name: stem },
-    headers: { "Content-Type": "text/plain" },
+    headers: { "Content-Type": mediaType ?? "text/plain" },
     body,
     signal,
   });

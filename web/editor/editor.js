@@ -157,6 +157,7 @@ getElement("puzzle-file").addEventListener("change", async ({ target: input }) =
   if (file)
     loadText((await file.text()).replace(/\r\n?/g, "\n"), {
       fileStem: file.name.replace(/\.\w+$/, ""),
+      fileExtension: file.name.match(/.(\.\w+)$/)?.[1].toLowerCase() ?? "",
     });
   input.value = "";
 });

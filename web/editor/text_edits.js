@@ -27,6 +27,7 @@ export const createFileChanges = (text) => ({
   text,
   textName: "",
   fileStem: "",
+  fileExtension: "",
   metric: "",
   selectedOffset: null,
 });

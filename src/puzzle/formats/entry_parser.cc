@@ -40,8 +40,9 @@ class EntryParser {
     }
     lines_ = split_normalized_lines(text_, normalized_text_);
     if (lines_.empty()) throw PuzzleError("", "the file is empty");
-    file_entry_.format =
-        options.format == PuzzleFormat::kAuto ? recognize_format(lines_, path) : options.format;
+    file_entry_.format = options.format == PuzzleFormat::kAuto
+                             ? recognize_format(lines_, path, options)
+                             : options.format;
     if (file_entry_.format == PuzzleFormat::kJson) {
       lines_ = std::vector<TextLine>();  // Frees the memory first.
       lines_ = split_lines(text_);

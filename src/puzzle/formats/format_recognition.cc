@@ -145,7 +145,8 @@ std::size_t find_csv_header(std::span<const TextLine> lines) {
   return std::ranges::find_if(lines, is_header, &TextLine::text) - lines.begin();
 }
 
-PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesystem::path& path) {
+PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesystem::path& path,
+                              const ReadOptions& options) {
   const auto has_line = [lines](const auto& predicate) {
     return std::ranges::any_of(lines, predicate, &TextLine::text);
   };
@@ -158,9 +159,10 @@ PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesy
       (first_line.starts_with('[') && trim_whitespace(first_line.substr(1)).starts_with('{'));
   if (extension == ".json" || first_line.starts_with('{') || begins_object_list)
     return PuzzleFormat::kJson;
-  const bool has_csv_extension = extension == ".csv" || extension == ".tsv";
   const std::size_t header_index = find_csv_header(lines);
   const bool has_header = header_index < lines.size();
+  const bool has_csv_extension =
+      extension == ".csv" || extension == ".tsv" || (options.has_csv_media_type && has_header);
   // A row of a table, or its title, can begin like a key or a command.
   // A comment can make a key or a command look like a header.
   const auto keyed_lines =

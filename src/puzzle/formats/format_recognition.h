@@ -17,7 +17,8 @@ std::vector<TextLine> split_normalized_lines(std::string_view text, std::string&
 
 // Returns the format of a file with the nonempty `lines`. kAuto means one board per line, each of
 // which import_board_row recognizes. Throws PuzzleError if the format is ambiguous or unknown.
-PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesystem::path& path);
+PuzzleFormat recognize_format(std::span<const TextLine> lines, const std::filesystem::path& path,
+                              const ReadOptions& options);
 
 // Returns the index of the first header of a car list or of a pack of boards, or lines.size(). The
 // rows below it can have any text, such as the name "Orientation".

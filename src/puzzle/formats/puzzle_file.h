@@ -37,6 +37,7 @@ struct ReadOptions {
   std::optional<PuzzleKind> kind{};           // --kind: for a bare grid.
   std::optional<int> board_size{};            // --board-size: for a CSV car list.
   std::string default_name{};                 // Replaces the stem of the path, if not empty.
+  bool has_csv_media_type = false;  // Acts like the extension .csv on a text with a CSV header.
 };
 
 // Overrides the metric and the target. Throws PuzzleError if options.kind differs from the kind.
