@@ -13,6 +13,7 @@
 #include "design/forecast/placement_count.h"
 #include "jobs/job_record.h"
 #include "jobs/record_validation.h"
+#include "puzzle/formats/native_location.h"
 #include "puzzle/result_json.h"
 #include "render/svg.h"
 
@@ -187,7 +188,8 @@ void cancel_and_log_jobs(const ApiCallPointer& call, const std::vector<std::stri
 }
 
 std::vector<std::string> parse_id_list(const HttpRequest& request) {
-  return parse_string_list(request, "ids");
+  // An ID with a masked escape is as invalid as the original.
+  return parse_string_list(mask_surrogate_escapes(request.body), "ids");
 }
 
 const PuzzleResult& get_result(const Job& job) {

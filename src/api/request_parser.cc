@@ -333,20 +333,27 @@ void check_entry_count(std::size_t count) {
 }
 
 // Leaves the check for duplicate keys inside the elements to the caller.
-json parse_list(const HttpRequest& request, const std::string& key) {
-  check_delimiter_count(request.body);
+json parse_list(std::string_view text, const std::string& key) {
+  check_delimiter_count(text);
   json body;
   try {
-    body = parse_json_text(request.body, /*allows_duplicate_keys=*/true);
+    body = parse_json_text(text, /*allows_duplicate_keys=*/true);
   } catch (const PuzzleError& error) {
     reject_request(error.what());
   }
-  if (!body.is_object() || list_json_children(remove_byte_order_mark(request.body)).size() != 1 ||
+  if (!body.is_object() || list_json_children(remove_byte_order_mark(text)).size() != 1 ||
       !body[key].is_array()) {
     reject_request(fmt::format("the body must be an object with the one key `{}`, a list", key));
   }
   check_entry_count(body[key].size());
   return std::move(body[key]);
+}
+
+std::vector<std::string_view> split_batch_entries(std::string_view body) {
+  const std::string masked_body = mask_surrogate_escapes(body);
+  parse_list(masked_body, "entries");
+  const std::string_view list = list_json_children(remove_byte_order_mark(masked_body))[0].text;
+  return list_json_elements(body.substr(list.data() - masked_body.data(), list.size()), list);
 }
 
 }  // namespace
@@ -420,14 +427,12 @@ JobSubmission parse_submission(const HttpRequest& request) {
 std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request) {
   std::vector<BatchEntry> entries;
   std::size_t puzzle_bytes = 0;
-  parse_list(request, "entries");
-  const JsonChild list = list_json_children(remove_byte_order_mark(request.body)).front();
-  for (const JsonChild& entry : list_json_children(list.text)) {
+  for (const std::string_view entry : split_batch_entries(request.body)) {
     try {
       if (puzzle_bytes > kMaxBatchPuzzleBytes) {
         throw ApiError(ErrorCode::kQueueFull, "the batch is full; submit this entry again");
       }
-      JobSubmission submission = parse_batch_entry(parse_json_text(entry.text));
+      JobSubmission submission = parse_batch_entry(parse_json_text(entry));
       puzzle_bytes += submission.canonical_puzzle.size();
       entries.emplace_back(std::move(submission));
     } catch (const std::exception& exception) {
@@ -437,8 +442,8 @@ std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request) {
   return entries;
 }
 
-std::vector<std::string> parse_string_list(const HttpRequest& request, const std::string& key) {
-  json list = parse_list(request, key);
+std::vector<std::string> parse_string_list(std::string_view body, const std::string& key) {
+  json list = parse_list(body, key);
   if (!std::all_of(list.begin(), list.end(), std::mem_fn(&json::is_string))) {
     reject_request(fmt::format("`{}` must be a list of strings", key));
   }
@@ -450,7 +455,7 @@ std::vector<std::string> parse_string_list(const HttpRequest& request, const std
 
 std::vector<Record> parse_import(const HttpRequest& request) {
   std::vector<Record> records;
-  std::ranges::transform(parse_string_list(request, "records"), std::back_inserter(records),
+  std::ranges::transform(parse_string_list(request.body, "records"), std::back_inserter(records),
                          parse_valid_record);
   return records;
 }

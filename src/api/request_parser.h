@@ -51,7 +51,7 @@ using BatchEntry = std::variant<JobSubmission, ApiError>;
 std::vector<BatchEntry> parse_batch_submission(const HttpRequest& request);
 
 // Reads a JSON object whose only key is `key`, with a list of strings.
-std::vector<std::string> parse_string_list(const HttpRequest& request, const std::string& key);
+std::vector<std::string> parse_string_list(std::string_view body, const std::string& key);
 
 // Reads POST /v1/records, and validates each record.
 std::vector<Record> parse_import(const HttpRequest& request);

@@ -48,6 +48,17 @@ class RequestIsolationTest(ClusterTestCase):
     def list_statuses(self, operation, body):
         return [entry["status"] for entry in self.post_batch(operation, body)]
 
+    def test_unpaired_surrogate_fails_only_its_entry(self):
+        self.start_cluster(1)
+        name = "\U0001f600 \\ud800"
+        entries = [{"text": PARKING_LINE, "name": name}, {"text": "\ud800"}, {"text": PARKING_LINE}]
+        first, second, third = self.post_batch("submit", {"entries": entries})
+        self.assertEqual((first["job"]["name"], second["status"]), (name, 400))
+        self.assertIn("surrogate", second["error"]["message"])
+        for operation in ("get", "cancel"):
+            replies = self.post_batch(operation, {"ids": ["\udc00", third["job"]["id"]]})
+            self.assertEqual(["job" in reply for reply in replies], [False, True])
+
     def test_entries_have_their_own_statuses(self):
         self.start_cluster(1, "--memory=64MiB")
         entry = json.dumps({"puzzle": SMALL_PUZZLE, "idempotency_key": "é" * 256})

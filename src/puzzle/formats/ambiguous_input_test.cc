@@ -996,6 +996,15 @@ TEST(JsonPackTest, TakesNoLongNameForABoard) {
       ElementsAre(name));
 }
 
+TEST(JsonPackTest, ReportsAnUnpairedSurrogateForItsElementOnly) {
+  EXPECT_THAT(
+      summarize_entries(R"([{"start": "A.", "name": "\ud83d\uDE00 \\ud800"},
+                                    {"start": "A.", "name": "\ud800"}, {"\uDC00": 1},
+                                    {"start": "A."}])",
+                        {}, "pack.json"),
+      ElementsAre("\U0001F600 \\ud800", HasSubstr("surrogate"), HasSubstr("surrogate"), "pack[4]"));
+}
+
 TEST(JsonPackTest, ReportsADuplicateKeyForItsElementOnly) {
   EXPECT_THAT(
       summarize_entries(R"([{"start": "A."}, {"start": "A.", "start": "B."}])", {}, "pack.json"),

@@ -229,17 +229,18 @@ class EntryParser {
   }
 
   void add_json_array() {
-    check_json_pack(parse_json_text(text_, /*allows_duplicate_keys=*/true));
+    const std::string masked_text = mask_surrogate_escapes(text_);
+    check_json_pack(parse_json_text(masked_text, /*allows_duplicate_keys=*/true));
     TextPosition position;
     std::string_view rest = text_;
-    for (const JsonChild& element : list_json_children(text_)) {
-      position = advance_position(position, {rest.begin(), element.text.begin()});
-      rest = {element.text.begin(), text_.end()};
+    for (const std::string_view element : list_json_elements(text_, masked_text)) {
+      position = advance_position(position, {rest.begin(), element.begin()});
+      rest = {element.begin(), text_.end()};
       PuzzleEntry entry = file_entry_;
       const std::string suffix = fmt::format("[{}]", entry_count_ + 1);
       entry.name += suffix;
       entry.path += suffix;
-      add_json_object(std::move(entry), element.text, position);
+      add_json_object(std::move(entry), element, position);
     }
   }
 

@@ -1,6 +1,7 @@
 #include "puzzle/formats/native_location.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "puzzle/cell_grid.h"
@@ -62,6 +63,20 @@ std::vector<JsonChild> list_json_children(std::string_view text) {
     }
   }
   return children;
+}
+
+std::string mask_surrogate_escapes(std::string_view text) {
+  std::string masked_text(text);
+  for (const char* prefix : {"\\ud", "\\uD"}) boost::replace_all(masked_text, prefix, "\\uf");
+  return masked_text;
+}
+
+std::vector<std::string_view> list_json_elements(std::string_view text,
+                                                 std::string_view masked_text) {
+  std::vector<std::string_view> elements;
+  for (const JsonChild& child : list_json_children(masked_text))
+    elements.push_back(text.substr(child.text.begin() - masked_text.begin(), child.text.size()));
+  return elements;
 }
 
 ValueLocation find_value_location(const json& object, const Diagnostic& diagnostic) {

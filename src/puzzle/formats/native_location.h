@@ -25,6 +25,15 @@ struct JsonChild {
 // Returns the values directly inside `text`, which is a valid JSON object or array.
 std::vector<JsonChild> list_json_children(std::string_view text);
 
+// Returns `text` with each escape \uDXXX replaced by \uFXXX, which is no surrogate. The
+// parser rejects a whole list for one unpaired surrogate, which must fail only its element.
+std::string mask_surrogate_escapes(std::string_view text);
+
+// Returns the elements of the JSON array `text`. `masked_text` is mask_surrogate_escapes(text), and
+// is valid.
+std::vector<std::string_view> list_json_elements(std::string_view text,
+                                                 std::string_view masked_text);
+
 // The parts of locate_in_toml and locate_in_json that do not depend on the syntax.
 
 struct ValueLocation {
