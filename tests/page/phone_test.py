@@ -43,7 +43,7 @@ class PhoneTest(PageTest):
         browser.save_screenshot("phone-error")
         browser.click_element("#find-hardest-start")
         browser.paste_text("#puzzle-text", HUARONG_DAO.read_text())
-        # The new preview changes the layout, so it must not arrive during the click.
+        # The new preview can move the button after WebDriver has computed where to click.
         browser.wait_for_text("#preview-summary", "sliding puzzle")
         self.solve_design()
         self.assert_on_screen("#job-figures")
@@ -53,6 +53,35 @@ class PhoneTest(PageTest):
         self.open_editor()
         browser.click_element("#job-list a:not([aria-current])")
         self.assert_on_screen("#job-figures")
+
+    def test_preview_does_not_move_a_pressed_button(self):
+        browser = self.browser
+        browser.click_element("#find-hardest-start")
+        browser.run_script(
+            """const originalFetch = window.fetch;
+            const { promise, resolve } = Promise.withResolvers();
+            window.releaseCheck = resolve;
+            window.fetch = async (url, options) => {
+              const response = await originalFetch(url, options);
+              if (!url.includes("check")) return response;
+              const text = await response.text();
+              window.hasCheckReply = true;
+              await promise;
+              return { ok: true, text: async () => text };
+            };"""
+        )
+        browser.paste_text("#puzzle-text", HUARONG_DAO.read_text())
+        browser.wait_for_value(lambda: browser.run_script("return window.hasCheckReply"), True)
+        button = browser.find_visible("#submit-puzzle")
+        browser.run_script("arguments[0].scrollIntoView({block: 'center'})", button)
+        box = self.get_box(button)
+        self.run_command("Emulation.setTouchEmulationEnabled", {"enabled": False})
+        event = {"x": box["x"] + 9, "y": box["y"] + 9, "button": "left", "clickCount": 1}
+        self.run_command("Input.dispatchMouseEvent", {**event, "type": "mousePressed"})
+        browser.run_script("window.releaseCheck()")
+        self.assertEqual(self.get_box(button)["y"], box["y"])
+        self.run_command("Input.dispatchMouseEvent", {**event, "type": "mouseReleased"})
+        browser.wait_for_text("#job-state", "complete")
 
     def test_swipe_scrolls_a_wide_drawing_unless_it_should_draw(self):
         self.start_drawing(2, 4)

@@ -3,7 +3,7 @@
 import { deriveNativePuzzle, downloadPuzzle, formatToml } from "../board/native_puzzle.js";
 import { openGame } from "../board/play.js";
 import { ActionGroup } from "../common/actions.js";
-import { poll } from "../common/api.js";
+import { poll, sleep } from "../common/api.js";
 import { getElement, handleClicks } from "../common/dom.js";
 import { solvePack, solvePuzzle } from "../jobs/job_requests.js";
 import {
@@ -35,6 +35,19 @@ const PUZZLE_BUTTON_IDS = ["submit-puzzle", "play-design", "download-design", "e
 let check = null;
 const actions = new ActionGroup("editor-error");
 
+// A new preview can move the buttons, so it waits for the click of one that is pressed. A touch
+// screen dispatches that click shortly after "pointerup".
+const CLICK_DELAY_MS = 300;
+let pressCompletion = null;
+getElement("editor-bar").addEventListener("pointerdown", () => {
+  const { promise, resolve } = Promise.withResolvers();
+  const controller = new AbortController();
+  for (const type of ["pointerup", "pointercancel", "contextmenu", "keydown"]) {
+    window.addEventListener(type, resolve, { signal: controller.signal });
+  }
+  pressCompletion = promise.then(() => controller.abort()).then(() => sleep(CLICK_DELAY_MS));
+});
+
 const getSelectedEntry = () => findEntryAt(check.entries, getDesign().selectedOffset ?? 0);
 
 // The buttons stay enabled during a check, so that no click is lost; their actions wait for it.
@@ -62,7 +75,11 @@ function startCheck(request, requestText) {
   poll({
     signal,
     intervalMs: 2000,
-    update: async () => showEntries(await fetchEntries(request, signal)),
+    update: async () => {
+      const entries = await fetchEntries(request, signal);
+      await pressCompletion;
+      return showEntries(entries);
+    },
     showError: (error) => showEntries([{ error: error.details ?? error }]),
   });
 }
