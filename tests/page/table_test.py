@@ -123,6 +123,13 @@ class TableTest(PageTest):
             self.browser.click_element(button)
             self.wait_for_listed_count(expected_count)
 
+    def test_job_list_returns_to_its_first_page_if_the_cursor_is_rejected(self):
+        self.submit_files(*[PARKING] * 51)
+        self.browser.click_element("#next-jobs")
+        self.wait_for_listed_count(1)
+        self.rewrite_replies("cursor=", ".*", "{}", status=400)
+        self.wait_for_listed_count(50)
+
 
 if __name__ == "__main__":
     run_tests()

@@ -49,6 +49,8 @@ async function loadPage(signal) {
 }
 
 function showError(error) {
+  // The cursor has expired, and so have those of the earlier pages.
+  if (error.status === 400 && cursors.length > 0) return selectPage([]);
   updateText(getElement("job-list-status"), `The list is not current. ${error.message}`);
 }
 
