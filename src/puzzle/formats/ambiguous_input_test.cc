@@ -735,6 +735,12 @@ TEST(AmbiguousGridTest, TakesNoRuleForARow) {
   EXPECT_EQ(parse_puzzle(underlined, {.format = PuzzleFormat::kGrid}).row_count, 4);
 }
 
+TEST(AmbiguousGridTest, TakesNoRuleOfTheOtherEmptySymbolForARow) {
+  for (const char* text : {"Card 7\n---\n__B\nAAB>\n___", "--B\nAAB>\n---\n___"})
+    EXPECT_THAT(parse_error(text), HasSubstr("the line can be a rule")) << text;
+  EXPECT_EQ(parse_puzzle("___\n__B\nAAB>\n___").row_count, 4);
+}
+
 TEST(AmbiguousGridTest, RequiresTheFormatIfAWallFrameIsIrregular) {
   for (const char* top : {".###.", "#.###"}) {
     const std::string text = std::string(top) + "\n#..B#\n#AAB.\n#...#\n#####";

@@ -241,9 +241,11 @@ void check_no_rule_row(const GridDrawing& drawing) {
       return !is_rule(row) && row.text.find_first_of(symbols) != std::string_view::npos;
     });
   };
-  if (has_cell_in("-_") || !has_cell_in(".o0")) return;
+  if (!has_cell_in(".o0-_")) return;
   for (const TextLine& row : {drawing.rows.front(), drawing.rows.back()}) {
-    if (!is_rule(row)) continue;
+    std::string symbols(row.text);
+    std::erase_if(symbols, [](char byte) { return byte == ' ' || byte == '\t'; });
+    if (!is_rule(row) || has_cell_in(symbols)) continue;
     throw add_text_position(
         make_literal_grid_error(
             {.message = "the line can be a rule or a row of cells; delete it if it is a rule"}),
