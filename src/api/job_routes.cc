@@ -210,17 +210,65 @@ const std::vector<Move>& get_solution(const Job& job) {
   return *solution;
 }
 
-HttpResponse create_check_response(const HttpRequest& request, bool has_estimate) {
+// A growing string has up to three times its size allocated.
+constexpr std::size_t kMaxUnmeasuredCheckBytes = std::size_t{4} << 20;
+
+// Returns the response to POST /v1/check. If `measured_bytes` is 0 and the body would exceed
+// kMaxUnmeasuredCheckBytes, returns the body's size instead.
+std::variant<HttpResponse, std::size_t> create_check_response(const HttpRequest& request,
+                                                              bool has_estimate,
+                                                              std::size_t measured_bytes) {
   constexpr int kMaxEstimateCount = 10;
   int estimate_count = 0;
-  return create_list_response(
-      "entries", parse_puzzle_request(request), [&](const PuzzleEntry& entry, std::string& body) {
-        auto object = encode_puzzle_entry(entry);
-        if (has_estimate && entry.parsed && estimate_count++ < kMaxEstimateCount) {
-          object["puzzle"]["estimated_positions"] =
-              encode_estimated_count(estimate_position_count(entry.parsed->puzzle));
-        }
-        body += format_json(object);
+  std::string body;
+  body.reserve(measured_bytes);
+  std::size_t byte_count = 0;
+  const auto append_text = [&](std::string_view text) {
+    byte_count += text.size();
+    if (measured_bytes > 0 || byte_count <= kMaxUnmeasuredCheckBytes) body += text;
+  };
+  append_text(R"({"entries":[)");
+  std::string_view separator;
+  parse_puzzle_request(request, [&](const PuzzleEntry& entry) {
+    auto object = encode_puzzle_entry(entry);
+    if (has_estimate && entry.parsed && estimate_count++ < kMaxEstimateCount) {
+      object["puzzle"]["estimated_positions"] =
+          encode_estimated_count(estimate_position_count(entry.parsed->puzzle));
+    }
+    append_text(std::exchange(separator, ","));
+    append_text(format_json(object));
+  });
+  append_text("]}\n");
+  if (byte_count > body.size()) return byte_count;
+  return HttpResponse{.content_type = kJsonContentType, .body = std::move(body)};
+}
+
+// Starts again with a reservation of `measured_bytes` if the response is large.
+void check_puzzles(const ApiCallPointer& call, bool has_estimate, std::size_t measured_bytes) {
+  // A resolved puzzle and its JSON take this multiple of a line of a pack.
+  constexpr std::size_t kBytesPerBodyByte = 200;
+  const std::string& body = call->request->body;
+  const std::size_t reply_bytes = std::max(
+      measured_bytes, std::min(kBytesPerBodyByte * body.size(), 3 * kMaxUnmeasuredCheckBytes));
+  const auto required_bytes = std::make_shared<std::size_t>();
+  const auto step = std::make_shared<ApiCall>(*call);
+  step->respond = [=](HttpResponse response) {
+    if (*required_bytes == 0) return call->respond(std::move(response));
+    response.reservation.reset();
+    check_puzzles(call, has_estimate, *required_bytes);
+  };
+  reserve_memory(
+      step, estimate_parse_bytes(body) + reply_bytes + (has_estimate ? kEstimateMemoryBytes : 0),
+      [=](const ApiCallPointer& admitted) {
+        run_in_background(
+            admitted,
+            [=, request = admitted->request] {
+              auto result = create_check_response(*request, has_estimate, measured_bytes);
+              if (auto* response = std::get_if<HttpResponse>(&result)) return std::move(*response);
+              *required_bytes = std::get<std::size_t>(result);
+              return HttpResponse{};
+            },
+            admitted->respond);
       });
 }
 
@@ -324,25 +372,11 @@ void serve_batch_cancellation(const ApiCallPointer& call) {
 }
 
 void serve_puzzle_check(const ApiCallPointer& call) {
-  // A resolved puzzle and its JSON take this multiple of a line of a pack.
-  constexpr std::size_t kBytesPerBodyByte = 200;
-  const std::string& body = call->request->body;
-  const std::size_t entry_bytes = std::min(kBytesPerBodyByte * body.size(), std::size_t{12} << 20);
   const bool has_estimate = is_estimate_requested(*call->request);
   const auto check_call = std::make_shared<const ApiCall>(
       ApiCall{call->service, has_estimate ? call->bulk_executor : call->executor,
               call->bulk_executor, call->reply_budget, call->request, call->job_id, call->respond});
-  reserve_memory(
-      check_call,
-      estimate_parse_bytes(body) + entry_bytes + (has_estimate ? kEstimateMemoryBytes : 0),
-      [has_estimate](const ApiCallPointer& admitted) {
-        run_in_background(
-            admitted,
-            [request = admitted->request, has_estimate] {
-              return create_check_response(*request, has_estimate);
-            },
-            admitted->respond);
-      });
+  check_puzzles(check_call, has_estimate, /*measured_bytes=*/0);
 }
 
 void serve_record_export(const ApiCallPointer& call) {

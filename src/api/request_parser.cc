@@ -175,32 +175,35 @@ void check_csv_field_count(std::string_view text, const ReadOptions& options) {
                              kMaxTextEntryCount, kMaxDelimiterCount));
 }
 
-std::vector<PuzzleEntry> parse_text(std::string_view text, const ReadOptions& options) {
+// Returns the number of entries.
+std::size_t parse_text(std::string_view text, const ReadOptions& options,
+                       const EntryVisitor& on_entry) {
   check_delimiter_count(text);
   if (std::ranges::count(text, '\n') > kMaxForeignLineCount && !is_native_text(text, options)) {
     throw ApiError(ErrorCode::kTooLarge,
                    fmt::format("the text has more than {} lines; split it", kMaxForeignLineCount));
   }
   check_csv_field_count(text, options);
-  std::vector<PuzzleEntry> entries;
+  std::size_t entry_count = 0;
   visit_text_entries(text, /*path=*/"", options, [&](PuzzleEntry entry) {
-    if (entries.size() == kMaxTextEntryCount) {
+    if (++entry_count > kMaxTextEntryCount) {
       throw ApiError(
           ErrorCode::kTooLarge,
           fmt::format("the text has more than {} puzzles; split it", kMaxTextEntryCount));
     }
-    entries.push_back(std::move(entry));
+    on_entry(std::move(entry));
   });
-  return entries;
+  return entry_count;
 }
 
 Puzzle parse_single_puzzle(std::string_view text, const ReadOptions& options,
                            std::string_view pack_advice) {
-  std::vector<PuzzleEntry> entries = parse_text(text, options);
-  if (entries.size() > 1) {
-    reject_request(fmt::format("expected one puzzle, found {}; {}", entries.size(), pack_advice));
+  PuzzleEntry entry;
+  const std::size_t entry_count =
+      parse_text(text, options, [&](PuzzleEntry next_entry) { entry = std::move(next_entry); });
+  if (entry_count > 1) {
+    reject_request(fmt::format("expected one puzzle, found {}; {}", entry_count, pack_advice));
   }
-  PuzzleEntry& entry = entries.front();
   if (!entry.parsed) throw ApiError(entry.error.value_or(Diagnostic{}));
   return std::move(entry.parsed->puzzle);
 }
@@ -412,10 +415,8 @@ std::string get_query_value(const HttpRequest& request, const std::string& name)
   return request.query.contains(name) ? request.query.at(name) : "";
 }
 
-std::vector<PuzzleEntry> parse_puzzle_request(const HttpRequest& request) {
-  std::vector<PuzzleEntry> entries = parse_text(request.body, parse_query_options(request));
-  check_entry_count(entries.size());
-  return entries;
+void parse_puzzle_request(const HttpRequest& request, const EntryVisitor& on_entry) {
+  check_entry_count(parse_text(request.body, parse_query_options(request), on_entry));
 }
 
 JobSubmission parse_submission(const HttpRequest& request) {

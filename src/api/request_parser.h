@@ -40,8 +40,8 @@ std::size_t parse_page_size(const HttpRequest& request);
 // Returns the query parameter `name`, or an empty string.
 std::string get_query_value(const HttpRequest& request, const std::string& name);
 
-// Reads the body of POST /v1/check.
-std::vector<PuzzleEntry> parse_puzzle_request(const HttpRequest& request);
+// Reads the body of POST /v1/check, one entry at a time. It can throw after calls of `on_entry`.
+void parse_puzzle_request(const HttpRequest& request, const EntryVisitor& on_entry);
 
 // Reads POST /v1/jobs.
 JobSubmission parse_submission(const HttpRequest& request);

@@ -33,6 +33,19 @@ class PeakMemoryTest(ClusterTestCase):
         self.send_json_request("GET", target)
         return read_peak_mebibytes(process_id) - initial_mebibytes
 
+    def test_pack_of_large_puzzles_is_read_one_at_a_time(self):
+        self.start_cluster(1, "--memory=64MiB")
+        tiles = [".", *map(str, range(1, 144))]
+        grid = "".join(" ".join(tiles[index : index + 12]) + "\n" for index in range(0, 144, 12))
+        pack = "\n".join([grid] * 1000)
+        self.send_request("POST", "/v1/check", pack)  # Its reply would take 46 MiB.
+        entries = self.send_json_request("POST", "/v1/check", "\n".join([grid] * 300))["entries"]
+        self.assertEqual(sum("puzzle" in entry for entry in entries), 300)
+        response, content = self.send_request("POST", "/v1/jobs", pack + "\n" + pack)
+        self.assertEqual(response.status, 400)
+        self.assertIn(b"found 2000", content)
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
+
     def test_long_solution_fits_beside_a_search(self):
         self.start_cluster(1, "--memory=64MiB", thread_count=2)
         text = json.dumps(create_ring_puzzle(label_length=64))
