@@ -79,6 +79,10 @@ class SolveProcessTest(CommandTest):
         rows = self.run_json("solve", PARKING, PARKING, "--idempotency-key", "k" * 256)
         self.assertEqual(len({row["id"] for row in rows}), 2)
 
+    def test_pack_accepts_the_longest_multibyte_idempotency_key(self):
+        rows = self.run_json("solve", PARKING, PARKING, "--idempotency-key", "é" * 256)
+        self.assertEqual(len({row["id"] for row in rows}), 2)
+
     def test_status_succeeds_only_with_a_result(self):
         config = ("--config", self.start_cluster("cluster", 1))
         job_id = self.run_json("submit", LARGE_PUZZLE, *config)[0]["id"]
