@@ -22,6 +22,22 @@
 
 **Fix.** A node that dies before it is ready is awaited for `kUnreadyNodeRestartTimeout`, 10 s. Every node tracks that deadline, because the restored node can be the coordinator.
 
-**Cost.** A cluster without jobs that loses an unready node starts up to 10 s later. The deadline is not stored, so a coordinator that started after the crash does not know it (`known_bug_founding_after_restart`).
+**Cost.** A cluster without jobs that loses an unready node starts up to 10 s later.
 
 **Test.** `CatchUpTest.EmptyStoresWaitForALoadingNodeThatRestartsOrPauses`.
+
+## An empty node restarted during that crash
+
+**Found by** a model that tested the fix above.
+
+**Symptom.** The restored node was killed while it opened its store, an empty node restarted, and the job got 404 3.6 s later.
+
+**Cause.** The deadline is in memory, so a coordinator that started after the crash did not know it.
+
+**Fix.** A new process gives every node that deadline. It applies only to surveys with boot records, since no other makes a node ready.
+
+**Failed attempt.** Applying it to the founders' marks too. Beside a silent node, a new cluster then took over 15 s (`NewClusterStartsWithASilentMinority`).
+
+**Cost.** A cluster without jobs that starts without a minority is ready after 10 s instead of 3 s. A restored node that stays down for longer is still absent: to empty nodes, it equals a node that never existed.
+
+**Tests.** `RESTORED_NODE_CRASHES` in `spec/catch_up.pml`; `CatchUpTest.RestartedEmptyNodesWaitForALoadingNodeThatHasCrashed`. The former expected failure on real processes showed no 404 in 8 rounds.

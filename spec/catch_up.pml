@@ -21,6 +21,7 @@
  *   TOTAL_DAMAGE  All nodes do so at once. If none salvages the record, none may become ready.
  *   RESTORED_STORE  Only the unmarked store of node 0 has the reported record. That node is live,
  *                 but it can miss any survey, as it does while it loads its store.
+ *   RESTORED_NODE_CRASHES  That node also crashes, and returns within the restart timeout.
  *   COPIED_DISKS  A node restarts with an earlier copy of its files, and clears its mark.
  *   OUTRANKED_DISKS  A node restarts with an earlier, marked store, and the others know a later
  *                 boot record of it.
@@ -53,6 +54,8 @@ byte set_aside_nodes; /* They keep a damaged store beside the current one. */
 
 byte ready_nodes = (RESTORED_NODES -> 0 : INITIAL_NODES);
 byte absent_nodes;
+bool is_restored_node_down;
+byte unaware_nodes; /* Their processes have started since the restored node crashed. */
 
 /* Ghost variables. */
 byte damaged_nodes; /* They have lost data, and have not caught up since. */
@@ -202,6 +205,13 @@ inline answer_second_survey(catch_up, source) {
   ((set_aside_nodes & ~job_holders & catch_up.owner) && MARKED_COUNT(catch_up) == 0)
 #endif
 
+/* Any node can be the surveyor. An unaware one awaits every node in a survey with boot records. */
+#ifdef OMIT_INITIAL_DEADLINE
+#define HAS_INITIAL_DEADLINE(catch_up) false
+#else
+#define HAS_INITIAL_DEADLINE(catch_up) catch_up.offers_boot_record
+#endif
+
 inline finish_catch_up(catch_up) {
 #ifndef OMIT_WAIT_OF_OWNER
   wait_for_silent_nodes(catch_up, catch_up.owner);
@@ -210,7 +220,8 @@ inline finish_catch_up(catch_up) {
   WHEN(catch_up.has_boot_record, ADD(boot_record_holders, catch_up.owner));
 #if defined(RESTORED_STORE) && !defined(OMIT_WAIT_FOR_LIVE_NODES)
   /* To stores without a job, a live node that has not shown a store without one is not absent. */
-  WHEN(!(job_holders & catch_up.owner), catch_up.waits_for_silent_nodes = false);
+  WHEN(!(job_holders & catch_up.owner) && (!unaware_nodes || HAS_INITIAL_DEADLINE(catch_up)),
+       catch_up.waits_for_silent_nodes = false);
 #endif
   if
   :: catch_up.offers_boot_record &&
@@ -254,6 +265,7 @@ inline renew_boot_id() {
 }
 
 inline restart_node() {
+  WHEN(is_restored_node_down, ADD(unaware_nodes, BIT(node) & ~RESTORED_NODES));
   renew_boot_id();
   WHEN(INTERLEAVED.owner == BIT(node), end_catch_up(INTERLEAVED))
 }
@@ -344,6 +356,10 @@ active proctype Cluster() {
 #endif
 #ifdef RESTARTS
       :: d_step { restart_node() }
+#endif
+#ifdef RESTORED_NODE_CRASHES
+      :: d_step { node == 0 -> restart_node(); is_restored_node_down = true }
+      :: d_step { node == 0 -> is_restored_node_down = false; unaware_nodes = 0 }
 #endif
 #ifdef OMIT_KEEPING_HUNG_STORES
       :: d_step { restart_node(); erase_store() }

@@ -347,6 +347,27 @@ TEST_F(CatchUpTest, EmptyStoresWaitForALoadingNodeThatRestartsOrPauses) {
   }
 }
 
+TEST_F(CatchUpTest, RestartedEmptyNodesWaitForALoadingNodeThatHasCrashed) {
+  const std::string id = solve_without_node_2_and_stop();
+  cluster_.get_store(0).write_replica_state("");
+  for (const std::vector<NodeId>& restarted_ids : {std::vector<NodeId>{1}, {2}, {1, 2}}) {
+    SCOPED_TRACE(testing::PrintToString(restarted_ids));
+    stop_all_nodes();
+    for (const NodeId node : {1, 2}) cluster_.get_store(node) = {};
+    cluster_.get_store(0).set_unreadable(true);
+    start_nodes({0, 1, 2});
+    ASSERT_FALSE(wait_for_health(1, 15s));
+    cluster_.simulator.crash_node(0);
+    for (const NodeId node : restarted_ids) cluster_.simulator.restart_node(node);
+    EXPECT_FALSE(wait_for_health(1, 9s));
+    EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
+    cluster_.get_store(0).set_unreadable(false);
+    start_nodes({0});
+    cluster_.wait_until_healthy();
+    EXPECT_FALSE(get_error(cluster_.get_job(1, id)));
+  }
+}
+
 // An expected failure: the other nodes cannot distinguish the store from a restored one that loads.
 TEST_F(CatchUpTest, NewClusterStartsBesideAStoreThatNeverLoads) {
   stop_all_nodes();

@@ -9,7 +9,6 @@ endfunction()
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
 add_known_bug(stop_with_many_jobs timing "peak RSS" stop_with_many_jobs.py)
-add_known_bug(founding_after_restart timing "job got 404 after" founding_after_restart.py)
 add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(slow_conversion timing "auto_count=" slow_conversion.py)
 add_known_bug(analysis_priority timing "analysis is queued" analysis_priority.py)

@@ -117,23 +117,25 @@ void ReplicaSurvey::start_second_round(SummaryResult first_round, bool is_relaye
         // A replica that has answered only the first round was neither merged nor a relay target.
         const bool is_complete = result.summaries.size() == first_summaries.size();
         if (!is_complete) record_probe("survey_source_dropped");
-        finish_survey(result,
-                      is_relayed && is_complete && !must_wait_for_live_nodes(result.summaries));
+        finish_survey(result, is_relayed && is_complete && !must_wait_for_live_nodes(result));
       });
 }
 
-// If no store of `summaries` has a job, all jobs can be in a restored store that a live node still
+// If no store of `result` has a job, all jobs can be in a restored store that a live node still
 // opens, loads or salvages. That node is not absent, even during a restart or a short pause.
 // Logs each change of the awaited nodes.
-bool ReplicaSurvey::must_wait_for_live_nodes(const ReplicaSummaries& summaries) {
+bool ReplicaSurvey::must_wait_for_live_nodes(const SummaryResult& result) {
   const auto has_jobs = [](const auto& entry) {
     return entry.second.root_digest != kEmptyRootDigest;
   };
-  if (std::ranges::any_of(summaries, has_jobs)) return false;
+  if (std::ranges::any_of(result.summaries, has_jobs)) return false;
   std::vector<NodeId> awaited_ids = list_all_nodes(context_.environment);
   const TimePoint now = context_.environment.clock->get_time();
+  // A survey without boot records makes no node ready, so the founders' marks are not delayed.
+  const bool may_any_restart = now < initial_restart_deadline_ && !result.boot_table.is_empty();
   std::erase_if(awaited_ids, [&](NodeId node) {
-    const bool may_restart = restart_deadlines_.contains(node) && now < restart_deadlines_.at(node);
+    const bool may_restart =
+        may_any_restart || (restart_deadlines_.contains(node) && now < restart_deadlines_.at(node));
     return ids_without_jobs_.contains(node) ||
            (membership_.get_state(node) == NodeState::kDead && !may_restart);
   });

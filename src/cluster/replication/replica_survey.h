@@ -50,7 +50,7 @@ class ReplicaSurvey {
   [[nodiscard]] bool has_ready_quorum(const ReplicaSummaries& summaries) const;
   [[nodiscard]] bool is_relay_needed(const SummaryResult& first_round) const;
   void start_second_round(SummaryResult first_round, bool is_relayed);
-  bool must_wait_for_live_nodes(const ReplicaSummaries& summaries);
+  bool must_wait_for_live_nodes(const SummaryResult& result);
   void finish_survey(const SummaryResult& result, bool has_tried_absent_nodes);
 
   RecordContext context_;
@@ -60,6 +60,9 @@ class ReplicaSurvey {
   std::set<NodeId> ids_without_jobs_;  // By the latest first round, whether countable or not.
   // Of each node that was not ready when it was last live. TimePoint::max() while it is live.
   std::map<NodeId, TimePoint> restart_deadlines_;
+  // Of every node, because it can have crashed just before this process started.
+  TimePoint initial_restart_deadline_ =
+      context_.environment.clock->get_time() + kUnreadyNodeRestartTimeout;
   std::vector<NodeId> logged_awaited_ids_;
 };
 
