@@ -17,7 +17,18 @@ the whole majority, or a read, shows as complete.
 
 **Test.** `StableListingTest.SortedListHasAJobWhoseResultOnlyOneNodeHolds`.
 
-**Still open.** In the same state, a list with `state=queued,running` from nodes 0 and 1 omits the job. If node 0 is then cut off, a read
-shows the job as unfinished. `StableListingTest.ListByStateHasAJobWhoseResultOnlyOneNodeHolds` is the expected failure. The same fix would
-list all jobs for every page of a list by state. A node cannot report just its uncommitted records: it knows only of the commits that it
-has run itself.
+## A list by state
+
+**Symptom.** In the same state, a list with `state=queued,running` from nodes 0 and 1 omitted the job. If node 0 was then cut off, a read
+showed the job as unfinished.
+
+**Cause.** Each node applied the filter to its own record, committed or not.
+
+**Fix.** Every reply to a list by state has a digest: of the job IDs if the list has the unfinished jobs, and otherwise of the records.
+Keys count only if the digests are equal. After four attempts, the page takes the keys of all states, and filters the committed records.
+The next page tries the filter again. A list of only `complete` jobs is unchanged, since only a quarantine outranks a result.
+
+**Cost.** While the nodes differ, a page takes up to four more rounds, and can be short or empty with a cursor. If they differ throughout,
+the list reads every job.
+
+**Tests.** `StableListingTest.ListByStateHasAJobWhoseResultOnlyOneNodeHolds` and `ListByStateIsWholeWhileANodeLacksThousandsOfJobs`.

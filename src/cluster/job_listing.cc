@@ -114,10 +114,27 @@ void JobListing::resolve_job_id(const std::string& prefix,
       });
 }
 
+// A node omits a job whose uncommitted record has a higher state than the query selects. If the
+// other nodes of the majority lack the committed record, only a list of all states has its key.
+void JobListing::list_page_keys(const PageQuery& page,
+                                const std::function<void(std::optional<ListedKeys>)>& callback,
+                                std::size_t max_attempt_count) {
+  auto incomplete_states = page.query.states;
+  incomplete_states.reset(static_cast<std::size_t>(JobState::kComplete));
+  if (incomplete_states.none()) return replicator_.list_keys(page, callback);
+  replicator_.list_keys(page, [=, this](std::optional<ListedKeys> listed) {
+    if (!listed || listed->has_equal_job_ids) return callback(std::move(listed));
+    if (max_attempt_count > 1) return list_page_keys(page, callback, max_attempt_count - 1);
+    PageQuery unfiltered_page = page;
+    unfiltered_page.query.states.reset();
+    replicator_.list_keys(unfiltered_page, callback);
+  });
+}
+
 void JobListing::read_page(PageQuery page, std::size_t max_bytes,
                            const ServiceCallback<Page>& callback) {
   const std::size_t page_size = page.max_count++;  // A further key shows that there is a next page.
-  replicator_.list_keys(page, [=, this](const std::optional<ListedKeys>& listed) {
+  list_page_keys(page, [=, this](const std::optional<ListedKeys>& listed) {
     if (!listed) return callback(create_unavailable_error(context_));
     const std::vector<ListKey>& keys = listed->keys;
     std::vector<JobId> ids = list_key_ids(keys);

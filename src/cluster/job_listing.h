@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -42,6 +43,10 @@ class JobListing {
                         const std::shared_ptr<std::vector<std::uint64_t>>& id_prefixes,
                         std::size_t max_bytes,
                         const ServiceCallback<ListSnapshotPointer>& callback);
+  // Passes the keys of `page`, or of the page without its states if nodes differ in every attempt.
+  void list_page_keys(const PageQuery& page,
+                      const std::function<void(std::optional<ListedKeys>)>& callback,
+                      std::size_t max_attempt_count = 4);
   void read_page(PageQuery page, std::size_t max_bytes, const ServiceCallback<Page>& callback);
   // Returns the first `max_job_count` jobs that have a state of the query, from as many pages as it
   // takes to find one. After `max_page_count` pages without one, it returns only their cursor.

@@ -1,7 +1,6 @@
 // What lists and exports show of jobs that change meanwhile.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -136,7 +135,7 @@ TEST(StableListingTest, LaggingNodeDoesNotMoveCompleteJobsToTheEnd) {
   import_job_records(cluster, 0, cancelled_records);
   cluster.simulator.run_for(2s);
   cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
-  import_job_records(cluster, 0, complete_records);
+  get_value(cluster.call_service<std::monostate>(0, &JobService::write_records, complete_records));
   cluster.simulator.get_network().heal_links();
   cluster.simulator.get_network().partition_nodes({1}, LinkState::kReset);
   cluster.simulator.run_for(50ms);
@@ -225,8 +224,28 @@ TEST(StableListingTest, ListByStateHasAJobWhoseResultOnlyOneNodeHolds) {
   cluster.simulator.run_for(200ms);
   ASSERT_FALSE(get_value(cluster.get_job(1, id)).has_ended());
   const bool is_omitted = !get_error(page) && get_value(page).jobs.empty();
-  // Expected failure: each node applies the filter to its own record, committed or not.
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_omitted), "is_omitted");
+  EXPECT_FALSE(is_omitted);
+}
+
+TEST(StableListingTest, ListByStateIsWholeWhileANodeLacksThousandsOfJobs) {
+  TestCluster cluster(3);
+  std::vector<Record> records;
+  std::vector<std::string> expected_ids;
+  for (int index = 3000; index > 0; --index) {
+    const bool is_cancelled = index % 700 == 0;
+    records.push_back(create_numbered_record(index, is_cancelled ? 0 : index));
+    if (is_cancelled) expected_ids.push_back(format_job_id(records.back()->id));
+  }
+  cluster.simulator.get_network().partition_nodes({2}, LinkState::kReset);
+  import_job_records(cluster, 0, records);
+  cluster.simulator.get_network().heal_links();
+  cluster.simulator.get_network().partition_nodes({1}, LinkState::kReset);
+  cluster.simulator.run_for(50ms);
+  ASSERT_EQ(cluster.get_stored_state(2, expected_ids[0]), RecordState::kAbsent);
+  JobQuery query;
+  query.states.set(static_cast<std::size_t>(JobState::kCancelled));
+  EXPECT_THAT(list_ids_from(cluster, 0, query, read_list_page(cluster, 0, query, "", 10)),
+              testing::UnorderedElementsAreArray(expected_ids));
 }
 
 TEST(StableListingTest, LostSnapshotEndsAListOnlyIfItsJobsHaveChanged) {

@@ -155,13 +155,17 @@ void RecordServer::answer_request(wire::RecordRequest request,
     if (request.has_list_keys()) {
       const auto selector = std::make_shared<PageSelector>(decode_page_query(request.list_keys()));
       const JobQuery& query = selector->get_query();
-      // The reply to a snapshot's query has, as its root_digest, that of the IDs before the scan.
-      const bool needs_digest = query.order == JobOrder::kId && query.states.any();
-      answer_list(context_, selector, 0,
-                  [=, digest = index.get_job_id_digest()](wire::RecordReply message) {
-                    if (needs_digest) message.mutable_summary()->set_root_digest(digest);
-                    send_reply(std::move(message));
-                  });
+      // The reply to a list by state has a digest from before the scan. That of the IDs suffices if
+      // the query selects the lowest state, because a node with a stale record then has the key.
+      const bool needs_digest = query.states.any();
+      const bool selects_unfinished =
+          query.includes_state(JobState::kQueued) || query.includes_state(JobState::kRunning);
+      const std::uint64_t digest =
+          selects_unfinished ? index.get_job_id_digest() : index.get_root_digest();
+      answer_list(context_, selector, 0, [=](wire::RecordReply message) {
+        if (needs_digest) message.mutable_summary()->set_root_digest(digest);
+        send_reply(std::move(message));
+      });
     }
     if (request.has_summary()) answer_summary(request.summary(), send_reply);
   } catch (const CorruptDataError&) {

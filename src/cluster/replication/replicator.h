@@ -23,7 +23,7 @@ struct Proposal {
 struct ListedKeys {
   std::vector<ListKey> keys;
   std::set<JobId> disputed_ids;  // Of the keys that only some nodes of the majority have supplied.
-  // True if these nodes are known to hold the same jobs. Only a list by ID and state reports it.
+  // True if these nodes are known to hold the same jobs. Only a list by state reports it.
   bool has_equal_job_ids = false;
 };
 
