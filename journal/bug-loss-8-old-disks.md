@@ -10,7 +10,7 @@
 
 **Rejected.** Comparing the time of `jobs.db-meta` with a time inside it. A power loss can keep one without the other, and would unmark every store. Comparing boot records at every start: the further survey delayed ordinary restarts, whose catch-up does not depend on the mark. A start that loses its ready sources in its first survey therefore skips the comparison, which the model does not show.
 
-**What remains.** A rollback of a whole volume to a time after the node's last start leaves a store that the node really had. `spec/catch_up.pml` shows that no rule can help: with `OMIT_COPY_DETECTION`, `CHECK_DISTINGUISHABLE` finds a reported job while a majority has exactly the stores of the initial state. From that state, the majority must become ready without the others, and `OMIT_MARKED_QUORUM` shows that a rule which waits breaks that promise. The job is not lost: it returns with its holder.
+**What remains.** A rollback of a whole volume to a time after the node's last start leaves a store that the node really had. `spec/catch_up.pml` shows that no rule can help: with `OMIT_COPY_DETECTION`, `CHECK_DISTINGUISHABLE` finds a reported job while a majority has exactly the stores of the initial state. From that state, the majority must become ready without the others, and `OMIT_MARKED_QUORUM` shows that a rule which waits breaks that promise. That counterexample has one rolled-back node beside one that missed the job (`known_bug_rolled_back_volume`); a rolled-back majority (`known_bug_rolled_back_majority`) has the same stores. Only state outside the volume could tell them apart. The job is not lost: it returns with its holder.
 
 **Cost.** After half or more of the data directories were copied, or changed by `chown -R`, the first start needs all nodes. A start without a minority takes one more survey.
 
@@ -40,8 +40,22 @@
 
 **Fix.** The file is written before the migration commits, so a store of version 3 without it is a copy.
 
-**What remains.** A copy from before the upgrade is exactly what the first start of 0.4.1 finds, so only a later boot record on another node shows it. A modification time before the birth time would show some copies, but also every directory that was moved to a new disk for the upgrade.
-
 **Cost.** A damaged `jobs.db-meta` unmarks its store.
 
 **Test.** `SqliteRecordStoreTest.DatabaseWithoutItsMetadataLosesItsReplicaState`.
+
+## A copy from before the upgrade
+
+**Found by** the same model.
+
+**Symptom.** A node on a restored store of format version 2 answered 404 beside a node that had missed the job.
+
+**Cause.** The earlier formats do not record their file's identity, so the migration took every such store for the node's own.
+
+**Fix.** A copy is created after every job in it was submitted. The migration therefore writes `jobs.db-meta` only if the database's birth time precedes its latest job, and any other store loses its mark like a copy of version 3.
+
+**Cost.** The first start after the upgrade needs all nodes if half or more of the stores were copied, have no job, or were created after their latest job, as by an import.
+
+**What remains.** Old contents in the original file, with the newer files deleted, equal a rolled-back volume. The comparison needs birth times, and a clock of the accepting node that is not ahead by more than the time from the job to the copy.
+
+**Tests.** `SqliteRecordStoreTest.StoreOfFormatVersion2ThatIsNewerThanItsJobsLosesItsReplicaState`; `test_copy_from_before_the_upgrade_does_not_count_toward_a_majority` in `tests/cli/store_damage_test.py`.

@@ -184,6 +184,14 @@ void verify_absent_database(const std::filesystem::path& path, bool had_records)
   }
 }
 
+// The earlier formats do not record their file's identity. A copy was created after every job in it
+// was submitted, whereas a node's own database usually precedes its latest job.
+bool may_be_copy(sqlite3* database, const std::filesystem::path& path) {
+  const std::string latest_time_us =
+      sqlite::query_text(database, "SELECT ifnull(max(submitted_at_us), 0) FROM jobs");
+  return read_file_identity(path).birth_time_ns / 1000 > std::stoll(latest_time_us);
+}
+
 }  // namespace
 
 sqlite::Database open_job_store_file(const std::filesystem::path& path,
@@ -214,7 +222,10 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path,
   verify_log_page_count(database, path);
   verify_overwritten_versions(database, overwritten_versions);
   if (had_records) verify_last_write(database, metadata);
-  if (format_version < kFormatVersion && before_migration) before_migration();
+  if (format_version < kFormatVersion && before_migration &&
+      (format_version == 0 || !may_be_copy(database, path))) {
+    before_migration();
+  }
   for (std::int64_t version = format_version; version < kFormatVersion; ++version) {
     sqlite::execute_sql(database,
                         fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}",

@@ -19,8 +19,8 @@ class UnknownStoreFormatError : public StorageError {
 // throws CorruptDataError if they are damaged, UnknownStoreFormatError, or StorageError if they are
 // in use, unreadable or not writable.
 //
-// Calls `before_migration`, if set, before it changes an intact store of an earlier format or an
-// empty database.
+// Calls `before_migration`, if set, before it changes an empty database, or an intact store of an
+// earlier format whose file is older than its latest job, and so is no copy.
 sqlite::Database open_job_store_file(const std::filesystem::path& path,
                                      const std::function<void()>& before_migration = nullptr);
 

@@ -733,10 +733,27 @@ TEST_F(SqliteRecordStoreTest, DatabaseWithoutItsMetadataLosesItsReplicaState) {
 
 TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2KeepsItsReplicaState) {
   open_sqlite_record_store(path_)->write_replica_state("marked");
+  stored::JobRecord fields = parse_fields(create_record(1));
+  fields.set_submitted_at_us((read_file_identity(path_).birth_time_ns / 1000) + 1);
+  open_sqlite_record_store(path_)->write_records({*encode_record(fields, RecordState::kFailed)});
   execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
   for (const char* suffix : {"-meta", "-origin"}) std::filesystem::remove(get_path(suffix));
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+}
+
+TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2ThatIsNewerThanItsJobsLosesItsReplicaState) {
+  for (const int record_count : {0, 1}) {
+    remove_all_files();
+    open_sqlite_record_store(path_)->write_replica_state("marked");
+    if (read_file_identity(path_).birth_time_ns == 0) GTEST_SKIP() << "files have no birth time";
+    open_sqlite_record_store(path_)->write_records(create_records(1, record_count));
+    execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
+    for (const char* suffix : {"-meta", "-origin"}) std::filesystem::remove(get_path(suffix));
+    const auto store = open_sqlite_record_store(path_);
+    EXPECT_EQ(store->read_replica_state(), "");
+    EXPECT_EQ(list_rows(*store).size(), record_count);
+  }
 }
 
 TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredInPlaceLosesItsReplicaState) {

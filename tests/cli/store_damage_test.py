@@ -1,8 +1,10 @@
 """Running nodes detect damage to their job stores, and no job is lost."""
 
+import contextlib
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 import tomllib
 import urllib.error
@@ -131,9 +133,23 @@ class StoreDamageTest(CommandTest):
         self.assert_all_jobs_listed()
 
     def test_restored_copy_does_not_count_toward_a_majority(self):
+        self.assert_restored_copy_is_unmarked(lambda directory: None)
+
+    def test_copy_from_before_the_upgrade_does_not_count_toward_a_majority(self):
+        def convert_to_version_2(directory):
+            with contextlib.closing(sqlite3.connect(directory / "jobs.db")) as database:
+                database.executescript("DROP TABLE format_version_3; PRAGMA user_version = 2")
+            for name in ("jobs.db-meta", "jobs.db-origin"):
+                (directory / name).unlink()
+
+        if self.run_program("stat", "--format=%W", self.get_store_path(1)).stdout.strip() == "0":
+            self.skipTest("files have no birth time")
+        self.assert_restored_copy_is_unmarked(convert_to_version_2)
+
+    def assert_restored_copy_is_unmarked(self, edit_copy):
         self.stop_nodes([1, 2])
         directory = self.get_store_path(1).parent
-        shutil.copytree(directory, self.directory / "copy")
+        edit_copy(shutil.copytree(directory, self.directory / "copy"))
         self.start_nodes([1])
         self.wait_until_healthy()
         self.solve_job()
