@@ -14,14 +14,22 @@ A false record of the very submission that an earlier import left unfinished cou
 
 A reviewing model noted that a reader could still see the false result, and then the searched one. An import now refuses a result for every unfinished job, whichever submission it is from (`FalseResultThatIsImportedAsTheSearchEndsIsNeverShown`). A repeated import is unaffected, because a backup has each job in one state.
 
-**Still open.** A cancelled or failed job takes an imported result. If that is false, and a driver that is cut off or down has finished the search, the searched result later replaces it (`ResultThatIsImportedIntoACancelledJobNeverChanges`, an expected failure). These fixes were rejected:
-
-| fix | objection |
-| --- | --- |
-| The imported result outranks the searched one. | A search that commits between the import's read and its write then changes from true to false. |
-| No existing job takes an imported result. | A job is never deleted, so after an older backup, a result that took days could be restored only into a new cluster. |
-| The import asks all nodes. | It fails once a node is lost for good. |
-
 **Cost.** After an upgrade or a restore, the first job of each puzzle searches again. An import takes four more rounds. The import of a newer backup after an older one names each job that is still being searched again, and exits with 1. The job takes its result once it is cancelled and the import is repeated.
 
 **Tests.** `ResultReuseTest` and `cli_backup`. Two tests asserted the old behavior: `solution_test.py` now expects reuse before the export and a search after the import, and the simulator writes its conflicting results below the import.
+
+## An import into a cancelled job
+
+**Found by** a model that reviewed the fixes above.
+
+**Symptom.** A cancelled or failed job showed a false imported result, and later the result of a driver that had been cut off or down.
+
+**Cause.** The import's read of a majority cannot see a result that only a minority holds, or that a driver still has to write.
+
+**Fix.** Before such a job takes a result or a solution, every node confirms that it has stored the job's end, and neither holds nor still writes one (`Scheduler::accepts_import`).
+
+**Rejected.** An imported result that outranks the searched one: a search that commits between the import's read and its write then changes from true to false. No import into an existing job: a result that took days could be restored only into a new cluster.
+
+**Cost.** One more round. While a node is down, `import` names each such job, restores the others and exits with 1. A node that is lost for good must first be replaced by an empty one.
+
+**Tests.** `ResultThatIsImportedIntoACancelledJobNeverChanges`, `ImportIntoACancelledJobSucceedsOnlyIfNoSearchedResultFollows` and `SolutionThatIsImportedIntoACancelledJobNeverChanges` in `ResultReuseTest`. The setups of two tests imported into a cancelled job beside a partition, and now write their records directly.

@@ -19,6 +19,9 @@
 namespace neroli {
 namespace {
 
+constexpr Duration kImportCheckTimeout = std::chrono::seconds(3);
+constexpr Duration kImportCheckRetryDelay = std::chrono::milliseconds(100);
+
 // No job has the ID of zeros, which replaces a malformed one.
 std::vector<JobId> parse_job_ids(std::span<const std::string> job_ids) {
   std::vector<JobId> ids;
@@ -27,14 +30,20 @@ std::vector<JobId> parse_job_ids(std::span<const std::string> job_ids) {
   return ids;
 }
 
+// Skips null records.
+std::map<JobId, Record> index_records(const std::vector<Record>& records) {
+  std::map<JobId, Record> records_by_id;
+  for (const Record& record : records) {
+    if (record) records_by_id[record->id] = record;
+  }
+  return records_by_id;
+}
+
 // Returns the records that an import of `records` writes. `stored_records` has this cluster's
 // records of their jobs, and nulls. Throws InputError.
 std::vector<Record> plan_import(const std::vector<Record>& records,
                                 const std::vector<Record>& stored_records) {
-  std::map<JobId, Record> records_by_id;
-  for (const Record& record : stored_records) {
-    if (record) records_by_id[record->id] = record;
-  }
+  std::map<JobId, Record> records_by_id = index_records(stored_records);
   std::vector<Record> new_records;
   for (const Record& record : records) {
     Record& current = records_by_id[record->id];
@@ -44,6 +53,23 @@ std::vector<Record> plan_import(const std::vector<Record>& records,
     }
   }
   return new_records;
+}
+
+// Returns the results and solutions among `new_records` whose jobs are in `stored_records`, and
+// have failed or are cancelled. Throws InputError if such a job cannot take a solution.
+wire::ImportCheck create_import_check(const std::vector<Record>& new_records,
+                                      const std::vector<Record>& stored_records) {
+  std::map<JobId, Record> records_by_id = index_records(stored_records);
+  wire::ImportCheck check;
+  for (const Record& record : new_records) {
+    if (record->version.state < RecordState::kComplete) continue;
+    const Record& job = records_by_id[get_owning_job_id(*record)];
+    if (!job || job->version.state >= RecordState::kComplete) continue;
+    if (record->summary.is_solution_record) check_imported_solution(*record, *job);
+    check.add_job_ids(encode_job_id(job->id));
+    check.add_record_ids(encode_job_id(record->id));
+  }
+  return check;
 }
 
 class ReplicatedJobService final : public JobService {
@@ -193,7 +219,10 @@ class ReplicatedJobService final : public JobService {
     std::size_t job_count = 0;
     for (const Record& record : records) {
       ids.push_back(record->id);
-      if (record->summary.is_solution_record) continue;
+      if (record->summary.is_solution_record) {
+        ids.push_back(get_owning_job_id(*record));
+        continue;
+      }
       ++job_count;
       if (record->version.state == RecordState::kComplete &&
           replica_.get_stored_version(record->id).state < RecordState::kComplete) {
@@ -202,10 +231,8 @@ class ReplicatedJobService final : public JobService {
     }
     const auto on_written =
         forward_errors<std::monostate>(callback, [=](std::monostate) { callback(job_count); });
-    replicator_.read_records(
-        ids, require_majority(callback, [=, this](const std::vector<Record>& stored_records) {
-          claim_and_import(records, stored_records, on_written);
-        }));
+    check_and_import(records, ids, environment_.clock->get_time() + kImportCheckTimeout,
+                     on_written);
   }
 
   void write_records(std::vector<Record> records,
@@ -275,6 +302,59 @@ class ReplicatedJobService final : public JobService {
                                                       std::move(message)}] { callback(error); });
   }
 
+  // A failed or cancelled job can have a searched result or solution that no majority holds yet.
+  // That would replace the imported one, so every node must confirm that it has none.
+  void check_and_import(const std::vector<Record>& records, const std::vector<JobId>& read_ids,
+                        TimePoint deadline, const ServiceCallback<std::monostate>& callback) {
+    const auto check_nodes = [=, this](const std::vector<Record>& stored_records) {
+      wire::SchedulerRequest request;
+      try {
+        *request.mutable_import_check() =
+            create_import_check(plan_import(records, stored_records), stored_records);
+      } catch (const InputError& error) {
+        return reject_argument(callback, error.what());
+      }
+      if (request.import_check().job_ids().empty())
+        return claim_and_import(records, stored_records, callback);
+      const JobId job_id = decode_job_id(request.import_check().job_ids(0));
+      const auto handle_replies = [=, this](const GatherReplies& replies) {
+        std::vector<NodeId> node_ids = list_all_nodes(environment_);
+        std::erase_if(node_ids, [&](NodeId node) {
+          return replies.contains(node) &&
+                 parse_message<wire::ImportCheckReply>(replies.at(node).payload).is_accepted();
+        });
+        if (node_ids.empty()) return claim_and_import(records, stored_records, callback);
+        if (environment_.clock->get_time() < deadline) {
+          return timers_.run_after(kImportCheckRetryDelay, [=, this] {
+            check_and_import(records, read_ids, deadline, callback);
+          });
+        }
+        reject_import(job_id, node_ids.front(), callback);
+      };
+      if (const std::optional<NodeId> dead_id = find_dead_node())
+        return reject_import(job_id, *dead_id, callback);
+      gatherer_->gather_replies({GatherService::kScheduler, list_all_nodes(environment_),
+                                 request.SerializeAsString(), kImportCheckTimeout},
+                                handle_replies);
+    };
+    replicator_.read_records(read_ids, require_majority(callback, check_nodes));
+  }
+
+  [[nodiscard]] std::optional<NodeId> find_dead_node() const {
+    for (const NodeId node : list_all_nodes(environment_)) {
+      if (membership_.get_state(node) == NodeState::kDead) return node;
+    }
+    return std::nullopt;
+  }
+
+  void reject_import(const JobId& job_id, NodeId node,
+                     const ServiceCallback<std::monostate>& callback) {
+    reject_argument(callback,
+                    fmt::format("job {} has failed or is cancelled in this cluster, and node {} "
+                                "may hold its result; repeat the import when all nodes are ready",
+                                format_job_id(job_id), node));
+  }
+
   // Without the claim, a concurrent submission of a new job would get a second record.
   void claim_and_import(const std::vector<Record>& records,
                         const std::vector<Record>& stored_records,
@@ -308,11 +388,6 @@ class ReplicatedJobService final : public JobService {
       };
       replicator_.write_records(selected_records, {}, require_majority(callback, check_committed));
     };
-    try {
-      plan_import(records, stored_records);  // A claim can already store a record.
-    } catch (const InputError& error) {
-      return reject_argument(callback, error.what());
-    }
     assignments_.assign_first_drivers(
         std::move(new_records), [=, this](std::vector<Record> assigned_records) {
           admission_.get_claims().claim_records(std::move(assigned_records),

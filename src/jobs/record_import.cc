@@ -21,7 +21,28 @@ bool are_equal_puzzles(const std::string& first, const std::string& second) {
   return first == second || expand_text(first) == expand_text(second);
 }
 
+// The job's search can report a solution or a result at any time.
+[[noreturn]] void throw_unfinished_job_error(const JobId& id) {
+  throw InputError(fmt::format(
+      "job {} is unfinished in this cluster; wait for its result, or cancel it and repeat the "
+      "import",
+      format_job_id(id)));
+}
+
 }  // namespace
+
+JobId get_owning_job_id(const StoredRecord& record) {
+  return record.summary.is_solution_record ? decode_job_id(parse_fields(record).solved_job_id())
+                                           : record.id;
+}
+
+void check_imported_solution(const StoredRecord& solution, const StoredRecord& job) {
+  if (!are_equal_puzzles(parse_fields(solution).canonical_puzzle(),
+                         parse_fields(job).canonical_puzzle())) {
+    throw InputError(fmt::format("job {} exists with another puzzle", format_job_id(job.id)));
+  }
+  if (job.version.state == RecordState::kSubmitted) throw_unfinished_job_error(job.id);
+}
 
 Record merge_imported_record(const Record& imported, const Record& stored,
                              const Record& stored_solution) {
@@ -49,13 +70,7 @@ Record merge_imported_record(const Record& imported, const Record& stored,
   }
   if (state <= stored->version.state) return nullptr;
   if (stored->version.state == RecordState::kSubmitted) {
-    // The job's search can end, and be reported, at any time.
-    if (state >= RecordState::kComplete) {
-      throw InputError(fmt::format(
-          "job {} is unfinished in this cluster; wait for its result, or cancel it and repeat the "
-          "import",
-          format_job_id(imported->id)));
-    }
+    if (state >= RecordState::kComplete) throw_unfinished_job_error(imported->id);
     if (stored->submitted_at_us != imported->submitted_at_us) return nullptr;
   }
   if (state == RecordState::kComplete &&

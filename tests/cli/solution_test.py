@@ -1,5 +1,6 @@
 """proven_solution, --solution-only and --max-seconds."""
 
+import hashlib
 import json
 
 from support import (
@@ -23,6 +24,53 @@ FIFTEEN_SOLUTION = {
     "optimal_moves": 2,
     "solution": [{"piece": "N", "path": "L"}, {"piece": "O", "path": "L"}],
 }
+
+
+def encode_varint(number):
+    if number < 128:
+        return bytes([number])
+    return bytes([number & 127 | 128]) + encode_varint(number >> 7)
+
+
+def encode_field(number, value):
+    """Returns a protobuf field with an integer or bytes."""
+    if isinstance(value, int):
+        return encode_varint(number << 3) + encode_varint(value)
+    return encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
+
+
+def create_scrambled_puzzle():
+    """Returns a Fifteen Puzzle that no test can solve, and a solution that is not optimal."""
+    cells, moves = list(FIFTEEN_PUZZLE["goal"]), []
+    offsets = {"L": -1, "R": 1, "U": -5, "D": 5}
+    for direction in "LLLUUURRRDDD" * 7 + "ULLURD" + "RDLLLUUURRRDDD":
+        blank_index = cells.index(".")
+        piece_index = blank_index + offsets[direction]
+        moves.insert(0, (cells[piece_index], direction))
+        cells[blank_index], cells[piece_index] = cells[piece_index], "."
+    return FIFTEEN_PUZZLE | {"start": "".join(cells)}, moves
+
+
+def create_solution_record(job_record_line, moves):
+    """Returns an exported solution record with `moves` for an exported, unfinished job."""
+    job_record = bytes.fromhex(job_record_line.split(":")[2])
+    job_id = job_record[2:34]
+    solution = b"".join(
+        encode_field(1, encode_field(1, piece.encode()) + encode_field(2, path.encode()))
+        for piece, path in moves
+    )
+    result = encode_field(4, 1) + encode_field(5, len(moves)) + encode_field(6, solution)
+    # A later field replaces an earlier one with the same number.
+    record = job_record + b"".join(
+        (
+            encode_field(1, hashlib.sha256(b"proven_solution:" + job_id).digest()),
+            encode_field(2, 4),
+            encode_field(12, encode_field(1, result)),
+            encode_field(40, 1),
+            encode_field(45, job_id),
+        )
+    )
+    return f"neroli-record-2:{hashlib.sha256(record).hexdigest()[:16]}:{record.hex()}"
 
 
 class SolutionTest(CommandTest):
@@ -110,6 +158,29 @@ class SolutionTest(CommandTest):
         [searched] = self.run_json("solve", self.puzzle, "--solution-only", "--config", config)
         self.assertFalse(searched["from_stored_result"])
         self.assertEqual(searched["result"], reused["result"])
+
+    def test_import_adds_a_solution_only_with_its_unfinished_job(self):
+        puzzle, moves = create_scrambled_puzzle()
+        path = self.write_file("scrambled.json", json.dumps(puzzle))
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("first", 3))
+        job_id = self.run_json("submit", path)[0]["id"]
+        backup = json.loads(self.run_neroli("export").stdout)
+        [job_line] = backup["records"]
+        # The solution record is in a later request than its job.
+        backup["records"] = [job_line] * 5000 + [create_solution_record(job_line, moves)]
+        self.write_file("backup", json.dumps(backup))
+        process = self.run_neroli("import", "backup", expected_status=1)
+        self.assertEqual(process.stderr.count(f"job {job_id} is unfinished"), 1)
+        self.assertNotIn("proven_solution", self.get_job(job_id))
+        self.run_neroli("cancel", job_id)
+
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("second", 1))
+        for _ in range(2):
+            self.run_neroli("import", "backup")
+            self.assertEqual(self.get_job(job_id)["proven_solution"]["optimal_moves"], len(moves))
+        [job] = self.run_json("submit", path, "--solution-only")
+        self.assertNotIn("result", job)
+        self.run_neroli("cancel", job_id, job["id"])
 
     def test_stored_result_is_reused_only_with_every_requested_field(self):
         config = self.start_cluster("cluster", 1)

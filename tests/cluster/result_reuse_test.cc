@@ -1,10 +1,10 @@
 // Which results are committed, which are reused, and what an import may change.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "jobs/job_record.h"
+#include "jobs/outcome_codec.h"
 #include "tests/cluster/test_cluster.h"
 
 namespace neroli {
@@ -154,16 +154,30 @@ TEST(ResultReuseTest, ImportIntoACancelledJobFailsIfItsWriteFindsTheSearchedResu
   const Job job = cluster.submit_job(0, "held");
   cluster.simulator.run_for(100ms);
   stored::JobRecord fields = read_job_fields(cluster, job);
+  stored::JobRecord searched_fields = fields;
+  encode_result(compute_scripted_result("held"),
+                *searched_fields.mutable_outcome()->mutable_result());
+  searched_fields.set_generation(kSearchedGenerationBit);
+  searched_fields.set_error("marker");
   fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
-  cluster.simulator.get_network().partition_nodes({0}, LinkState::kReset);
-  cluster.get_search(0).complete_search(job.id);
   ASSERT_EQ(get_value(cluster.cancel_job(1, job.id)).state, JobState::kCancelled);
+  cluster.simulator.run_for(100ms);
 
-  // The import's read finds the cancellation. Its write needs node 0, which has the result.
-  cluster.get_store(2).set_faulty(true);
+  // The import's read and check find the cancellation. Its write needs a node that has the result.
+  auto& network = cluster.simulator.get_network();
+  network.set_message_hook([](const simulation::Message& message) {
+    const bool is_dropped =
+        message.receiver == 1 && message.payload.find("marker") != std::string::npos;
+    return simulation::MessageAction{.copy_count = is_dropped ? 0U : 1U};
+  });
+  for (const NodeId node : {0, 2}) cluster.set_store_hung(node, true);
+  cluster.get_service(0).write_records({encode_record(searched_fields, RecordState::kComplete)},
+                                       [](const auto&) {});
+  cluster.simulator.run_for(10ms);
   cluster.simulator.schedule_action(100ms, [&] {
     EXPECT_EQ(cluster.get_stored_state(1, job.id), RecordState::kComplete) << "the write has begun";
-    cluster.simulator.get_network().heal_links();
+    network.set_message_hook(nullptr);
+    for (const NodeId node : {0, 2}) cluster.set_store_hung(node, false);
   });
   const auto result = import_fields(cluster, 1, fields, RecordState::kComplete);
   ASSERT_EQ(get_error(result), ServiceErrorCode::kInvalidArgument);
@@ -172,24 +186,101 @@ TEST(ResultReuseTest, ImportIntoACancelledJobFailsIfItsWriteFindsTheSearchedResu
             compute_scripted_result("held"));
 }
 
-// An expected failure: the import cannot see a result that only the cut-off driver has stored.
 TEST(ResultReuseTest, ResultThatIsImportedIntoACancelledJobNeverChanges) {
+  for (const std::string_view fault : {"partition", "crash", "store"}) {
+    SCOPED_TRACE(fault);
+    TestCluster cluster(3);
+    const Job job = cluster.submit_job(0, "held");
+    cluster.simulator.run_for(100ms);
+    stored::JobRecord fields = read_job_fields(cluster, job);
+    fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
+    cluster.simulator.get_network().partition_nodes({0}, LinkState::kReset);
+    cluster.get_store(0).set_faulty(fault == "store");
+    cluster.get_search(0).complete_search(job.id);
+    ASSERT_EQ(get_value(cluster.cancel_job(1, job.id)).state, JobState::kCancelled);
+    if (fault == "crash") cluster.simulator.crash_node(0);
+    const auto result = import_fields(cluster, 1, fields, RecordState::kComplete);
+    ASSERT_EQ(get_error(result), ServiceErrorCode::kInvalidArgument);
+    EXPECT_THAT(std::get<ServiceError>(result).message, HasSubstr("node 0"));
+    EXPECT_FALSE(get_value(cluster.get_job(2, job.id)).outcome);
+    if (fault == "crash") cluster.simulator.start_node(0);
+    cluster.get_store(0).set_faulty(false);
+    cluster.simulator.get_network().heal_links();
+    cluster.simulator.run_for(3s);
+    const Job ended = get_value(cluster.get_job(2, job.id));
+    ASSERT_EQ(ended.state, JobState::kComplete) << "a false result must not quarantine the job";
+    EXPECT_EQ(ended.outcome->result, compute_scripted_result("held"));
+  }
+}
+
+// The driver's links return at any time before or during the import.
+TEST(ResultReuseTest, ImportIntoACancelledJobSucceedsOnlyIfNoSearchedResultFollows) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TestCluster cluster(3, seed);
+    const Job job = cluster.submit_job(0, "held");
+    cluster.simulator.run_for(100ms);
+    stored::JobRecord fields = read_job_fields(cluster, job);
+    fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
+    cluster.simulator.get_network().partition_nodes({0}, LinkState::kReset);
+    const bool is_searched = seed % 3 != 0;
+    if (is_searched) cluster.get_search(0).complete_search(job.id);
+    get_value(cluster.cancel_job(1, job.id));
+    if (seed % 3 == 2) cluster.simulator.restart_node(0);
+    cluster.simulator.get_network().heal_links();
+    cluster.simulator.run_for(is_searched ? seed * seed * 100us : 5s);
+    EXPECT_EQ(get_error(import_fields(cluster, 1, fields, RecordState::kComplete)).has_value(),
+              is_searched);
+    const Job first_read = get_value(cluster.get_job(2, job.id));
+    cluster.simulator.run_for(10s);
+    const PuzzleResult result = get_value(cluster.get_job(2, job.id)).outcome.value().result;
+    EXPECT_TRUE(!first_read.outcome || first_read.outcome->result == result);
+  }
+}
+
+// Returns a solution record of `job` whose solution differs from the scripted one.
+stored::JobRecord create_false_solution(const Job& job) {
+  const JobId id = parse_job_id(job.id).value();
+  stored::JobRecord fields;
+  fields.set_id(encode_job_id(compute_solution_record_id(id)));
+  fields.set_solved_job_id(encode_job_id(id));
+  fields.set_canonical_puzzle(job.canonical_puzzle);
+  fields.set_solution_only(true);
+  PuzzleResult result;
+  result.solution = std::vector<Move>{{"A", "R"}};
+  encode_result(result, *fields.mutable_outcome()->mutable_result());
+  return fields;
+}
+
+TEST(ResultReuseTest, ImportRefusesASolutionOfAnUnfinishedJobOrOfAnotherPuzzle) {
   TestCluster cluster(3);
   const Job job = cluster.submit_job(0, "held");
-  cluster.simulator.run_for(100ms);
-  stored::JobRecord fields = read_job_fields(cluster, job);
-  fields.mutable_outcome()->mutable_result()->set_reachable_positions(1);
+  stored::JobRecord fields = create_false_solution(job);
+  const auto get_refusal = [&] {
+    const auto result = import_fields(cluster, 1, fields, RecordState::kComplete);
+    return get_error(result) ? std::get<ServiceError>(result).message : "";
+  };
+  EXPECT_THAT(get_refusal(), HasSubstr(job.id + " is unfinished"));
+  get_value(cluster.cancel_job(0, job.id));
+  fields.set_canonical_puzzle("small");
+  EXPECT_THAT(get_refusal(), HasSubstr("another puzzle"));
+  EXPECT_FALSE(get_value(cluster.get_job(2, job.id)).proven_solution);
+  fields = create_false_solution(job);
+  EXPECT_EQ(get_refusal(), "");
+  EXPECT_TRUE(get_value(cluster.get_job(2, job.id)).proven_solution);
+}
+
+TEST(ResultReuseTest, SolutionThatIsImportedIntoACancelledJobNeverChanges) {
+  TestCluster cluster(3);
+  const Job job = cluster.submit_job(0, "held");
   cluster.simulator.get_network().partition_nodes({0}, LinkState::kReset);
-  cluster.get_search(0).complete_search(job.id);
-  ASSERT_EQ(get_value(cluster.cancel_job(1, job.id)).state, JobState::kCancelled);
-  get_value(import_fields(cluster, 1, fields, RecordState::kComplete));
-  const PuzzleResult first_result = get_value(cluster.get_job(2, job.id)).outcome.value().result;
+  cluster.get_host(0).report_solution(job.id, {{"A", "L"}});
+  get_value(cluster.cancel_job(1, job.id));
+  EXPECT_TRUE(
+      get_error(import_fields(cluster, 1, create_false_solution(job), RecordState::kComplete)));
   cluster.simulator.get_network().heal_links();
   cluster.simulator.run_for(3s);
-  const Job ended = get_value(cluster.get_job(2, job.id));
-  ASSERT_EQ(ended.state, JobState::kComplete) << "a false result must not quarantine the job";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ended.outcome->result, first_result), "first_result");
-  EXPECT_EQ(ended.outcome->result, compute_scripted_result("held"));
+  EXPECT_EQ(get_value(cluster.get_job(2, job.id)).proven_solution, (std::vector<Move>{{"A", "L"}}));
 }
 
 TEST(ResultReuseTest, ReusesAResultWithMoreFieldsWithoutThem) {

@@ -72,8 +72,14 @@ class ImportTally {
  public:
   // Throws InputError if `line` does not match its checksum.
   void count_record(const Json& line) {
-    if (!parse_line(line)->summary.is_solution_record) ++job_count_;
+    ++(is_solution_record(line) ? solution_count_ : job_count_);
   }
+
+  static bool is_solution_record(const Json& line) {
+    return parse_line(line)->summary.is_solution_record;
+  }
+
+  [[nodiscard]] bool has_solution_records() const { return solution_count_ > 0; }
 
   void report_refusal(const Json& line, const std::string& cause) {
     const Record record = parse_line(line);
@@ -97,6 +103,7 @@ class ImportTally {
   }
 
   std::atomic<std::size_t> job_count_ = 0;
+  std::atomic<std::size_t> solution_count_ = 0;
   std::atomic<std::size_t> refusal_count_ = 0;
 };
 
@@ -111,6 +118,28 @@ void import_large_record(const Options& options, const Json& line, ImportTally& 
   } catch (const client::UnavailableError& error) {
     report_refusal(line, error.what());
   }
+}
+
+void import_selected_records(const Options& options, BackupReader& backup,
+                             const char* progress_verb,
+                             const std::function<bool(const Json&)>& is_selected,
+                             ImportTally& tally) {
+  const auto is_large = [](const Json& line) {
+    return line.get_ref<const std::string&>().size() > kLargeRecordBytes;
+  };
+  std::atomic<bool> has_large_record = false;
+  process_record_batches(backup, kImportConnectionCount, progress_verb,
+                         [&](std::vector<Json> records) {
+                           if (std::erase_if(records, is_large) > 0) has_large_record = true;
+                           std::erase_if(records, std::not_fn(is_selected));
+                           connect_to_cluster(options).import_records(
+                               records, std::bind_front(&ImportTally::report_refusal, &tally));
+                         });
+  if (!has_large_record) return;
+  backup.visit_records([&](std::string record) {
+    if (const Json line = std::move(record); is_large(line) && is_selected(line))
+      import_large_record(options, line, tally);
+  });
 }
 
 }  // namespace
@@ -150,22 +179,16 @@ ExitStatus run_import(const Options& options) {
       "checked", [&](const std::vector<Json>& records) {
         for (const Json& line : records) tally.count_record(line);
       });
-  const auto is_large = [](const Json& line) {
-    return line.get_ref<const std::string&>().size() > kLargeRecordBytes;
-  };
-  std::atomic<bool> has_large_record = false;
-  process_record_batches(backup, kImportConnectionCount, "imported",
-                         [&](std::vector<Json> records) {
-                           if (std::erase_if(records, is_large) > 0) has_large_record = true;
-                           connect_to_cluster(options).import_records(
-                               records, std::bind_front(&ImportTally::report_refusal, &tally));
-                         });
-  if (has_large_record) {
-    backup.visit_records([&](std::string record) {
-      if (const Json line = std::move(record); is_large(line))
-        import_large_record(options, line, tally);
-    });
+  // A job that is unfinished in the cluster takes no solution record, so those precede the jobs.
+  if (tally.has_solution_records()) {
+    import_selected_records(options, backup, "read", &ImportTally::is_solution_record, tally);
   }
+  import_selected_records(
+      options, backup, "imported",
+      [&](const Json& line) {
+        return !tally.has_solution_records() || !ImportTally::is_solution_record(line);
+      },
+      tally);
   return tally.print_summary();
 }
 

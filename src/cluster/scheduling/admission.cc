@@ -1,4 +1,5 @@
 #include "cluster/scheduling/admission.h"
+#include "jobs/record_import.h"
 
 #include <fmt/core.h>
 
@@ -66,12 +67,6 @@ void copy_stored_result(stored::JobRecord source, stored::JobRecord& fields) {
   }
   fields.set_generation(kSearchedGenerationBit);
   fields.set_reused_job_id(source.solved_job_id().empty() ? source.id() : source.solved_job_id());
-}
-
-// A solution record stays complete when its job is quarantined.
-JobId get_searched_job_id(const StoredRecord& source) {
-  return source.summary.is_solution_record ? decode_job_id(parse_fields(source).solved_job_id())
-                                           : source.id;
 }
 
 }  // namespace
@@ -160,7 +155,8 @@ void Admission::verify_sources(const std::shared_ptr<Batch>& batch) {
   };
   std::vector<Proposal> reads;
   for (const Record& source : batch->stored_results) {
-    if (source) reads.push_back({get_searched_job_id(*source), nullptr, /*needs_round=*/true});
+    // A solution record stays complete when its job is quarantined.
+    if (source) reads.push_back({get_owning_job_id(*source), nullptr, /*needs_round=*/true});
   }
   if (reads.empty()) return choose_drivers();
   replicator_.commit_proposals(std::move(reads), {}, [=, this](const auto& records) {

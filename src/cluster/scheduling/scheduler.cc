@@ -380,11 +380,13 @@ void Scheduler::commit_solution(DrivenJob& job, const std::function<void()>& on_
   if (!job.solution) return;
   record_probe("scheduler_solution_written");
   const auto record = std::make_shared<Record>();
+  const auto entry = uncommitted_ids_.insert(compute_solution_record_id(job.record->id));
   context_.environment.compute_executor->submit_short_work(
       [record, job_record = job.record, solution = *job.solution, validator = validator_] {
         *record = create_solution_record(*job_record, solution, validator);
       },
-      [this, record, on_committed] {
+      [this, record, entry, on_committed] {
+        uncommitted_ids_.erase(entry);
         if (*record) return commit_record(*record, {}, on_committed);
         if (on_committed) on_committed();
       });
@@ -540,13 +542,32 @@ void Scheduler::commit_failure(const Record& failure, Duration max_delay) {
 
 void Scheduler::commit_record(const Record& record, Duration max_delay,
                               const std::function<void()>& on_committed) {
+  const auto entry = uncommitted_ids_.insert(record->id);
   replicator_.write_records({record}, max_delay, [=, this](const auto& committed) {
+    if (committed) uncommitted_ids_.erase(entry);
     if (committed && on_committed) on_committed();
     if (committed) return;
     record_probe("scheduler_outcome_commit_retried");
-    context_.timers.run_after(kCommitRetryDelay,
-                              [=, this] { commit_record(record, {}, on_committed); });
+    context_.timers.run_after(kCommitRetryDelay, [=, this] {
+      uncommitted_ids_.erase(entry);
+      commit_record(record, {}, on_committed);
+    });
   });
+}
+
+// A node that has stored the end of a job starts no further write of its result or solution.
+bool Scheduler::accepts_import(const wire::ImportCheck& check) const {
+  const Replica& replica = context_.replica;
+  const auto has_ended = [&](const std::string& id) {
+    return id.size() == sizeof(JobId) && !jobs_.contains(decode_job_id(id)) &&
+           replica.get_stored_version(decode_job_id(id)).state > RecordState::kSubmitted;
+  };
+  const auto has_no_result = [&](const std::string& id) {
+    return id.size() == sizeof(JobId) && !uncommitted_ids_.contains(decode_job_id(id)) &&
+           replica.get_stored_version(decode_job_id(id)).state < RecordState::kComplete;
+  };
+  return replica.is_ready() && std::ranges::all_of(check.job_ids(), has_ended) &&
+         std::ranges::all_of(check.record_ids(), has_no_result);
 }
 
 void Scheduler::handle_request(NodeId origin, const std::string& payload,
@@ -560,6 +581,11 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
       if (is_job_ended(job_id)) ended.add_ids(job_id);
     }
     return reply(ended.SerializeAsString());
+  }
+  if (request.has_import_check()) {
+    wire::ImportCheckReply message;
+    message.set_is_accepted(accepts_import(request.import_check()));
+    return reply(message.SerializeAsString());
   }
   if (request.has_capacity()) {
     wire::CapacityReply capacity;

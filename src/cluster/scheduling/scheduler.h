@@ -78,6 +78,7 @@ class Scheduler final : public SearchHost {
 
   void handle_request(NodeId origin, const std::string& payload,
                       const std::function<void(std::string)>& reply);
+  [[nodiscard]] bool accepts_import(const wire::ImportCheck& check) const;
   void take_over_job(const Record& record, std::optional<NodeId> lost_driver_id,
                      std::shared_ptr<const SearchOutcome> searched_outcome, bool awaits_invitation);
   void correct_cancellation(const StoredRecord& record);
@@ -116,6 +117,7 @@ class Scheduler final : public SearchHost {
   ShareServer share_server_;
   DriverHandover handover_;
   std::map<JobId, DrivenJob> jobs_;  // Queued, running, oversized, or with an unmerged outcome.
+  std::multiset<JobId> uncommitted_ids_;  // Of the records that this process is still writing.
   JobQueue queue_;
   std::set<JobId> handed_over_ids_;  // Queued jobs that need no slot at the next start_searches.
   std::set<JobId> running_ids_;
