@@ -10,6 +10,14 @@
 
 **Cost.** `import` reads a backup with solution records once more. A client of `/v1/records` must send a solution record before or with its unfinished job.
 
-**What remains.** A job that is added or submitted after its solution record shows that solution, which is replayed but not searched again, until its own search has one. Hiding it would withhold the solutions of every correct backup.
-
 **Tests.** `ResultReuseTest.ImportRefusesASolutionOfAnUnfinishedJobOrOfAnotherPuzzle`; `test_import_adds_a_solution_only_with_its_unfinished_job` in `tests/cli/solution_test.py`.
+
+## A job that is added after its solution record
+
+**Found by** a model that tested the operator's tools.
+
+**Symptom.** An edited backup was imported into an empty cluster. Its running job showed the solution of another puzzle, or a legal one of 37 moves, and later the searched one of 35.
+
+**Fix.** A job shows no solution record with another puzzle (`ResultReuseTest.ImportedJobShowsNoSolutionOfAnotherPuzzle`).
+
+**Still open.** The longer solution (`ResultReuseTest.SolutionOfAnImportedUnfinishedJobNeverChanges`, an expected failure). Only a search distinguishes it from the solution of a correct backup, so any rule shows both or neither. Showing neither would withhold the proven solutions of all restored running jobs, possibly for days.

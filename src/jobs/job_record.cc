@@ -237,6 +237,15 @@ Record compact_record(const Record& record) {
   });
 }
 
+bool are_equal_puzzles(const std::string& first, const std::string& second) {
+  const auto expand_text = [](const std::string& text) {
+    return estimate_canonical_size(text) == text.size()
+               ? text
+               : serialize_puzzle(deserialize_puzzle(text));
+  };
+  return first == second || expand_text(first) == expand_text(second);
+}
+
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second) {
   const SearchOutcome first_outcome = decode_outcome(first);
   const SearchOutcome second_outcome = decode_outcome(second);
@@ -346,7 +355,10 @@ std::vector<Job> convert_to_jobs(const std::vector<Record>& records) {
     if (solution_records.empty() || record->version.state >= RecordState::kComplete) continue;
     const auto found = solution_records.find(compute_solution_record_id(record->id));
     if (found == solution_records.end()) continue;
-    job.proven_solution = decode_result(parse_fields(*found->second).outcome().result()).solution;
+    const stored::JobRecord fields = parse_fields(*found->second);
+    // An import can add a solution record before its job.
+    if (are_equal_puzzles(fields.canonical_puzzle(), job.canonical_puzzle))
+      job.proven_solution = decode_result(fields.outcome().result()).solution;
   }
   return jobs;
 }

@@ -60,6 +60,9 @@ Record clear_reusable_flag(const Record& record);
 // kMaxRecordBytes. Only release 0.4.0 and earlier wrote such records.
 Record compact_record(const Record& record);
 
+// A backup of an earlier release does not have the compact form. Throws InputError.
+bool are_equal_puzzles(const std::string& first, const std::string& second);
+
 // Compares everything but the statistics.
 bool have_equal_results(const stored::Outcome& first, const stored::Outcome& second);
 
@@ -82,7 +85,8 @@ JobId compute_solution_record_id(const JobId& job_id);
 
 // A submitted record becomes a queued job: only its driver knows whether it runs.
 Job convert_to_job(const StoredRecord& record);
-// Skips null records. A solution record becomes the proven_solution of its job.
+// Skips null records. A solution record becomes the proven_solution of its job, unless
+// their puzzles differ.
 std::vector<Job> convert_to_jobs(const std::vector<Record>& records);
 
 // The text form of a record in an export. parse_exported_record throws InputError.

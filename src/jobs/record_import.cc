@@ -6,20 +6,9 @@
 
 #include "base/errors.h"
 #include "jobs/outcome_codec.h"
-#include "puzzle/canonical_form.h"
 
 namespace neroli {
 namespace {
-
-// A backup of an earlier release does not have the compact form. Throws InputError.
-bool are_equal_puzzles(const std::string& first, const std::string& second) {
-  const auto expand_text = [](const std::string& text) {
-    return estimate_canonical_size(text) == text.size()
-               ? text
-               : serialize_puzzle(deserialize_puzzle(text));
-  };
-  return first == second || expand_text(first) == expand_text(second);
-}
 
 // The job's search can report a solution or a result at any time.
 [[noreturn]] void throw_unfinished_job_error(const JobId& id) {

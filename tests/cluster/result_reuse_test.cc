@@ -1,6 +1,7 @@
 // Which results are committed, which are reused, and what an import may change.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "jobs/job_record.h"
@@ -268,6 +269,37 @@ TEST(ResultReuseTest, ImportRefusesASolutionOfAnUnfinishedJobOrOfAnotherPuzzle) 
   fields = create_false_solution(job);
   EXPECT_EQ(get_refusal(), "");
   EXPECT_TRUE(get_value(cluster.get_job(2, job.id)).proven_solution);
+}
+
+// Imports a false solution of `puzzle`, and then its unfinished job with the puzzle "held".
+Job import_job_after_false_solution(TestCluster& cluster, const std::string& puzzle) {
+  TestCluster source(1, 2);
+  const Job job = source.submit_job(0, "held");
+  stored::JobRecord fields = create_false_solution(job);
+  fields.set_canonical_puzzle(puzzle);
+  get_value(import_fields(cluster, 0, fields, RecordState::kComplete));
+  get_value(import_fields(cluster, 0, read_job_fields(source, job), RecordState::kSubmitted));
+  cluster.wait_for_search_count(1);
+  return get_value(cluster.get_job(0, job.id));
+}
+
+TEST(ResultReuseTest, ImportedJobShowsNoSolutionOfAnotherPuzzle) {
+  TestCluster cluster(1);
+  const Job job = import_job_after_false_solution(cluster, "small");
+  EXPECT_FALSE(job.proven_solution);
+  publish_scripted_solution(cluster, job);
+  EXPECT_TRUE(get_value(cluster.get_job(0, job.id)).proven_solution);
+}
+
+// An expected failure: only a search distinguishes a longer solution from that of a correct backup.
+TEST(ResultReuseTest, SolutionOfAnImportedUnfinishedJobNeverChanges) {
+  TestCluster cluster(1);
+  const Job job = import_job_after_false_solution(cluster, "held");
+  publish_scripted_solution(cluster, job);
+  const bool has_changed =
+      job.proven_solution &&
+      job.proven_solution != get_value(cluster.get_job(0, job.id)).proven_solution;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_changed), "has_changed");
 }
 
 TEST(ResultReuseTest, SolutionThatIsImportedIntoACancelledJobNeverChanges) {
