@@ -59,3 +59,4 @@
 **What remains.** Old contents in the original file, with the newer files deleted, equal a rolled-back volume. The comparison needs birth times, and a clock of the accepting node that is not ahead by more than the time from the job to the copy.
 
 **Tests.** `SqliteRecordStoreTest.StoreOfFormatVersion2ThatIsNewerThanItsJobsLosesItsReplicaState`; `test_copy_from_before_the_upgrade_does_not_count_toward_a_majority` in `tests/cli/store_damage_test.py`.
+The fixtures of `tests/cli/upgrade_test.py` are copies, so its start without a minority now preloads a library that reports earlier birth times.

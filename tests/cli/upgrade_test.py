@@ -14,6 +14,17 @@ from support import NODE_RESOURCES, REPOSITORY, WORKLOADS, CommandTest, run_test
 FIXTURES = REPOSITORY / "tests" / "fixtures"
 UNFINISHED_PUZZLE = WORKLOADS / "sliding-step-100m.toml"
 NONCE_PATTERN = re.compile(r"cluster_nonce = .*")
+# An unpacked store is a copy. This library dates every file's birth 20 years back, before the jobs.
+EARLY_BIRTH_SOURCE = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <sys/stat.h>
+int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) {
+  int result = ((typeof(&statx))dlsym(RTLD_NEXT, "statx"))(directory, path, flags, mask, status);
+  if (result == 0) status->stx_btime.tv_sec -= 20 * 365 * 86400;
+  return result;
+}
+"""
 
 
 def select_fields(actual, expected):
@@ -61,6 +72,9 @@ class UpgradeTest(CommandTest):
         self.assert_all_jobs_present()
 
     def test_opens_the_stores_while_a_minority_is_absent(self):
+        source_path = self.write_file("early_birth.c", EARLY_BIRTH_SOURCE)
+        self.run_program("cc", "-shared", "-fPIC", source_path, "-o", "early_birth.so")
+        self.environment["LD_PRELOAD"] = str(self.directory / "early_birth.so")
         self.start_upgraded_cluster(node_ids=[0, 2])
         self.assert_all_jobs_present()
 
