@@ -20,3 +20,15 @@ The first fix left two cases, which the simulator then reproduced:
 **Cost.** A new job with a key takes three rounds in place of one round trip to the coordinator, on a grid too. Each start of a node sends one message to each neighbor.
 
 **Tests.** `StableListingTest.ConcurrentSubmissionsShowOneSubmissionTimeWhileTheCoordinatorIsPaused`, `SubmissionTimeSurvivesARollingRestartWhileItsProposerIsCutOff`, `GridShowsOneSubmissionTimeIfOnlyOneSubmitterReachesTheCoordinator` and `ResultReuseTest.ImportKeepsTheSubmissionAndTheProvenSolutionOfACancelledJob`.
+
+## A crash of all nodes during a keyed submission
+
+**Found by** a model that tested the unreleased 0.4.1.
+
+**Symptom.** Only the accepting node had stored 200 keyed submissions that reused a result. The client repeated them without that node. When it returned, `submitted_at` of 110 complete jobs changed.
+
+**Cause.** The crash lost the votes, so the repetition got a new time, and the digest decided between the two records.
+
+**Fix.** The generation of a reused result has the second of its submission, so the repetition outranks the earlier record. `StableListingTest.SubmissionTimeOfAReusedResultSurvivesACrashOfAllNodes` tests it.
+
+**Still open.** The same for a job that is unfinished when the node returns (`SubmissionTimeOfAnUnfinishedJobSurvivesACrashOfAllNodes`, an expected failure), whose generation counts its drivers, and for a reused result if the clocks differ by more than the outage. Both need synced votes, which is a new store format. That was not attempted.

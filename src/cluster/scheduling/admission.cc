@@ -65,7 +65,10 @@ void copy_stored_result(stored::JobRecord source, stored::JobRecord& fields) {
     outcome.mutable_result()->clear_goal_positions();
     outcome.mutable_result()->clear_depth_histogram();
   }
-  fields.set_generation(kSearchedGenerationBit);
+  // A crash of all nodes loses the votes of a claim. The copy of a repeated submission must then
+  // outrank an earlier one that only an absent node has stored.
+  const auto submission_seconds = static_cast<std::uint32_t>(fields.submitted_at_us() / 1'000'000);
+  fields.set_generation(kSearchedGenerationBit | submission_seconds);
   fields.set_reused_job_id(source.solved_job_id().empty() ? source.id() : source.solved_job_id());
 }
 
