@@ -34,10 +34,10 @@
 
 **Cause.** The deadline is in memory, so a coordinator that started after the crash did not know it.
 
-**Fix.** A new process gives every node that deadline. It applies only to surveys with boot records, since no other makes a node ready.
+**Fix.** A new process gives every node a deadline of 9 s. It applies only to surveys with boot records, since no other makes a node ready.
 
-**Failed attempt.** Applying it to the founders' marks too. Beside a silent node, a new cluster then took over 15 s (`NewClusterStartsWithASilentMinority`).
+**Failed attempt.** Applying it to the founders' marks too. Beside a silent node, a new cluster then took over 15 s (`NewClusterStartsWithASilentMinority`). A deadline of 10 s broke `MemberLimitTest.AnOversizedJobFailsIfTheAbsentNodeNeverReturns`, which submits 10 s after such a start.
 
-**Cost.** A cluster without jobs that starts without a minority is ready after 10 s instead of 3 s. A restored node that stays down for longer is still absent: to empty nodes, it equals a node that never existed.
+**Cost.** A cluster without jobs that starts without a minority is ready after 9 s instead of 3 s. A restored node that stays down for longer is still absent: to empty nodes, it equals a node that never existed.
 
 **Tests.** `RESTORED_NODE_CRASHES` in `spec/catch_up.pml`; `CatchUpTest.RestartedEmptyNodesWaitForALoadingNodeThatHasCrashed`. The former expected failure on real processes showed no 404 in 8 rounds.

@@ -359,7 +359,7 @@ TEST_F(CatchUpTest, RestartedEmptyNodesWaitForALoadingNodeThatHasCrashed) {
     ASSERT_FALSE(wait_for_health(1, 15s));
     cluster_.simulator.crash_node(0);
     for (const NodeId node : restarted_ids) cluster_.simulator.restart_node(node);
-    EXPECT_FALSE(wait_for_health(1, 9s));
+    EXPECT_FALSE(wait_for_health(1, 8900ms));
     EXPECT_EQ(get_error(cluster_.get_job(2, id)), ServiceErrorCode::kUnavailable);
     cluster_.get_store(0).set_unreadable(false);
     start_nodes({0});

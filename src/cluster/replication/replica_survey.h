@@ -20,6 +20,9 @@ inline constexpr Duration kAbsentNodeTimeout = std::chrono::seconds(3);
 // How long stores without jobs wait for a node that has died before it was ready. This is well
 // above the RestartSec of packaging/neroli@.service.
 inline constexpr Duration kUnreadyNodeRestartTimeout = std::chrono::seconds(10);
+// How long they wait for any node after the start of the process, which can follow that node's
+// crash. A majority without jobs is then still ready within 10 s of its start.
+inline constexpr Duration kInitialRestartTimeout = std::chrono::seconds(9);
 
 // Collects the summaries of all replicas for the nodes that catch up. If each asked for itself, the
 // start of a cluster would cost a number of messages that is quadratic in its size.
@@ -60,9 +63,8 @@ class ReplicaSurvey {
   std::set<NodeId> ids_without_jobs_;  // By the latest first round, whether countable or not.
   // Of each node that was not ready when it was last live. TimePoint::max() while it is live.
   std::map<NodeId, TimePoint> restart_deadlines_;
-  // Of every node, because it can have crashed just before this process started.
   TimePoint initial_restart_deadline_ =
-      context_.environment.clock->get_time() + kUnreadyNodeRestartTimeout;
+      context_.environment.clock->get_time() + kInitialRestartTimeout;
   std::vector<NodeId> logged_awaited_ids_;
 };
 
