@@ -1,5 +1,4 @@
 #include "cluster/scheduling/admission.h"
-#include "jobs/record_import.h"
 
 #include <fmt/core.h>
 
@@ -8,6 +7,8 @@
 #include <map>
 #include <set>
 #include <utility>
+
+#include "jobs/record_import.h"
 
 namespace neroli {
 namespace {
