@@ -21,6 +21,7 @@ namespace {
 
 // The database is built in memory.
 constexpr std::uint64_t kMaxHintFileBytes = std::uint64_t{1} << 30;
+constexpr std::uint64_t kMaxHintSearchBytes = kMaxHintFileBytes / 4;
 // A row's size beyond its puzzle name and its board, with the unused part of its page.
 constexpr std::uint64_t kHintRowOverheadBytes = 32;
 
@@ -74,8 +75,14 @@ std::uint64_t count_hint_rows(const std::vector<PuzzleEntry>& entries) {
     const std::uint64_t row_bytes = measure_row_bytes(entry);
     LocalSearch search(create_position_space(puzzle),
                        {.max_positions = free_bytes / row_bytes,
-                        .memory_accountant = MemoryAccountant(kMaxHintFileBytes / 4)});
+                        .memory_accountant = MemoryAccountant(kMaxHintSearchBytes),
+                        .merge_threshold_bytes = kCommandMergeThresholdBytes});
     const bool is_solvable = !collect_goal_keys(search).empty();
+    if (search.get_state() == LocalSearchState::kMemoryLimit) {
+      throw InputError(fmt::format("{}: the search for hints exceeds its memory limit of {}",
+                                   format_entry_source(entry),
+                                   format_byte_count(kMaxHintSearchBytes)));
+    }
     if (search.get_state() != LocalSearchState::kComplete) {
       throw InputError(fmt::format(
           "{}: the puzzle has more than {} positions, so the hints would exceed their limit of {}",

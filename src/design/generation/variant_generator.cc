@@ -29,9 +29,14 @@ DesignFigures measure_design(const Puzzle& design, const std::stop_token& stop_t
   LocalSearch search(create_position_space(design),
                      {.max_positions = kMaxMutatedPositions,
                       .memory_accountant = MemoryAccountant(kMaxVariantSearchBytes),
-                      .stop_token = stop_token});
+                      .stop_token = stop_token,
+                      .merge_threshold_bytes = kCommandMergeThresholdBytes});
   const std::optional<std::uint64_t> optimal_moves = find_goal_depth(search, UINT64_MAX);
   while (search.complete_next_depth()) {
+  }
+  if (search.get_state() == LocalSearchState::kMemoryLimit && !stop_token.stop_requested()) {
+    throw InputError(fmt::format("the search of the design exceeds its memory limit of {} MiB",
+                                 kMaxVariantSearchBytes >> 20));
   }
   if (search.get_state() != LocalSearchState::kComplete && !stop_token.stop_requested()) {
     throw InputError(fmt::format(
@@ -88,7 +93,8 @@ std::vector<GeneratedPuzzle> generate_variants(const Puzzle& design,
       .max_positions =
           std::max(kMinVariantPositionLimit, kMaxVariantGrowth * figures.position_count),
       .memory_accountant = MemoryAccountant(kMaxVariantSearchBytes),
-      .stop_token = stop_source.get_token()};
+      .stop_token = stop_source.get_token(),
+      .merge_threshold_bytes = kCommandMergeThresholdBytes};
   std::atomic<std::uint64_t> next_seed = std::mt19937_64(options.seed)();
   run_in_parallel(options.thread_count, stop_source, [&] {
     DesignOptimizer optimizer(design, next_seed++, limits);

@@ -60,7 +60,7 @@ void visit_hints(const Puzzle& puzzle, const std::function<void(const Hint&)>& v
   const std::shared_ptr<const PositionSpace> space = create_position_space(puzzle);
   const std::unique_ptr<MoveGenerator> generator = space->create_move_generator();
   const std::size_t word_count = space->get_key_word_count();
-  LocalSearch search(space, {});
+  LocalSearch search(space, {.merge_threshold_bytes = kCommandMergeThresholdBytes});
   std::vector<KeyWord> goal_keys = collect_goal_keys(search);
   const bool is_solvable = !goal_keys.empty();
   search.restart_search(is_solvable ? std::move(goal_keys) : space->get_start_key());

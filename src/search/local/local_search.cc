@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "search/keys/key_sorter.h"
 #include "search/positions/depth_step.h"
+#include "search/positions/run_merge.h"
 
 namespace neroli {
 namespace {
@@ -54,6 +55,7 @@ bool LocalSearch::complete_next_depth() {
   try {
     output = run_step();
   } catch (const TaskStoppedError&) {
+    if (state_ == LocalSearchState::kRunning) state_ = LocalSearchState::kStopped;
     return false;
   }
   advance_roles(runs_, std::move(output.runs));
@@ -70,9 +72,17 @@ StepOutput LocalSearch::run_step() {
   RoleRuns drained_runs;
   input_.depth = depth_count_;
   input_.partition_map = &partition_map_;
-  input_.drain_runs = [this, &drained_runs](RunRole role, std::vector<OwnedRun>& runs) {
-    if (!reserve_bytes(count_run_bytes(runs))) throw TaskStoppedError();
+  std::uint64_t candidate_bytes = 0;
+  std::uint64_t merged_bytes = 0;
+  input_.drain_runs = [&](RunRole role, std::vector<OwnedRun>& runs) {
+    const std::uint64_t byte_count = count_run_bytes(runs);
+    if (!reserve_bytes(byte_count)) throw TaskStoppedError();
     move_runs(runs, drained_runs[role]);
+    if (role != kCandidateRole) return;
+    candidate_bytes += byte_count;
+    if (candidate_bytes >= std::max(limits_.merge_threshold_bytes, 2 * merged_bytes))
+      candidate_bytes = merged_bytes = merge_candidate_runs(drained_runs[role]);
+    if (state_ != LocalSearchState::kRunning) throw TaskStoppedError();
   };
   input_.report_progress = [this](std::uint64_t position_count, std::span<const KeyWord>) {
     position_count_ += position_count;
@@ -84,6 +94,19 @@ StepOutput LocalSearch::run_step() {
   StepOutput output = stepper_->run_step(input_);
   for (const RunRole role : kRunRoles) move_runs(drained_runs[role], output.runs[role]);
   return output;
+}
+
+std::uint64_t LocalSearch::merge_candidate_runs(std::vector<OwnedRun>& runs) {
+  const std::uint64_t other_bytes = reservation_.get_byte_count() - count_run_bytes(runs);
+  merge_owned_runs(runs, {.partition_map = &partition_map_, .stop_token = limits_.stop_token},
+                   space_->get_key_word_count());
+  std::uint64_t key_count = 0;
+  for (const OwnedRun& owned : runs) key_count += owned.run.digest.count;
+  // The keys are distinct and reachable.
+  if (key_count > limits_.max_positions) state_ = LocalSearchState::kPositionLimit;
+  const std::uint64_t byte_count = count_run_bytes(runs);
+  reservation_.set_byte_count(other_bytes + byte_count);
+  return byte_count;
 }
 
 bool LocalSearch::reserve_bytes(std::uint64_t byte_count) {

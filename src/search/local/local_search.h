@@ -14,10 +14,15 @@
 
 namespace neroli {
 
+inline constexpr std::uint64_t kCommandMergeThresholdBytes = std::uint64_t{32} << 20;
+
 struct LocalSearchLimits {
   std::uint64_t max_positions = std::numeric_limits<std::uint64_t>::max();
   MemoryAccountant memory_accountant = MemoryAccountant();
   std::stop_token stop_token = {};
+  // The candidates of a depth can repeat each position hundreds of times. They are merged at this
+  // size, and again whenever it has doubled. The output of a merge in progress is not reserved.
+  std::uint64_t merge_threshold_bytes = std::numeric_limits<std::uint64_t>::max();
 };
 
 enum class LocalSearchState : std::uint8_t {
@@ -60,6 +65,8 @@ class LocalSearch {
  private:
   [[nodiscard]] std::vector<KeyWord> decode_role(RunRole role) const;
   StepOutput run_step();
+  // Returns the new size of `runs`, which `reservation_` covers. Can enter kPositionLimit.
+  std::uint64_t merge_candidate_runs(std::vector<OwnedRun>& runs);
   // Extends `reservation_`, or enters kMemoryLimit and returns false.
   bool reserve_bytes(std::uint64_t byte_count);
 
