@@ -131,7 +131,8 @@ class ReplyBudget::Queue : public std::enable_shared_from_this<Queue> {
 ReplyBudget::ReplyBudget(MemoryAccountant accountant, Clock& clock, Executor& eviction_executor)
     : accountant_(std::move(accountant)) {
   // The shares leave most of the memory to the searches.
-  for (std::shared_ptr<Queue>* queue : {&small_queue_, &medium_queue_, &large_queue_}) {
+  for (std::shared_ptr<Queue>* queue :
+       {&small_queue_, &medium_queue_, &page_queue_, &large_queue_}) {
     *queue = std::make_shared<Queue>(accountant_, clock, eviction_executor,
                                      accountant_.get_headroom_bytes() / 2);
   }
@@ -160,7 +161,8 @@ const MemoryAccountant& ReplyBudget::get_accountant() const { return accountant_
 
 void ReplyBudget::reserve_bytes(std::size_t byte_count, Responder respond,
                                 std::function<void(Responder)> produce) {
-  Queue& bulk_queue = byte_count <= get_max_part_bytes() ? *medium_queue_ : *large_queue_;
+  Queue& part_queue = byte_count == get_max_part_bytes() ? *page_queue_ : *medium_queue_;
+  Queue& bulk_queue = byte_count <= get_max_part_bytes() ? part_queue : *large_queue_;
   Queue& queue = byte_count <= kMaxSmallBytes ? *small_queue_ : bulk_queue;
   queue.add_waiter(byte_count, std::move(respond), std::move(produce));
 }

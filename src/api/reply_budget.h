@@ -42,6 +42,9 @@ class ReplyBudget {
   MemoryAccountant accountant_;
   std::shared_ptr<Queue> small_queue_;
   std::shared_ptr<Queue> medium_queue_;
+  // For exactly get_max_part_bytes(), which pages and batch submissions reserve however small their
+  // responses are.
+  std::shared_ptr<Queue> page_queue_;
   std::shared_ptr<Queue> large_queue_;
 };
 

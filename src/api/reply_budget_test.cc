@@ -55,6 +55,15 @@ TEST_F(ReplyBudgetTest, LargeResponsesDoNotDelayPagesOrSmallResponses) {
   EXPECT_EQ(admitted_responders_.size(), 3);
 }
 
+TEST_F(ReplyBudgetTest, UnreadMediumResponsesDoNotDelayPages) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    reserve_bytes(kMebibyte);
+    admitted_responders_.at(index)({.body = std::string(kMebibyte, 'a')});
+  }
+  reserve_bytes(budget_.get_max_part_bytes());
+  EXPECT_EQ(admitted_responders_.size(), 4);
+}
+
 TEST_F(ReplyBudgetTest, AdmitsSmallResponsesOnAFullNode) {
   const MemoryReservation other_memory =
       accountant_.charge_bytes(2 * accountant_.get_capacity_bytes());
