@@ -128,11 +128,12 @@ struct StoreConnection {
 class SqliteRecordStore final : public RecordStore {
  public:
   SqliteRecordStore(std::filesystem::path path, std::function<void()> restore_directory,
-                    std::function<void()> on_first_record)
+                    std::function<void()> on_first_record, std::function<void()> on_written)
       : configured_path_(std::move(path)),
         path_(resolve_database_path(configured_path_)),
         restore_directory_(std::move(restore_directory)),
-        on_first_record_(std::move(on_first_record)) {
+        on_first_record_(std::move(on_first_record)),
+        on_written_(std::move(on_written)) {
     open_connection(/*was_opened=*/false);
   }
 
@@ -155,6 +156,7 @@ class SqliteRecordStore final : public RecordStore {
     connection.metadata = {connection.metadata.database_identity, records.back().id,
                            records.back().version};
     write_store_metadata(path_, connection.metadata, /*syncs_directory=*/false);
+    if (on_written_) on_written_();
   }
 
   std::optional<StoredRecord> read_record(const JobId& id) override {
@@ -414,6 +416,7 @@ class SqliteRecordStore final : public RecordStore {
   std::filesystem::path path_;  // The target of configured_path_, if that is a symbolic link.
   std::function<void()> restore_directory_;
   std::function<void()> on_first_record_;
+  std::function<void()> on_written_;
   FileIdentity database_identity_;             // Of the last connection.
   StoreFiles unlinked_files_;                  // Of the last connection, until they are salvaged.
   std::optional<StoreConnection> connection_;  // Absent after a failure to reopen the files.
@@ -424,9 +427,10 @@ class SqliteRecordStore final : public RecordStore {
 
 std::unique_ptr<RecordStore> open_sqlite_record_store(const std::filesystem::path& path,
                                                       std::function<void()> restore_directory,
-                                                      std::function<void()> on_first_record) {
+                                                      std::function<void()> on_first_record,
+                                                      std::function<void()> on_written) {
   return std::make_unique<SqliteRecordStore>(path, std::move(restore_directory),
-                                             std::move(on_first_record));
+                                             std::move(on_first_record), std::move(on_written));
 }
 
 }  // namespace neroli

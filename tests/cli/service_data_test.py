@@ -11,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 from service_case import ServiceCase
@@ -221,26 +222,83 @@ class ServiceDataTest(ServiceCase):
         self.write_file("remote/127.0.0.1/node-1.has-jobs", "")
         self.assert_up_needs_the_explicit_setting("has-jobs")
 
-    def test_up_accepts_a_store_that_was_written_after_a_service_ran_beside_its_node(self):
-        self.initialize_cluster()
-        self.run_cluster("up")
-        (STATE_DIRECTORY / "0/positions").mkdir(parents=True)
-        self.addCleanup(shutil.rmtree, STATE_DIRECTORY)
-        self.run_neroli("solve", PARKING, "--config", "main/cluster.toml")
-        data_directory = self.directory / "main/node-0"
-        pid_path = data_directory.with_suffix(".pid")
-        with pid_path.open() as pid_file:
+    def kill_launched_node(self):
+        with (self.directory / "main/node-0.pid").open() as pid_file:
             os.kill(int(pid_file.read()), signal.SIGKILL)
             fcntl.flock(pid_file, fcntl.LOCK_SH)
-        os.utime(STATE_DIRECTORY / "0", (2, 2))
-        times = {pid_path: 1, data_directory / "identity": 1, data_directory / "jobs.db-meta": 3}
-        for path, seconds in times.items():
-            os.utime(path, (seconds, seconds))
-        for path, seconds in times.items():
-            os.utime(path, (4 - seconds, 4 - seconds))
+
+    def test_up_accepts_a_store_that_was_written_after_a_service_ran_beside_its_node(self):
+        self.initialize_cluster()
+        self.run_program("setpriv", "--bounding-set=-all", BINARY, "cluster", "up", "--dir", "main")
+        (STATE_DIRECTORY / "0/positions").mkdir(parents=True)
+        self.addCleanup(shutil.rmtree, STATE_DIRECTORY)
+        (STATE_DIRECTORY / "0").chmod(0)
+        os.utime(STATE_DIRECTORY / "0", ns=(2, 2_000_000_001))
+        self.run_neroli("solve", PARKING, "--config", "main/cluster.toml")
+        self.kill_launched_node()
+        for seconds in (1, 3):
+            os.utime(STATE_DIRECTORY / "0", (seconds, seconds))
             self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
-            os.utime(path, (seconds, seconds))
+        os.utime(STATE_DIRECTORY / "0", ns=(2, 2_000_000_001))
         self.run_without_service_access("up")
+
+    def run_service_after_a_crash(self):
+        self.initialize_cluster()
+        self.run_cluster("up")
+        self.run_neroli("solve", PARKING, "--config", "main/cluster.toml")
+        self.kill_launched_node()
+        self.run_service("main")
+
+    def test_up_refuses_an_outdated_store_whose_files_were_copied_and_linked(self):
+        self.run_service_after_a_crash()
+        for path in list(self.directory.glob("main/node-0/jobs.db*")):
+            shutil.copy(path, self.directory)
+            path.unlink()
+        # A copy within the kernel's tick would have the modification time of the service.
+        os.utime(self.directory / "jobs.db-meta", (time.time() + 1,) * 2)
+        (self.directory / "main/node-0/jobs.db").symlink_to(self.directory / "jobs.db")
+        self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
+
+    def test_up_refuses_an_outdated_store_after_the_clock_was_set_back(self):
+        self.run_service_after_a_crash()
+        # The service's time is between the node's launch and its last record.
+        time_ns = (self.directory / "main/node-0/jobs.db-meta").stat().st_mtime_ns - 1
+        os.utime(STATE_DIRECTORY / "0", ns=(time_ns, time_ns))
+        for name in ("node-0.pid", "node-0/identity"):
+            os.utime(self.directory / "main" / name, (1, 1))
+        self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
+
+    def test_node_that_up_has_not_started_does_not_supersede_a_service(self):
+        self.run_service_after_a_crash()
+        (STATE_DIRECTORY / "0").chmod(0)
+        options = ("--config", "main/cluster.toml")
+        command = ("setpriv", "--bounding-set=-all", BINARY, "node", *options, *NODE_RESOURCES)
+        command += ("--id", 0, "--data-dir", "main/node-0")
+        process = self.enterContext(subprocess.Popen(map(str, command), cwd=self.directory))
+        self.addCleanup(process.kill)
+        self.run_neroli("solve", PARKING, *options)
+        process.terminate()
+        process.wait()
+        self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
+
+    def test_up_refuses_a_copy_that_lacks_a_later_job_of_its_renamed_source(self):
+        self.initialize_cluster()
+        options = ("--config", "main/cluster.toml")
+        process = self.start_process("node", *options, "--id", 0, "--data-dir", "data")
+        self.run_neroli("solve", PARKING, *options)
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+        copy_directory = shutil.copytree(self.directory / "data", self.directory / "main/node-0")
+        process.send_signal(signal.SIGCONT)
+        [job] = self.run_json("solve", PARKING, *options)
+        process.kill()
+        process.wait()
+        source_directory = (self.directory / "data").rename(self.directory / "renamed")
+        self.assertIn("outdated", self.run_cluster("up", expected_status=3).stderr)
+        shutil.rmtree(copy_directory)
+        shutil.copytree(source_directory, copy_directory)
+        self.run_cluster("up")
+        self.assertEqual(self.get_job(job["id"], *options)["state"], "complete")
 
     def test_up_refuses_a_copy_that_lacks_a_later_job_of_its_source(self):
         self.initialize_cluster()

@@ -15,6 +15,8 @@
 #include "cli/launch/cluster_setup.h"
 #include "cli/launch/cluster_start.h"
 #include "cli/launch/credential_reload.h"
+#include "cli/launch/orphaned_nodes.h"
+#include "cli/launch/service_nodes.h"
 #include "cli/terminal.h"
 #include "node/node_server.h"
 
@@ -174,6 +176,10 @@ ExitStatus run_node(const Options& options) {
     const auto record_node = std::bind_front(record_unmanaged_node, options.config_file,
                                              options.node_id, options.data_directory);
     node_options.on_first_record = [=] { record_node(/*has_jobs=*/true); };
+    node_options.on_written = [&options, is_launched = is_launched_node()] {
+      renew_job_marker(options.config_file, options.node_id, options.data_directory);
+      if (is_launched) renew_service_stamp(options.node_id, options.data_directory);
+    };
     NodeServer server(std::move(node_options));
     record_node(/*has_jobs=*/false);
     server.run_in_foreground();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <vector>
 
 #include "cli/launch/node_launcher.h"
@@ -13,6 +14,8 @@ std::string format_node_environment_entry(const ClusterConfig& config, NodeId no
   return fmt::format("NEROLI_LAUNCHED_NODE={}/{}/{}", format_cluster_id(config.cluster_id), node_id,
                      config.nodes[node_id].peer_address.port);
 }
+
+bool is_launched_node() { return secure_getenv("NEROLI_LAUNCHED_NODE") != nullptr; }
 
 // A node holds its pid file as descriptor 3. The path alone is no proof, because another cluster
 // can have used the same directory.

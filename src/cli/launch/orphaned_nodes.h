@@ -12,6 +12,9 @@ namespace neroli::cli {
 // file.
 std::string format_node_environment_entry(const ClusterConfig& config, NodeId node_id);
 
+// Returns true if this process has such an entry.
+bool is_launched_node();
+
 // Returns a shell script that sends SIGTERM to the orphaned nodes of `node_ids`, and SIGKILL after
 // kNodeStopTimeout. It fails with a message if one still runs after another kNodeStopTimeout.
 std::string format_orphan_stop_script(const ClusterConfig& config,

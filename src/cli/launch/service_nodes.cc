@@ -1,7 +1,10 @@
 #include "cli/launch/service_nodes.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <map>
 
 #include "cli/process.h"
@@ -22,10 +25,6 @@ constexpr std::string_view kStampFunctions =
 
 // Only a node writes jobs.db-meta, and it does so for each record.
 //
-// has_outlived_service: the launched node started before the last change of $data and wrote a
-// record after it, so it held its port. A copy that resets modification times fails the first
-// condition.
-//
 // has_newer_source: the directory that $marker names has stored a record since it was copied.
 //
 // is_service_copy: the two directories have equal modification times, which tar truncates to
@@ -33,9 +32,6 @@ constexpr std::string_view kStampFunctions =
 constexpr std::string_view kOrderFunctions =
     R"sh(is_service_copy() { test -e "$store-origin" && case $(date -r "$1" +%s.%N) in )sh"
     R"sh("$(date -r $data +%s.%N)" | "$(date -r $data +%s.000000000)") ;; *) false;; esac; }; )sh"
-    R"sh(has_outlived_service() { for file in "$1.pid" "$1/identity"; do )sh"
-    R"sh(test -e "$file" && test $data -nt "$file" || return 1; done; )sh"
-    R"sh(test "$store-meta" -nt $data; }; )sh"
     R"sh(has_newer_source() { origin=$(cat -- "$marker"); origin=${origin#* }; )sh"
     R"sh(meta=$(readlink -m -- "$origin/jobs.db")-meta; )sh"
     R"sh(cmp -s -- "$marker" "$origin/has-jobs" && test "$meta" -nt "$store-meta" && )sh"
@@ -61,7 +57,7 @@ std::string format_service_listing_script(
       R"sh(elif stat -Lc '%h %.9W %.9Y' $data | grep -qx '2 \(.*\) \1'; then return 1; fi; )sh"
       R"sh(test -s "$store" || return 0; if has_stamp $data "$2"; then return 1; fi; )sh"
       R"sh(if test ! -x $data; then )sh"
-      R"sh(if has_outlived_service "$2" || is_service_copy "$2"; then return 1; fi; )sh"
+      R"sh(if is_service_copy "$2"; then return 1; fi; )sh"
       R"sh(! grep -qsaw -e "[-]-data-dir.$data" /proc/[0-9]*/cmdline; return; fi; )sh"
       R"sh(test -e $data/jobs.db || test -L $data/jobs.db || return 1; )sh"
       R"sh(cmp -s $data/jobs.db "$store" || return 0; log=$(readlink -m $data/jobs.db)-wal; )sh"
@@ -88,6 +84,20 @@ std::string format_service_stamp_script(const std::string& directory) {
       "{0}test ! -d {1}/$id || has_stamp {1}/$id {2}/node-$id || "
       "(print_stamp {1}/$id >{2}/node-$id/service-stamp) || :; ",
       kStampFunctions, kServiceStateDirectory, quote_for_shell(directory));
+}
+
+void renew_service_stamp(NodeId node_id, const std::filesystem::path& data_directory) {
+  const std::string directory = fmt::format("{}/{}", kServiceStateDirectory, node_id);
+  struct stat status{};
+  if (stat(directory.c_str(), &status) != 0 || access(directory.c_str(), X_OK) == 0) return;
+  // The output of print_stamp for such a directory.
+  const std::string stamp =
+      fmt::format("{} {}.{:09}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  const std::filesystem::path path = data_directory / "service-stamp";
+  std::ifstream file(path);
+  std::string previous_stamp;
+  std::getline(file, previous_stamp, '\0');
+  if (previous_stamp != stamp + "\n") std::ofstream(path) << stamp << '\n';
 }
 
 std::vector<NodeId> parse_service_listing(std::string_view listing) {

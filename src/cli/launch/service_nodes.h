@@ -33,6 +33,10 @@ std::string format_service_listing_script(
 // runs again. Precondition: the node runs on that directory, so its service cannot have its port.
 std::string format_service_stamp_script(const std::string& directory);
 
+// Writes that stamp into `data_directory` if this process may not search the service's directory.
+// Ignores errors. Precondition: `cluster up` has started this process as node `node_id`.
+void renew_service_stamp(NodeId node_id, const std::filesystem::path& data_directory);
+
 // Ignores other lines, such as those of a login script.
 std::vector<NodeId> parse_service_listing(std::string_view listing);
 
