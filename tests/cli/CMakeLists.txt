@@ -10,6 +10,7 @@ endforeach()
 neroli_add_python_test(cli_connection connection_test.py)
 neroli_add_python_test(cli_launch launch_test.py)
 neroli_add_python_test(cli_service_data service_data_test.py)
+neroli_add_python_test(cli_full_disk full_disk_test.py)
 neroli_add_python_test(cli_revocation revocation_test.py)
 set_tests_properties(cli_connection cli_launch cli_revocation PROPERTIES RESOURCE_LOCK loopback_ports)
 # A stopped node does not hold its ports, so another test's cluster could select them.

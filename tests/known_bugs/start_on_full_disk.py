@@ -1,6 +1,6 @@
-"""A node must start on a full disk if the position files of a cancelled job hold enough space.
+"""A node must start on a full disk if the position files of a running job hold enough space.
 
---control removes those files before the start.
+--control cancels the job before the start.
 """
 
 import contextlib
@@ -35,10 +35,9 @@ def check_promise(arguments):
     cluster.kill_nodes([0])
     position_bytes = count_position_bytes()
     rig.require_condition(position_bytes > 1 << 20, f"{position_bytes=} is below 1 MiB")
-    rig.run_neroli("cancel", job_id, "--config", cluster.config_path)
     (data_directory / "filler").write_bytes(bytes(shutil.disk_usage(data_directory).free))
     if arguments.control:
-        shutil.rmtree(data_directory / "positions")
+        rig.run_neroli("cancel", job_id, "--config", cluster.config_path)
     cluster.start_nodes([0])
     process = cluster.processes[0]
     has_outcome = rig.wait_until(lambda: process.poll() or cluster.are_healthy([0]), 60)

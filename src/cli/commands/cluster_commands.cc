@@ -15,6 +15,7 @@
 #include "cli/launch/cluster_setup.h"
 #include "cli/launch/cluster_start.h"
 #include "cli/launch/credential_reload.h"
+#include "cli/launch/ended_job_files.h"
 #include "cli/launch/orphaned_nodes.h"
 #include "cli/launch/service_nodes.h"
 #include "cli/terminal.h"
@@ -180,9 +181,20 @@ ExitStatus run_node(const Options& options) {
       renew_job_marker(options.config_file, options.node_id, options.data_directory);
       if (is_launched) renew_service_stamp(options.node_id, options.data_directory);
     };
-    NodeServer server(std::move(node_options));
-    record_node(/*has_jobs=*/false);
-    server.run_in_foreground();
+    const auto run_server = [&] {
+      NodeServer server(node_options);
+      record_node(/*has_jobs=*/false);
+      server.run_in_foreground();
+    };
+    try {
+      run_server();
+    } catch (const StorageError& error) {
+      // SQLite reports a full disk or an exceeded quota with several error codes.
+      if (!remove_ended_job_files(node_options.config, options.node_id, options.data_directory))
+        throw;
+      spdlog::warn("{}; retrying without the position files of ended jobs", error.what());
+      run_server();
+    }
   }
   return ExitStatus::kSuccess;
 }

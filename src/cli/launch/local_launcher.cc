@@ -16,6 +16,7 @@
 
 #include "cli/cluster_access.h"
 #include "cli/launch/credential_reload.h"
+#include "cli/launch/ended_job_files.h"
 #include "cli/launch/node_launcher.h"
 #include "cli/launch/orphaned_nodes.h"
 #include "cli/launch/service_nodes.h"
@@ -31,6 +32,7 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kStartTimeout{120};
 constexpr std::chrono::seconds kReloadTimeout{20};
 constexpr std::chrono::milliseconds kPollInterval{10};
+constexpr std::uintmax_t kMinSpawnBytes = std::uintmax_t{1} << 20;
 
 std::string read_last_line(const std::filesystem::path& path) {
   std::ifstream file(path);
@@ -89,6 +91,10 @@ class LocalLauncher final : public NodeLauncher {
     std::vector<NodeId> started_ids;
     std::vector<LaunchFailure> failures;
     for (const NodeId node_id : node_ids) {
+      std::error_code space_error;
+      // The pid file and the log need space before the node can free any.
+      if (space(cluster_.directory, space_error).available < kMinSpawnBytes)
+        remove_ended_job_files(cluster_.config, node_id, get_path(node_id, ""));
       try {
         if (spawn_node(node_id)) started_ids.push_back(node_id);
       } catch (const std::runtime_error& error) {
