@@ -3,11 +3,21 @@
 import contextlib
 import fcntl
 import os
+import re
 import signal
+import string
 import subprocess
 import tomllib
 
-from support import BINARY, NODE_RESOURCES, TIMEOUT_SECONDS, CommandTest, run_tests, wait_until
+from support import (
+    BINARY,
+    NODE_RESOURCES,
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    CommandTest,
+    run_tests,
+    wait_until,
+)
 
 
 class NodeStartTest(CommandTest):
@@ -50,6 +60,25 @@ class NodeStartTest(CommandTest):
     def test_worker_defers_an_early_reload(self):
         address = tomllib.loads(self.config_path.read_text())["nodes"][2]["peer_address"]
         self.assert_early_reload("worker", "--address", address.replace("127.0.0.1", "127.0.0.2"))
+
+    def test_reload_of_the_service_waits_for_the_signal_handler(self):
+        # The shell stands for a process that is still being loaded: it has no handler for SIGHUP.
+        command = ["sh", "-c", 'read -r line; exec "$@"', "sh", BINARY, "node", "--id", 0]
+        command += ["--config", self.config_path, "--data-dir", self.directory / "node-0"]
+        with (self.directory / "node-0.log").open("w") as log:
+            arguments = map(str, (*command, *NODE_RESOURCES))
+            process = subprocess.Popen(arguments, stdin=subprocess.PIPE, stderr=log)
+        self.enterContext(process)
+        self.addCleanup(process.kill)
+        unit = (REPOSITORY / "packaging/neroli@.service").read_text()
+        script = " && ".join(re.findall(r"^ExecReload=(.*)", unit, re.MULTILINE))
+        script = string.Template(script).substitute(MAINPID=process.pid)
+        reload_process = self.enterContext(subprocess.Popen(["sh", "-c", script]))
+        self.addCleanup(reload_process.kill)
+        self.assertRaises(subprocess.TimeoutExpired, reload_process.wait, 1)
+        process.stdin.close()
+        self.assertEqual(reload_process.wait(TIMEOUT_SECONDS), 0)
+        wait_until(lambda: "reloaded the secret" in self.read_logs(), "the node has handled SIGHUP")
 
     @contextlib.contextmanager
     def block_store_open(self):
