@@ -17,7 +17,13 @@ transaction: it writes every page twice before a reply.
 **Cost.** A linked store that is moved with all its files also loses its mark. One more `access` per scrub, or one small read for a linked store.
 
 **What remains.** If the previous log is deleted or unreadable, or a database is put into a new data directory alone, the store is only
-unmarked, like any restored copy. 0.4.0 recorded no location, so a link that is replaced between its crash and the upgrade goes unnoticed.
+unmarked, like any restored copy.
+
+**No fix exists for a link that is replaced between a crash of 0.4.0 and the upgrade** (`known_bug_unlinked_database`). Compare two histories
+of 0.4.0. In the first, a node stops cleanly. In the second, its database is then moved and linked, the node confirms a job and is killed,
+and the target replaces the link. A run of both left the same names and bytes in the data directory: the job is only in the log, and 0.4.0
+writes the log's path nowhere. Inodes and times are those of any moved directory. The first history is the ordinary upgrade, which must
+serve and answer 404 for an unknown ID, so the second does too. The log can have any name on any volume, also an unmounted one.
 
 **Tests.** `SqliteRecordStoreTest.SalvagesTheLogBesideThePreviousTargetOfASymbolicLink` and the four tests after it.
 
