@@ -8,6 +8,7 @@ endfunction()
 
 # The longest tests start first.
 add_known_bug(frequent_wipes timing "no new depth" repeated_failures.py)
+add_known_bug(slow_store_load timing "is_loading=True" slow_store_load.py)
 add_known_bug(stop_with_many_jobs timing "peak RSS" stop_with_many_jobs.py)
 add_known_bug(job_index_memory timing "peak RSS" job_index_memory.py)
 add_known_bug(slow_conversion timing "auto_count=" slow_conversion.py)
