@@ -11,7 +11,7 @@ one, and `recoveries` is at least the generation.
 
 **Regression.** A model that tested this found that a small first driver then failed an imported job with forced matrices: only a successor
 passed such a job to a larger node. Every driver does now (`MemberLimitTest.AFirstDriverThatCannotHoldAForcedRepresentationPassesItToALargerNode`).
-That handover counts as a recovery (`known_bug_small_first_driver`), and such a job can now also wait for a node of unknown memory.
+That handover [counted as a recovery](bug-small-first-driver.md), and such a job can now also wait for a node of unknown memory.
 
 **Cost.** Concurrent imports of one backup through two nodes can both start a search, until their records are merged.
 

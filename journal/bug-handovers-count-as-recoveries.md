@@ -11,7 +11,7 @@ That number includes planned handovers.
 
 **Cost.** One more counter in the state of a search whose driver has handed over.
 
-**Limit.** The job record does not say why a driver changed. A planned change still counts if no node has kept that counter,
-or if the search had no state to hand over.
+**Limit.** A planned change still counts if no node has kept that counter, or if the search had
+[started](bug-queued-job-recovery.md) but had no state to hand over.
 
 **Test.** `PlannedStopTest.LaterFaultDoesNotCountEarlierHandoversAsRecoveries`.

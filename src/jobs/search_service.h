@@ -19,8 +19,11 @@ struct SearchRequest {
   std::string job_id;            // Lowercase hexadecimal.
   std::string canonical_puzzle;  // From serialize_puzzle (puzzle/canonical_form.h).
   JobOptions options{};
-  // If not 0, the search looks for log entries, and reports at least this many recoveries.
+  // If not 0, the search looks for log entries.
   std::uint32_t earlier_driver_count = 0;
+  // Those of them that have not searched the job. Each other one has handed over, or counts as a
+  // recovery.
+  std::uint32_t idle_driver_count = 0;
   // The previous driver, if it may still be listed as live. The search does not wait for it.
   std::optional<NodeId> lost_driver_id = std::nullopt;
   // Not null if the previous driver has finished the search, so that only the analysis remains.

@@ -29,7 +29,6 @@ add_known_bug(start_on_full_disk timing "disk is full" start_on_full_disk.py)
 add_known_bug(idle_store_writer deterministic "is writing" idle_store_writer.py)
 add_known_bug(large_node_restart timing "recovery_count=" large_node_restart.py)
 add_known_bug(unknown_node_capacity timing "waits for a larger node" unknown_node_capacity.py)
-add_known_bug(small_first_driver timing "recovery_count=" small_first_driver.py)
 add_known_bug(trace_restart timing "recoveries=[1-9]" trace_restart.py)
 add_known_bug(uncounted_expansions timing "has_restarted=True" uncounted_expansions.py)
 

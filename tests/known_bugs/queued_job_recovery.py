@@ -1,6 +1,6 @@
-"""SIGTERM of a node must add no recovery to the jobs that it has not started.
+"""SIGTERM of all nodes must add no recovery to the jobs that they have not started.
 
---control omits the restart.
+--control restarts only one node.
 """
 
 import signal
@@ -15,13 +15,14 @@ MAX_RUNNING_JOB_COUNT = 8
 def check_promise(arguments):
     cluster = rig.Cluster(["512MiB"] * 3)
     puzzle = tomllib.loads(rig.read_workload("sliding-deep"))
-    entries = cluster.submit_batch(0, [{"puzzle": puzzle, "force": True}] * 90)
-    jobs = [cluster.get_job(0, entry["job"]["id"]) for entry in entries]
+    entries = cluster.submit_batch(0, [{"puzzle": puzzle, "force": True}] * 900)
+    jobs = [cluster.get_job(0, entry["job"]["id"]) for entry in entries[-90:]]
     queued_ids = [job["id"] for job in jobs if job["state"] == "queued"]
     rig.require_condition(queued_ids, "no job is queued")
-    if not arguments.control:
-        cluster.kill_nodes([0], signal.SIGTERM)
-        cluster.start_nodes([0])
+    restarted_ids = [0] if arguments.control else cluster.node_ids
+    cluster.kill_nodes(restarted_ids, signal.SIGTERM)
+    cluster.start_nodes(restarted_ids)
+    cluster.require_all_healthy()
     recovered_count = 0
     for job_id in queued_ids:
         statistics = cluster.get_job(1, job_id, wait=50).get("statistics")

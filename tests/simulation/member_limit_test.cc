@@ -84,6 +84,23 @@ TEST(MemberLimitTest, AFirstDriverThatCannotHoldAForcedRepresentationPassesItToA
   EXPECT_EQ(ended.outcome->result, get_large_job_puzzle().result);
 }
 
+TEST(MemberLimitTest, AFirstDriverThatCannotStartTheSearchAddsNoRecovery) {
+  for (const bool is_large_node_down : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_large_node_down=" << is_large_node_down);
+    Scenario scenario = create_long_job_scenario(3, 1);
+    scenario.memory_capacities = {{0, 100'000}, {1, 100'000}};
+    LargeJob job(scenario, get_large_job_puzzle());
+    if (is_large_node_down) job.cluster.simulator.crash_node(2);
+    job.cluster.simulator.run_for(10s);
+    job.submit_job(0, {.representation = RepresentationKind::kMatrices});
+    job.cluster.simulator.run_for(10s);
+    if (is_large_node_down) job.cluster.simulator.start_node(2);
+    const SearchOutcome outcome = job.wait_for_end(1).outcome.value();
+    EXPECT_EQ(outcome.statistics.recoveries, 0);
+    EXPECT_EQ(outcome.statistics.positions_expanded, outcome.result.reachable_positions);
+  }
+}
+
 TEST(MemberLimitTest, ASuccessorThatCannotHoldTheAnalysisPassesItToALargerNode) {
   const SolvedPuzzle lot = create_open_lot();
   for (const NodeId small_id : {1, 2}) {

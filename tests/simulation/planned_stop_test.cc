@@ -328,6 +328,51 @@ TEST(PlannedStopTest, LaterFaultDoesNotCountEarlierHandoversAsRecoveries) {
   }
 }
 
+// Submits more jobs to node 0 than it starts. Returns the IDs of the last ones, which stay queued.
+std::vector<std::string> fill_queue(LargeJob& job) {
+  std::vector<std::string> job_ids(14);
+  std::ranges::generate(job_ids, [&] { return job.submit_job(0, {.force = true}); });
+  job.cluster.simulator.run_for(1s);
+  return {job_ids.end() - 2, job_ids.end()};
+}
+
+Scenario create_short_queue_scenario() {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.memory_capacities = {{0, 12'000'000}, {1, 12'000'000}, {2, 12'000'000}};
+  return scenario;
+}
+
+TEST(PlannedStopTest, RollingRestartAddsNoRecoveryToQueuedJobs) {
+  LargeJob job(create_short_queue_scenario(), get_large_job_puzzle(), {.wait_timeout = 1h});
+  const std::vector<std::string> queued_ids = fill_queue(job);
+  for (NodeId node_id = 0; node_id < 3; ++node_id) restart_node_gracefully(job, node_id);
+  for (const std::string& job_id : queued_ids) {
+    job.select_job(job_id);
+    expect_no_repeated_work(job, 0);
+  }
+}
+
+TEST(PlannedStopTest, QueuedJobCountsACrashButNoPlannedStop) {
+  LargeJob job(create_short_queue_scenario(), get_large_job_puzzle(), {.wait_timeout = 1h});
+  job.select_job(fill_queue(job).back());
+  restart_node_gracefully(job, 0);
+  const NodeId driver_id = job.wait_for_depth(0, kFaultDepth).driver_id.value();
+  job.cluster.simulator.crash_node(driver_id);
+  EXPECT_EQ(job.wait_for_end((driver_id + 1) % 3).outcome.value().statistics.recoveries, 1);
+}
+
+TEST(PlannedStopTest, SmallJobThatIsRepeatedCountsARecovery) {
+  LargeJob job(create_short_queue_scenario(), get_large_job_puzzle(), {.wait_timeout = 1h});
+  job.cluster.simulator.block_executor(0, ExecutorKind::kCompute, 1h);
+  const std::string started_id = job.submit_job(0, {.force = true});
+  const std::string queued_id = fill_queue(job).back();
+  terminate_nodes(job, {0});
+  job.select_job(started_id);
+  EXPECT_EQ(job.wait_for_end(1).outcome.value().statistics.recoveries, 1);
+  job.select_job(queued_id);
+  expect_no_repeated_work(job, 1);
+}
+
 TEST(RetirementTest, SearchContinuesWhenAllNodesAreFarFromTheWorkers) {
   Scenario scenario = create_large_job_scenario(16, 1);
   scenario.options.worker_count = 13;

@@ -21,12 +21,13 @@ constexpr Duration kCapacityTimeout = std::chrono::seconds(3);
 
 void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
                    NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome,
-                   bool awaits_invitation) {
+                   bool awaits_invitation, bool is_idle) {
   wire::SchedulerRequest request;
   request.mutable_handover()->set_job_id(decode_hexadecimal(job_id).value_or(""));
   request.mutable_handover()->set_driver_id(driver_id);
   request.mutable_handover()->set_is_planned(is_planned);
   request.mutable_handover()->set_awaits_invitation(awaits_invitation);
+  request.mutable_handover()->set_is_idle(is_idle);
   if (searched_outcome != nullptr)
     *request.mutable_handover()->mutable_searched_outcome() = encode_outcome(*searched_outcome);
   gatherer.gather_replies(
@@ -49,7 +50,7 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
     return std::pair(node / column_count == driver_id / column_count, hash);
   });
   send_handover(gatherer, successor_id, job_id, driver_id, is_planned, searched_outcome,
-                /*awaits_invitation=*/is_planned && searched_outcome == nullptr);
+                /*awaits_invitation=*/is_planned && searched_outcome == nullptr, /*is_idle=*/false);
 }
 
 void find_largest_node(const Environment& environment, Gatherer& gatherer,
@@ -98,24 +99,25 @@ void DriverHandover::handle_request(NodeId origin, const wire::Handover& request
   std::shared_ptr<const SearchOutcome> outcome;
   if (request.has_searched_outcome())
     outcome = std::make_shared<SearchOutcome>(decode_outcome(request.searched_outcome()));
-  const auto pass_check = [this, id, suspect = *assignment, is_resignation, outcome,
-                           is_planned = request.is_planned(),
-                           awaits_invitation = request.awaits_invitation(),
-                           remaining_count = std::make_shared<int>(is_resignation ? 1 : 2)] {
-    const Assignments::Assignment* current = assignments_.find_assignment(id);
-    if (--*remaining_count > 0 || current == nullptr || current->record != suspect.record ||
-        !context_.replica.is_ready()) {
-      return;
-    }
-    record_probe(is_resignation ? "handover_after_resignation" : "handover_of_silent_driver");
-    spdlog::warn("job {}: taking over from node {}, which {}", format_job_id(id),
-                 suspect.driver.node_id, is_resignation ? "has resigned" : "does not answer");
-    ++context_.metrics.jobs_reassigned;
-    const Environment& environment = context_.environment;
-    take_over_job_(change_driver(*suspect.record, {environment.node_id, environment.boot_id}),
-                   is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome,
-                   awaits_invitation);
-  };
+  const auto pass_check =
+      [this, id, suspect = *assignment, is_resignation, outcome, is_planned = request.is_planned(),
+       awaits_invitation = request.awaits_invitation(), is_idle = request.is_idle(),
+       remaining_count = std::make_shared<int>(is_resignation ? 1 : 2)] {
+        const Assignments::Assignment* current = assignments_.find_assignment(id);
+        if (--*remaining_count > 0 || current == nullptr || current->record != suspect.record ||
+            !context_.replica.is_ready()) {
+          return;
+        }
+        record_probe(is_resignation ? "handover_after_resignation" : "handover_of_silent_driver");
+        spdlog::warn("job {}: taking over from node {}, which {}", format_job_id(id),
+                     suspect.driver.node_id, is_resignation ? "has resigned" : "does not answer");
+        ++context_.metrics.jobs_reassigned;
+        const Environment& environment = context_.environment;
+        take_over_job_(
+            change_driver(*suspect.record, {environment.node_id, environment.boot_id}, is_idle),
+            is_planned ? std::nullopt : std::optional(suspect.driver.node_id), outcome,
+            awaits_invitation);
+      };
   replicator_.read_records({id}, [pass_check](const auto& records) {
     if (records) pass_check();
   });

@@ -18,9 +18,10 @@ void request_driver_handover(const Environment& environment, Gatherer& gatherer,
 
 // Asks `successor_id` to take the job over from `driver_id`. `searched_outcome` may be null.
 // With `awaits_invitation`, the successor resumes the search without waiting for a slot.
+// With `is_idle`, `driver_id` has not searched the job.
 void send_handover(Gatherer& gatherer, NodeId successor_id, const std::string& job_id,
                    NodeId driver_id, bool is_planned, const SearchOutcome* searched_outcome,
-                   bool awaits_invitation = false);
+                   bool awaits_invitation, bool is_idle);
 
 struct LargestNode {
   std::optional<NodeId> ready_id;  // The ready node with the most memory, if this one has less.

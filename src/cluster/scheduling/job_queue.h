@@ -23,6 +23,9 @@ class JobQueue {
   void add_job(const JobRank& rank);
   // Does nothing if the job is not queued.
   void remove_job(const JobRank& rank);
+  [[nodiscard]] bool contains_job(const JobRank& rank) const {
+    return size_classes_.contains(rank);
+  }
   [[nodiscard]] std::size_t get_size() const { return size_classes_.size(); }
   [[nodiscard]] bool is_empty() const { return size_classes_.empty(); }
   // Precondition: the queue is not empty.

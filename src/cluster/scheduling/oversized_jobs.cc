@@ -35,7 +35,8 @@ OversizedJobs::OversizedJobs(Environment& environment, Gatherer& gatherer,
       restart_job_(std::move(restart_job)),
       fail_job_(std::move(fail_job)) {}
 
-void OversizedJobs::add_job(const JobRank& rank, Outcome outcome, SearchProgress& progress) {
+void OversizedJobs::add_job(const JobRank& rank, Outcome outcome, SearchProgress& progress,
+                            bool is_idle) {
   constexpr std::uint64_t kCapacityDivisor = 16;
   // One encoded byte can decode to a 64-bit integer.
   std::size_t byte_count = sizeof(std::uint64_t) *
@@ -50,7 +51,7 @@ void OversizedJobs::add_job(const JobRank& rank, Outcome outcome, SearchProgress
   }
   memory_.set_byte_count(memory_.get_byte_count() + byte_count);
   const TimePoint deadline = environment_.clock->get_time() + kLargerNodeTimeout;
-  jobs_.emplace(rank, Entry{std::move(outcome), byte_count, deadline});
+  jobs_.emplace(rank, Entry{std::move(outcome), byte_count, deadline, is_idle});
   if (!timer_) schedule_check();
 }
 
@@ -83,7 +84,8 @@ void OversizedJobs::handle_largest_node(const LargestNode& node) {
   if (node.ready_id) {
     for (const auto& [rank, job] : jobs_ | std::views::take(kMaxHandoverCount)) {
       send_handover(gatherer_, *node.ready_id, format_job_id(rank.id), environment_.node_id,
-                    /*is_planned=*/true, job.outcome.get());
+                    /*is_planned=*/true, job.outcome.get(), /*awaits_invitation=*/false,
+                    job.is_idle);
     }
   } else if (!node.may_be_down) {
     memory_.set_byte_count(0);

@@ -25,7 +25,8 @@ class OversizedJobs {
 
   // `outcome` may be null. If the memory budget is exhausted, it discards `outcome` and clears the
   // histograms of `progress`, which the caller keeps; the next driver then searches again.
-  void add_job(const JobRank& rank, Outcome outcome, SearchProgress& progress);
+  // With `is_idle`, this driver has not searched the job.
+  void add_job(const JobRank& rank, Outcome outcome, SearchProgress& progress, bool is_idle);
   void remove_job(const JobRank& rank);
   [[nodiscard]] bool contains_job(const JobRank& rank) const { return jobs_.contains(rank); }
   // Sends the outcomes of distributed searches to other nodes, because this one stops.
@@ -36,6 +37,7 @@ class OversizedJobs {
     Outcome outcome;
     std::size_t byte_count = 0;
     TimePoint deadline;
+    bool is_idle = false;
   };
 
   void schedule_check();

@@ -37,6 +37,8 @@ constexpr Duration kOutcomeBatchDelay = milliseconds(500);
 constexpr std::size_t kMinBacklogSize = 8;
 // A search that completes within this time after its solution needs no solution record.
 constexpr Duration kSolutionDelay = milliseconds(50);
+// A silent node delays the stop of a driver with queued jobs by this long.
+constexpr Duration kStartedJobsTimeout = milliseconds(500);
 
 }  // namespace
 
@@ -216,6 +218,7 @@ void Scheduler::start_searches() {
   }
   has_backlog_ = has_backlog_ || queue_.get_size() >= kMinBacklogSize;
   estimate_queued_job();
+  if (started_ids_) report_started_jobs([] {});
 }
 
 void Scheduler::start_queued_job(DrivenJob& job) {
@@ -231,9 +234,47 @@ void Scheduler::start_queued_job(DrivenJob& job) {
                          .canonical_puzzle = fields.canonical_puzzle(),
                          .options = decode_options(fields),
                          .earlier_driver_count = fields.generation(),
+                         .idle_driver_count = fields.idle_driver_count(),
                          .lost_driver_id = job.lost_driver_id,
                          .searched_outcome = std::move(job.searched_outcome),
                          .priority = fields.priority()});
+  // The search service of a stopping node can decline the job.
+  if (started_ids_ && search_->get_progress(format_job_id(id))) {
+    started_ids_->insert(id);
+    is_report_current_ = false;
+  }
+}
+
+// The report comes first, because the node must exit as soon as its searches have released it.
+void Scheduler::hand_over_searches(std::function<void()> completion) {
+  started_ids_.emplace();
+  for (const auto& [id, job] : jobs_) {
+    if (!queue_.contains_job(job.rank) || job.searched_outcome) started_ids_->insert(id);
+  }
+  report_started_jobs([this, completion = std::move(completion)] {
+    oversized_jobs_.hand_over_outcomes();
+    search_->hand_over_searches(completion);
+  });
+}
+
+// Lets the node that reassigns this driver's jobs tell which of them lose no work. Only the
+// `recoveries` of those jobs depends on it. `completion` may run inside the call.
+void Scheduler::report_started_jobs(std::function<void()> completion) {
+  if (is_reporting_ || is_report_current_) return completion();
+  std::erase_if(*started_ids_, [this](const JobId& id) { return !jobs_.contains(id); });
+  if (!has_reported_ && started_ids_->size() == jobs_.size()) return completion();
+  wire::SchedulerRequest request;
+  request.mutable_started_jobs()->set_boot_id(context_.environment.boot_id);
+  for (const JobId& id : *started_ids_) request.mutable_started_jobs()->add_ids(encode_job_id(id));
+  is_report_current_ = is_reporting_ = has_reported_ = true;
+  context_.gatherer.gather_replies(
+      {GatherService::kScheduler, membership_.list_nodes(NodeState::kReady),
+       request.SerializeAsString(), kStartedJobsTimeout},
+      [this, completion = std::move(completion)](const GatherReplies&) {
+        is_reporting_ = false;
+        report_started_jobs([] {});
+        completion();
+      });
 }
 
 // An estimate takes as long as a small search, so only a queue that large jobs delay gets them.
@@ -317,21 +358,24 @@ void Scheduler::hand_over_to_largest_node(const std::string& job_id,
       [this, job_id, record = jobs_.at(*id).record, outcome = std::move(outcome),
        completion = std::move(completion)](const LargestNode& node) {
         if (!running_ids_.contains(record->id) || jobs_.at(record->id).record != record) return;
+        const bool is_idle =
+            !outcome &&
+            search_->get_progress(job_id).value_or(SearchProgress{}).positions_so_far <= 1;
         if (node.ready_id) {
           send_handover(context_.gatherer, *node.ready_id, job_id, context_.environment.node_id,
-                        /*is_planned=*/true, outcome.get());
+                        /*is_planned=*/true, outcome.get(), /*awaits_invitation=*/false, is_idle);
         }
         completion(node.ready_id || node.may_be_down);
-        if (!node.ready_id && node.may_be_down) suspend_oversized_job(record->id, outcome);
+        if (!node.ready_id && node.may_be_down) suspend_oversized_job(record->id, outcome, is_idle);
       });
 }
 
 // The wait can take minutes, so the job must hold neither a slot nor the memory of a search.
-void Scheduler::suspend_oversized_job(const JobId& id,
-                                      std::shared_ptr<const SearchOutcome> outcome) {
+void Scheduler::suspend_oversized_job(const JobId& id, std::shared_ptr<const SearchOutcome> outcome,
+                                      bool is_idle) {
   const std::string job_id = format_job_id(id);
   SearchProgress progress = search_->get_progress(job_id).value_or(SearchProgress{});
-  oversized_jobs_.add_job(jobs_.at(id).rank, std::move(outcome), progress);
+  oversized_jobs_.add_job(jobs_.at(id).rank, std::move(outcome), progress, is_idle);
   reported_progress_[id] = std::move(progress);
   running_ids_.erase(id);
   search_->stop_search(job_id);
@@ -428,6 +472,7 @@ std::optional<stored::JobRecord> Scheduler::finish_search(const std::string& job
   share_client_.release_share(*id);
   const DrivenJob& job = jobs_.at(*id);
   stored::JobRecord fields = parse_fields(*job.record);
+  fields.clear_idle_driver_count();
   const Clock& clock = *context_.environment.clock;
   if (!job.size_class) next_estimate_time_ = clock.get_time() + kEstimateDelay;
   const std::chrono::duration<double> elapsed =
@@ -593,6 +638,13 @@ void Scheduler::handle_request(NodeId origin, const std::string& payload,
     return reply(capacity.SerializeAsString());
   }
   if (request.has_handover()) handover_.handle_request(origin, request.handover());
+  if (request.has_started_jobs()) {
+    std::set<JobId> ids;
+    for (const std::string& id : request.started_jobs().ids()) {
+      if (id.size() == sizeof(JobId)) ids.insert(decode_job_id(id));
+    }
+    assignments_.set_started_jobs({origin, request.started_jobs().boot_id()}, std::move(ids));
+  }
   wire::ProgressReply message;
   const auto add_progress = [&](const std::string& job_id, const SearchProgress& progress) {
     wire::SearchProgress& search = *message.add_searches();

@@ -37,10 +37,7 @@ class Scheduler final : public SearchHost {
   // From the end of a search until its outcome is merged, returns what it has last returned.
   [[nodiscard]] std::optional<SearchProgress> get_progress(const std::string& job_id);
 
-  void hand_over_searches(std::function<void()> completion) {
-    oversized_jobs_.hand_over_outcomes();
-    search_->hand_over_searches(std::move(completion));
-  }
+  void hand_over_searches(std::function<void()> completion);
 
   std::vector<NodeId> list_live_nodes() override;
   bool is_node_ready(NodeId node_id) override;
@@ -89,8 +86,10 @@ class Scheduler final : public SearchHost {
   [[nodiscard]] std::optional<JobRank> find_startable_job() const;
   void start_searches();
   void start_queued_job(DrivenJob& job);
+  void report_started_jobs(std::function<void()> completion);
   void estimate_queued_job();
-  void suspend_oversized_job(const JobId& id, std::shared_ptr<const SearchOutcome> outcome);
+  void suspend_oversized_job(const JobId& id, std::shared_ptr<const SearchOutcome> outcome,
+                             bool is_idle);
   void requeue_oversized_job(const JobRank& rank, std::shared_ptr<const SearchOutcome> outcome);
   void fail_oversized_job(const JobId& id, std::string error);
 
@@ -128,6 +127,10 @@ class Scheduler final : public SearchHost {
   MemoryReservation search_memory_ = context_.environment.memory_accountant.charge_bytes(0);
   bool has_backlog_ = false;  // From a long queue until only large jobs remain.
   std::unique_ptr<Timer> start_timer_;
+  std::optional<std::set<JobId>> started_ids_;  // From the start of a planned stop.
+  bool is_report_current_ = false;  // The last report_started_jobs has sent all of `started_ids_`.
+  bool is_reporting_ = false;
+  bool has_reported_ = false;
   bool is_estimating_ = false;
   TimePoint next_estimate_time_ = TimePoint::min();
   std::unique_ptr<Timer> estimate_timer_;

@@ -229,16 +229,19 @@ void JobDriver::plan_resumption(MemberSelection selection) {
   if (selection.members.empty()) return schedule_recovery({});
   selection.members.insert(selection.members.end(), selection.leavers.begin(),
                            selection.leavers.end());
-  RecoveryInput input{.replies = std::move(selection.replies),
-                      .members = std::move(selection.members),
-                      .leaver_count = selection.leavers.size(),
-                      .known_counters = state_.counters(),
-                      .earlier_driver_count = request_.earlier_driver_count,
-                      .job_digest = compute_job_digest(attempt_->member->get_invite()),
-                      .representation_kind = static_cast<std::uint32_t>(representation_),
-                      .is_solution_known = !solution_keys_.empty(),
-                      .has_machines = share_.get_share() && !share_.is_share_empty(),
-                      .first_rejected_step = failure_policy_.get_first_rejected_step()};
+  RecoveryInput input{
+      .replies = std::move(selection.replies),
+      .members = std::move(selection.members),
+      .leaver_count = selection.leavers.size(),
+      .known_counters = state_.counters(),
+      .earlier_driver_count = request_.earlier_driver_count -
+                              std::min(request_.idle_driver_count, request_.earlier_driver_count),
+      .has_started = state_.members_size() > 0,
+      .job_digest = compute_job_digest(attempt_->member->get_invite()),
+      .representation_kind = static_cast<std::uint32_t>(representation_),
+      .is_solution_known = !solution_keys_.empty(),
+      .has_machines = share_.get_share() && !share_.is_share_empty(),
+      .first_rejected_step = failure_policy_.get_first_rejected_step()};
   if (update_disk_exclusion(input) || reject_small_members(input) ||
       declines_to_drive(input, selection.unreachable_ids.size()))
     return;
@@ -260,7 +263,7 @@ void JobDriver::resume_search(RecoveryPlan plan) {
     return schedule_recovery(std::min(plan.max_delay, tuning_.silence_timeout) / 4);
   }
   outage_start_time_.reset();
-  if (!plan.is_handover) {
+  if (plan.is_recovery) {
     record_probe("engine.recovery");
     ++environment_.search_metrics.recovery_count;
   }

@@ -160,6 +160,7 @@ void complete_plan(const wire::SearchState& state, const RecoveryInput& input, P
       estimates_lost_work ? 1 - std::clamp(holder_count / std::max(state.width(), 1U), 0.5, 1.0)
                           : 0);
   plan.is_handover = !replays && state.suspension() >= wire::SUSPENSION_BARRIER;
+  plan.is_recovery = !plan.is_handover;
   if (plan.is_handover) {
     count_handover(plan.counters, input.earlier_driver_count);
   } else {
@@ -230,7 +231,9 @@ RecoveryPlan plan_recovery(const RecoveryInput& input, const NodeResources& node
     }
     record_probe("engine.skip_unrecoverable_state");
   }
-  count_recovery(plan.counters, input.earlier_driver_count);
+  plan.is_recovery = input.earlier_driver_count > 0 || input.has_started ||
+                     get_sum(plan.counters, kExpandedCounter) > 0;
+  if (plan.is_recovery) count_recovery(plan.counters, input.earlier_driver_count);
   return plan;
 }
 
