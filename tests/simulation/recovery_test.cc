@@ -214,6 +214,17 @@ TEST(RecoveryTest, JobFailsWhenEverySpillFileIsTruncated) {
   }
 }
 
+TEST(RecoveryTest, TruncatedLogFilesInAReplayCountAsReadErrors) {
+  for (const std::size_t node_count : {3, 5}) {
+    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
+    RunningJob job(create_long_job_scenario(node_count, 1), 2 * kFaultDepth);
+    job.simulator.get_disk(1).set_read_truncating(true);
+    job.simulator.restart_node(2);
+    EXPECT_LE(job.verify_result(0).recoveries, 3) << "one restart and two read errors";
+    EXPECT_GT(job.count_probes("engine.unreadable_disk"), 0);
+  }
+}
+
 TEST(RecoveryTest, UnwrittenCheckpointWithAnUnreadableSpilledRunIsRemoved) {
   for (const NodeId faulty_id : {0, 1}) {
     SCOPED_TRACE(testing::Message() << "faulty_id=" << faulty_id);

@@ -111,7 +111,11 @@ void AttemptMember::record_aborted_work(const wire::Failure& failure) {
     return;
   }
   // remove_failed_input keeps the error of a transfer from recurring.
-  if (replay_ && replay_->get_phase() <= ReplayTable::Phase::kCollect) return;
+  if (replay_ && replay_->get_phase() <= ReplayTable::Phase::kCollect) {
+    // It has counted only a failed read.
+    if (failure.cause() == wire::FAILURE_CAUSE_CORRUPT) log_.record_read_error();
+    return;
+  }
   log_.remove_kept_snapshots();  // They can hold the unreadable spilled run.
   log_.remove_spilled_snapshots();
   counters_.read_errors.record_recurring_error(
