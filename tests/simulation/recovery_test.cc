@@ -354,6 +354,31 @@ TEST(RecoveryTest, JobFailsWhenAllDisksAreFull) {
   EXPECT_NE(job.wait_for_end(0).error.find("3 of 3 nodes cannot store"), std::string::npos);
 }
 
+// Node 2 is down, and the disks of nodes 0 and 1 are full.
+void fill_remaining_disks(Simulator& simulator) {
+  simulator.crash_node(2);
+  for (const NodeId node_id : {0, 1}) simulator.get_disk(node_id).set_capacity(0);
+}
+
+TEST(RecoveryTest, JobsThatWaitForDiskSpaceHoldNoSearchSlot) {
+  Scenario scenario = create_large_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  LargeJob job(scenario, get_large_job_puzzle());
+  fill_remaining_disks(job.cluster.simulator);
+  job.cluster.simulator.run_for(5s);
+  for (NodeId index = 0; index < 24; ++index) job.submit_job(index % 2, {.force = true});
+  job.cluster.simulator.run_for(20s);
+  for (const NodeId node_id : {0, 1}) {
+    const auto get_started_count = [&] {
+      return job.cluster.get_service(node_id).get_metrics().searches_started;
+    };
+    const std::uint64_t earlier_count = get_started_count();
+    job.submit_job(node_id, {.force = true});
+    job.cluster.simulator.run_for(100ms);
+    EXPECT_GT(get_started_count(), earlier_count) << "node_id=" << node_id;
+  }
+}
+
 TEST(RecoveryTest, LongTaskDoesNotCountAsAStall) {
   Scenario scenario = create_large_job_scenario(3, 1);
   scenario.options.work_duration = {1ms, 2ms, 0.02, 2s};

@@ -67,6 +67,7 @@ void JobDriver::apply_response(const FailureResponse& response) {
     waiting_reason_ = response.waiting_reason;
     is_waiting_for_storage_ = true;
     release_share();
+    host_.release_slot(request_.job_id);
   }
   schedule_recovery(response.retry_delay);
 }
