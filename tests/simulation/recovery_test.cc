@@ -360,6 +360,27 @@ void fill_remaining_disks(Simulator& simulator) {
   for (const NodeId node_id : {0, 1}) simulator.get_disk(node_id).set_capacity(0);
 }
 
+TEST(RecoveryTest, JobWaitsTenMinutesForTheOnlyNodeThatCanSpill) {
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    for (const bool is_restarted : {true, false}) {
+      SCOPED_TRACE(testing::Message() << "seed=" << seed << " is_restarted=" << is_restarted);
+      Scenario scenario = create_large_job_scenario(3, seed);
+      scenario.tuning.run_memory_bytes = 1;
+      RunningJob job(scenario);
+      fill_remaining_disks(job.simulator);
+      job.simulator.run_for(9min + 30s);
+      if (is_restarted) {
+        job.simulator.start_node(2);
+        job.verify_result(0);
+      } else {
+        job.simulator.run_for(2min);
+        EXPECT_THAT(job.wait_for_job(0, [](const Job&) { return true; }).error,
+                    testing::HasSubstr("2 of 3 nodes cannot store"));
+      }
+    }
+  }
+}
+
 TEST(RecoveryTest, JobsThatWaitForDiskSpaceHoldNoSearchSlot) {
   Scenario scenario = create_large_job_scenario(3, 1);
   scenario.tuning.run_memory_bytes = 1;

@@ -20,6 +20,8 @@ constexpr std::uint32_t kLostTraceEntryCountToResign = 5;
 constexpr Duration kRetryDelayStep = std::chrono::milliseconds(25);
 constexpr std::uint32_t kMaxBackoffFactor = 20;
 constexpr Duration kCapacityRetryDelay = std::chrono::seconds(30);
+// An absent node may be able to spill, so its reboot must not fail the job.
+constexpr std::chrono::minutes kAbsentNodeTimeout{10};
 
 }  // namespace
 
@@ -74,7 +76,7 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
 
 FailureResponse respond_to_storage_failure(const InviteReplies& replies, const NodeResources& node,
                                            const std::set<NodeId>& unready_ids) {
-  bool is_repeated = true;
+  std::int64_t retry_count = INT64_MAX;  // Those that every node has failed without progress.
   std::size_t failed_count = 0;
   std::optional<NodeId> unreadable_id;
   for (const auto& [node_id, reply] : replies) {
@@ -84,7 +86,7 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
     ++failed_count;
     if (reply.storage_failure().empty())
       return {.retry_delay = kResignationDelay, .hands_over = true};
-    is_repeated &= reply.storage_failure_count() > 1;
+    retry_count = std::min(retry_count, std::int64_t{reply.storage_failure_count()} - 1);
     if (is_read_error(reply.storage_failure())) unreadable_id = node_id;
   }
   // The other nodes may have failed only because they were too small to replace that one.
@@ -93,12 +95,18 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
       "{} of {} nodes cannot {} (node {}: {})", failed_count, node.node_count,
       unreadable_id ? "continue the search" : "store the positions that exceed their memory",
       named_id, replies.at(named_id).storage_failure());
+  const char* const remedy =
+      unreadable_id ? "repair or replace that disk" : "add disk space, memory or nodes";
   // Several disks fail one after another, and some may work again: they get one later retry. So
   // does an unreadable one.
   if (failed_count == node.node_count &&
-      ((node.node_count == 1 && !unreadable_id) || is_repeated)) {
-    return {.error = cause + (unreadable_id ? "; repair or replace that disk"
-                                            : "; add disk space, memory or nodes")};
+      ((node.node_count == 1 && !unreadable_id) || retry_count > 0)) {
+    return {.error = fmt::format("{}; {}", cause, remedy)};
+  }
+  if (2 * failed_count > node.node_count &&
+      retry_count >= kAbsentNodeTimeout / kCapacityRetryDelay) {
+    return {.error = fmt::format("{}, and no other node has been ready for {} minutes; {}", cause,
+                                 kAbsentNodeTimeout.count(), remedy)};
   }
   record_probe("engine.wait_for_capacity");
   return {.retry_delay = kCapacityRetryDelay,
