@@ -9,6 +9,6 @@ its driver without one.
 
 **Fix.** The node ends its attempts every 15 s during a hang. Their recovery passes the jobs on.
 
-**Cost.** Such a job can still lose 15 s.
+**Cost.** Such a job could still lose 15 s, [now 1 s](bug-queue-of-hung-node.md).
 
 **Test.** `ReplayTest.DriverPassesOnAJobThatStartsAfterItsHungDiskWasDetected`.

@@ -382,6 +382,17 @@ TEST(ReplayTest, DriverPassesOnAJobThatStartsAfterItsHungDiskWasDetected) {
   }
 }
 
+TEST(ReplayTest, DriverWithAHungDiskPassesOnItsQueueSoon) {
+  LargeJob job(create_large_job_scenario(3, 1), get_large_job_puzzle());
+  Simulator& simulator = job.cluster.simulator;
+  for (const ExecutorKind kind : {ExecutorKind::kFile, ExecutorKind::kCompute})
+    simulator.block_executor(0, kind, 100h);
+  for (int job_index = 0; job_index < 30; ++job_index) job.submit_job(0, {.force = true});
+  simulator.run_for(30s);  // The detection takes 15 s.
+  EXPECT_EQ(job.cluster.get_service(0).get_metrics().running_search_count, 0);
+  EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_large_job_puzzle().result);
+}
+
 TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
   Scenario scenario = create_large_job_scenario(5, 1);
   scenario.tuning.run_memory_bytes = 1;

@@ -87,6 +87,7 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;
   }
   [[nodiscard]] bool has_ended_round() const { return next_round_ > 0; }
+  [[nodiscard]] bool is_idle() const { return phase_ == Phase::kIdle; }
 
   void receive_frame(NodeId sender, Frame frame);
   void handle_disconnect(NodeId peer) { links_.handle_disconnect(peer); }

@@ -225,12 +225,15 @@ void SearchNode::check_disk() {
   if (resources_.node_count == 1 && !environment_.is_worker()) return;
   const bool has_begun_to_hang = disk_watchdog_.check_progress();
   if (!members_.empty()) disk_watchdog_.start_probe();
-  // A search that starts at depth 0 during the hang has had no invitation to decline.
   constexpr std::uint64_t kChecksPerFailure = 15;
   if (has_begun_to_hang) hung_check_count_ = 0;
-  if (!disk_watchdog_.is_hung() || hung_check_count_++ % kChecksPerFailure != 0) return;
+  if (!disk_watchdog_.is_hung()) return;
+  const bool fails_idle_members = hung_check_count_++ % kChecksPerFailure == 0;
   if (has_begun_to_hang) record_probe("engine.hung_disk");
+  // A search that starts at depth 0 during the hang has had no invitation to decline, and holds a
+  // slot. An idle member can belong to an invitation that takes longer than one check.
   for (const auto& [attempt_id, member] : std::map(members_)) {
+    if (member->is_idle() && !fails_idle_members) continue;
     member->fail_attempt(create_failure(wire::FAILURE_CAUSE_STOPPED, resources_.node_id,
                                         resources_.node_id, kHungDiskDetail));
   }
