@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -48,6 +49,7 @@ class Cluster {
   // The latest time at which all disks were full or faulty at once, and Duration::max() while they
   // are. Only a job that existed by then may fail for capacity.
   Duration total_disk_failure_time = Duration::min();
+  std::function<void()> on_process_start;  // If set, it runs before a process creates its services.
   std::vector<MemoryRecordStore> stores;
   std::vector<std::unique_ptr<SuspendableExecutor>> record_executors;  // Of the current processes.
   Simulator simulator;  // Last, because its nodes use `stores` and `record_executors`.

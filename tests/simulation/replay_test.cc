@@ -393,6 +393,23 @@ TEST(ReplayTest, DriverWithAHungDiskPassesOnItsQueueSoon) {
   EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_large_job_puzzle().result);
 }
 
+TEST(ReplayTest, DriverPassesOnAJobIfItsDiskHasHungSinceItsStart) {
+  for (const Duration hang_duration : {Duration(40s), Duration(100h)}) {
+    SCOPED_TRACE(testing::Message() << "hang_seconds=" << hang_duration / 1s);
+    LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+    Simulator& simulator = job.cluster.simulator;
+    job.cluster.on_process_start = [&] {
+      simulator.block_executor(0, ExecutorKind::kFile, hang_duration);
+    };
+    simulator.restart_node(0);
+    ASSERT_TRUE(simulator.run_until([&] { return job.cluster.is_healthy(0); }, 10s));
+    job.submit_job(0);
+    simulator.run_for(25s);
+    EXPECT_NE(job.wait_for_job(1, [](const Job&) { return true; }).driver_id, 0);
+    EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_large_job_puzzle().result);
+  }
+}
+
 TEST(ReplayTest, NodeWithAHungDiskIsLeftOut) {
   Scenario scenario = create_large_job_scenario(5, 1);
   scenario.tuning.run_memory_bytes = 1;

@@ -55,7 +55,8 @@ SearchNode::SearchNode(Environment& environment, Gatherer& gatherer, MemberHost&
   gatherer.set_handler(GatherService::kSearch, [this](NodeId origin, const std::string& payload,
                                                       const Reply& reply) {
     auto call = parse_engine_message<wire::SearchCall>(payload);
-    if (has_read_files_) return handle_call(origin, call, reply);
+    // With a hung disk, no reply depends on the entries.
+    if (has_read_files_ || disk_watchdog_.is_hung()) return handle_call(origin, call, reply);
     deferred_calls_.emplace_back([=, this] { handle_call(origin, call, reply); });
   });
 }
