@@ -116,6 +116,16 @@ void RunningJob::start_analysis() {
   if (analysis_->is_large() || analysis_->is_waiting()) host_.release_slot(request_.job_id);
 }
 
+// An analysis that still runs stays, because its successor would start it again.
+void RunningJob::hand_over_blocked_analysis() {
+  constexpr int kMinBlockedCheckCount = 5;
+  if (!analysis_) return;
+  const Duration running_time =
+      driver_->get_task_time()->get_totals(environment_.clock->get_time()).running_time;
+  if (std::exchange(checked_running_time_, running_time) != running_time) blocked_check_count_ = 0;
+  if (++blocked_check_count_ >= kMinBlockedCheckCount) hand_over_analysis();
+}
+
 // After a fault, or in a pack, the driver can have less memory than the node that accepted the job.
 void RunningJob::handle_analysis_failure(const std::string& error) {
   analysis_->lacks_memory() ? pass_to_larger_node(error) : end_job(error);

@@ -25,10 +25,12 @@ class RunningJob {
   [[nodiscard]] bool is_analyzing_distributed_search() const {
     return analysis_ && request_.searched_outcome->statistics.bytes_sent > 0;
   }
-  // Precondition: is_analyzing_distributed_search().
+  // Precondition: the analysis has started.
   void hand_over_analysis() {
     host_.hand_over_analysis(request_.job_id, *request_.searched_outcome);
   }
+  // Call it once a second while the disk hangs: a spill can then block every compute thread.
+  void hand_over_blocked_analysis();
 
  private:
   [[nodiscard]] SearchProgress get_search_progress() const;
@@ -48,6 +50,8 @@ class RunningJob {
   std::shared_ptr<JobDriver> driver_;
   JobForecaster forecaster_;
   std::optional<AnalysisTask> analysis_;
+  Duration checked_running_time_{};     // At the last hand_over_blocked_analysis.
+  int blocked_check_count_ = 0;         // Its calls since that time has changed.
   std::unique_ptr<Timer> start_timer_;  // While an analysis needs the node to itself.
   std::unique_ptr<Timer> time_limit_timer_;
   std::unique_ptr<Timer> handover_timer_;

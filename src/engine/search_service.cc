@@ -77,6 +77,9 @@ class NodeSearchService : public SearchService {
       reply.set_is_needed(handle_leave(job_id, node_id));
       return reply;
     });
+    node_.set_hang_handler([this] {
+      for (auto& [job_id, job] : jobs_) job.hand_over_blocked_analysis();
+    });
     node_.set_reservation_check([this] { return analysis_load_.is_admission_closed; });
   }
 

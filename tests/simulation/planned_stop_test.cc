@@ -258,6 +258,20 @@ TEST(PlannedStopTest, AnalysisThatOutlastsTheStopMovesWithoutItsSearch) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repetition_count, 0), "repetition_count");
 }
 
+TEST(RetirementTest, DriverWithAHungDiskPassesOnABlockedAnalysis) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  run_until_analysis(job);
+  for (const ExecutorKind kind : {ExecutorKind::kFile, ExecutorKind::kCompute})
+    job.cluster.simulator.block_executor(0, kind, 100h);
+  const std::string analysis_id = job.wait_for_job(1, [](const Job&) { return true; }).id;
+  job.submit_job(0, {.force = true});  // Its attempt makes the node probe its disk.
+  job.select_job(analysis_id);
+  const Job ended = job.wait_for_end(1);
+  EXPECT_TRUE(ended.outcome.value().analysis);
+  EXPECT_EQ(ended.outcome->statistics.recoveries, 0) << "only the analysis may be repeated";
+  EXPECT_NE(ended.driver_id, 0);
+}
+
 TEST(PlannedStopTest, JobThatStartsDuringTheAnalysisIsHandedOver) {
   LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
   run_until_analysis(job);

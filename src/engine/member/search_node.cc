@@ -229,6 +229,7 @@ void SearchNode::check_disk() {
   constexpr std::uint64_t kChecksPerFailure = 15;
   if (has_begun_to_hang) hung_check_count_ = 0;
   if (!disk_watchdog_.is_hung()) return;
+  handle_hang_();
   const bool fails_idle_members = hung_check_count_++ % kChecksPerFailure == 0;
   if (has_begun_to_hang) record_probe("engine.hung_disk");
   // A search that starts at depth 0 during the hang has had no invitation to decline, and holds a

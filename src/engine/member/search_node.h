@@ -67,6 +67,8 @@ class SearchNode {
 
   using LeaveHandler = std::function<wire::LeaveReply(const std::string& job_id, NodeId node_id)>;
   void set_leave_handler(LeaveHandler handler) { handle_leave_ = std::move(handler); }
+  // `handler` runs at each check_disk that finds the disk hung.
+  void set_hang_handler(std::function<void()> handler) { handle_hang_ = std::move(handler); }
   // While `is_reserved` returns true, no running attempt adds this node to its members.
   void set_reservation_check(std::function<bool()> is_reserved) {
     is_reserved_ = std::move(is_reserved);
@@ -102,6 +104,7 @@ class SearchNode {
   MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
   std::uint64_t hung_check_count_ = 0;  // Since the latest hang was detected.
+  std::function<void()> handle_hang_ = [] {};
   LeaveHandler handle_leave_;
   std::function<bool()> is_reserved_ = [] { return false; };
   bool is_stopping_ = false;
