@@ -13,7 +13,8 @@ file needs a block. No search loses a file.
 **Cost.** A failed start that has position files and reaches no majority ends a few seconds later.
 
 **What remains.** The files of unfinished jobs stay, and so do all files if no majority answers, so the start still fails then. Removing
-them was the failed attempt.
+them was the failed attempt. Over ssh, `up` fails in `tar` before the node can remove anything. With under 1 MiB free and no
+majority, a local `up` waits about 2 s for each node that has position files.
 
 **Failed attempt.** If the store did not open for lack of space, the node removed its search logs and tried once more. Without its store it cannot know which jobs have ended, so it removed all. A model found that one start of all nodes on a full volume then took a search from depth 101 to 0, even with `positions/` on another volume, where it freed nothing. It also missed a cleanly stopped node on XFS, where SQLite reports `SQLITE_CANTOPEN` for the log. The attempt was reverted: a refused start loses no work.
 

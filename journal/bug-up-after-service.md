@@ -68,27 +68,36 @@ The tests are in `tests/cli/service_data_test.py`.
 | `up` started a copy taken while `neroli node` ran, and later jobs got 404. | The copy had the marker's ID. | The marker also names its directory, which must have no later record. | `test_up_refuses_a_copy_that_lacks_a_later_job_of_its_source` |
 | Over ssh, a node without a store started beside its host's `node-ID.has-jobs`, and removed it. | For such a node, only the local marker was checked. | The host's marker is checked too. | `test_up_refuses_a_node_without_a_store_beside_a_marker_on_its_host` |
 
-## Three outdated stores that `up` still started
+## Three more outdated stores
 
-**Found by** a model that tested these fixes. 0.4.0 has the bugs too. In each, a confirmed job got 404.
+**Found by** a model that tested these fixes. 0.4.0 has the bugs too. In each, a confirmed job got 404. The first is open.
 
 | Trigger | Cause | Test |
 | --- | --- | --- |
-| A data directory was copied to `node-ID` while `neroli node` ran. The source got another job, and was renamed after the stop. | The marker's ID identified a process, so the copy had it too. | `test_up_refuses_a_copy_that_lacks_a_later_job_of_its_renamed_source` |
+| A data directory was copied to `node-ID` while `neroli node` ran. The source got another job, and was renamed after the stop. | The marker's ID identified a process, so the copy had it too. | `known_bug_up_after_service`, an expected failure |
 | A node stopped without `down`, and a service with an unreadable directory ran. The node's old `jobs.db*` files were then moved with plain `cp`, and linked. | `has_outlived_service` took the copy's modification time for a job record written after the service ran. | `test_up_refuses_an_outdated_store_whose_files_were_copied_and_linked` |
 | The same stop and service, with the clock set back into the node's last run. | The same comparison. | `test_up_refuses_an_outdated_store_after_the_clock_was_set_back` |
 
-**Fix.** The node records the order itself, after each transaction of job records and before it is acknowledged. `neroli node` renews the
-marker's ID. A node that `up` has started renews its `service-stamp` beside an unreadable directory, which replaces `has_outlived_service`.
+**Fix of the other two.** After each transaction of job records, a node that `up` has started renews its `service-stamp` beside an
+unreadable directory. That replaces `has_outlived_service`.
 `test_up_accepts_a_store_that_was_written_after_a_service_ran_beside_its_node` set the three times that this function compared. It now
-checks that the directory's time at the last record is accepted, and an earlier or later one refused.
+checks that the directory's time at the last record is accepted, and an earlier or later one refused. A reviewing model found it less
+strict: it no longer covers a node that could read the directory, and is next started by a user who cannot. `up` now refuses that node,
+which is the cost of the fix.
 
-**Cost.** Two unsynced writes per transaction if `neroli node` uses a writable cluster directory with another data directory. After a power
-loss, or a kill between the two, `up` can refuse the moved directory until `"has_started"` is `false`.
+**Failed attempt at the first.** `neroli node` renewed the marker's ID after each transaction. A model that tested it found four regressions,
+so it was reverted:
+
+- After a copy of the whole cluster directory, or a power loss, the marker no longer matched its source. `up` then started an outdated copy
+  that it had refused before. `test_up_refuses_a_copied_cluster_directory_that_lacks_a_later_job` guards that.
+- A hung cluster directory stopped every node's store. Any record of progress outside the data directory has that risk if the
+  acknowledgment waits for it, and can lag behind a confirmed job if it does not.
+- Moving `node-ID` under load left a false marker.
+- After a kill between the two writes, `up` refused the directory that had run last.
 
 **Rejected.** Refusing if the marker's directory is absent, which also refuses a directory that was moved to `node-ID`.
 
 **What remains.** Beside an unreadable service directory that changed while the node ran, `up` still refuses after a reboot if the node wrote
-no later record, and after the restore of a `node-ID` without the current stamp. A copy of a running node is not atomic: it goes unnoticed
-if the source's last transaction falls between the copies of `jobs.db-wal` and `has-jobs`, and the source is then moved. So does a
-`tar` copy of a running service that is killed, if its last transaction was in the same second as the last one in the copy.
+no later record, and after the restore of a `node-ID` without the current stamp. An outdated copy goes unnoticed if its source is moved or
+unreadable, or if its `jobs.db-meta` has since got a later modification time. So does a `tar` copy of a running service that is killed, if
+its last transaction was in the same second as the last one in the copy.

@@ -281,25 +281,6 @@ class ServiceDataTest(ServiceCase):
         process.wait()
         self.assertIn("outdated", self.run_without_service_access("up", 3).stderr)
 
-    def test_up_refuses_a_copy_that_lacks_a_later_job_of_its_renamed_source(self):
-        self.initialize_cluster()
-        options = ("--config", "main/cluster.toml")
-        process = self.start_process("node", *options, "--id", 0, "--data-dir", "data")
-        self.run_neroli("solve", PARKING, *options)
-        process.send_signal(signal.SIGSTOP)
-        os.waitpid(process.pid, os.WUNTRACED)
-        copy_directory = shutil.copytree(self.directory / "data", self.directory / "main/node-0")
-        process.send_signal(signal.SIGCONT)
-        [job] = self.run_json("solve", PARKING, *options)
-        process.kill()
-        process.wait()
-        source_directory = (self.directory / "data").rename(self.directory / "renamed")
-        self.assertIn("outdated", self.run_cluster("up", expected_status=3).stderr)
-        shutil.rmtree(copy_directory)
-        shutil.copytree(source_directory, copy_directory)
-        self.run_cluster("up")
-        self.assertEqual(self.get_job(job["id"], *options)["state"], "complete")
-
     def test_up_refuses_a_copy_that_lacks_a_later_job_of_its_source(self):
         self.initialize_cluster()
         options = ("--config", "main/cluster.toml")
@@ -317,6 +298,24 @@ class ServiceDataTest(ServiceCase):
         shutil.rmtree(copy_directory)
         shutil.copytree(self.directory / "data", copy_directory)
         self.assert_up_serves_the_job()
+
+    def test_up_refuses_a_copied_cluster_directory_that_lacks_a_later_job(self):
+        self.initialize_cluster()
+        options = ("--config", "main/cluster.toml")
+        process = self.start_process("node", *options, "--id", 0, "--data-dir", "data")
+        self.run_neroli("solve", PARKING, *options)
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+        shutil.copytree(self.directory / "main", self.directory / "copy")
+        copy_directory = shutil.copytree(self.directory / "data", self.directory / "copy/node-0")
+        os.utime(copy_directory / "jobs.db-meta", (1, 1))
+        process.send_signal(signal.SIGCONT)
+        self.run_neroli("solve", PARKING, *options)
+        process.kill()
+        process.wait()
+        (self.directory / "main").rename(self.directory / "original")
+        (self.directory / "copy").rename(self.directory / "main")
+        self.assertIn("outdated", self.run_cluster("up", expected_status=3).stderr)
 
     def test_service_stamp_does_not_depend_on_the_locale(self):
         self.initialize_cluster()

@@ -46,3 +46,4 @@ add_known_bug(expired_list_cursor deterministic "cursor has expired" expired_lis
 add_known_bug(resumed_plan_memory timing "peak RSS" resumed_plan_memory.py)
 add_known_bug(queued_job_recovery timing "recovered_count=" queued_job_recovery.py)
 add_known_bug(hints_memory timing "peak_bytes=" hints_memory.py)
+add_known_bug(up_after_service timing "job gets status=404" up_after_service.py)

@@ -177,10 +177,10 @@ ExitStatus run_node(const Options& options) {
     const auto record_node = std::bind_front(record_unmanaged_node, options.config_file,
                                              options.node_id, options.data_directory);
     node_options.on_first_record = [=] { record_node(/*has_jobs=*/true); };
-    node_options.on_written = [&options, is_launched = is_launched_node()] {
-      renew_job_marker(options.config_file, options.node_id, options.data_directory);
-      if (is_launched) renew_service_stamp(options.node_id, options.data_directory);
-    };
+    if (is_launched_node()) {
+      node_options.on_written =
+          std::bind_front(renew_service_stamp, options.node_id, options.data_directory);
+    }
     const auto run_server = [&] {
       NodeServer server(node_options);
       record_node(/*has_jobs=*/false);

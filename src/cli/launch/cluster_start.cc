@@ -1,11 +1,9 @@
 #include "cli/launch/cluster_start.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <fstream>
-#include <optional>
 
 #include "base/errors.h"
 #include "cli/cluster_access.h"
@@ -116,32 +114,6 @@ LaunchFailure format_outdated_store_failure(const ManagedCluster& cluster,
       (cluster.directory / kLaunchSettingsFileName).string());
 }
 
-// Returns the path node-ID of the cluster directory, unless it is `data_directory` or `config_file`
-// is in no cluster directory.
-std::optional<std::filesystem::path> find_unused_node_path(
-    const std::filesystem::path& config_file, NodeId node_id,
-    const std::filesystem::path& data_directory) {
-  std::filesystem::path path = config_file.parent_path() / fmt::format("node-{}", node_id);
-  std::error_code error;
-  if (equivalent(path, data_directory, error) ||
-      !exists(config_file.parent_path() / kLaunchSettingsFileName, error)) {
-    return std::nullopt;
-  }
-  return path;
-}
-
-// Writes in place, which needs no free block and, unlike a truncation to 0, causes no flush.
-bool try_overwrite_file(const std::filesystem::path& path, std::string_view contents) {
-  try {
-    FileDescriptor(path, O_WRONLY | O_CREAT, 0666).write_bytes(0, contents);
-  } catch (const StorageError&) {
-    return false;
-  }
-  std::error_code error;
-  resize_file(path, contents.size(), error);
-  return true;
-}
-
 }  // namespace
 
 std::vector<LaunchFailure> start_stopped_nodes(const ManagedCluster& cluster,
@@ -203,27 +175,23 @@ void record_running_nodes(const ManagedCluster& cluster) {
 
 void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
                            const std::filesystem::path& data_directory, bool has_jobs) {
+  const std::filesystem::path path = config_file.parent_path() / fmt::format("node-{}", node_id);
   std::error_code error;
   // Invalidates the service stamp, also if the job store is linked into another directory.
   last_write_time(data_directory, std::chrono::file_clock::now(), error);
-  if (has_jobs) return renew_job_marker(config_file, node_id, data_directory);
-  if (const auto path = find_unused_node_path(config_file, node_id, data_directory)) {
-    // A service's copy of the directory is read-only, so an error is ignored.
-    const std::ofstream marker(path->string().append(kStartMarkerSuffix));
+  if (equivalent(path, data_directory, error) ||
+      !exists(config_file.parent_path() / kLaunchSettingsFileName, error)) {
+    return;
   }
-}
-
-void renew_job_marker(const std::filesystem::path& config_file, NodeId node_id,
-                      const std::filesystem::path& data_directory) {
-  const auto path = find_unused_node_path(config_file, node_id, data_directory);
-  if (!path) return;
-  // The random ID identifies this state of the data directory, wherever that is moved or copied.
+  // A service's copy of the directory is read-only, so an error is ignored.
+  std::ofstream marker(path.string().append(has_jobs ? kJobMarkerSuffix : kStartMarkerSuffix));
+  if (!marker || !has_jobs) return;
+  // The random ID identifies this process's data directory, wherever that is moved or copied.
   // The path lets `cluster up` compare a copy with its source.
-  std::error_code error;
   const std::string marker_id =
       fmt::format("{} {}", generate_random_hex(16), absolute(data_directory, error).string());
-  if (try_overwrite_file(path->string().append(kJobMarkerSuffix), marker_id))
-    try_overwrite_file(data_directory / kJobMarkerCopyName, marker_id);
+  std::ofstream(data_directory / kJobMarkerCopyName) << marker_id;
+  marker << marker_id;
 }
 
 void check_remote_directory_change(const ManagedCluster& cluster,

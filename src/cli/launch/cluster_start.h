@@ -25,11 +25,6 @@ void record_running_nodes(const ManagedCluster& cluster);
 void record_unmanaged_node(const std::filesystem::path& config_file, NodeId node_id,
                            const std::filesystem::path& data_directory, bool has_jobs);
 
-// Writes a new ID into node-ID.has-jobs and into `data_directory`, so that `cluster up` refuses all
-// earlier copies of that directory. Skips that like record_unmanaged_node.
-void renew_job_marker(const std::filesystem::path& config_file, NodeId node_id,
-                      const std::filesystem::path& data_directory);
-
 // Throws InputError if the change from `previous_directory` to the remote directory of `cluster`
 // would abandon job stores or running nodes.
 void check_remote_directory_change(const ManagedCluster& cluster,
