@@ -182,6 +182,24 @@ class SolutionTest(CommandTest):
         self.assertNotIn("result", job)
         self.run_neroli("cancel", job_id, job["id"])
 
+    def test_newer_backup_cancels_an_unfinished_job_and_adds_its_solution(self):
+        puzzle, moves = create_scrambled_puzzle()
+        path = self.write_file("scrambled.json", json.dumps(puzzle))
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("first", 1))
+        job_id = self.run_json("submit", path)[0]["id"]
+        older_text = self.run_neroli("export").stdout
+        self.run_neroli("cancel", job_id)
+        newer = json.loads(self.run_neroli("export").stdout)
+        newer["records"].append(create_solution_record(json.loads(older_text)["records"][0], moves))
+
+        self.environment["NEROLI_CONFIG"] = str(self.start_cluster("second", 3))
+        self.run_neroli("import", self.write_file("older", older_text))
+        process = self.run_neroli("import", self.write_file("newer", json.dumps(newer)))
+        self.assertNotIn("not imported", process.stderr)
+        [job] = self.run_json("status", job_id, expected_status=1)
+        self.assertEqual(job["state"], "cancelled")
+        self.assertEqual(job["proven_solution"]["optimal_moves"], len(moves))
+
     def test_stored_result_is_reused_only_with_every_requested_field(self):
         config = self.start_cluster("cluster", 1)
 

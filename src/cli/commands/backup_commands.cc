@@ -5,6 +5,8 @@
 #include <deque>
 #include <filesystem>
 #include <future>
+#include <mutex>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -20,6 +22,7 @@ namespace neroli::cli {
 namespace {
 
 using client::Json;
+using RefusalHandler = client::JobClient::RefusalHandler;
 
 constexpr std::size_t kMaxBatchRecordCount = 1000;
 // A node waits 30 s for a body, also on a slow link.
@@ -79,6 +82,8 @@ class ImportTally {
     return parse_line(line)->summary.is_solution_record;
   }
 
+  static JobId parse_record_id(const Json& line) { return parse_line(line)->id; }
+
   [[nodiscard]] bool has_solution_records() const { return solution_count_ > 0; }
 
   void report_refusal(const Json& line, const std::string& cause) {
@@ -108,8 +113,8 @@ class ImportTally {
 };
 
 // A node can lack the memory for a large record, which must not keep back the other records.
-void import_large_record(const Options& options, const Json& line, ImportTally& tally) {
-  const auto report_refusal = std::bind_front(&ImportTally::report_refusal, &tally);
+void import_large_record(const Options& options, const Json& line,
+                         const RefusalHandler& report_refusal) {
   if (line.get_ref<const std::string&>().size() > 2 * kMaxImportedRecordBytes) {
     return report_refusal(line, fmt::format("it exceeds {} MiB", kMaxImportedRecordBytes >> 20));
   }
@@ -123,7 +128,7 @@ void import_large_record(const Options& options, const Json& line, ImportTally& 
 void import_selected_records(const Options& options, BackupReader& backup,
                              const char* progress_verb,
                              const std::function<bool(const Json&)>& is_selected,
-                             ImportTally& tally) {
+                             const RefusalHandler& report_refusal) {
   const auto is_large = [](const Json& line) {
     return line.get_ref<const std::string&>().size() > kLargeRecordBytes;
   };
@@ -132,13 +137,12 @@ void import_selected_records(const Options& options, BackupReader& backup,
                          [&](std::vector<Json> records) {
                            if (std::erase_if(records, is_large) > 0) has_large_record = true;
                            std::erase_if(records, std::not_fn(is_selected));
-                           connect_to_cluster(options).import_records(
-                               records, std::bind_front(&ImportTally::report_refusal, &tally));
+                           connect_to_cluster(options).import_records(records, report_refusal);
                          });
   if (!has_large_record) return;
   backup.visit_records([&](std::string record) {
     if (const Json line = std::move(record); is_large(line) && is_selected(line))
-      import_large_record(options, line, tally);
+      import_large_record(options, line, report_refusal);
   });
 }
 
@@ -180,15 +184,32 @@ ExitStatus run_import(const Options& options) {
         for (const Json& line : records) tally.count_record(line);
       });
   // A job that is unfinished in the cluster takes no solution record, so those precede the jobs.
+  std::mutex refused_ids_mutex;
+  std::set<JobId> refused_ids;
   if (tally.has_solution_records()) {
-    import_selected_records(options, backup, "read", &ImportTally::is_solution_record, tally);
+    import_selected_records(options, backup, "read", &ImportTally::is_solution_record,
+                            [&](const Json& line, const std::string&) {
+                              const std::scoped_lock lock(refused_ids_mutex);
+                              refused_ids.insert(ImportTally::parse_record_id(line));
+                            });
   }
+  const RefusalHandler report_refusal = std::bind_front(&ImportTally::report_refusal, &tally);
   import_selected_records(
       options, backup, "imported",
       [&](const Json& line) {
         return !tally.has_solution_records() || !ImportTally::is_solution_record(line);
       },
-      tally);
+      report_refusal);
+  // The backup's job records can have ended the jobs that refused their solution records.
+  if (!refused_ids.empty()) {
+    import_selected_records(
+        options, backup, "read",
+        [&](const Json& line) {
+          return refused_ids.contains(ImportTally::parse_record_id(line)) &&
+                 ImportTally::is_solution_record(line);
+        },
+        report_refusal);
+  }
   return tally.print_summary();
 }
 
