@@ -329,10 +329,21 @@ class ReplicatedJobService final : public JobService {
             check_and_import(records, read_ids, deadline, callback);
           });
         }
+        for (const NodeId node : node_ids)
+          import_refusal_times_[node] = environment_.clock->get_time();
         reject_import(job_id, node_ids.front(), callback);
       };
       if (const std::optional<NodeId> dead_id = find_dead_node())
         return reject_import(job_id, *dead_id, callback);
+      // A client bisects a refused request. Only its first request waits for an unready node.
+      const TimePoint now = environment_.clock->get_time();
+      for (auto& [node, refusal_time] : import_refusal_times_) {
+        if (membership_.get_state(node) != NodeState::kReady &&
+            now < refusal_time + kImportCheckTimeout) {
+          refusal_time = now;
+          return reject_import(job_id, node, callback);
+        }
+      }
       gatherer_->gather_replies({GatherService::kScheduler, list_all_nodes(environment_),
                                  request.SerializeAsString(), kImportCheckTimeout},
                                 handle_replies);
@@ -464,6 +475,7 @@ class ReplicatedJobService final : public JobService {
   Admission admission_;
   JobReader reader_;
   JobListing listing_;
+  std::map<NodeId, TimePoint> import_refusal_times_;  // The latest refusal that each node caused.
 };
 
 }  // namespace

@@ -302,6 +302,29 @@ TEST(ResultReuseTest, SolutionOfAnImportedUnfinishedJobNeverChanges) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_changed), "has_changed");
 }
 
+TEST(ResultReuseTest, OnlyTheFirstOfConsecutiveImportsWaitsForAnUnreadyNode) {
+  TestCluster cluster(3);
+  const Job job = cluster.submit_job(0, "held");
+  cluster.get_store(2).set_faulty(true);
+  get_value(cluster.cancel_job(0, job.id));
+  cluster.simulator.run_for(5s);
+  const auto is_refused = [&] {
+    return get_error(import_fields(cluster, 1, create_false_solution(job), RecordState::kComplete))
+        .has_value();
+  };
+  ASSERT_TRUE(is_refused());
+  for (int request_index = 0; request_index < 10; ++request_index) {
+    const Duration start_time = cluster.simulator.get_time();
+    EXPECT_TRUE(is_refused());
+    EXPECT_LT(cluster.simulator.get_time() - start_time, 100ms);
+    cluster.simulator.run_for(1s);
+  }
+  cluster.simulator.run_for(3s);
+  cluster.get_store(2).set_faulty(false);
+  ASSERT_FALSE(cluster.get_service(1).get_cluster_status().nodes[2].is_ready);
+  EXPECT_FALSE(is_refused()) << "a later import waits for node 2 again";
+}
+
 TEST(ResultReuseTest, SolutionThatIsImportedIntoACancelledJobNeverChanges) {
   TestCluster cluster(3);
   const Job job = cluster.submit_job(0, "held");
