@@ -56,7 +56,23 @@
 
 **Cost.** The first start after the upgrade needs all nodes if half or more of the stores were copied, have no job, or were created after their latest job, as by an import.
 
-**What remains.** Old contents in the original file, with the newer files deleted, equal a rolled-back volume. The comparison needs birth times, and a clock of the accepting node that is not ahead by more than the time from the job to the copy.
+**What remains.** The comparison needs birth times, and a clock of the accepting node that is not ahead by more than the time from the job to the copy.
 
 **Tests.** `SqliteRecordStoreTest.StoreOfFormatVersion2ThatIsNewerThanItsJobsLosesItsReplicaState`; `test_copy_from_before_the_upgrade_does_not_count_toward_a_majority` in `tests/cli/store_damage_test.py`.
 The fixtures of `tests/cli/upgrade_test.py` are copies, so its start without a minority now preloads a library that reports earlier birth times.
+
+## A copy that overwrites the database
+
+**Found by** a model that tested the previous fix.
+
+**Symptom.** After the upgrade, a copy from 0.4.0 was written over `jobs.db`, and the newer files were deleted. A complete job got 404.
+
+**Cause.** The overwritten file keeps its birth time, which precedes the copy's latest job.
+
+**Fix.** The migration sets an extended attribute, which stays with the inode like the birth time. A store of an earlier format that has it is a copy. The attribute follows `jobs.db-meta`, so an interrupted migration keeps its mark.
+
+**Cost.** After a return to 0.4.0 by such a restore, the store counts as a copy at the next upgrade.
+
+**What remains.** A copy that overwrites the file before its migration. Take two histories: in one, node 1 stops at time T and misses a job; in the other, it stores the job, and then gets its contents of time T back. Both leave the same bytes, inode and birth time, because the earlier releases record nothing else. Only the modification and status change times differ, and an honest checkpoint, `touch` or `chown` gives those too. The first history must start without the absent minority, so the second does. A file system without extended attributes, or a restore that removes them, has the same effect after the migration.
+
+**Tests.** `SqliteRecordStoreTest.StoreOfFormatVersion2InAMigratedFileLosesItsReplicaState`; `known_bug_copy_before_upgrade` for what remains.

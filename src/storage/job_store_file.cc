@@ -1,6 +1,7 @@
 #include "storage/job_store_file.h"
 
 #include <fmt/core.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -24,6 +25,8 @@ namespace neroli {
 namespace {
 
 constexpr std::int64_t kApplicationId = 0x6e726c69;  // "nrli"
+// An extended attribute of a migrated database. It survives the overwriting of the file's contents.
+constexpr const char* kMigratedAttribute = "user.neroli.migrated";
 
 // Element v converts format version v to v + 1; version 0 is the empty database. Never edit a
 // released element: its text identifies the stores of its version, so each must change the schema.
@@ -185,8 +188,10 @@ void verify_absent_database(const std::filesystem::path& path, bool had_records)
 }
 
 // The earlier formats do not record their file's identity. A copy was created after every job in it
-// was submitted, whereas a node's own database usually precedes its latest job.
+// was submitted, whereas a node's own database usually precedes its latest job. A copy that was
+// written over a migrated database has that file's birth time, and also its attribute.
 bool may_be_copy(sqlite3* database, const std::filesystem::path& path) {
+  if (::getxattr(path.c_str(), kMigratedAttribute, nullptr, 0) >= 0) return true;
   const std::string latest_time_us =
       sqlite::query_text(database, "SELECT ifnull(max(submitted_at_us), 0) FROM jobs");
   return read_file_identity(path).birth_time_ns / 1000 > std::stoll(latest_time_us);
@@ -225,6 +230,8 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path,
   if (format_version < kFormatVersion && before_migration &&
       (format_version == 0 || !may_be_copy(database, path))) {
     before_migration();
+    // A file system without extended attributes refuses this, which must not fail the migration.
+    if (format_version > 0) ::setxattr(path.c_str(), kMigratedAttribute, "1", 1, 0);
   }
   for (std::int64_t version = format_version; version < kFormatVersion; ++version) {
     sqlite::execute_sql(database,

@@ -20,7 +20,7 @@ class UnknownStoreFormatError : public StorageError {
 // in use, unreadable or not writable.
 //
 // Calls `before_migration`, if set, before it changes an empty database, or an intact store of an
-// earlier format whose file is older than its latest job, and so is no copy.
+// earlier format whose file is older than its latest job and was never migrated, and so is no copy.
 sqlite::Database open_job_store_file(const std::filesystem::path& path,
                                      const std::function<void()>& before_migration = nullptr);
 

@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -740,6 +741,22 @@ TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2KeepsItsReplicaState) {
   for (const char* suffix : {"-meta", "-origin"}) std::filesystem::remove(get_path(suffix));
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
   EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "marked");
+}
+
+TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2InAMigratedFileLosesItsReplicaState) {
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  if (::setxattr(path_.c_str(), "user.test", "1", 1, 0) != 0)
+    GTEST_SKIP() << "files have no extended attributes";
+  stored::JobRecord fields = parse_fields(create_record(1));
+  fields.set_submitted_at_us((read_file_identity(path_).birth_time_ns / 1000) + 1);
+  open_sqlite_record_store(path_)->write_records({*encode_record(fields, RecordState::kFailed)});
+  for (const char* expected_state : {"marked", ""}) {
+    execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
+    for (const char* suffix : {"-meta", "-origin"}) std::filesystem::remove(get_path(suffix));
+    const auto store = open_sqlite_record_store(path_);
+    EXPECT_EQ(store->read_replica_state(), expected_state);
+    EXPECT_EQ(list_rows(*store).size(), 1);
+  }
 }
 
 TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2ThatIsNewerThanItsJobsLosesItsReplicaState) {
