@@ -22,6 +22,7 @@ add_known_bug(rolled_back_volume timing "complete job gets .*404" rolled_back_vo
 add_known_bug(rolled_back_majority timing "complete job gets .*404" rolled_back_volume.py --case
               majority)
 add_known_bug(copy_before_upgrade timing "complete job gets status=404" copy_before_upgrade.py)
+add_known_bug(upgraded_new_store timing "status=503" upgraded_new_store.py)
 add_known_bug(representation_restart timing "starting again" representation_restart.py)
 add_known_bug(narrow_job_delay timing "small job is (queued|running)" narrow_job_delay.py)
 add_known_bug(size_class_delay timing "small job is queued" size_class_delay.py)
