@@ -21,6 +21,8 @@ constexpr std::uint64_t kSweepsPerFileListing = 10;
 // An analysis that moves starts again, so a stopping node gives it most of its 60 s.
 constexpr Duration kMaxAnalysisWait = std::chrono::seconds(45);
 constexpr Duration kAnalysisHandoverInterval = std::chrono::seconds(1);
+// From the end of a search, a stopping node waits this long for the commit of its outcome.
+constexpr Duration kOutcomeCommitTimeout = std::chrono::seconds(3);
 
 class NodeMemberService : public MemberService {
  public:
@@ -94,7 +96,10 @@ class NodeSearchService : public SearchService {
           create_failure(wire::FAILURE_CAUSE_LINK, node_.get_resources().node_id, *lost_id,
                          node_.has_just_disconnected(*lost_id) ? kRefusalReason : ""));
     }
-    const auto erase_job = [this, job_id] { jobs_.erase(job_id); };
+    const auto erase_job = [this, job_id] {
+      if (jobs_.at(job_id).get_driver()->has_used_share()) add_commit_deadline(job_id);
+      jobs_.erase(job_id);
+    };
     jobs_.try_emplace(job_id, node_, host_, exclusions_, analysis_load_, std::move(request),
                       erase_job);
     jobs_.at(job_id).start_job();
@@ -112,7 +117,8 @@ class NodeSearchService : public SearchService {
             [this](const std::string& job_id) {
               return handle_leave(job_id, node_.get_resources().node_id);
             },
-        .has_pending_analysis = [this] { return has_pending_analysis(); }};
+        .has_pending_analysis = [this] { return has_pending_analysis(); },
+        .has_uncommitted_outcome = [this] { return has_uncommitted_outcome(); }};
     planned_stop_ =
         std::make_unique<PlannedStop>(node_, std::move(driven_jobs), std::move(completion));
   }
@@ -179,13 +185,28 @@ class NodeSearchService : public SearchService {
     return !awaited_job_ids_.empty() && node_count > 1 && 2 * live_count > node_count;
   }
 
+  void add_commit_deadline(const std::string& job_id) {
+    const TimePoint now = node_.get_environment().clock->get_time();
+    std::erase_if(commit_deadlines_, [now](const auto& entry) { return entry.second <= now; });
+    commit_deadlines_[job_id] = now + kOutcomeCommitTimeout;
+  }
+
+  // The driver has removed its log of such a job, so a successor would have to recover.
+  bool has_uncommitted_outcome() {
+    const TimePoint now = node_.get_environment().clock->get_time();
+    return std::ranges::any_of(commit_deadlines_, [&](const auto& entry) {
+      return now < entry.second && host_.has_uncommitted_outcome(entry.first);
+    });
+  }
+
   SearchHost& host_;
   NodeMemberService members_;
   SearchNode& node_ = members_.get_node();
   ExclusionList exclusions_;
   AnalysisLoad analysis_load_{[this] { return node_.get_resources().steppers->has_steppers(); }};
   std::map<std::string, RunningJob> jobs_;
-  std::set<std::string> awaited_job_ids_;  // By a node that stops.
+  std::set<std::string> awaited_job_ids_;              // By a node that stops.
+  std::map<std::string, TimePoint> commit_deadlines_;  // By recently ended large job.
   std::unique_ptr<PlannedStop> planned_stop_;
   std::unique_ptr<Timer> analysis_handover_timer_;
 };

@@ -124,6 +124,9 @@ class SearchHost : public MemberHost {
   virtual bool is_node_ready(NodeId node_id) = 0;
   // Returns true if this node drives the job, and has stopped its search to wait for a larger node.
   virtual bool is_job_oversized(const std::string& job_id) = 0;
+  // For a job whose search has ended on this node. Returns true until the outcome is committed or
+  // discarded.
+  virtual bool has_uncommitted_outcome(const std::string& job_id) = 0;
   // Replaces the job's earlier request. `on_share` receives each new share, until release_share or
   // the end of the search.
   virtual void request_share(const std::string& job_id, ShareDemand demand,

@@ -229,13 +229,43 @@ TEST(PlannedStopTest, NodeThatHasJustAcceptedAnInvitationCausesNoRecovery) {
   expect_no_repeated_work(job, 0);
 }
 
-void run_until_analysis(LargeJob& job) {
-  job.submit_job(0, {.analyze = true});
+void run_until_last_depth(LargeJob& job, const JobOptions& options) {
+  job.submit_job(0, options);
   // The search ends with this empty depth, before a handover could.
   const std::size_t last_depth = get_large_job_puzzle().result.depth_histogram.size();
   Simulator& simulator = job.cluster.simulator;
   ASSERT_TRUE(simulator.run_until(
       [&] { return simulator.get_environment(0).search_metrics.depth == last_depth; }, 1h));
+}
+
+void run_until_analysis(LargeJob& job) { run_until_last_depth(job, {.analyze = true}); }
+
+TEST(PlannedStopTest, DriverStoresTheOutcomeOfASearchThatEndsDuringItsStop) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  run_until_last_depth(job, {});
+  EXPECT_LT(terminate_nodes(job, {0}) / 1ms, 2000);
+  expect_no_repeated_work(job, 1);
+}
+
+void run_until_search_end(RunningJob& job) {
+  ASSERT_TRUE(job.simulator.run_until(
+      [&] { return job.cluster.get_service(0).get_metrics().searches_completed > 0; }, 1h));
+}
+
+TEST(PlannedStopTest, DriverStoresTheOutcomeOfASearchThatHasJustEnded) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  run_until_search_end(job);
+  EXPECT_LT(terminate_nodes(job, {0}) / 1ms, 1000);
+  expect_no_repeated_work(job, 1);
+}
+
+TEST(PlannedStopTest, OutcomeThatCannotBeStoredDelaysTheStopByAtMostThreeSeconds) {
+  RunningJob job(create_long_job_scenario(3, 1));
+  run_until_search_end(job);
+  for (const NodeId node_id : {1, 2}) job.simulator.crash_node(node_id);
+  EXPECT_LT(terminate_nodes(job, {0}) / 1ms, 3200);
+  for (const NodeId node_id : {0, 1, 2}) job.simulator.start_node(node_id);
+  job.verify_result(1);
 }
 
 TEST(PlannedStopTest, DriverFinishesTheAnalysisOfADistributedSearch) {

@@ -410,6 +410,12 @@ bool Scheduler::is_job_oversized(const std::string& job_id) {
   return id && jobs_.contains(*id) && oversized_jobs_.contains_job(jobs_.at(*id).rank);
 }
 
+bool Scheduler::has_uncommitted_outcome(const std::string& job_id) {
+  const std::optional<JobId> id = parse_job_id(job_id);
+  if (!id || running_ids_.contains(*id)) return false;
+  return jobs_.contains(*id) || uncommitted_ids_.contains(*id);
+}
+
 void Scheduler::report_solution(const std::string& job_id, std::vector<Move> solution) {
   const std::optional<JobId> id = parse_job_id(job_id);
   if (!id || !running_ids_.contains(*id) || jobs_.at(*id).solution) return;

@@ -52,6 +52,7 @@ class Scheduler final : public SearchHost {
                       bool is_planned) override;
   bool is_job_ended(const std::string& job_id) override;
   bool is_job_oversized(const std::string& job_id) override;
+  bool has_uncommitted_outcome(const std::string& job_id) override;
   void report_solution(const std::string& job_id, std::vector<Move> solution) override;
   void complete_search(const std::string& job_id, SearchOutcome outcome) override;
   void fail_search(const std::string& job_id, std::string error,

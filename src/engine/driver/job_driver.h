@@ -40,6 +40,10 @@ class JobDriver : public AttemptObserver, public std::enable_shared_from_this<Jo
   [[nodiscard]] SearchProgress get_progress() const;
   // Returns true if the search has failed because its forced representation needs more memory.
   [[nodiscard]] bool is_unrepresentable() const { return is_unrepresentable_; }
+  // Returns true if the search has run on a share of machines, or has other members.
+  [[nodiscard]] bool has_used_share() const {
+    return state_.members_size() > 1 || state_.share_size() > 0;
+  }
   // A task that is recorded there counts as search time.
   [[nodiscard]] std::shared_ptr<ThreadWaitTime> get_task_time() const {
     return search_time_.get_task_time();

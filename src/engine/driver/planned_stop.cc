@@ -55,11 +55,13 @@ void PlannedStop::schedule_poll(Duration delay) {
         has_analysis || std::ranges::any_of(initial_job_ids_, [&](const auto& job_id) {
           return driverless_poll_counts_.contains(job_id);
         });
-    if (!is_released_ || has_analysis || !driverless_poll_counts_.empty())
+    const bool must_stay =
+        has_analysis || (driven_jobs_ && driven_jobs_->has_uncommitted_outcome());
+    if (!is_released_ || must_stay || !driverless_poll_counts_.empty())
       add_released_jobs(driver_ids);
-    is_released_ = !has_analysis;
+    is_released_ = !must_stay;
     if (driverless_poll_counts_.empty())
-      return has_analysis ? schedule_poll(kLeavePollInterval) : completion_();
+      return must_stay ? schedule_poll(kLeavePollInterval) : completion_();
     for (const auto& [job_id, count] : driverless_poll_counts_)
       poll_driver(job_id, driver_ids.at(job_id));
   });

@@ -21,10 +21,11 @@ class PlannedStop {
     // Returns whether the node must stay until it has handed the job over.
     std::function<bool(const std::string& job_id)> request_handover;
     std::function<bool()> has_pending_analysis;
+    std::function<bool()> has_uncommitted_outcome;
   };
 
-  // Runs `completion` once, when no driver needs this node any more or answers, and no analysis is
-  // pending.
+  // Runs `completion` once, when no driver needs this node any more or answers, and no analysis or
+  // outcome is pending.
   PlannedStop(SearchNode& node, std::optional<DrivenJobs> driven_jobs,
               std::function<void()> completion);
 
@@ -47,7 +48,7 @@ class PlannedStop {
   std::map<std::string, int> driverless_poll_counts_;
   // The (job ID, driver ID) pairs that have not replied, or have exceeded kMaxDriverlessPollCount.
   std::set<std::pair<std::string, NodeId>> lost_drivers_;
-  // True if every driver of the latest poll has released this node, and no analysis was pending.
+  // True if every driver of the latest poll has released this node, and nothing was pending.
   bool is_released_ = false;
   std::size_t running_poll_count_ = 0;
   std::unique_ptr<Timer> timer_;
