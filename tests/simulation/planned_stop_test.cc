@@ -229,6 +229,22 @@ TEST(PlannedStopTest, NodeThatHasJustAcceptedAnInvitationCausesNoRecovery) {
   expect_no_repeated_work(job, 0);
 }
 
+// The replay of a handover is then the last exchange of the leaving node.
+TEST(PlannedStopTest, HandoverInNarrowDepthsCausesNoRecovery) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Scenario scenario = create_large_job_scenario(5, seed);
+    scenario.options.work_duration = {10ms, 20ms, 0, 20ms};
+    scenario.tuning.acknowledgement_interval = 100ms;  // Longer than the polls of a stop are apart.
+    scenario.tuning.positions_per_thread = 100;
+    RunningJob job(scenario, 5);
+    job.wait_for_job(0, [](const Job& reply) { return reply.progress.value().node_count > 1; });
+    job.wait_for_job(0, [](const Job& reply) { return reply.progress.value().node_count == 1; });
+    terminate_nodes(job, {0});
+    expect_no_repeated_work(job, 1);
+  }
+}
+
 void run_until_last_depth(LargeJob& job, const JobOptions& options) {
   job.submit_job(0, options);
   // The search ends with this empty depth, before a handover could.

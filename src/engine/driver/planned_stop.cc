@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kLeavePollInterval = std::chrono::milliseconds(50);
 // The time that a new driver has to invite this node.
 constexpr int kMaxDriverlessPollCount = 60;
+// The polls that a released node adds for its last frames and acknowledgements.
+constexpr int kMaxExchangePollCount = 10;
 
 }  // namespace
 
@@ -44,6 +46,13 @@ void PlannedStop::add_released_jobs(const std::map<std::string, NodeId>& driver_
   }
 }
 
+// In a narrow depth, a driver releases this node before the other members have its last frames and
+// acknowledgements. They would report its exit as a failure.
+bool PlannedStop::extend_for_exchange() {
+  return driverless_poll_counts_.empty() && node_.has_unfinished_exchange() &&
+         exchange_poll_count_++ < kMaxExchangePollCount;
+}
+
 void PlannedStop::schedule_poll(Duration delay) {
   timer_ = node_.get_environment().clock->start_timer(delay, [this] {
     const std::map<std::string, NodeId> driver_ids = node_.list_drivers();
@@ -55,8 +64,9 @@ void PlannedStop::schedule_poll(Duration delay) {
         has_analysis || std::ranges::any_of(initial_job_ids_, [&](const auto& job_id) {
           return driverless_poll_counts_.contains(job_id);
         });
-    const bool must_stay =
-        has_analysis || (driven_jobs_ && driven_jobs_->has_uncommitted_outcome());
+    const bool must_stay = has_analysis ||
+                           (driven_jobs_ && driven_jobs_->has_uncommitted_outcome()) ||
+                           extend_for_exchange();
     if (!is_released_ || must_stay || !driverless_poll_counts_.empty())
       add_released_jobs(driver_ids);
     is_released_ = !must_stay;

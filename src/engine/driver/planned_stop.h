@@ -36,6 +36,7 @@ class PlannedStop {
  private:
   void add_late_jobs(const std::map<std::string, NodeId>& driver_ids);
   void add_released_jobs(const std::map<std::string, NodeId>& driver_ids);
+  bool extend_for_exchange();
   void schedule_poll(Duration delay);
   void poll_driver(const std::string& job_id, NodeId driver_id);
 
@@ -51,6 +52,7 @@ class PlannedStop {
   // True if every driver of the latest poll has released this node, and nothing was pending.
   bool is_released_ = false;
   std::size_t running_poll_count_ = 0;
+  int exchange_poll_count_ = 0;
   std::unique_ptr<Timer> timer_;
 };
 

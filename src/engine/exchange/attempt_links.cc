@@ -192,6 +192,12 @@ bool AttemptLinks::has_undelivered_frames() const {
       links_, [](const auto& entry) { return entry.second.has_undelivered_frames(); });
 }
 
+bool AttemptLinks::owes_acknowledgement() const {
+  return std::ranges::any_of(links_, [](const auto& entry) {
+    return entry.second.acknowledged_count < entry.second.direct_frame_count;
+  });
+}
+
 void AttemptLinks::set_awaited(NodeId peer, bool owes_frame) {
   Link& link = get_link(peer);
   link.owes_frame = owes_frame;

@@ -82,6 +82,12 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
   // finished a task or received a round's frame within stall_timeout.
   [[nodiscard]] bool is_active() const;
 
+  // Returns true if this member runs no ordinary round, but its peers can still await a frame or an
+  // acknowledgement from it.
+  [[nodiscard]] bool has_unfinished_exchange() const {
+    return !table_ && (replay_ || links_.has_undelivered_frames() || links_.owes_acknowledgement());
+  }
+
   // Returns true if this member may yet add log entries of `step`.
   [[nodiscard]] bool is_before_step_end(std::uint64_t step) const {
     return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;

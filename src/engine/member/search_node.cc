@@ -1,5 +1,6 @@
 #include "engine/member/search_node.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"
@@ -164,6 +165,11 @@ bool SearchNode::has_just_disconnected(NodeId peer) const {
 bool SearchNode::is_member_active(std::uint64_t attempt_id) const {
   const auto member = members_.find(attempt_id);
   return member != members_.end() && member->second->is_active();
+}
+
+bool SearchNode::has_unfinished_exchange() const {
+  return std::ranges::any_of(
+      members_, [](const auto& entry) { return entry.second->has_unfinished_exchange(); });
 }
 
 void SearchNode::end_attempt(std::uint64_t attempt_id) {
