@@ -177,6 +177,22 @@ TEST(PlannedStopTest, RollingRestartKeepsTheWorkOfAPausedJob) {
   expect_no_repeated_work(job, 0);
 }
 
+TEST(PlannedStopTest, JobThatWaitsForItsFirstShareStartsAgain) {
+  LargeJob job(create_long_job_scenario(3, 1), get_large_job_puzzle());
+  for (NodeId index = 0; index < 6; ++index)
+    job.submit_job(1 + (index % 2), {.max_positions = 100'000 + index}, JobPriority::kHigh);
+  job.cluster.simulator.run_for(5s);
+  job.submit_job(0, {}, JobPriority::kLow);
+  job.wait_for_job(
+      0, [](const Job& reply) { return reply.waiting_reason.starts_with("other large jobs"); });
+  terminate_nodes(job, {0});
+  const SearchOutcome outcome = job.wait_for_end(1).outcome.value();
+  EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
+  // Expected failure: the driver does not hand the job over.
+  const std::uint64_t recovery_count = outcome.statistics.recoveries;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recovery_count, 0), "recovery_count");
+}
+
 TEST(PlannedStopTest, SuccessorWithoutAFreeSlotResumesTheSearch) {
   // The other jobs exhaust the search memory of nodes 1 and 2.
   Scenario scenario = create_long_job_scenario(3, 1);
