@@ -42,6 +42,7 @@ add_known_bug(evicted_handshakes timing "clients got a reply" evicted_handshakes
 add_known_bug(unlinked_database deterministic "status=404" unlinked_database.py)
 add_known_bug(long_solution_reply timing "insufficient_memory" long_solution_reply.py)
 add_known_bug(early_restart timing "starting at depth 0" early_restart.py)
+add_known_bug(single_node_stop timing "starting at depth 0" single_node_stop.py)
 add_known_bug(reload_during_exec timing "exit_status=-1" reload_during_exec.py)
 add_known_bug(linked_store_directory deterministic "has_directory=False" linked_store_directory.py)
 add_known_bug(obsolete_link_log timing "is_healthy=False" obsolete_link_log.py)
