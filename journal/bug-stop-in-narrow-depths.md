@@ -2,7 +2,7 @@
 
 **Found by** a model that tested rolling restarts on 5 and 34 nodes.
 
-**Symptom.** Some milliseconds after a handover's replay, the driver logged `attempt ended ... the connection failed` for the node that it had just released,
+**Symptom.** Twice in several hundred jobs, some milliseconds after a handover's replay, the driver logged `attempt ended ... the connection failed` for the node that it had just released,
 and the job counted a recovery (P51). All results were exact.
 
 **Cause.** A driver releases the leaving nodes once the round after the replay has ended. In a narrow depth it runs that round alone, and faster than the
@@ -12,6 +12,6 @@ and the job counted a recovery (P51). All results were exact.
 
 **Cost.** Such a stop takes 50 to 500 ms longer.
 
-**Limit.** By the code, the process can still exit between queuing its last acknowledgement and writing it to the socket.
+**Limit.** The cause comes from the simulator: later runs on real processes did not show the symptom, with or without the fix. By the code, the process can still exit between queuing its last acknowledgement and writing it to the socket.
 
 **Test.** `PlannedStopTest.HandoverInNarrowDepthsCausesNoRecovery` delays acknowledgements by 100 ms. Without the fix, 8 of its 10 seeds aborted an attempt.
