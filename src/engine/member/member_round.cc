@@ -174,7 +174,8 @@ void AttemptMember::receive_parcel(const ParcelTrailer& trailer, std::string_vie
     return;
   }
   const std::size_t size = content.size();
-  const std::shared_ptr<StoredRun> stored = node_.run_store->add_run(parse_run(content));
+  const std::shared_ptr<StoredRun> stored =
+      node_.run_store->add_run(parse_run(content), context_->run_bytes);
   if (trailer.tag >= kFirstCopyTag) {
     round_->log->get_received_copy(trailer.tag).content.runs[trailer.role].push_back(stored);
   } else {

@@ -63,6 +63,7 @@ struct AttemptContext {
   std::shared_ptr<PreparedPuzzle> prepared;
   const Puzzle& puzzle;
   std::shared_ptr<const PositionSpace> space;
+  std::shared_ptr<AttemptByteCounter> run_bytes = std::make_shared<AttemptByteCounter>(0);
   mutable TaskStopper stopper{node.shutdown_token};
 };
 

@@ -22,6 +22,10 @@ constexpr std::size_t kPageSize = 4096;
 // A spill file's space is freed with its last run, so a file holds runs of about the same age.
 constexpr std::uint64_t kMaxSpillFileSize = std::uint64_t{32} << 20;
 
+// An attempt is small while its runs have at most this size, and this share of Limits::spill_bytes.
+constexpr std::uint64_t kMaxSmallAttemptBytes = std::uint64_t{4} << 20;
+constexpr std::uint64_t kSmallAttemptDivisor = 16;
+
 constexpr std::size_t kChunksPerSparseEntry = 64;
 
 std::vector<Chunk> create_sparse_index(const std::vector<Chunk>& chunks) {
@@ -111,14 +115,19 @@ struct StoredRun::SpillLocation {
   }
 };
 
-StoredRun::StoredRun(Run run, std::shared_ptr<RunLedger> ledger)
+StoredRun::StoredRun(Run run, std::shared_ptr<RunLedger> ledger,
+                     std::shared_ptr<AttemptByteCounter> attempt_bytes)
     : digest_(run.digest),
       byte_count_(run.get_byte_count()),
       bounds_{run.chunks.front().first_prefix, run.chunks.back().last_prefix},
       ledger_(std::move(ledger)),
-      run_(std::make_shared<const Run>(std::move(run))) {}
+      attempt_bytes_(std::move(attempt_bytes)),
+      run_(std::make_shared<const Run>(std::move(run))) {
+  if (attempt_bytes_) *attempt_bytes_ += byte_count_;
+}
 
 StoredRun::~StoredRun() {
+  if (attempt_bytes_) *attempt_bytes_ -= byte_count_;
   const std::uint64_t byte_count =
       get_resident_size(*run_) + (spill_ ? spill_->get_resident_size() : 0);
   const std::scoped_lock lock(ledger_->mutex);
@@ -185,14 +194,15 @@ RunStore::RunStore(FileSystem& file_system, MemoryAccountant accountant, Limits 
   evictor_ = accountant_.add_evictor([this](std::uint64_t byte_count) { evict_runs(byte_count); });
 }
 
-std::shared_ptr<StoredRun> RunStore::add_run(Run run) {
+std::shared_ptr<StoredRun> RunStore::add_run(Run run,
+                                             std::shared_ptr<AttemptByteCounter> attempt_bytes) {
   const std::uint64_t byte_count = get_resident_size(run);
   if (ledger_->used_bytes + byte_count > limits_.max_bytes) {
     throw StorageError(fmt::format(
         "the unspilled positions need more than the {} MiB that --memory leaves for them",
         limits_.max_bytes >> 20));
   }
-  auto stored = std::make_shared<StoredRun>(std::move(run), ledger_);
+  auto stored = std::make_shared<StoredRun>(std::move(run), ledger_, std::move(attempt_bytes));
   const std::scoped_lock lock(ledger_->mutex);
   ledger_->replace_bytes(0, byte_count);
   stored->resident_entry_ = ledger_->resident_runs.emplace(ledger_->resident_runs.begin(), stored);
@@ -212,8 +222,20 @@ bool RunStore::is_mostly_free() const {
 
 std::uint64_t RunStore::get_verified_read_count() const { return ledger_->verified_read_count; }
 
+// Other attempts have filled the memory, so a failed spill must end one of those.
+bool RunStore::is_exempt_from_spill(const StoredRun& run) const {
+  return run.attempt_bytes_ &&
+         *run.attempt_bytes_ <=
+             std::min(kMaxSmallAttemptBytes, limits_.spill_bytes / kSmallAttemptDivisor) &&
+         accountant_.get_available_bytes(MemoryClass::kTransient) > 0;
+}
+
 std::uint64_t RunStore::spill_if_over_limit(StoredRun& run) {
   if (!is_over_limit()) return 0;
+  if (is_exempt_from_spill(run)) {
+    accountant_.restore_headroom();
+    return 0;
+  }
   if (ledger_->index_bytes + accountant_.get_headroom_bytes() > limits_.max_bytes) {
     throw StorageError(
         fmt::format("the sparse index of the spilled positions needs more than the {} MiB that "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <list>
 #include <memory>
@@ -19,6 +20,9 @@ namespace neroli {
 class RunStore;
 struct RunLedger;
 
+// The size of the existing runs of one attempt on one node, spilled or not.
+using AttemptByteCounter = std::atomic<std::uint64_t>;
+
 // A run whose payload, and at need also its index, is in memory or in a spill file. Thread-safe.
 class StoredRun {
  public:
@@ -29,7 +33,8 @@ class StoredRun {
     std::shared_ptr<std::string> payload;  // If the run is spilled.
   };
 
-  StoredRun(Run run, std::shared_ptr<RunLedger> ledger);
+  StoredRun(Run run, std::shared_ptr<RunLedger> ledger,
+            std::shared_ptr<AttemptByteCounter> attempt_bytes);
   StoredRun(const StoredRun&) = delete;
   StoredRun& operator=(const StoredRun&) = delete;
   ~StoredRun();
@@ -55,6 +60,7 @@ class StoredRun {
   std::size_t byte_count_;
   PrefixInterval bounds_;
   std::shared_ptr<RunLedger> ledger_;
+  std::shared_ptr<AttemptByteCounter> attempt_bytes_;  // Can be null.
   // Set while no thread spills or has spilled the run. The ledger's mutex guards it.
   std::optional<std::list<std::weak_ptr<StoredRun>>::iterator> resident_entry_;
   mutable std::mutex mutex_;
@@ -76,8 +82,9 @@ class RunStore {
 
   RunStore(FileSystem& file_system, MemoryAccountant accountant, Limits limits);
 
-  // Throws StorageError.
-  std::shared_ptr<StoredRun> add_run(Run run);
+  // The run counts in `attempt_bytes` until its destruction. Throws StorageError.
+  std::shared_ptr<StoredRun> add_run(Run run,
+                                     std::shared_ptr<AttemptByteCounter> attempt_bytes = nullptr);
   [[nodiscard]] bool is_over_limit() const;
   // Returns true if no run is spilled, and the runs could grow to twice their size.
   [[nodiscard]] bool is_mostly_free() const;
@@ -85,10 +92,12 @@ class RunStore {
   [[nodiscard]] std::uint64_t get_verified_read_count() const;
 
   // Moves the payload of `run` to disk if the store is over its limit. Returns the bytes written.
+  // The run of a small attempt stays in memory while the accountant has headroom.
   // Blocks, and throws StorageError, also if the indices of the spilled runs fill the memory.
   std::uint64_t spill_if_over_limit(StoredRun& run);
 
  private:
+  [[nodiscard]] bool is_exempt_from_spill(const StoredRun& run) const;
   // Returns 0 if another thread spills or has spilled `run`.
   std::uint64_t spill_run(StoredRun& run);
   std::uint64_t write_run(StoredRun& run);

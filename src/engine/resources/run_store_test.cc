@@ -132,6 +132,29 @@ TEST_F(RunStoreTest, FailedSpillLeavesRunInMemory) {
   EXPECT_EQ(decode_keys(run->load_slice({}).slice), keys);
 }
 
+TEST_F(RunStoreTest, FullDiskFailsOnlyTheLargeAttempt) {
+  const MemoryAccountant accountant(1'000'000, 200'000);
+  RunStore shared_store(*test_store.file_system, accountant, {.spill_bytes = 1'000'000});
+  test_store.disk.set_capacity(0);
+  const auto large_bytes = std::make_shared<AttemptByteCounter>(0);
+  RunList large_runs;
+  while (!shared_store.is_over_limit())
+    large_runs.push_back(shared_store.add_run(*run->load_run(), large_bytes));
+  const auto small_bytes = std::make_shared<AttemptByteCounter>(0);
+  const auto store_keys = [&](const std::shared_ptr<AttemptByteCounter>& attempt_bytes) {
+    return shared_store.spill_if_over_limit(
+        *shared_store.add_run(encode_run(create_keys(5, 1000, 1000), 1), attempt_bytes));
+  };
+
+  EXPECT_THROW(store_keys(large_bytes), DiskFullError);
+  // The released runs add up to more than the limit of a small attempt.
+  for (int depth = 0; depth < 100; ++depth) ASSERT_EQ(store_keys(small_bytes), 0);
+
+  // No attempt may exceed the accountant's capacity.
+  const MemoryReservation headroom = accountant.charge_bytes(200'000);
+  EXPECT_THROW(store_keys(small_bytes), DiskFullError);
+}
+
 TEST_F(RunStoreTest, DetectsDamagedSpillFile) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     run = nullptr;

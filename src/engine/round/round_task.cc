@@ -17,7 +17,7 @@ namespace {
 
 std::shared_ptr<StoredRun> store_run(Run run, const RoundInput& input, TaskResult& result) {
   RunStore& run_store = *input.context->node.run_store;
-  std::shared_ptr<StoredRun> stored = run_store.add_run(std::move(run));
+  std::shared_ptr<StoredRun> stored = run_store.add_run(std::move(run), input.context->run_bytes);
   add_sum(*result.summary.mutable_counters(), kSpilledByteCounter,
           run_store.spill_if_over_limit(*stored));
   return stored;
