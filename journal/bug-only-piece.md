@@ -9,3 +9,6 @@
 **Fix.** The analysis decides that case without a search, at no cost.
 
 **Test.** `PuzzleAnalyzerTest.TestsTheRemovalOfTheOnlyPiece`.
+
+Another model later saw this as a difference between stored results of 0.4.0 and new searches. Of 1,400 random puzzles, 12 differed,
+all of this kind, and an independent check agreed with the new result on each.
