@@ -22,8 +22,14 @@ solved, and that `# 2024,01/02/24` was an error. Outside ordinary rows, such val
 and inside stray quotes. Such a value is now a possible board, and each of these cases an error, if it has each digit from 0 to 5 and
 the table has another board of only digits. Other tables and other dates are read as before.
 
-**Limit.** Among tile puzzles, a title, comment or note with a date such as `14/03/25` in the board's position is refused. In a table
-without another tile puzzle, the value is a date, as documented.
+**Third fix.** A model that tested the second found that dated comments broke packs of 3×3 boards, that `--format csv` made a puzzle of one, and that
+`11/02/03` was still skipped. A date is now a possible board only if the table has another board of three rows of two digits. It must have each digit
+from 0 to 5 or, if such a board has other pieces, connected pieces. With `--format csv`, and in a comment above the header, it is a date.
+
+**Failed attempt.** Taking every date with connected pieces for a possible board also refused dates such as `14/09/25` among puzzles of five tiles.
+
+**Limit.** Among boards of that size, a title, comment or note with a date such as `14/03/25` in the board's position needs `--format csv`. In any other table,
+the value is a date, as documented.
 
 **Tests.** `RejectsQuotesAroundTheOnlyPaddedRows`, `NamesALineOfANoteThatCanBeARow`, `FindsBoardsThatResembleDates`, `SkipsNoDateAmongTilePuzzles`,
-`ReadsDatesInAMultilineNote` and `IgnoresDatesAndNumberListsInTitlesAndComments` in `ambiguous_input_test.cc`.
+`IgnoresADateAmongBoardsOfAnotherSize`, `SkipsNoDateWithLargerPieces`, `ReadsDatesInAMultilineNote` and `IgnoresDatesAndNumberListsInTitlesAndComments` in `ambiguous_input_test.cc`.

@@ -922,13 +922,33 @@ TEST(AmbiguousCsvTest, SkipsNoDateAmongTilePuzzles) {
       ElementsAre(HasSubstr("line 2: a quote merges")));
   const std::string table = "name,board\n# 1,12/03/45\nb,12/34/05\nc,12/04/35\n";
   EXPECT_THAT(summarize_entries(table), ElementsAre(HasSubstr("a comment with a date"), "b", "c"));
-  EXPECT_THAT(summarize_entries(table, {.format = PuzzleFormat::kCarCsv}),
-              ElementsAre("# 1", "b", "c"));
+  EXPECT_THAT(summarize_entries(table, {.format = PuzzleFormat::kCarCsv}), ElementsAre("b", "c"));
   EXPECT_THAT(summarize_entries("a,12/03/45\nname,board\nb,12/34/05\nc,12/04/35\n"),
               ElementsAre(HasSubstr("above the header"), "b", "c"));
   EXPECT_THAT(summarize_entries("14/03/25\nPack,01/02/24\nname,board,date\n# on,01/02/24,14/03/25\n"
                                 "b,12/34/05,14/03/25\n"),
               ElementsAre("b"));
+}
+
+TEST(AmbiguousCsvTest, IgnoresADateAmongBoardsOfAnotherSize) {
+  const std::string rows = "# exported,15/03/24\nPack,15/03/24\nname,board\n# updated,15/03/24\nb,";
+  for (const char* board : {"123/456/708", "1 2 3/4 5 6/7 0 8"})
+    EXPECT_THAT(summarize_entries(rows + board), ElementsAre("b")) << board;
+  for (const char* board : {"123/456/708", "12/34/05"}) {
+    EXPECT_THAT(summarize_entries(rows + board, {.format = PuzzleFormat::kCarCsv}),
+                ElementsAre("b"));
+  }
+  EXPECT_THAT(summarize_entries("# exported,15/03/24\nname,board\nb,12/34/05"), ElementsAre("b"));
+}
+
+TEST(AmbiguousCsvTest, SkipsNoDateWithLargerPieces) {
+  EXPECT_THAT(summarize_entries("Pack,11/02/03\nname,board\nb,12/34/50"), ElementsAre("b"));
+  EXPECT_THAT(summarize_entries("11/02/03,a\nboard,name\n11/20/30,b"),
+              ElementsAre(HasSubstr("above the header"), "b"));
+  EXPECT_THAT(summarize_entries("name,board\n# 1,10/10/22\nb,11/20/30"),
+              ElementsAre(HasSubstr("a comment with a date"), "b"));
+  EXPECT_THAT(summarize_entries("name,board,note\na,12/34/50,\"open\nb,11/02/03,\nc,11/03/02,5\""),
+              ElementsAre(HasSubstr("a quote merges")));
 }
 
 TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {

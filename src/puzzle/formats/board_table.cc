@@ -115,24 +115,59 @@ bool is_probable_board(std::string_view text) {
   return can_be_board(text) && !is_date_or_word_list(text);
 }
 
-// True for a puzzle of the tiles 1 to 5 that is also a valid date, such as "12/03/45".
+// True for a board of digits that has the size of a date: three rows of two cells.
+bool has_date_size(std::string_view board) {
+  const std::vector<std::string_view> rows = split_fields(board, "/");
+  return rows.size() == 3 && board.find_first_not_of("0123456789/._- ") == std::string_view::npos &&
+         std::ranges::all_of(rows, [](std::string_view row) {
+           return split_row_cells(row, has_inner_whitespace(row)).size() == 2;
+         });
+}
+
+// True for a date that is also a board of connected pieces, such as "12/03/45" or "11/02/03".
 bool is_tile_date(std::string_view text) {
-  return std::ranges::is_permutation(text, kTilePuzzle) && is_date_or_word_list(text);
+  if (!is_date_or_word_list(text) || !has_date_size(text) || !can_be_board(text)) return false;
+  std::string rows(text);
+  std::ranges::replace(rows, '/', '\n');
+  CellGrid grid = parse_cell_grid("start", rows);
+  translate_empty_symbols(grid);
+  const auto pieces = collect_labeled_cells(grid, kDrawingSymbols);
+  return !pieces.empty() && std::ranges::all_of(pieces, [&](const auto& piece) {
+    return is_shape_connected(compute_shape(piece.second, grid.column_count));
+  });
 }
 
 bool is_probable_board_or_tile_date(std::string_view text) {
   return is_probable_board(text) || is_tile_date(text);
 }
 
-// True if a row of `table` that is certainly no comment has a board of only digits.
-bool has_tile_board(const CsvTable& table) {
+// Returns the boards that have the size of a date, in the rows that are certainly no comments.
+std::vector<std::string> list_date_sized_boards(const CsvTable& table) {
   const std::size_t column = table.get_column(kBoardColumn);
-  return std::ranges::any_of(table.get_records(), [column](const CsvRecord& record) {
-    if (column >= record.size()) return false;
+  std::vector<std::string> boards;
+  for (const CsvRecord& record : table.get_records()) {
+    if (column >= record.size()) continue;
     const std::string& board = record[column].text;
-    return board.find_first_not_of("0123456789/._- ") == std::string::npos && can_be_board(board) &&
-           has_joined_rows(board) && (!is_comment_line(record[0].text) || is_probable_board(board));
-  });
+    if (has_date_size(board) && can_be_board(board) &&
+        (!is_comment_line(record[0].text) || is_probable_board(board))) {
+      boards.push_back(board);
+    }
+  }
+  return boards;
+}
+
+bool is_date_of_five_tiles(std::string_view text) {
+  return std::ranges::is_permutation(text, kTilePuzzle) && is_date_or_word_list(text);
+}
+
+// Returns the predicate for a date that resembles the boards of `table`, or null if none does.
+KeyPredicate select_date_predicate(const CsvTable& table) {
+  const std::vector<std::string> boards = list_date_sized_boards(table);
+  if (boards.empty()) return nullptr;
+  const auto has_five_tiles = [](const std::string& board) {
+    return std::ranges::includes(std::set(board.begin(), board.end()), std::string_view("12345"));
+  };
+  return std::ranges::all_of(boards, has_five_tiles) ? is_date_of_five_tiles : is_tile_date;
 }
 
 // Returns the predicate for a board inside quotes. Among tile puzzles, a date can be one too.
@@ -142,8 +177,9 @@ KeyPredicate select_board_predicate(std::span<const TextLine> lines) {
   };
   const bool can_hide_tile_date =
       std::ranges::any_of(lines, has_tile_date) &&
-      has_tile_board(CsvTable(lines, kBoardColumn, is_probable_board,
-                              /*required_column_count=*/1, PuzzleFormat::kCarCsv));
+      !list_date_sized_boards(CsvTable(lines, kBoardColumn, is_probable_board,
+                                       /*required_column_count=*/1, PuzzleFormat::kCarCsv))
+           .empty();
   return can_hide_tile_date ? is_probable_board_or_tile_date : is_probable_board;
 }
 
@@ -208,7 +244,7 @@ bool BoardTable::is_leading_row(std::string_view line) const {
   const auto is_separator = [](char byte) { return byte == ',' || byte == ';' || byte == '\t'; };
   const auto is_board = [&](std::string_view part) {
     return is_probable_board(part) ||
-           (has_tile_board_ && is_tile_date(part) &&
+           (is_board_date_ != nullptr && !is_comment && is_board_date_(part) &&
             std::cmp_greater_equal(std::count_if(line.begin(), part.begin(), is_separator),
                                    board_column_));
   };
@@ -216,15 +252,15 @@ bool BoardTable::is_leading_row(std::string_view line) const {
 }
 
 bool BoardTable::can_be_dated_comment(const CsvRecord& record) const {
-  return has_tile_board_ && board_column_ < record.size() &&
-         is_tile_date(record[board_column_].text) && is_comment_record(record, board_column_);
+  return is_board_date_ != nullptr && board_column_ < record.size() &&
+         is_board_date_(record[board_column_].text) && is_comment_record(record, board_column_);
 }
 
 BoardTable::BoardTable(std::span<const TextLine> lines, PuzzleFormat format)
     : table_(lines, kBoardColumn, select_board_predicate(lines), /*required_column_count=*/1,
              format),
       board_column_(table_.get_column(kBoardColumn)),
-      has_tile_board_(has_tile_board(table_)),
+      is_board_date_(format == PuzzleFormat::kCarCsv ? nullptr : select_date_predicate(table_)),
       name_column_(table_.find_column({"name", "title", "card", "level", "id"})),
       moves_column_(table_.find_column({"moves", "optimalmoves"})),
       positions_column_(
@@ -268,10 +304,10 @@ std::vector<const CsvRecord*> BoardTable::list_records() const {
 
 ImportedPuzzle BoardTable::import_record(const CsvRecord& record, ReadOptions options,
                                          std::vector<TextLine>& start_rows) const {
-  if (options.format != PuzzleFormat::kCarCsv && can_be_dated_comment(record)) {
+  if (can_be_dated_comment(record)) {
     throw PuzzleError({.message =
-                           "the row can be a puzzle or a comment with a date; delete it if it "
-                           "is a comment, or pass --format csv",
+                           "the row can be a puzzle or a comment with a date; delete its \"# \" "
+                           "if it is a puzzle, or pass --format csv to ignore it",
                        .option = "format",
                        .candidates = {"csv"}});
   }

@@ -33,7 +33,7 @@ class BoardTable {
 
   CsvTable table_;
   std::size_t board_column_;
-  bool has_tile_board_;
+  KeyPredicate is_board_date_;  // Null if no date can be a board.
   std::optional<std::size_t> name_column_;
   std::optional<std::size_t> moves_column_;
   std::optional<std::size_t> positions_column_;
