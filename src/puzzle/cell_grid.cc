@@ -41,30 +41,7 @@ CellGrid parse_cell_grid(std::string key, std::string_view text) {
     if (rows[index].number == rows[index - 1].number + 1) continue;
     throw PuzzleError({key, static_cast<int>(index) + 1, 1, "a blank line is inside the grid"});
   }
-  CellGrid grid = parse_cell_grid(std::move(key), rows);
-  if (const std::optional<std::size_t> index = find_row_with_blank_cell(rows))
-    throw PuzzleError({grid.key, static_cast<int>(*index) + 1, 1, kBlankCellMessage});
-  return grid;
-}
-
-std::optional<std::size_t> find_row_with_blank_cell(std::span<const TextLine> rows) {
-  const auto has_inner_tab = [](const TextLine& row) {
-    return trim_whitespace(row.text).find('\t') != std::string_view::npos;
-  };
-  if (rows.empty() || !std::ranges::all_of(rows, has_inner_tab)) return std::nullopt;
-  const auto count_leading_tabs = [](const TextLine& row) {
-    return std::ranges::count(row.text.substr(0, measure_indentation(row)), '\t');
-  };
-  const auto common_tab_count = count_leading_tabs(std::ranges::min(rows, {}, count_leading_tabs));
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    if (count_leading_tabs(rows[index]) > common_tab_count) return index;
-    const std::vector<std::string_view> cells = split_fields(rows[index].text);
-    const auto has_blank_between = [](std::string_view left, std::string_view right) {
-      return std::count(left.end(), right.begin(), '\t') > 1;
-    };
-    if (std::ranges::adjacent_find(cells, has_blank_between) != cells.end()) return index;
-  }
-  return std::nullopt;
+  return parse_cell_grid(std::move(key), rows);
 }
 
 CellGrid parse_cell_grid(std::string key, std::span<const TextLine> rows) {

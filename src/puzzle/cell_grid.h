@@ -20,20 +20,11 @@ struct CellGrid {
 };
 
 // Splits `text` into cells: one per character, or one per token if a row has inner whitespace.
-// Throws PuzzleError for an empty, ragged or oversized grid, and for a blank cell.
+// Throws PuzzleError for an empty, ragged or oversized grid.
 CellGrid parse_cell_grid(std::string key, std::string_view text);
 
-// Like the above for the nonblank `rows`, whose line numbers need not be consecutive. Leaves
-// find_row_with_blank_cell to the caller, because `rows` can be parts of lines.
+// Like the above for the nonblank `rows`, whose line numbers need not be consecutive.
 CellGrid parse_cell_grid(std::string key, std::span<const TextLine> rows);
-
-// If tabs separate the cells of the nonblank `rows`, returns the index of the first one that has
-// several tabs between two cells, or more leading tabs than another. Tokens omit such blank cells.
-std::optional<std::size_t> find_row_with_blank_cell(std::span<const TextLine> rows);
-
-inline constexpr const char* kBlankCellMessage =
-    "an extra tab can be a blank cell or alignment; write an empty cell as \".\", or delete the "
-    "tab";
 
 bool has_inner_whitespace(std::string_view row);
 

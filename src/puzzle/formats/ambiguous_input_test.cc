@@ -901,8 +901,7 @@ TEST(AmbiguousGridTest, RejectsBlankCellsBetweenTabs) {
                                   {"A\tA\t.\t\r\n\tB\t.\tC\r\n", 2},
                                   {"Level\nA\t \tB\nC\t \t.", 2},
                                   {"B\tB\t.\n\tX\tX\t.\t>\n.\t.\t.", 2},
-                                  {"|\tB\tB\t.\t\t|\n|\tX\tX\t.\t\t>\n|\t.\t.\t.\t\t|", 1},
-                                  {"start = \"\"\"\nA\tA\t.\t\n\tB\t.\tC\"\"\"", 3}}) {
+                                  {"|\tB\tB\t.\t\t|\n|\tX\tX\t.\t\t>\n|\t.\t.\t.\t\t|", 1}}) {
     const Diagnostic error = parse_diagnostic(text);
     EXPECT_THAT(error.message, HasSubstr("can be a blank cell")) << text;
     EXPECT_EQ(error.position.value_or(TextPosition{.line = 0}).line, line_number) << text;
@@ -949,6 +948,28 @@ TEST(AmbiguousCsvTest, SkipsNoDateWithLargerPieces) {
               ElementsAre(HasSubstr("a comment with a date"), "b"));
   EXPECT_THAT(summarize_entries("name,board,note\na,12/34/50,\"open\nb,11/02/03,\nc,11/03/02,5\""),
               ElementsAre(HasSubstr("a quote merges")));
+}
+
+TEST(AmbiguousGridTest, ReadsAGridThatIsAlignedWithTabs) {
+  const Puzzle expected = parse_puzzle("AA.\nB..");
+  for (const char* text : {"start = \"\"\"A\tA\t.\n\t\tB\t.\t.\"\"\"", "A\t\tA\t\t.\nB\t\t.\t\t.",
+                           R"({"start": ["A\tA\t\t.", "B\t\t.\t."]})"}) {
+    EXPECT_EQ(parse_puzzle(text), expected) << text;
+  }
+  EXPECT_EQ(parse_puzzle("a\t\tb\t\t.\nlonglabel\t.\t\t.").column_count, 3);
+  const std::string ambiguous_text = "A\tA\t\t.\nB\t\t.\t.";
+  EXPECT_THAT(parse_error(ambiguous_text), HasSubstr("--format grid"));
+  EXPECT_EQ(parse_puzzle(ambiguous_text, {.format = PuzzleFormat::kGrid}), expected);
+}
+
+TEST(AmbiguousGridTest, RejectsABlankRowOrLastColumnOfTabs) {
+  for (const char* text : {"B\tB\t.\t.\nX\tX\t.\tC\t>\n.\t.\t.\tC\r\n\t\t\t\r\n.\tD\tD\t.",
+                           "B\tB\t.\t\nX\tX\tC\t\t>\n.\t.\tC\t\n.\t.\t.\t"}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("can be a blank cell")) << text;
+    EXPECT_EQ(parse_puzzle(text, {.format = PuzzleFormat::kGrid}).row_count, 4) << text;
+  }
+  for (const char* text : {"B\tB\tC\n\t\t\nX\tX\tC\t>\n.\t.\t.", "B\tB\t.\n\nX\tX\t.\t>\n.\t.\t."})
+    EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
 }
 
 TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {

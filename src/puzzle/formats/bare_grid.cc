@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <limits>
 #include <ranges>
 #include <utility>
 
@@ -253,25 +254,104 @@ void check_no_rule_row(const GridDrawing& drawing) {
   }
 }
 
-// Checks the whole `lines` of the drawing's rows, since a blank cell can be beside the frame.
-void check_no_blank_cell(LineBlock lines, const GridDrawing& drawing) {
-  std::vector<TextLine> rows;
-  for (std::size_t index = 0; index < drawing.rows.size(); ++index) {
-    const TextLine& row = drawing.rows[index];
-    TextLine line = *std::ranges::find(lines, row.number, &TextLine::number);
-    // An exit marker can be at any distance from its row, and a left one can shift that row.
-    const bool is_exit_lane = drawing.exit && std::cmp_equal(drawing.exit->lane, index);
-    if (is_exit_lane && drawing.exit->edge == Edge::kLeft) continue;
-    if (is_exit_lane && drawing.exit->edge == Edge::kRight)
-      line.text = {line.text.begin(), row.text.end()};
-    rows.push_back(line);
+std::ptrdiff_t count_tabs(const char* begin, const char* end) {
+  return std::count(begin, end, '\t');
+}
+
+// Returns the position of each cell of `drawing` in a spreadsheet, where each tab ends a cell and a
+// line of tabs is a row. Returns no position unless tabs separate all cells.
+std::vector<CellOffset> list_spreadsheet_positions(LineBlock lines, const GridDrawing& drawing) {
+  std::vector<CellOffset> positions;
+  const char* previous_line_end = nullptr;
+  for (const TextLine& row : drawing.rows) {
+    const std::vector<std::string_view> cells = split_fields(row.text);
+    if (cells.size() < 2) return {};
+    const std::string_view line =
+        lines.size() == 1 ? row.text
+                          : std::ranges::find(lines, row.number, &TextLine::number)->text;
+    CellOffset position{.row = positions.empty() ? 0 : positions.back().row + 1, .column = -1};
+    if (previous_line_end != nullptr && lines.size() > 1) {
+      const std::string_view gap(previous_line_end, line.begin());
+      for (const std::string_view blank :
+           split_fields(gap.substr(gap.find_first_of("\r\n")), "\r\n"))
+        position.row += count_tabs(blank.begin(), blank.end()) + 1 >= std::ssize(cells) ? 1 : 0;
+    }
+    previous_line_end = line.end();
+    for (const std::string_view cell : cells) {
+      const auto column = static_cast<int>(count_tabs(line.begin(), cell.begin()));
+      if (std::exchange(position.column, column) == column) return {};
+      positions.push_back(position);
+    }
   }
-  const auto check_rows = [](LineBlock block) {
-    if (const std::optional<std::size_t> index = find_row_with_blank_cell(block))
-      throw add_text_position({"", kBlankCellMessage}, {.line = block[*index].number});
+  return positions;
+}
+
+// True if the cells of `grid` cannot be at `positions`, because that splits a piece, or because the
+// tabs compensate for a label that fills a tab stop.
+bool is_tab_alignment(const CellGrid& grid, std::span<const CellOffset> positions) {
+  constexpr std::size_t kMinTabWidth = 4;
+  bool has_long_label = false;
+  for (const auto& [label, cells] : collect_labeled_cells(grid, kDrawingSymbols)) {
+    has_long_label |= label.size() >= kMinTabWidth;
+    if (label == "o" || label == "x") continue;
+    std::vector<CellOffset> shape;
+    for (const CellIndex cell : cells) shape.push_back(positions[cell]);
+    if (!is_shape_connected(shape) && is_shape_connected(compute_shape(cells, grid.column_count)))
+      return true;
+  }
+  for (int row = 1; has_long_label && row < grid.row_count; ++row) {
+    if (positions[(row * grid.column_count) - 1].column != positions.back().column) return true;
+  }
+  return false;
+}
+
+// Returns the number of blank cells between the row at `index` and the frame or marker after it.
+std::ptrdiff_t count_final_blank_cells(LineBlock lines, const GridDrawing& drawing, int index) {
+  if (lines.size() == 1) return 0;
+  const TextLine& row = drawing.rows[index];
+  const std::string_view rest(row.text.end(),
+                              std::ranges::find(lines, row.number, &TextLine::number)->text.end());
+  return rest.empty() ? 0 : count_tabs(rest.begin(), trim_whitespace(rest).begin()) - 1;
+}
+
+// `grid` has the tokens of `drawing`, which omit the blank cells of a spreadsheet.
+void check_no_blank_cell(LineBlock lines, const GridDrawing& drawing, const CellGrid& grid) {
+  std::vector<CellOffset> positions = list_spreadsheet_positions(lines, drawing);
+  if (positions.empty()) return;
+  const auto get_row = [&](int row) {
+    return std::span(positions).subspan(static_cast<std::size_t>(row) * grid.column_count,
+                                        grid.column_count);
   };
-  check_rows(rows);
-  for (const TextLine& row : drawing.rows) check_rows({&row, 1});
+  const auto is_exit_row = [&](int row, Edge edge) {
+    return drawing.exit && drawing.exit->edge == edge && drawing.exit->lane == row;
+  };
+  int first_column = std::numeric_limits<int>::max();
+  for (int row = 0; row < grid.row_count; ++row) {
+    if (!is_exit_row(row, Edge::kLeft))
+      first_column = std::min(first_column, get_row(row)[0].column);
+  }
+  std::optional<int> line_number;
+  for (int row = 0; row < grid.row_count; ++row) {
+    const std::span<CellOffset> cells = get_row(row);
+    // An exit marker can be at any distance from its row, and a left one can shift that row.
+    const int shift = is_exit_row(row, Edge::kLeft) ? cells[0].column : first_column;
+    for (CellOffset& cell : cells) cell.column -= shift;
+    const std::ptrdiff_t final_count = count_final_blank_cells(lines, drawing, row);
+    const bool has_final_blank =
+        final_count > 0 &&
+        (!is_exit_row(row, Edge::kRight) || grid.column_count + final_count == grid.row_count);
+    if (line_number) continue;
+    if (cells[0].row > row) {
+      line_number = drawing.rows[row].number - 1;
+    } else if (cells.back().column >= grid.column_count || has_final_blank) {
+      line_number = drawing.rows[row].number;
+    }
+  }
+  if (!line_number || is_tab_alignment(grid, positions)) return;
+  throw add_text_position(
+      make_literal_grid_error({.message = "an extra tab can be a blank cell or alignment; write "
+                                          "each empty cell as \".\""}),
+      {.line = *line_number});
 }
 
 // Rejects a grid that is valid only if a symbol or the layout is taken for something it is not.
@@ -496,7 +576,7 @@ ImportedPuzzle import_grid(LineBlock lines, const ReadOptions& options,
   const GridDrawing drawing = parse_drawing(lines, options);
   start_rows = drawing.rows;
   const CellGrid grid = read_drawing_cells(drawing);
-  check_no_blank_cell(lines, drawing);
+  if (options.format == PuzzleFormat::kAuto) check_no_blank_cell(lines, drawing, grid);
   check_plausible_grid(grid, options);
   check_no_lone_title(lines, options);
   if (options.format == PuzzleFormat::kAuto) check_no_rule_row(drawing);
