@@ -83,6 +83,13 @@ class SolveProcessTest(CommandTest):
         rows = self.run_json("solve", PARKING, PARKING, "--idempotency-key", "é" * 256)
         self.assertEqual(len({row["id"] for row in rows}), 2)
 
+    def test_pack_appends_the_index_to_a_multibyte_key_that_fits(self):
+        config = ("--config", self.start_cluster("cluster", 1))
+        key = "é" * 128
+        rows = self.run_json("submit", PARKING, PARKING, *config, "--idempotency-key", key)
+        single_row = self.run_json("submit", PARKING, *config, "--idempotency-key", f"{key}:1")[0]
+        self.assertEqual(rows[1]["id"], single_row["id"])
+
     def test_status_succeeds_only_with_a_result(self):
         config = ("--config", self.start_cluster("cluster", 1))
         job_id = self.run_json("submit", LARGE_PUZZLE, *config)[0]["id"]

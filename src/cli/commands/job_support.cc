@@ -38,11 +38,11 @@ milliseconds get_retry_timeout(const Options& options) {
 std::string derive_entry_key(const std::string& key, std::size_t index) {
   constexpr std::size_t kMaxKeySize = 256;
   std::string entry_key = fmt::format("{}:{}", key, index);
-  // A node counts characters. A key that fits in bytes counts in bytes, to keep its earlier jobs.
-  const std::size_t key_size =
-      key.size() <= kMaxKeySize ? key.size() : split_characters(key).size();
-  const std::size_t suffix_size = entry_key.size() - key.size();
-  if (key_size + suffix_size <= kMaxKeySize || key_size > kMaxKeySize) return entry_key;
+  // A node counts characters. Hashing a key that it accepts would change the IDs of earlier jobs.
+  if (split_characters(entry_key).size() <= kMaxKeySize ||
+      split_characters(key).size() > kMaxKeySize) {
+    return entry_key;
+  }
   return to_string(boost::uuids::name_generator_sha1(boost::uuids::ns::oid())(entry_key));
 }
 
