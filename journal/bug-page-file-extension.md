@@ -10,4 +10,7 @@ title such as `name = Spring` or `Wall: part 1`.
 **Fix.** It sends the media type of the extension. A node treats `text/csv` like the extension `.csv` if the text has a CSV header.
 `format=csv` was no alternative, because it also confirms ambiguous tables.
 
-**Test.** `test_extension_of_an_opened_file_selects_its_format` in `tests/page/text_test.py`.
+**Second fix.** A model that tested the first found that the extension outlived edits that left a bare grid. `.toml` now applies only to a text with a
+line that sets a key, and `.json` to one that begins with `{` or `[`.
+
+**Tests.** `test_extension_of_an_opened_file_selects_its_format` and `test_extension_does_not_apply_to_a_text_of_another_format` in `tests/page/text_test.py`.

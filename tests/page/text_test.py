@@ -30,6 +30,27 @@ class TextTest(PageTest):
         self.browser.paste_text("#puzzle-text", "AB.\nCC.")
         self.browser.wait_for_text("#preview-summary", "2 × 3")
 
+    def test_extension_does_not_apply_to_a_text_of_another_format(self):
+        path = self.config_path.parent / "empty.json"
+        path.write_text("")
+        self.open_file(path)
+        self.browser.find_visible("#puzzle-text").send_keys("AB.\nCC.")
+        self.browser.wait_for_text("#preview-summary", "2 × 3")
+        path = path.with_name("edited.toml")
+        path.write_text('start = """\nAAB.\nCCB.\nDD..\nE...\n"""')
+        self.open_file(path)
+        self.browser.wait_for_text("#preview-summary", "4 × 4")
+        self.browser.run_script(
+            """const text = document.querySelector("#puzzle-text");
+            text.focus();
+            for (const [start, end] of [[26, 35], [0, 12]]) {
+              text.setSelectionRange(start, end);
+              document.execCommand("delete");
+            }
+            document.execCommand("insertText", false, "F...\\nG...\\n");"""
+        )
+        self.browser.wait_for_text("#preview-summary", "5 × 4")
+
     def test_error_is_marked_in_the_text(self):
         browser = self.browser
         texts_with_locations = [

@@ -7,13 +7,14 @@ import { exportDrawing, findDrawingProblem, getGrids, listLabels } from "./drawi
 import { locateEntries } from "./pack_selection.js";
 
 const CHECK_DELAY_MS = 150;
-// The extensions from which the command line recognizes a format.
-const MEDIA_TYPES = {
-  ".toml": "application/toml",
-  ".json": "application/json",
-  ".csv": "text/csv",
-  ".tsv": "text/csv",
-};
+
+// Returns the media type of an extension from which the command line recognizes a format, unless
+// edits have given `text` another format. The node applies "text/csv" only to a text with a header.
+function selectMediaType(extension, text) {
+  if (extension === ".toml" && /^[ \t]*["']?\w+["']?[ \t]*=/m.test(text)) return "application/toml";
+  if (extension === ".json" && /^\s*[[{]/.test(text)) return "application/json";
+  return [".csv", ".tsv"].includes(extension) ? "text/csv" : undefined;
+}
 
 // Returns {body, query, name, mediaType} for /v1/check, or {problem} if the drawing is not ready.
 export function createCheckRequest(design) {
@@ -22,7 +23,7 @@ export function createCheckRequest(design) {
     const options = Object.keys(DEFAULT_READ_OPTIONS).map((key) => [key, design[key].trim()]);
     // The node reads a car list's board size from `name`, so that must not be the typed one.
     const query = { ...Object.fromEntries(options), metric, name: design.fileStem };
-    const mediaType = MEDIA_TYPES[design.fileExtension];
+    const mediaType = selectMediaType(design.fileExtension, design.text);
     return { body: design.text, query, name: design.textName.trim(), mediaType };
   }
   const problem = findDrawingProblem(design);
