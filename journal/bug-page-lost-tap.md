@@ -8,4 +8,6 @@
 
 **Fix.** The result of a check is shown only 300 ms after the end of a press on the button bar.
 
-**Test.** `test_preview_does_not_move_a_pressed_button` in `tests/page/phone_test.py`.
+**Second fix.** A model that tested the first found that the forecast and a failed check still moved the button, by 22 and 46 pixels. Both wait too.
+
+**Tests.** The three `test_*_does_not_move_a_pressed_button` in `tests/page/phone_test.py`.

@@ -54,21 +54,25 @@ class PhoneTest(PageTest):
         browser.click_element("#job-list a:not([aria-current])")
         self.assert_on_screen("#job-figures")
 
-    def test_preview_does_not_move_a_pressed_button(self):
+    def assert_reply_keeps_pressed_button(self, url_part, is_failure=False):
         browser = self.browser
         browser.click_element("#find-hardest-start")
         browser.run_script(
-            """const originalFetch = window.fetch;
+            """const [urlPart, isFailure] = arguments;
+            const originalFetch = window.fetch;
             const { promise, resolve } = Promise.withResolvers();
             window.releaseCheck = resolve;
             window.fetch = async (url, options) => {
               const response = await originalFetch(url, options);
-              if (!url.includes("check")) return response;
+              if (!url.includes(urlPart)) return response;
               const text = await response.text();
               window.hasCheckReply = true;
               await promise;
+              if (isFailure) throw new TypeError("Failed to fetch");
               return { ok: true, text: async () => text };
-            };"""
+            };""",
+            url_part,
+            is_failure,
         )
         browser.paste_text("#puzzle-text", HUARONG_DAO.read_text())
         browser.wait_for_value(lambda: browser.run_script("return window.hasCheckReply"), True)
@@ -81,7 +85,17 @@ class PhoneTest(PageTest):
         browser.run_script("window.releaseCheck()")
         self.assertEqual(self.get_box(button)["y"], box["y"])
         self.run_command("Input.dispatchMouseEvent", {**event, "type": "mouseReleased"})
-        browser.wait_for_text("#job-state", "complete")
+
+    def test_preview_does_not_move_a_pressed_button(self):
+        self.assert_reply_keeps_pressed_button("check")
+        self.browser.wait_for_text("#job-state", "complete")
+
+    def test_forecast_does_not_move_a_pressed_button(self):
+        self.assert_reply_keeps_pressed_button("estimate")
+        self.browser.wait_for_text("#job-state", "complete")
+
+    def test_failed_check_does_not_move_a_pressed_button(self):
+        self.assert_reply_keeps_pressed_button("check", is_failure=True)
 
     def test_swipe_scrolls_a_wide_drawing_unless_it_should_draw(self):
         self.start_drawing(2, 4)

@@ -35,8 +35,8 @@ const PUZZLE_BUTTON_IDS = ["submit-puzzle", "play-design", "download-design", "e
 let check = null;
 const actions = new ActionGroup("editor-error");
 
-// A new preview can move the buttons, so it waits for the click of one that is pressed. A touch
-// screen dispatches that click shortly after "pointerup".
+// A reply of the node can move the buttons, so it waits for the click of one that is pressed. A
+// touch screen dispatches that click shortly after "pointerup".
 const CLICK_DELAY_MS = 300;
 let pressCompletion = null;
 getElement("editor-bar").addEventListener("pointerdown", () => {
@@ -47,6 +47,7 @@ getElement("editor-bar").addEventListener("pointerdown", () => {
   }
   pressCompletion = promise.then(() => controller.abort()).then(() => sleep(CLICK_DELAY_MS));
 });
+const waitForPress = () => pressCompletion;
 
 const getSelectedEntry = () => findEntryAt(check.entries, getDesign().selectedOffset ?? 0);
 
@@ -56,7 +57,7 @@ function showCheck() {
   for (const id of PUZZLE_BUTTON_IDS) getElement(id).disabled = isInvalid;
   getElement("preview-board").ariaBusy = check.entries === null;
   if (check.entries) showPreview(check.entries, getSelectedEntry());
-  showForecast(check.entries ? getSelectedEntry()?.puzzle : undefined);
+  showForecast(check.entries ? getSelectedEntry()?.puzzle : undefined, waitForPress);
 }
 
 function startCheck(request, requestText) {
@@ -75,11 +76,7 @@ function startCheck(request, requestText) {
   poll({
     signal,
     intervalMs: 2000,
-    update: async () => {
-      const entries = await fetchEntries(request, signal);
-      await pressCompletion;
-      return showEntries(entries);
-    },
+    update: async () => showEntries(await fetchEntries(request, signal).finally(waitForPress)),
     showError: (error) => showEntries([{ error: error.details ?? error }]),
   });
 }

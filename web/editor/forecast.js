@@ -25,8 +25,8 @@ async function fetchForecast(puzzle, signal) {
     : `Forecast: at most about ${formatEstimate(count)} positions`;
 }
 
-// `puzzle` is undefined while there is none.
-export async function showForecast(puzzle) {
+// `puzzle` is undefined while there is none. The text appears after `waitForPress()` resolves.
+export async function showForecast(puzzle, waitForPress) {
   if (puzzle === forecastPuzzle) return;
   forecastPuzzle = puzzle;
   controller.abort();
@@ -37,5 +37,6 @@ export async function showForecast(puzzle) {
   const text = await fetchForecast(puzzle, signal).catch(
     (error) => `No forecast: ${error.message}`,
   );
+  await waitForPress();
   if (!signal.aborted) getElement("preview-forecast").textContent = text;
 }
