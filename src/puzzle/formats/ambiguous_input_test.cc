@@ -972,6 +972,11 @@ TEST(AmbiguousGridTest, RejectsABlankRowOrLastColumnOfTabs) {
     EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
 }
 
+TEST(JsonPackTest, QuotesTheOriginalTextOfASyntaxError) {
+  for (const std::string escape : {R"(\udz)", R"(\ud55c\q)", R"(\ud83d\ude00\q)", R"(\\ud800\q)"})
+    EXPECT_THAT(parse_error(R"([{"name": ")" + escape + R"("}])"), HasSubstr(escape));
+}
+
 TEST(AmbiguousGridTest, DoesNotReadTheTitleBoardAsARow) {
   for (const std::string title : {"board\n", "Board\n", "BOARD\n", "board\n\n", "Card 7\nboard\n"})
     EXPECT_NE(parse_error(title + "TTLef\nTTLLg\nhii.."), "") << title;

@@ -1,7 +1,6 @@
 #include "puzzle/formats/native_location.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "puzzle/cell_grid.h"
@@ -67,7 +66,21 @@ std::vector<JsonChild> list_json_children(std::string_view text) {
 
 std::string mask_surrogate_escapes(std::string_view text) {
   std::string masked_text(text);
-  for (const char* prefix : {"\\ud", "\\uD"}) boost::replace_all(masked_text, prefix, "\\uf");
+  // True if an escape at `offset` begins with "D" and one of `digits`.
+  const auto is_surrogate = [text](std::size_t offset, std::string_view digits) {
+    const std::string_view escape = text.substr(offset, 6);
+    return escape.size() == 6 && (escape.starts_with("\\ud") || escape.starts_with("\\uD")) &&
+           digits.find(escape[3]) != std::string_view::npos &&
+           escape.find_first_not_of("0123456789abcdefABCDEF", 4) == std::string_view::npos;
+  };
+  for (std::size_t offset = text.find('\\'); offset != std::string_view::npos;
+       offset = text.find('\\', offset + 2)) {
+    if (is_surrogate(offset, "89abAB") && is_surrogate(offset + 6, "cdefCDEF")) {
+      offset += 6;
+    } else if (is_surrogate(offset, "89abcdefABCDEF")) {
+      masked_text[offset + 2] = 'f';
+    }
+  }
   return masked_text;
 }
 

@@ -25,7 +25,7 @@ struct JsonChild {
 // Returns the values directly inside `text`, which is a valid JSON object or array.
 std::vector<JsonChild> list_json_children(std::string_view text);
 
-// Returns `text` with each escape \uDXXX replaced by \uFXXX, which is no surrogate. The
+// Returns `text` with each unpaired surrogate \uDXXX replaced by the valid \uFXXX. The
 // parser rejects a whole list for one unpaired surrogate, which must fail only its element.
 std::string mask_surrogate_escapes(std::string_view text);
 
