@@ -17,13 +17,20 @@ follow the marker, or if at most a third of its cells (half, unless it is capita
 The reverse happened too: `Book` above a 4×4 lot was a row of a sliding puzzle, and above a blank line a puzzle of its own, with `o` as
 empty cells. Both are that error now.
 
-**Cost.** A title as wide as the lot, above a marker that only rows of `-` follow, is refused as in 0.4.0. A title such as `Coffee` is
-refused above a six-wide lot whose last row has the marker.
+**Third fix.** A model that tested the second found four cases. `Level1` above a square lot with rows of `-` was refused: a lot that is
+square without the line now keeps its title. The first row `abcc` of a lower-case tray was refused: letters in alphabetical order are labels.
+A row of another width, such as `aabbd`, was still a title: it is an error if most of its labels form vehicles. `Book` above a tray or a lot that is not square was a row, and
+`Zoo` above a blank line a puzzle: a word with a vowel is an error if its case or its `o` differs from the rows, and so is any word that is a block of a pack.
+
+**Cost.** A title as wide as a lot that is not square, above a marker that only rows of `-` follow, is refused as in 0.4.0. A title such as `Coffee` is
+refused above a six-wide lot whose last row has the marker. The error has the line's number, and deleting that line reads the lot.
 
 **Limit.** If the last row has the marker, a first row with more isolated labels cannot be told from a word such as `Puzzle`, and is the
-title, as in 0.4.0. The manual states this convention.
+title, as in 0.4.0. The manual states this convention. Likewise, `easy` above a tray of lower-case labels, or `Good` above
+one whose empty cells are `o`, has the bytes of a valid first row, and is one.
 
 **Failed attempt.** Taking every single word of the lot's width for a row there also refused lots with a title such as `Level`.
 
-**Tests.** `KeepsAFirstRowOfVehiclesWithAnyExitMarker`, `TakesNoInvalidFirstRowForATitle` and `TakesNoWordAboveASquareLotForARow` in
+**Tests.** `KeepsAFirstRowOfVehiclesWithAnyExitMarker`, `TakesNoInvalidFirstRowForATitle`, `TakesNoWordAboveASquareLotForARow`,
+`ReadsATitleAsWideAsASquareLotOfDashes`, `TakesNoRowOfAnotherWidthForATitle`, `TakesNoRowOfATrayForATitle` and `TakesNoWordForARowOrAPuzzle` in
 `ambiguous_input_test.cc`.

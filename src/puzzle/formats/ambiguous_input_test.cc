@@ -972,6 +972,40 @@ TEST(AmbiguousGridTest, RejectsABlankRowOrLastColumnOfTabs) {
     EXPECT_EQ(parse_puzzle(text).row_count, 3) << text;
 }
 
+TEST(AmbiguousGridTest, ReadsATitleAsWideAsASquareLotOfDashes) {
+  const std::string text = "Level1\nCC-B--\n---B--\nXX-B-->\n------\n------";
+  EXPECT_THAT(summarize_entries(text + "\n------", {}, "lot.txt"), ElementsAre("Level1"));
+  const Diagnostic error = parse_diagnostic("\n" + text);
+  EXPECT_THAT(error.message, HasSubstr("delete it if it is the title"));
+  EXPECT_EQ(error.position.value_or(TextPosition{}).line, 2);
+}
+
+TEST(AmbiguousGridTest, TakesNoRowOfAnotherWidthForATitle) {
+  for (const std::string row : {"aabbd", "aabbdde", "Dbbaa", "abbc-", "pqqp-"}) {
+    EXPECT_THAT(parse_error(row + "\n---c--\nXX-c-- >\n------\n------\n------"),
+                HasSubstr("can be the title"))
+        << row;
+  }
+  EXPECT_THAT(parse_error("aabbd\n...c..\n...c..\nXX.... >"), HasSubstr("can be the title"));
+}
+
+TEST(AmbiguousGridTest, TakesNoRowOfATrayForATitle) {
+  for (const std::string row : {"abcc", "zqcc", "Abcc"})
+    EXPECT_EQ(parse_puzzle(row + "\n..dd\n.ee.\nff..\n....").row_count, 5) << row;
+}
+
+TEST(AmbiguousGridTest, TakesNoWordForARowOrAPuzzle) {
+  for (const char* text :
+       {"Book\n\naab.\naa..\n...c\n.dd.", "Rookie\naa..b.\n....b.\nXX..b.\n......\n......",
+        "Moon\nabbc\nabbc\ndeef\nd..f", "Hello\nabbc.\nabbc.", "Zoo\n..b\nAAb\n...",
+        "hello\n..b..\n..bcc", "Loop\n..b.\n..bc", "easy\naaa.\n.XX.\n....\n.bbb",
+        "Zoo\n\n..B.\nXXB.>\n....\n....", "book\n\n...B.\nXX.B.>\n....."}) {
+    EXPECT_THAT(parse_error(text), HasSubstr("can be the title")) << text;
+  }
+  EXPECT_EQ(parse_puzzle("Aoo").column_count, 3);
+  EXPECT_EQ(parse_puzzle("Aobb\noooc").row_count, 2);
+}
+
 TEST(JsonPackTest, QuotesTheOriginalTextOfASyntaxError) {
   for (const std::string escape : {R"(\udz)", R"(\ud55c\q)", R"(\ud83d\ude00\q)", R"(\\ud800\q)"})
     EXPECT_THAT(parse_error(R"([{"name": ")" + escape + R"("}])"), HasSubstr(escape));

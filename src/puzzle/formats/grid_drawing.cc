@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <regex>
 #include <utility>
@@ -204,43 +205,89 @@ bool is_vehicle_row(std::string_view line, std::string_view next_row) {
   return isolated_count == 0 || (isolated_count == 1 && line[0] >= 'a' && line[0] <= 'z');
 }
 
-// True if `line`, which is_title accepts, has the width of the `rows` without their exit marker and
-// can be an invalid row. If the last row has the marker, a word of mostly isolated labels cannot.
+// True if most labels of `line`, a row without spaces, continue beside it or occur in `next_row`.
+bool has_mostly_vehicles(std::string_view line, std::string_view next_row) {
+  int balance = 0;
+  for (std::size_t index = 0; index < line.size(); ++index) {
+    if (is_in_set(line.substr(index, 1), ".0ox#")) continue;
+    const bool has_neighbor = next_row.find(line[index]) != std::string_view::npos ||
+                              (index > 0 && line[index] == line[index - 1]) ||
+                              (index + 1 < line.size() && line[index] == line[index + 1]);
+    balance += has_neighbor ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+// True if `line`, which is_title accepts, can be an invalid row of the `rows`, whose last row with
+// a piece has the exit marker. A word of mostly isolated labels can be one only if it has their
+// width, rows of "-" follow the marker, and the `rows` are no square lot.
 bool can_be_invalid_row(std::string_view line, std::span<const TextLine> rows) {
   const std::string_view last_row = find_last_cell_row(rows);
-  const std::optional<int> isolated_count = count_isolated_labels(line, rows.front().text);
   const RowCells cells = split_unmarked_cells(line);
   const auto is_cell = [](std::string_view cell) {
     return is_piece_label(cell) || is_in_set(cell, ".-_#");
   };
   const bool has_marker = remove_exit_markers(last_row) != last_row;
-  if (!isolated_count || !has_marker || begins_with_frame_side(last_row) ||
+  if (!has_marker || begins_with_frame_side(last_row) ||
       has_inner_whitespace(line) != has_inner_whitespace(remove_exit_markers(last_row)) ||
       !std::ranges::all_of(cells, is_cell)) {
     return false;
   }
+  const std::size_t width = split_unmarked_cells(last_row).size();
   const std::string_view last_line = trim_whitespace(rows.back().text);
-  if (last_line != last_row && split_unmarked_cells(last_line).size() == cells.size()) return true;
+  const bool has_final_dashes =
+      last_line != last_row && split_unmarked_cells(last_line).size() == width;
   const bool is_capitalized = line[0] >= 'A' && line[0] <= 'Z';
+  const std::optional<int> isolated_count = count_isolated_labels(line, rows.front().text);
+  if (!isolated_count) {
+    return !has_inner_whitespace(line) && has_mostly_vehicles(line, rows.front().text) &&
+           (!is_capitalized ||
+            (has_final_dashes && std::ranges::any_of(rows, has_lower_case_label, &TextLine::text)));
+  }
+  if (has_final_dashes && rows.size() != width) return true;
   return *isolated_count <= std::ssize(cells) / (is_capitalized ? 3 : 2);
 }
 
-// True if `line` is one word such as "Book", which cannot be a row of the square lot in `rows`.
-bool is_word_above_lot(std::string_view line, std::span<const TextLine> rows) {
-  const int min_isolated_count = line[0] >= 'A' && line[0] <= 'Z' ? 1 : 2;
-  if (rows.size() != line.size() || !has_word(line) ||
-      line.find_first_not_of("abcdefghijklmnopqrstuvwxyz", 1) != std::string_view::npos ||
-      !is_piece_label(line) ||
-      count_isolated_labels(line, rows.front().text).value_or(0) < min_isolated_count) {
-    return false;
-  }
+// True for three or more letters, of which only the first can be upper case.
+bool is_single_word(std::string_view line) {
+  return line.size() > 2 && is_piece_label(line) && line[0] >= 'A' &&
+         line.find_first_not_of("abcdefghijklmnopqrstuvwxyz", 1) == std::string_view::npos;
+}
+
+// True for letters such as "Abcc", which follow the alphabet like the labels of a first row.
+bool is_label_sequence(std::string_view line) {
+  const std::string labels = boost::to_lower_copy(std::string(line));
+  return std::ranges::is_sorted(labels) && labels.back() - labels.front() <= std::ssize(labels);
+}
+
+bool is_square_lot(std::span<const TextLine> rows) {
   try {
     CellGrid grid = parse_cell_grid("start", rows);
     translate_foreign_empty_symbols(grid);
-    return can_be_lot(grid);
+    return grid.row_count == grid.column_count && can_be_lot(grid);
   } catch (const PuzzleError&) {
     return false;
   }
+}
+
+// True if `line` is one word such as "Book" that is as wide as the `rows`, but unlike them.
+bool is_word_above_grid(std::string_view line, std::span<const TextLine> rows) {
+  if (rows.size() < 2 || !is_single_word(line)) return false;
+  const bool is_capitalized = line[0] <= 'Z';
+  const bool has_foreign_o = line.find('o') != std::string_view::npos &&
+                             std::ranges::none_of(rows, [](const TextLine& row) {
+                               return row.text.find('o') != std::string_view::npos;
+                             });
+  if ((is_label_sequence(line) && !(is_capitalized && has_foreign_o)) ||
+      count_isolated_labels(line, rows.front().text).value_or(0) < (is_capitalized ? 1 : 2)) {
+    return false;
+  }
+  const bool has_vowel = has_foreign_o || line.find_first_of("aeiuy", 1) != std::string_view::npos;
+  const bool has_other_symbols = is_capitalized || has_foreign_o ||
+                                 std::ranges::none_of(rows, has_lower_case_label, &TextLine::text);
+  if (has_vowel && has_other_symbols && !trim_whitespace(rows.front().text).starts_with(line[0]))
+    return true;
+  return (has_vowel || has_other_symbols) && has_word(line) && is_square_lot(rows);
 }
 
 // A title has a word, and cannot be a row like the `rows` below it, or a mistyped one.
@@ -263,10 +310,11 @@ bool is_title(std::string_view line, std::span<const TextLine> rows) {
   return has_inner_whitespace(line) || (has_other_width && is_capitalized);
 }
 
-PuzzleError make_first_line_error(std::string_view role) {
+PuzzleError make_first_line_error(std::string_view role, const TextLine& line) {
   return PuzzleError({.message = fmt::format("the first line can be the {0} or a row of the grid; "
                                              "delete it if it is the {0}, or pass --format grid",
                                              role),
+                      .position = TextPosition{.line = line.number},
                       .option = "format",
                       .candidates = {"grid"}});
 }
@@ -277,14 +325,14 @@ void remove_title(GridDrawing& drawing, const ReadOptions& options) {
   if (!is_title(line, rows)) {
     if (options.format == PuzzleFormat::kGrid ||
         !(can_be_title_or_row(line, rows) || can_be_numbered_title(line, rows) ||
-          is_word_above_lot(line, rows) || boost::iequals(line, "board"))) {
+          is_word_above_grid(line, rows) || boost::iequals(line, "board"))) {
       return;
     }
-    throw make_first_line_error("title");
+    throw make_first_line_error("title", drawing.rows.front());
   }
   if (can_be_invalid_row(line, rows)) {
     if (options.format == PuzzleFormat::kGrid) return;
-    throw make_first_line_error("title");
+    throw make_first_line_error("title", drawing.rows.front());
   }
   const RowCells words = split_fields(line, " \t#/:");
   drawing.title = replace_invalid_utf8({words.front().begin(), words.back().end()});
@@ -514,7 +562,14 @@ void check_no_lone_title(std::span<const TextLine> lines, const ReadOptions& opt
   const std::string_view line = trim_whitespace(lines.front().text);
   if (options.format != PuzzleFormat::kGrid && lines.size() == 1 && line[0] >= 'A' &&
       line[0] <= 'Z' && has_word(line) && line.find_first_of("./") == std::string_view::npos) {
-    throw make_first_line_error("title");
+    throw make_first_line_error("title", lines.front());
+  }
+}
+
+void check_no_title_in_pack(std::span<const TextLine> lines, const ReadOptions& options) {
+  if (options.format != PuzzleFormat::kGrid && lines.size() == 1 &&
+      is_single_word(trim_whitespace(lines.front().text))) {
+    throw make_first_line_error("title", lines.front());
   }
 }
 
@@ -539,7 +594,7 @@ GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& op
   const std::vector<RowCells> cells = split_drawing_cells(drawing.rows);
   if (cells.front().size() != cells.back().size() || sized->exit) return std::move(*sized);
   if (options.format == PuzzleFormat::kGrid) return drawing;
-  throw make_first_line_error("size");
+  throw make_first_line_error("size", drawing.rows.front());
 }
 
 void remove_wall_frame(const CellGrid& grid, GridDrawing& drawing) {

@@ -30,6 +30,9 @@ void check_unambiguous_title(std::span<const TextLine> lines, const ReadOptions&
 // Throws PuzzleError if `lines` is only a title such as "Book", whose "o" would be empty cells.
 void check_no_lone_title(std::span<const TextLine> lines, const ReadOptions& options);
 
+// Throws PuzzleError if `lines`, one of several grids, is only a word such as "Zoo".
+void check_no_title_in_pack(std::span<const TextLine> lines, const ReadOptions& options);
+
 // Precondition: `lines` is not empty. Throws PuzzleError for several exits, and for a first line
 // that can be a row, or a size or title. Leaves the validation of the rows to parse_cell_grid.
 GridDrawing parse_drawing(std::span<const TextLine> lines, const ReadOptions& options);
