@@ -899,6 +899,7 @@ TEST(AmbiguousGridTest, RejectsBlankCellsBetweenTabs) {
   for (const auto& [text, line_number] :
        std::map<std::string, int>{{"A\tA\t\tB\nC\t\t.\tB", 1},
                                   {"A\tA\t.\t\r\n\tB\t.\tC\r\n", 2},
+                                  {"|\t\tB\tB\t.\t|\n|\t\tX\tX\t.\t>\n|\t\t.\t.\t.\t|", 1},
                                   {"Level\nA\t \tB\nC\t \t.", 2},
                                   {"B\tB\t.\n\tX\tX\t.\t>\n.\t.\t.", 2},
                                   {"|\tB\tB\t.\t\t|\n|\tX\tX\t.\t\t>\n|\t.\t.\t.\t\t|", 1}}) {

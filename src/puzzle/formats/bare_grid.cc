@@ -314,6 +314,14 @@ std::ptrdiff_t count_final_blank_cells(LineBlock lines, const GridDrawing& drawi
   return rest.empty() ? 0 : count_tabs(rest.begin(), trim_whitespace(rest).begin()) - 1;
 }
 
+// True if a blank cell is between the row at `index` and the frame or marker before it.
+bool has_initial_blank_cell(LineBlock lines, const GridDrawing& drawing, int index) {
+  if (lines.size() == 1) return false;
+  const TextLine& row = drawing.rows[index];
+  const std::string_view line = std::ranges::find(lines, row.number, &TextLine::number)->text;
+  return count_tabs(trim_whitespace(line).begin(), trim_whitespace(row.text).begin()) > 1;
+}
+
 // `grid` has the tokens of `drawing`, which omit the blank cells of a spreadsheet.
 void check_no_blank_cell(LineBlock lines, const GridDrawing& drawing, const CellGrid& grid) {
   std::vector<CellOffset> positions = list_spreadsheet_positions(lines, drawing);
@@ -343,7 +351,8 @@ void check_no_blank_cell(LineBlock lines, const GridDrawing& drawing, const Cell
     if (line_number) continue;
     if (cells[0].row > row) {
       line_number = drawing.rows[row].number - 1;
-    } else if (cells.back().column >= grid.column_count || has_final_blank) {
+    } else if (cells.back().column >= grid.column_count || has_final_blank ||
+               (!is_exit_row(row, Edge::kLeft) && has_initial_blank_cell(lines, drawing, row))) {
       line_number = drawing.rows[row].number;
     }
   }
