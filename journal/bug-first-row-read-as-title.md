@@ -27,9 +27,10 @@ refused above a six-wide lot whose last row has the marker. The error has the li
 
 **Limit.** If the last row has the marker, a first row with more isolated labels cannot be told from a word such as `Puzzle`, and is the
 title, as in 0.4.0. The manual states this convention. Likewise, `easy` above a tray of lower-case labels, or `Good` above
-one whose empty cells are `o`, has the bytes of a valid first row, and is one.
+one whose empty cells are `o`, has the bytes of a valid first row, and is one. `known_bug_title_read_as_row` shows that.
 
 **Failed attempt.** Taking every single word of the lot's width for a row there also refused lots with a title such as `Level`.
+Refusing every first line of letters with a vowel caught `easy`, but newly refused 49 instead of 4 valid trays in 9,000 generated files, such as one that begins with `kkpu`.
 
 **Tests.** `KeepsAFirstRowOfVehiclesWithAnyExitMarker`, `TakesNoInvalidFirstRowForATitle`, `TakesNoWordAboveASquareLotForARow`,
 `ReadsATitleAsWideAsASquareLotOfDashes`, `TakesNoRowOfAnotherWidthForATitle`, `TakesNoRowOfATrayForATitle` and `TakesNoWordForARowOrAPuzzle` in
