@@ -11,6 +11,10 @@ of medium replies, which holds two such reservations.
 **Fix.** These reservations have their own queue. The queues together can now hold twice the headroom instead of 1.5 times, as
 far as the accountant grants it.
 
+**Side effect.** A second model loaded a node of 64 MiB with a search and stalled readers of every kind. After this fix, most large
+images got 503 and the node reached 65 MiB. The cause was [uncounted results of batch submissions](bug-waiting-batches-keep-results.md),
+more of which now ran. With that bug fixed, five runs had no 503 for an image and at most 51 MiB, so the queue stays.
+
 **Open.** Pages and batch submissions still wait for each other: behind stalled downloads of large pages, and without a majority.
 Two changes were considered and not built. A deadline would fail batch submissions on a healthy, busy node. A short page from the
 queue of small replies would let lists delay the reading and cancelling of single jobs.

@@ -95,12 +95,12 @@ class BatchSubmission : public std::enable_shared_from_this<BatchSubmission> {
     }
   }
 
-  // Only the last step keeps its results. The response reads the others again.
+  // The step's reservation ends before the response has one, so the response reads results again.
   void add_jobs(std::vector<Job> jobs) {
     submissions_.erase(submissions_.begin(), submissions_.begin() + std::ssize(jobs));
     for (Job& job : jobs) {
       while (entries_.at(next_entry_index_).error) ++next_entry_index_;
-      const bool keeps_job = (!job.outcome && !job.proven_solution) || submissions_.empty();
+      const bool keeps_job = !job.outcome && !job.proven_solution;
       needs_read_ |= !keeps_job || (!job.has_ended() && timeout_ > Duration::zero());
       BatchReplyEntry& entry = entries_[next_entry_index_++];
       entry = {.job_id = job.id, .is_submission = true};

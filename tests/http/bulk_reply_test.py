@@ -82,6 +82,30 @@ class SlowReaderTest(ClusterTestCase):
             reader.close()
         self.assertLess(read_peak_mebibytes(self.processes[0].pid), self.MEMORY_MEBIBYTES)
 
+    def send_unread_request(self, target, body):
+        connection = self.enterContext(socket.socket())
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+        connection.connect(("127.0.0.1", self.http_ports[0]))
+        content = json.dumps(body)
+        request = f"POST {target} HTTP/1.1\r\nAuthorization: Bearer {self.token}\r\n"
+        connection.sendall(f"{request}Content-Length: {len(content)}\r\n\r\n{content}".encode())
+
+    def test_waiting_batch_replies_keep_no_reused_results(self):
+        self.start_cluster(1, "--memory=64MiB")
+        puzzle = (WORKLOADS / "parking-deep.toml").read_text()
+        job_id = self.submit_job(puzzle, wait=60)["id"]
+        for _ in range(12):  # These fill the queue of medium replies.
+            self.send_unread_request("/v1/batch/get", {"ids": [job_id] * 200})
+        for index in range(90):
+            tag = f"batch-{index}"
+            entries = [{"text": puzzle, "tag": tag}] * 10
+            self.send_unread_request("/v1/batch/submit", {"entries": entries})
+            wait_until(
+                lambda tag=tag: self.call_api("GET", "/v1/jobs", 200, tag=tag, limit=1)["jobs"],
+                f"{tag} is accepted",
+            )
+        self.assertLess(read_peak_mebibytes(self.processes[0].pid), 64)
+
     def test_unread_large_job_delays_no_list_or_export(self):
         self.start_cluster(1, "--memory=64MiB")
         job_id = self.submit_job(create_ring_puzzle(label_length=64))["id"]
