@@ -69,10 +69,12 @@ The fixtures of `tests/cli/upgrade_test.py` are copies, so its start without a m
 
 **Cause.** The overwritten file keeps its birth time, which precedes the copy's latest job.
 
-**Fix.** The migration sets an extended attribute, which stays with the inode like the birth time. A store of an earlier format that has it is a copy. The attribute follows `jobs.db-meta`, so an interrupted migration keeps its mark.
+**Fix.** The migration sets an extended attribute, which stays with the inode like the birth time. A store of an earlier format that has it is a copy. The attribute follows the migration's commit, so an interrupted migration keeps its mark.
+
+That was incomplete, as another model found: `cp -a` over the directory left a `jobs.db-meta` without a last record and a `jobs.db-origin`, which still vouched for the file. The migration of a copy now clears the replica state in its own transaction.
 
 **Cost.** After a return to 0.4.0 by such a restore, the store counts as a copy at the next upgrade.
 
 **What remains.** A copy that overwrites the file before its migration. Take two histories: in one, node 1 stops at time T and misses a job; in the other, it stores the job, and then gets its contents of time T back. Both leave the same bytes, inode and birth time, because the earlier releases record nothing else. Only the modification and status change times differ, and an honest checkpoint, `touch` or `chown` gives those too. The first history must start without the absent minority, so the second does. A file system without extended attributes, or a restore that removes them, has the same effect after the migration.
 
-**Tests.** `SqliteRecordStoreTest.StoreOfFormatVersion2InAMigratedFileLosesItsReplicaState`; `known_bug_copy_before_upgrade` for what remains.
+**Tests.** `SqliteRecordStoreTest.StoreOfFormatVersion2InAMigratedFileLosesItsReplicaState` and `CopyOfFormatVersion2LosesItsReplicaStateBesideValidMetadata`; `known_bug_copy_before_upgrade` for what remains.

@@ -1,6 +1,7 @@
 #include "storage/job_store_file.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
@@ -227,19 +228,24 @@ sqlite::Database open_job_store_file(const std::filesystem::path& path,
   verify_log_page_count(database, path);
   verify_overwritten_versions(database, overwritten_versions);
   if (had_records) verify_last_write(database, metadata);
-  if (format_version < kFormatVersion && before_migration &&
-      (format_version == 0 || !may_be_copy(database, path))) {
-    before_migration();
-    // A file system without extended attributes refuses this, which must not fail the migration.
-    if (format_version > 0) ::setxattr(path.c_str(), kMigratedAttribute, "1", 1, 0);
-  }
+  const bool is_upgrade = before_migration && format_version > 0 && format_version < kFormatVersion;
+  const bool is_copy = is_upgrade && may_be_copy(database, path);
+  if (format_version < kFormatVersion && before_migration && !is_copy) before_migration();
   for (std::int64_t version = format_version; version < kFormatVersion; ++version) {
     sqlite::execute_sql(database,
                         fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}",
                                     kMigrations.at(version), kApplicationId, version + 1));
   }
+  if (is_copy) {
+    // The metadata of the file that the copy has overwritten can still be valid.
+    spdlog::warn("job store {} is a copy, so it may lack jobs until it has caught up",
+                 path.string());
+    JobTable(database).write_replica_state("");
+  }
   // A crash can leave a transaction that is readable but not synced. A checkpoint syncs it.
   sqlite::execute_sql(database, "COMMIT; PRAGMA wal_checkpoint(TRUNCATE)");
+  // A file system without extended attributes refuses this, which must not fail the migration.
+  if (is_upgrade) ::setxattr(path.c_str(), kMigratedAttribute, "1", 1, 0);
   return connection;
 }
 

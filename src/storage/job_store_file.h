@@ -21,6 +21,7 @@ class UnknownStoreFormatError : public StorageError {
 //
 // Calls `before_migration`, if set, before it changes an empty database, or an intact store of an
 // earlier format whose file is older than its latest job and was never migrated, and so is no copy.
+// Another store of an earlier format then loses its replica state.
 sqlite::Database open_job_store_file(const std::filesystem::path& path,
                                      const std::function<void()>& before_migration = nullptr);
 

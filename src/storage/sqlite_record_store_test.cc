@@ -773,6 +773,13 @@ TEST_F(SqliteRecordStoreTest, StoreOfFormatVersion2ThatIsNewerThanItsJobsLosesIt
   }
 }
 
+TEST_F(SqliteRecordStoreTest, CopyOfFormatVersion2LosesItsReplicaStateBesideValidMetadata) {
+  open_sqlite_record_store(path_)->write_replica_state("marked");
+  if (read_file_identity(path_).birth_time_ns == 0) GTEST_SKIP() << "files have no birth time";
+  execute_sql("DROP TABLE format_version_3; PRAGMA user_version = 2");
+  EXPECT_EQ(open_sqlite_record_store(path_)->read_replica_state(), "");
+}
+
 TEST_F(SqliteRecordStoreTest, DirectoryThatIsRestoredInPlaceLosesItsReplicaState) {
   for (const bool is_open_during_backup : {false, true}) {
     SCOPED_TRACE(testing::Message() << "is_open_during_backup=" << is_open_during_backup);
