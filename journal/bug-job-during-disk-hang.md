@@ -9,6 +9,6 @@ its driver without one.
 
 **Fix.** The node ends its attempts every 15 s during a hang. Their recovery passes the jobs on.
 
-**Cost.** Such a job could still lose 15 s, [now 1 s](bug-queue-of-hung-node.md).
+**Cost.** Such a job can still lose 15 s, or [1 s if it gets no thread](bug-small-job-on-hung-disks.md).
 
 **Test.** `ReplayTest.DriverPassesOnAJobThatStartsAfterItsHungDiskWasDetected`.

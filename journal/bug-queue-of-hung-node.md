@@ -10,6 +10,8 @@
 
 **Cost.** If the disks of all nodes hang, a small job has 1 s instead of 15 s to finish in memory before it waits for a disk.
 
+**Regression.** That cost [stopped jobs that need no file](bug-small-job-on-hung-disks.md), so the rule now applies only to a search that gets no thread.
+
 **Limit.** The node stays healthy and accepts jobs. It passes on as many per second as it has search slots.
 
 **Test.** `ReplayTest.DriverWithAHungDiskPassesOnItsQueueSoon`.

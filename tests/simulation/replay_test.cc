@@ -393,6 +393,26 @@ TEST(ReplayTest, DriverWithAHungDiskPassesOnItsQueueSoon) {
   EXPECT_EQ(job.wait_for_end(1).outcome.value().result, get_large_job_puzzle().result);
 }
 
+TEST(ReplayTest, JobsThatNeedNoFileCompleteWhileAllDisksHang) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning = {};  // The puzzle is then small.
+  LargeJob job(scenario, get_large_job_puzzle());
+  Simulator& simulator = job.cluster.simulator;
+  for (NodeId node_id = 0; node_id < 3; ++node_id)
+    simulator.block_executor(node_id, ExecutorKind::kFile, 100h);
+  for (NodeId node_id = 0; node_id < 3; ++node_id) {
+    simulator.block_executor(node_id, ExecutorKind::kCompute, 20s);
+    job.submit_job(node_id, {.force = true});  // Its attempt makes the node probe its disk.
+  }
+  simulator.run_for(25s);
+  for (int job_index = 0; job_index < 60; ++job_index) {
+    job.submit_job(0, {.force = true});
+    const SearchOutcome outcome = job.wait_for_end(0).outcome.value();
+    EXPECT_EQ(outcome.result, get_large_job_puzzle().result);
+    EXPECT_EQ(outcome.statistics.recoveries, 0);
+  }
+}
+
 TEST(ReplayTest, DriverPassesOnAJobIfItsDiskHasHungSinceItsStart) {
   for (const Duration hang_duration : {Duration(40s), Duration(100h)}) {
     SCOPED_TRACE(testing::Message() << "hang_seconds=" << hang_duration / 1s);

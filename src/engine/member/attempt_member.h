@@ -93,7 +93,11 @@ class AttemptMember : public std::enable_shared_from_this<AttemptMember> {
     return phase_ != Phase::kIdle && phase_ != Phase::kFailed && next_step_ <= step;
   }
   [[nodiscard]] bool has_ended_round() const { return next_round_ > 0; }
-  [[nodiscard]] bool is_idle() const { return phase_ == Phase::kIdle; }
+  // Returns how long its tasks have been waiting for a compute thread.
+  [[nodiscard]] Duration get_thread_wait_time() const {
+    if (running_work_count_ == 0) return {};
+    return counters_.thread_wait_time->get_current_wait_time(environment_.clock->get_time());
+  }
 
   void receive_frame(NodeId sender, Frame frame);
   void handle_disconnect(NodeId peer) { links_.handle_disconnect(peer); }

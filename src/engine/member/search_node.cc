@@ -232,16 +232,19 @@ void SearchNode::check_disk() {
   if (resources_.node_count == 1 && !environment_.is_worker()) return;
   const bool has_begun_to_hang = disk_watchdog_.check_progress();
   if (!members_.empty()) disk_watchdog_.start_probe();
-  constexpr std::uint64_t kChecksPerFailure = 15;
-  if (has_begun_to_hang) hung_check_count_ = 0;
+  auto earlier_counts = std::exchange(hung_check_counts_, {});
   if (!disk_watchdog_.is_hung()) return;
   handle_hang_();
-  const bool fails_idle_members = hung_check_count_++ % kChecksPerFailure == 0;
   if (has_begun_to_hang) record_probe("engine.hung_disk");
   // A search that starts at depth 0 during the hang has had no invitation to decline, and holds a
-  // slot. An idle member can belong to an invitation that takes longer than one check.
+  // slot. It may need no file, so it gets time to finish, unless spills block every compute thread.
+  constexpr int kMaxHungCheckCount = 15;
+  constexpr Duration kMaxThreadWaitTime = std::chrono::milliseconds(500);
   for (const auto& [attempt_id, member] : std::map(members_)) {
-    if (member->is_idle() && !fails_idle_members) continue;
+    const int check_count = hung_check_counts_[attempt_id] = earlier_counts[attempt_id] + 1;
+    if (!has_begun_to_hang && check_count < kMaxHungCheckCount &&
+        member->get_thread_wait_time() < kMaxThreadWaitTime)
+      continue;
     member->fail_attempt(create_failure(wire::FAILURE_CAUSE_STOPPED, resources_.node_id,
                                         resources_.node_id, kHungDiskDetail));
   }

@@ -105,7 +105,7 @@ class SearchNode {
       std::make_shared<CopySender::Window>(*environment_.clock, resources_);
   MemoryReservation worker_link_memory_ = environment_.memory_accountant.charge_bytes(0);
   DiskWatchdog disk_watchdog_{*environment_.file_executor, *environment_.file_system};
-  std::uint64_t hung_check_count_ = 0;  // Since the latest hang was detected.
+  std::map<std::uint64_t, int> hung_check_counts_;  // In the current hang, by attempt ID.
   std::function<void()> handle_hang_ = [] {};
   LeaveHandler handle_leave_;
   std::function<bool()> is_reserved_ = [] { return false; };

@@ -28,7 +28,15 @@ class ThreadWaitTime {
 
   [[nodiscard]] Totals get_totals(TimePoint now) { return update_counts(now, 0, 0); }
 
+  // Returns how long the job has had queued tasks and no running one, without interruption.
+  [[nodiscard]] Duration get_current_wait_time(TimePoint now) {
+    const std::scoped_lock lock(mutex_);
+    return is_waiting() ? now - wait_start_time_ : Duration{};
+  }
+
  private:
+  [[nodiscard]] bool is_waiting() const { return queued_count_ > 0 && running_count_ == 0; }
+
   Totals update_counts(TimePoint now, int queued_change, int running_change) {
     const std::scoped_lock lock(mutex_);
     // Threads can read the clock in another order than they take the lock.
@@ -40,6 +48,7 @@ class ThreadWaitTime {
       }
       update_time_ = now;
     }
+    if (!is_waiting()) wait_start_time_ = now;
     queued_count_ += queued_change;
     running_count_ += running_change;
     return totals_;
@@ -49,6 +58,7 @@ class ThreadWaitTime {
   int queued_count_ = 0;
   int running_count_ = 0;
   TimePoint update_time_ = TimePoint::min();
+  TimePoint wait_start_time_;
   Totals totals_;
 };
 
