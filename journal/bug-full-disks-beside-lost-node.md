@@ -11,6 +11,6 @@ That is the timeout of the [wait for a larger node](bug-lost-largest-node.md), s
 
 **Cost.** A longer outage of the only node with free space fails the job.
 
-**Limit.** Each node counts its retries in memory, so its restart extends the wait. A hung disk counts no retry.
+**Regression.** The count of retries [was not the duration of the absence](bug-reboot-after-wait-for-disk.md), and a measurement has replaced it.
 
 **Test.** `RecoveryTest.JobWaitsTenMinutesForTheOnlyNodeThatCanSpill`.

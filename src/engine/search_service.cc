@@ -45,6 +45,7 @@ class NodeMemberService : public MemberService {
       node_.remove_jobs(is_job_removable_);
       node_.check_disk();
       node_.check_processor();
+      node_.check_readiness();
       if (++sweep_count_ % kSweepsPerFileListing == 0) {
         node_.remove_orphaned_files(is_job_removable_);
       }
@@ -82,6 +83,7 @@ class NodeSearchService : public SearchService {
     node_.set_hang_handler([this] {
       for (auto& [job_id, job] : jobs_) job.hand_over_blocked_analysis();
     });
+    node_.set_readiness_check([&host](NodeId node_id) { return host.is_node_ready(node_id); });
     node_.set_reservation_check([this] { return analysis_load_.is_admission_closed; });
   }
 

@@ -381,6 +381,35 @@ TEST(RecoveryTest, JobWaitsTenMinutesForTheOnlyNodeThatCanSpill) {
   }
 }
 
+TEST(RecoveryTest, RebootAfterALongWaitForDiskSpaceDoesNotFailTheJob) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  RunningJob job(scenario);
+  job.simulator.block_executor(2, ExecutorKind::kFile, 15min);
+  job.simulator.run_for(20s);
+  for (const NodeId node_id : {0, 1}) job.simulator.get_disk(node_id).set_capacity(0);
+  job.simulator.run_for(14min);
+  job.simulator.crash_node(2);
+  job.simulator.run_for(2min);
+  ASSERT_EQ(job.wait_for_job(0, [](const Job&) { return true; }).error, "");
+  job.simulator.start_node(2);
+  job.verify_result(0);
+}
+
+TEST(RecoveryTest, ProgressOfARetryDoesNotRestartTheTimeoutForAnAbsentNode) {
+  Scenario scenario = create_long_job_scenario(3, 1);
+  scenario.tuning.run_memory_bytes = 1;
+  RunningJob job(scenario);
+  fill_remaining_disks(job.simulator);
+  job.simulator.run_for(5min);
+  for (const NodeId node_id : {0, 1}) job.simulator.get_disk(node_id).set_capacity(1ULL << 40);
+  job.wait_for_depth(0, kFaultDepth + 10);
+  for (const NodeId node_id : {0, 1}) job.simulator.get_disk(node_id).set_capacity(0);
+  job.simulator.run_for(7min);
+  EXPECT_THAT(job.wait_for_job(0, [](const Job&) { return true; }).error,
+              testing::HasSubstr("no other node has been ready for 10 minutes"));
+}
+
 TEST(RecoveryTest, JobsThatWaitForDiskSpaceHoldNoSearchSlot) {
   Scenario scenario = create_large_job_scenario(3, 1);
   scenario.tuning.run_memory_bytes = 1;

@@ -75,8 +75,10 @@ FailureResponse FailurePolicy::handle_failure(const wire::Failure& failure, std:
 }
 
 FailureResponse respond_to_storage_failure(const InviteReplies& replies, const NodeResources& node,
-                                           const std::set<NodeId>& unready_ids) {
-  std::int64_t retry_count = INT64_MAX;  // Those that every node has failed without progress.
+                                           const std::set<NodeId>& unready_ids,
+                                           const std::map<NodeId, Duration>& absence_times,
+                                           Duration wait_time) {
+  bool is_repeated = true;
   std::size_t failed_count = 0;
   std::optional<NodeId> unreadable_id;
   for (const auto& [node_id, reply] : replies) {
@@ -86,7 +88,7 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
     ++failed_count;
     if (reply.storage_failure().empty())
       return {.retry_delay = kResignationDelay, .hands_over = true};
-    retry_count = std::min(retry_count, std::int64_t{reply.storage_failure_count()} - 1);
+    is_repeated &= reply.storage_failure_count() > 1;
     if (is_read_error(reply.storage_failure())) unreadable_id = node_id;
   }
   // The other nodes may have failed only because they were too small to replace that one.
@@ -100,11 +102,16 @@ FailureResponse respond_to_storage_failure(const InviteReplies& replies, const N
   // Several disks fail one after another, and some may work again: they get one later retry. So
   // does an unreadable one.
   if (failed_count == node.node_count &&
-      ((node.node_count == 1 && !unreadable_id) || retry_count > 0)) {
+      ((node.node_count == 1 && !unreadable_id) || is_repeated)) {
     return {.error = fmt::format("{}; {}", cause, remedy)};
   }
-  if (2 * failed_count > node.node_count &&
-      retry_count >= kAbsentNodeTimeout / kCapacityRetryDelay) {
+  const std::size_t absent_count = std::ranges::count_if(absence_times, [&](const auto& entry) {
+    const auto reply = replies.find(entry.first);
+    return entry.second >= kAbsentNodeTimeout &&
+           (reply == replies.end() || reply->second.storage_failure().empty());
+  });
+  if (2 * failed_count > node.node_count && failed_count + absent_count == node.node_count &&
+      is_repeated && wait_time >= kAbsentNodeTimeout) {
     return {.error = fmt::format("{}, and no other node has been ready for {} minutes; {}", cause,
                                  kAbsentNodeTimeout.count(), remedy)};
   }

@@ -37,9 +37,13 @@ bool is_driver_cut_off(std::size_t member_count, std::size_t unreachable_count);
 bool has_successor(const InviteReplies& replies, NodeId driver_id, std::size_t node_count);
 
 // Returns the response of a driver that cannot store its part of the search: it hands over if
-// another ready node can, and otherwise retries once. `replies` include its own.
+// another ready node can, and otherwise retries once. `replies` include its own. `absence_times`
+// has the nodes that are down or unready, and `wait_time` is the time since its first such
+// response.
 FailureResponse respond_to_storage_failure(const InviteReplies& replies, const NodeResources& node,
-                                           const std::set<NodeId>& unready_ids = {});
+                                           const std::set<NodeId>& unready_ids = {},
+                                           const std::map<NodeId, Duration>& absence_times = {},
+                                           Duration wait_time = {});
 
 // Decides on the failures of one job, from those that have occurred since its search last advanced.
 // Performs no I/O and reads no clock.

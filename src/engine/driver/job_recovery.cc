@@ -150,7 +150,12 @@ bool JobDriver::declines_to_drive(const RecoveryInput& input, std::size_t unreac
       if (node_id != environment_.node_id && !host_.is_node_ready(node_id))
         unready_ids.insert(node_id);
     }
-    apply_response(respond_to_storage_failure(input.replies, node_.get_resources(), unready_ids));
+    // The node keeps these times, because each retry can change the driver.
+    const TimePoint now = environment_.clock->get_time();
+    auto& start_time = node_.get_counters(request_.job_id)->storage_failures.first_decline_time;
+    start_time = start_time.value_or(now);
+    apply_response(respond_to_storage_failure(input.replies, node_.get_resources(), unready_ids,
+                                              node_.get_absence_times(), now - *start_time));
   } else if (hands_over) {
     apply_response({.retry_delay = kResignationDelay, .hands_over = true});
   } else if (is_driver_cut_off(input.members.size() - input.leaver_count, unreachable_count)) {

@@ -250,6 +250,16 @@ void SearchNode::check_disk() {
   }
 }
 
+void SearchNode::check_readiness() {
+  for (NodeId node_id = 0; node_id < resources_.node_count; ++node_id) {
+    if (is_node_ready_(node_id)) {
+      absence_times_.erase(node_id);
+    } else {
+      absence_times_[node_id] += std::chrono::seconds(1);
+    }
+  }
+}
+
 void SearchNode::check_processor() {
   if (members_.empty() || !environment_.peer_health->check_starvation()) return;
   record_probe("engine.starved_node");

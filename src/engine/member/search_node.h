@@ -75,6 +75,15 @@ class SearchNode {
   void set_reservation_check(std::function<bool()> is_reserved) {
     is_reserved_ = std::move(is_reserved);
   }
+  void set_readiness_check(std::function<bool(NodeId)> is_ready) {
+    is_node_ready_ = std::move(is_ready);
+  }
+  // Call it once a second. A pause of this node thus does not count as the absence of another.
+  void check_readiness();
+  // How long each node has been down or unready, without interruption. Omits the ready ones.
+  [[nodiscard]] const std::map<NodeId, Duration>& get_absence_times() const {
+    return absence_times_;
+  }
 
  private:
   using Reply = std::function<void(std::string)>;
@@ -109,6 +118,8 @@ class SearchNode {
   std::function<void()> handle_hang_ = [] {};
   LeaveHandler handle_leave_;
   std::function<bool()> is_reserved_ = [] { return false; };
+  std::function<bool(NodeId)> is_node_ready_ = [](NodeId) { return true; };
+  std::map<NodeId, Duration> absence_times_;
   bool is_stopping_ = false;
   bool has_read_files_ = false;
   std::vector<std::function<void()>> deferred_calls_;  // Until has_read_files_.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -25,6 +26,7 @@ struct StorageFailures {
   std::string detail;       // Of the last one. The node takes no work until a driver clears it.
   std::uint32_t count = 0;  // Those at no greater progress than max_progress.
   std::uint64_t max_progress = 0;
+  std::optional<TimePoint> first_decline_time;  // When one first kept this node from driving.
 };
 
 // A node's failures to read its position files.
