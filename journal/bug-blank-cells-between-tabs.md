@@ -8,7 +8,8 @@
 
 **Fix.** A bare grid whose cells are separated by tabs is also read as a spreadsheet, with its blank cells and its inner lines of tabs. If that
 differs and splits no piece, the grid is an error with the line's number, and `--format grid` ignores the blanks. A blank column before the exit
-marker counts if it makes the lot square. Rows of unequal numbers of tabs with a label of four or more characters are alignment.
+marker counts if it makes the lot square. Rows of unequal numbers of tabs with a label of four or more characters are alignment, unless an
+extra tab follows the longest label, which another model found to be still misread (`TakesNoExtraTabAfterTheLongestLabelForAlignment`).
 
 **Undone.** The first fix refused every extra tab, also in TOML and JSON, and without an override. A model that tested it found valid aligned grids
 among those, and that a row of tabs was still dropped. Native grids are read as in 0.4.0 again: their manual defines tokens, and `.` as the empty cell.

@@ -22,7 +22,12 @@ square without the line now keeps its title. The first row `abcc` of a lower-cas
 A row of another width, such as `aabbd`, was still a title: it is an error if most of its labels form vehicles. `Book` above a tray or a lot that is not square was a row, and
 `Zoo` above a blank line a puzzle: a word with a vowel is an error if its case or its `o` differs from the rows, and so is any word that is a block of a pack.
 
-**Cost.** A title as wide as a lot that is not square, above a marker that only rows of `-` follow, is refused as in 0.4.0. A title such as `Coffee` is
+**Fourth fix.** Another model found that the third refused a fifth of the shuffled 15-puzzles lettered `a` to `o`. A first row whose
+letters complete the alphabet of the labels is a row (`TakesNoRowWhoseLabelsCompleteTheAlphabetForATitle`).
+
+**Cost.** About 1% of the generated trays with arbitrary lower-case labels and `o` or a capital in their first row need `--format grid`.
+A lower-case title of mostly repeated letters, such as `success`, is refused above a lot whose last row has the marker.
+A title as wide as a lot that is not square, above a marker that only rows of `-` follow, is refused as in 0.4.0. A title such as `Coffee` is
 refused above a six-wide lot whose last row has the marker. The error has the line's number, and deleting that line reads the lot.
 
 **Limit.** If the last row has the marker, a first row with more isolated labels cannot be told from a word such as `Puzzle`, and is the

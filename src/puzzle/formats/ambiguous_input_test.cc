@@ -995,6 +995,16 @@ TEST(AmbiguousGridTest, TakesNoRowOfATrayForATitle) {
     EXPECT_EQ(parse_puzzle(row + "\n..dd\n.ee.\nff..\n....").row_count, 5) << row;
 }
 
+TEST(AmbiguousGridTest, TakesNoRowWhoseLabelsCompleteTheAlphabetForATitle) {
+  EXPECT_EQ(parse_puzzle("dboa\ncefg\nhijk\nlmn.").row_count, 4);
+  EXPECT_EQ(parse_puzzle("aoob\ncdde\ncdde\nfggh\nfijh").row_count, 5);
+  EXPECT_EQ(parse_puzzle("Xiib\nciib\ncjff\na.hd\n.ehg").row_count, 5);
+}
+
+TEST(AmbiguousGridTest, TakesNoExtraTabAfterTheLongestLabelForAlignment) {
+  EXPECT_THAT(parse_error("blue\tblue\t\tred\nA\t.\tB\t"), HasSubstr("an extra tab"));
+}
+
 TEST(AmbiguousGridTest, TakesNoWordForARowOrAPuzzle) {
   for (const char* text :
        {"Book\n\naab.\naa..\n...c\n.dd.", "Rookie\naa..b.\n....b.\nXX..b.\n......\n......",

@@ -287,19 +287,25 @@ std::vector<CellOffset> list_spreadsheet_positions(LineBlock lines, const GridDr
 }
 
 // True if the cells of `grid` cannot be at `positions`, because that splits a piece, or because the
-// tabs compensate for a label that fills a tab stop.
+// tabs compensate for a longer label that fills a tab stop.
 bool is_tab_alignment(const CellGrid& grid, std::span<const CellOffset> positions) {
   constexpr std::size_t kMinTabWidth = 4;
-  bool has_long_label = false;
+  std::size_t max_label_size = 0;
   for (const auto& [label, cells] : collect_labeled_cells(grid, kDrawingSymbols)) {
-    has_long_label |= label.size() >= kMinTabWidth;
+    max_label_size = std::max(max_label_size, label.size());
     if (label == "o" || label == "x") continue;
     std::vector<CellOffset> shape;
     for (const CellIndex cell : cells) shape.push_back(positions[cell]);
     if (!is_shape_connected(shape) && is_shape_connected(compute_shape(cells, grid.column_count)))
       return true;
   }
-  for (int row = 1; has_long_label && row < grid.row_count; ++row) {
+  for (std::size_t cell = 1; cell < positions.size(); ++cell) {
+    if (cell % grid.column_count != 0 && grid.cells[cell - 1].size() == max_label_size &&
+        positions[cell].column > positions[cell - 1].column + 1) {
+      return false;
+    }
+  }
+  for (int row = 1; max_label_size >= kMinTabWidth && row < grid.row_count; ++row) {
     if (positions[(row * grid.column_count) - 1].column != positions.back().column) return true;
   }
   return false;

@@ -260,6 +260,22 @@ bool is_label_sequence(std::string_view line) {
   return std::ranges::is_sorted(labels) && labels.back() - labels.front() <= std::ssize(labels);
 }
 
+// True if the lower-case labels of `line` and the `rows` follow "a" without a gap, as in a shuffled
+// tray. "o" and "x" can be labels or symbols, so `line` needs another letter.
+bool completes_alphabet(std::string_view line, std::span<const TextLine> rows) {
+  std::string text(line);
+  for (const TextLine& row : rows) text += row.text;
+  bool has_gap = false;
+  bool has_own_label = false;
+  for (const char label : std::string_view("abcdefghijklmnpqrstuvwyz")) {
+    const std::size_t index = text.find(label);
+    if (index != std::string::npos && has_gap) return false;
+    has_gap |= index == std::string::npos;
+    has_own_label |= index < line.size();
+  }
+  return has_own_label;
+}
+
 bool is_square_lot(std::span<const TextLine> rows) {
   try {
     CellGrid grid = parse_cell_grid("start", rows);
@@ -285,8 +301,10 @@ bool is_word_above_grid(std::string_view line, std::span<const TextLine> rows) {
   const bool has_vowel = has_foreign_o || line.find_first_of("aeiuy", 1) != std::string_view::npos;
   const bool has_other_symbols = is_capitalized || has_foreign_o ||
                                  std::ranges::none_of(rows, has_lower_case_label, &TextLine::text);
-  if (has_vowel && has_other_symbols && !trim_whitespace(rows.front().text).starts_with(line[0]))
+  if (has_vowel && has_other_symbols && !trim_whitespace(rows.front().text).starts_with(line[0]) &&
+      !completes_alphabet(line, rows)) {
     return true;
+  }
   return (has_vowel || has_other_symbols) && has_word(line) && is_square_lot(rows);
 }
 
