@@ -12,6 +12,7 @@ job, and a single node does not retry.
 while the accountant has headroom. They remain charged and evictable, and a failed eviction ends no job. On real processes with 128 MiB, 43 of 832
 small jobs failed before and 0 of 846 after; on tmpfs, 37 of 912 and 0 of 912.
 
-A job with more runs than that, or one that finds the whole headroom in use, can still fail beside a larger one.
+A job with more runs than that, or one that finds the whole headroom in use, can still fail beside a larger one. Another model saw that for 3 of
+1,066 jobs on a node with 64 MiB, against 140 of 1,054 before. On three such nodes, 15% of the jobs counted a recovery instead.
 
-**Test.** `RunStoreTest.FullDiskFailsOnlyTheLargeAttempt`.
+**Test.** `RunStoreTest.FullDiskFailsOnlyTheLargeAttempt`, and the expected failure `known_bug_small_job_without_disk` for what remains.

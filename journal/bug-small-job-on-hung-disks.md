@@ -12,6 +12,7 @@
 
 **Limit.** If all disks hang, a job that needs no file still waits for a disk if it runs when the hang is detected, takes over 15 s, or gets no thread for 0.5 s.
 
-**Open lead.** In one rerun of the pack on a hung node, one of its 120 jobs stayed on that node for over 90 s. The cause is unknown, and four other reruns ended within 21 s.
+**Open lead.** In one rerun of the pack on a hung node, one of its 120 jobs stayed on that node for over 90 s. The cause is unknown, and 35 other reruns ended within 21 s.
 
-**Test.** `ReplayTest.JobsThatNeedNoFileCompleteWhileAllDisksHang`.
+**Test.** `ReplayTest.JobsThatNeedNoFileCompleteWhileAllDisksHang`. The limit has no expected failure. A model saw 17 to 41 of 90 small jobs stay
+`queued` while every operation on all position disks hung, but a test that blocked only the writes did not reproduce that.

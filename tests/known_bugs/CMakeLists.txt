@@ -52,3 +52,6 @@ add_known_bug(resumed_plan_memory timing "peak RSS" resumed_plan_memory.py)
 add_known_bug(queued_job_recovery timing "recovered_count=" queued_job_recovery.py)
 add_known_bug(hints_memory timing "peak_bytes=" hints_memory.py)
 add_known_bug(up_after_service timing "job gets status=404" up_after_service.py)
+add_known_bug(small_job_without_disk timing "small job has failed: .*cannot store"
+              small_job_without_disk.py)
+add_known_bug(stop_during_hung_spill timing "has_exited=False" stop_during_hung_spill.py)
